@@ -1,0 +1,166 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// ConfigVersion is the version of the configuration file format.
+const ConfigVersion = 1
+
+// Defaults of the optional Config fields.
+const (
+	DefaultMarkerDirectory          = "/dev/shm"
+	DefaultErasureDeadline          = time.Hour
+	DefaultElectionTimeout          = 300 * time.Millisecond
+	DefaultMaxPendingBytes          = 256 << 20
+	DefaultBackgroundBytesPerSecond = 32 << 20
+	DefaultScrubInterval            = 7 * 24 * time.Hour
+)
+
+// Config is a node's configuration file. A zero optional field selects its default.
+// LoadConfig resolves relative paths against the directory of the file.
+type Config struct {
+	// Version must be ConfigVersion.
+	Version int `json:"version"`
+	// Name is the node's name in the registry.
+	Name string `json:"name"`
+	// ListenAddress is the host:port of the TLS listener for clients and peers.
+	ListenAddress string `json:"listen_address"`
+	// DataDirectory holds the WAL, segments, indexes and snapshots. The files below must be
+	// outside it, so that a node whose disk is replaced keeps its identity and rejoins by itself.
+	DataDirectory string `json:"data_directory"`
+	// KeyFile is the node's Ed25519 key in PKCS #8 PEM. It signs heads and TLS handshakes.
+	KeyFile string `json:"key_file"`
+	// CertificateFile is the PEM certificate of that key from the country's CA.
+	// The node reloads it when it changes.
+	CertificateFile string `json:"certificate_file"`
+	// RegistryGenesisFile holds the encoded, signed genesis entry of the country's registry.
+	RegistryGenesisFile string `json:"registry_genesis_file"`
+
+	// SeedAddresses lists nodes to read the registry from, in addition to those that the node's
+	// own copy names. A node needs them when every node of the genesis has been removed.
+	SeedAddresses []string `json:"seed_addresses,omitempty"`
+	// MarkerDirectory is a tmpfs directory for the marker that shows, after a process restart,
+	// that DataDirectory is current.
+	MarkerDirectory string `json:"marker_directory,omitempty"`
+	// TrustDiskAfterReboot lets replicas vote after a reboot without first hearing from their
+	// peers, so a shard resumes with a bare majority. It is off because a disk restored from an
+	// old image could then elect a leader that lacks acknowledged entries. Enable it only where
+	// disks are never restored in place. See journal/node-runtime.md.
+	TrustDiskAfterReboot bool `json:"trust_disk_after_reboot,omitempty"`
+	// MonitoringAddress is the host:port of the plain HTTP listener for /metrics, /livez and
+	// /readyz. Empty disables the listener.
+	MonitoringAddress string `json:"monitoring_address,omitempty"`
+	// EnableProfiling adds /debug/pprof/ to the monitoring listener. It is off because that
+	// listener has no authentication; enable it to diagnose CPU or memory use.
+	EnableProfiling bool `json:"enable_profiling,omitempty"`
+	// ErasureDeadline is the longest time that erased content stays on this node.
+	ErasureDeadline Duration `json:"erasure_deadline,omitempty"`
+	// ElectionTimeout is how long a leader may be silent before its followers replace it.
+	ElectionTimeout Duration `json:"election_timeout,omitempty"`
+	// ScrubInterval is the time between two background checks of each shard's segments.
+	ScrubInterval Duration `json:"scrub_interval,omitempty"`
+	// MaxPendingBytes bounds the memory of appends that have no result yet.
+	MaxPendingBytes int64 `json:"max_pending_bytes,omitempty"`
+	// BackgroundBytesPerSecond limits the I/O of compaction, scrubbing and backfill.
+	BackgroundBytesPerSecond int64 `json:"background_bytes_per_second,omitempty"`
+	// EgressBytesPerSecond is the budget for tail streams, above which new subscribers are
+	// redirected to relays. Zero selects the default of the relay package.
+	EgressBytesPerSecond int64 `json:"egress_bytes_per_second,omitempty"`
+}
+
+// Duration is a time.Duration that JSON encodes as a string such as "1h30m".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+// LoadConfig reads and validates the configuration file at path.
+func LoadConfig(path string) (Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("read node configuration: %w", err)
+	}
+	var config Config
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&config); err != nil {
+		return Config{}, fmt.Errorf("parse node configuration %s: %w", path, err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Config{}, err
+	}
+	for _, field := range []*string{
+		&config.DataDirectory, &config.KeyFile, &config.CertificateFile, &config.RegistryGenesisFile, &config.MarkerDirectory,
+	} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(directory, *field)
+		}
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("node configuration %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// validate reports every missing or out-of-range field.
+func (c Config) validate() error {
+	var problems []error
+	require := func(isValid bool, format string, arguments ...any) {
+		if !isValid {
+			problems = append(problems, fmt.Errorf(format, arguments...))
+		}
+	}
+	require(c.Version == ConfigVersion, "version is %d; this program reads version %d", c.Version, ConfigVersion)
+	for _, field := range []struct{ name, value string }{
+		{"name", c.Name}, {"listen_address", c.ListenAddress}, {"data_directory", c.DataDirectory},
+		{"key_file", c.KeyFile}, {"certificate_file", c.CertificateFile}, {"registry_genesis_file", c.RegistryGenesisFile},
+	} {
+		require(field.value != "", "%s is required", field.name)
+	}
+	c = c.fillDefaults()
+	for _, field := range []struct {
+		name           string
+		value, minimum Duration
+	}{
+		{"erasure_deadline", c.ErasureDeadline, Duration(time.Second)},
+		{"election_timeout", c.ElectionTimeout, Duration(100 * time.Millisecond)},
+		{"scrub_interval", c.ScrubInterval, Duration(time.Second)},
+	} {
+		require(field.value >= field.minimum, "%s is %s; the minimum is %s",
+			field.name, time.Duration(field.value), time.Duration(field.minimum))
+	}
+	require(c.MaxPendingBytes >= 4<<20, "max_pending_bytes is %d; the minimum is %d", c.MaxPendingBytes, 4<<20)
+	require(c.BackgroundBytesPerSecond > 0, "background_bytes_per_second is %d; it must be positive", c.BackgroundBytesPerSecond)
+	require(c.EgressBytesPerSecond >= 0, "egress_bytes_per_second is %d; it must not be negative", c.EgressBytesPerSecond)
+	relativePath, err := filepath.Rel(c.DataDirectory, c.MarkerDirectory)
+	require(err != nil || !filepath.IsLocal(relativePath),
+		"marker_directory %s is inside data_directory %s; a restored image would restore the marker too", c.MarkerDirectory, c.DataDirectory)
+	return errors.Join(problems...)
+}
+
+// fillDefaults returns c with every zero optional field set to its default.
+func (c Config) fillDefaults() Config {
+	c.MarkerDirectory = cmp.Or(c.MarkerDirectory, DefaultMarkerDirectory)
+	c.ErasureDeadline = cmp.Or(c.ErasureDeadline, Duration(DefaultErasureDeadline))
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, Duration(DefaultElectionTimeout))
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, Duration(DefaultScrubInterval))
+	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, DefaultMaxPendingBytes)
+	c.BackgroundBytesPerSecond = cmp.Or(c.BackgroundBytesPerSecond, DefaultBackgroundBytesPerSecond)
+	return c
+}
