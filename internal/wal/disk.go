@@ -1,0 +1,84 @@
+package wal
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"golang.org/x/sys/unix"
+)
+
+// disk is the log's directory. Tests substitute one that fails and loses unsynced writes.
+type disk interface {
+	listFiles() ([]string, error)
+	readFile(name string) ([]byte, error)
+	// openFile opens name for block-aligned writes, and creates it if it is missing.
+	openFile(name string) (diskFile, error)
+	renameFile(oldName, newName string) error
+	removeFile(name string) error
+	syncDirectory() error
+	getFreeBytes() (int64, error)
+}
+
+type diskFile interface {
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	syncData() error
+}
+
+// systemDisk is the path of a directory of the operating system.
+type systemDisk string
+
+type systemFile struct{ *os.File }
+
+func (d systemDisk) getPath(name string) string { return filepath.Join(string(d), name) }
+
+func (d systemDisk) listFiles() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+func (d systemDisk) readFile(name string) ([]byte, error) { return os.ReadFile(d.getPath(name)) }
+
+func (d systemDisk) openFile(name string) (diskFile, error) {
+	file, err := openForWriting(d.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	return systemFile{file}, nil
+}
+
+func (d systemDisk) renameFile(oldName, newName string) error {
+	return os.Rename(d.getPath(oldName), d.getPath(newName))
+}
+
+func (d systemDisk) removeFile(name string) error { return os.Remove(d.getPath(name)) }
+
+func (d systemDisk) syncDirectory() error { return fileutil.SyncDirectory(string(d)) }
+
+func (d systemDisk) getFreeBytes() (int64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(string(d), &status); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	return int64(status.Bavail * uint64(status.Bsize)), nil
+}
+
+// truncateFile durably cuts the named file to size bytes.
+func truncateFile(d disk, name fileName, size int64) error {
+	file, err := d.openFile(name.String())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	if err := file.Truncate(size); err != nil {
+		return err
+	}
+	return file.syncData()
+}

@@ -1,0 +1,275 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	// ErrClosed is the result of a request that was made after Close, or that Close interrupted
+	// while it waited for disk space.
+	ErrClosed = errors.New("write-ahead log is closed")
+	// ErrDiskFull is wrapped by the errors of CheckSpace.
+	ErrDiskFull = errors.New("disk is full")
+)
+
+// maxUnsyncedBytes is how much may wait in memory for a record that needs a sync.
+const maxUnsyncedBytes = 1 << 20
+
+// Record is an opaque value of one group, shorter than 4 GiB.
+type Record struct {
+	Group uint64
+	Data  []byte
+}
+
+// Status is a snapshot of a log's progress.
+type Status struct {
+	// LastSequence is the newest appended record, and SyncedSequence the newest durable one.
+	LastSequence, SyncedSequence uint64
+	// PendingBytes counts what is appended but not yet durable. Append never refuses, so the caller
+	// bounds memory by admitting no new work while this is high.
+	PendingBytes int64
+	// StallDuration is the age of the oldest request that still waits for a sync, or 0.
+	StallDuration time.Duration
+	// Bytes is the size of all the batches that have not been dropped.
+	Bytes int64
+	// SyncCount and SyncDuration total the batches written since Open.
+	SyncCount    uint64
+	SyncDuration time.Duration
+}
+
+// Log is an open write-ahead log. Its methods are safe for concurrent use, and only Close,
+// EnableMarker and CheckSpace wait for the disk.
+//
+// Every done callback may be nil, and is otherwise called exactly once. It runs on one of the
+// log's goroutines, or on the caller's if the log has already stopped. It may make further
+// requests, but must not block. After an I/O error every request fails, since the state of the
+// file is unknown: the process must exit and reopen the log.
+type Log struct {
+	options Options
+	disk    disk
+	pool    *filePool
+	stopped chan struct{} // closed when the writer has returned
+	// isOutOfSpace is set while the writer retries a write that found the disk full.
+	isOutOfSpace atomic.Bool
+
+	mutex       sync.Mutex
+	hasWork     sync.Cond
+	queue       []*batch // the last one is open for more records
+	writingFrom time.Time
+	freeBuffers [][]byte
+	status      Status
+	err         error // ErrClosed, or the first I/O error
+}
+
+// batch is the unit of writing and syncing.
+type batch struct {
+	buffer      []byte // aligned; space for the header, then records; zero beyond its length
+	recordCount uint32
+	callbacks   []func(error)
+	syncFrom    time.Time // when a sync was first requested; zero if none was
+	startsFile  bool
+	drop        *dropRequest // carried out after the sync
+	markerDone  func(error)  // if set, the marker is created after the sync
+}
+
+// Append copies records to the end of the log and returns the sequence number of the last one.
+// Sequence numbers are consecutive from 1. After a crash the log holds a prefix of the Append
+// calls, each with all its records or none.
+//
+// The callbacks of all Append calls run in order. With needsSync, done(nil) means that these and
+// all earlier records are durable. Without, it means only that all earlier callbacks have run: the
+// records cost no I/O of their own and become durable with the next sync.
+func (l *Log) Append(records []Record, needsSync bool, done func(error)) uint64 {
+	var size int64
+	for _, record := range records {
+		if uint64(len(record.Data)) > math.MaxUint32 {
+			panic(fmt.Sprintf("wal: record of %d bytes exceeds the limit of 4 GiB", len(record.Data)))
+		}
+		size += recordHeaderSize + int64(len(record.Data))
+	}
+	return l.enqueueRequest(done, func() {
+		b := l.getOpenBatch()
+		if required := int64(len(b.buffer)) + size; required > int64(cap(b.buffer)) {
+			b.buffer = append(allocateAligned(2 * required)[:0], b.buffer...)
+		}
+		for _, record := range records {
+			b.buffer = appendRecord(b.buffer, record)
+		}
+		b.recordCount += uint32(len(records))
+		l.status.LastSequence += uint64(len(records))
+		l.status.PendingBytes += size
+		if done != nil {
+			b.callbacks = append(b.callbacks, done)
+		}
+		if needsSync || len(b.buffer) > maxUnsyncedBytes {
+			b.requestSync()
+		}
+	})
+}
+
+// Rotate starts a new file and returns the sequence number of its first record. Passing that
+// number to Drop or Erase removes exactly the records that were appended before Rotate.
+func (l *Log) Rotate() uint64 {
+	return 1 + l.enqueueRequest(nil, func() {
+		b := l.startBatch()
+		b.startsFile = true
+		b.requestSync()
+	})
+}
+
+// Drop syncs all earlier appends, and then discards the files whose records all precede
+// beforeSequence, except the newest file. Until done is called, a crash may leave some of them to
+// be replayed. The files are recycled, so their bytes can stay on disk until Erase or Open.
+func (l *Log) Drop(beforeSequence uint64, done func(error)) {
+	l.enqueueDrop(&dropRequest{beforeSequence: beforeSequence, done: done})
+}
+
+// Erase is Drop, but done(nil) also means that no file holds any byte of a record that this or
+// an earlier call dropped. New files must then be preallocated, so Drop is the one to call often.
+func (l *Log) Erase(beforeSequence uint64, done func(error)) {
+	l.enqueueDrop(&dropRequest{beforeSequence: beforeSequence, isErasure: true, done: done})
+}
+
+func (l *Log) enqueueDrop(request *dropRequest) {
+	if request.done == nil {
+		request.done = func(error) {}
+	}
+	l.enqueueRequest(request.done, func() {
+		b := l.getOpenBatch()
+		if b.drop != nil {
+			b = l.startBatch()
+		}
+		b.drop = request
+		b.requestSync()
+	})
+}
+
+// EnableMarker syncs all earlier appends, and then starts to maintain the restart marker. Unless
+// Open reported MarkerCurrent, the marker is left as it was until this call, so that the caller can
+// first append the records that say which groups are not current. The caller must not act on any
+// sync before that.
+func (l *Log) EnableMarker() error {
+	result := make(chan error, 1)
+	done := func(err error) { result <- err }
+	l.enqueueRequest(done, func() {
+		b := l.startBatch()
+		b.markerDone = done
+		b.requestSync()
+	})
+	return <-result
+}
+
+// enqueueRequest runs change under the mutex and returns the last sequence number. If the log has
+// stopped, it calls done with the reason instead.
+func (l *Log) enqueueRequest(done func(error), change func()) uint64 {
+	l.mutex.Lock()
+	err := l.err
+	if err == nil {
+		change()
+		if l.isWorkQueued() {
+			l.hasWork.Signal()
+		}
+	}
+	sequence := l.status.LastSequence
+	l.mutex.Unlock()
+	if err != nil && done != nil {
+		done(err)
+	}
+	return sequence
+}
+
+func (l *Log) isWorkQueued() bool {
+	return len(l.queue) > 0 && (!l.queue[0].syncFrom.IsZero() || len(l.queue[0].callbacks) > 0)
+}
+
+func (l *Log) getOpenBatch() *batch {
+	if len(l.queue) == 0 {
+		return l.startBatch()
+	}
+	return l.queue[len(l.queue)-1]
+}
+
+func (l *Log) startBatch() *batch {
+	if len(l.queue) > 0 {
+		l.queue[len(l.queue)-1].requestSync()
+	}
+	b := &batch{}
+	if last := len(l.freeBuffers) - 1; last >= 0 {
+		b.buffer, l.freeBuffers = l.freeBuffers[last], l.freeBuffers[:last]
+	} else {
+		b.buffer = allocateAligned(16 * blockSize)
+	}
+	b.buffer = b.buffer[:batchHeaderSize]
+	l.queue = append(l.queue, b)
+	return b
+}
+
+func (b *batch) requestSync() {
+	if b.syncFrom.IsZero() {
+		b.syncFrom = time.Now()
+	}
+}
+
+// GetStatus returns the log's progress.
+func (l *Log) GetStatus() Status {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status, oldest := l.status, l.writingFrom
+	if oldest.IsZero() && len(l.queue) > 0 {
+		oldest = l.queue[0].syncFrom
+	}
+	if !oldest.IsZero() {
+		status.StallDuration = time.Since(oldest)
+	}
+	return status
+}
+
+// CheckSpace returns an error that wraps ErrDiskFull while the file system has less than
+// Options.ReserveBytes free. The caller polls it and refuses new work meanwhile; the log itself
+// continues into the reserve. If that runs out too, writes wait for space and do not fail.
+func (l *Log) CheckSpace() error {
+	freeBytes, err := l.disk.getFreeBytes()
+	if err != nil {
+		return err
+	}
+	if freeBytes < l.options.ReserveBytes || l.isOutOfSpace.Load() {
+		return fmt.Errorf("%w: %d bytes are free and the write-ahead log needs %d; free some space", ErrDiskFull, freeBytes, l.options.ReserveBytes)
+	}
+	return nil
+}
+
+// Close syncs all appended records, waits for all callbacks and releases the files. It leaves the
+// marker for the next process, and returns the I/O error that stopped the log, if any.
+func (l *Log) Close() error {
+	l.stop(ErrClosed)
+	<-l.stopped
+	if err := l.getError(); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// stop refuses all later requests with err. The first I/O error takes precedence over ErrClosed.
+func (l *Log) stop(err error) {
+	l.mutex.Lock()
+	isFirstFailure := !errors.Is(err, ErrClosed) && (l.err == nil || errors.Is(l.err, ErrClosed))
+	if l.err == nil || isFirstFailure {
+		l.err = err
+	}
+	l.hasWork.Signal()
+	l.mutex.Unlock()
+	if isFirstFailure && l.options.OnFailure != nil {
+		l.options.OnFailure(err)
+	}
+}
+
+func (l *Log) getError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.err
+}
