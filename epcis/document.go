@@ -1,0 +1,169 @@
+// Package epcis maps GS1 EPCIS 2.0 JSON documents to log events, and reads custody facts back
+// from their payloads.
+//
+// One EPCIS event becomes one log event for each object that it names. The key is the object's
+// normalized identifier and the type is the business step. The first key's payload is the whole
+// EPCIS event. The other payloads are the same event with its identifier lists narrowed to their
+// own key, so that a packing list of n objects costs O(n) bytes. Every payload is a valid EPCIS
+// event that carries the document's @context, and keeps its members' order and spelling.
+//
+// An error declaration is appended like any event. It corrects the views and erases nothing.
+package epcis
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+	"unicode/utf8"
+)
+
+// MaxDocumentBytes is the size of the largest document that ReadDocument accepts.
+const MaxDocumentBytes = 256 << 20
+
+// LogEvent is one event to append.
+type LogEvent struct {
+	// Key is the normalized identifier of one object.
+	Key string
+	// Type is the bare business step, such as "shipping", or the EPCIS type if there is no step.
+	Type    string
+	Payload []byte
+}
+
+// Document is a validated EPCIS document.
+type Document struct {
+	context json.RawMessage
+	events  []json.RawMessage
+}
+
+// ReadDocument reads and validates an EPCISDocument or an EPCISQueryDocument in UTF-8 JSON. An
+// error names the line or the event that is invalid.
+func ReadDocument(reader io.Reader) (*Document, error) {
+	data, err := io.ReadAll(io.LimitReader(reader, MaxDocumentBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > MaxDocumentBytes {
+		return nil, fmt.Errorf("the document exceeds %d bytes; split its eventList", MaxDocumentBytes)
+	}
+	document, err := parseDocument(bytes.TrimPrefix(data, []byte("\uFEFF")))
+	if err != nil {
+		return nil, err
+	}
+	for index, event := range document.events {
+		if _, _, err := parseEvent(event); err != nil {
+			return nil, fmt.Errorf("event %d of eventList: %w", index+1, err)
+		}
+	}
+	return document, nil
+}
+
+func parseDocument(data []byte) (*Document, error) {
+	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("<")) {
+		return nil, errors.New("the document is XML; convert it to EPCIS 2.0 JSON")
+	}
+	if !utf8.Valid(data) {
+		return nil, errors.New("the document is not valid UTF-8; save it as UTF-8")
+	}
+	type eventList struct {
+		Events []json.RawMessage `json:"eventList"`
+	}
+	var envelope struct {
+		Context json.RawMessage `json:"@context"`
+		Type    string          `json:"type"`
+		Body    struct {
+			eventList
+			QueryResults struct {
+				ResultsBody eventList `json:"resultsBody"`
+			} `json:"queryResults"`
+		} `json:"epcisBody"`
+	}
+	if err := json.Unmarshal(data, &envelope); err != nil {
+		if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntaxErr.Offset], []byte("\n")), err)
+		}
+		return nil, describeTypeError(err)
+	}
+	document := &Document{context: envelope.Context}
+	switch envelope.Type {
+	case "EPCISDocument":
+		document.events = envelope.Body.Events
+	case "EPCISQueryDocument":
+		document.events = envelope.Body.QueryResults.ResultsBody.Events
+	default:
+		return nil, fmt.Errorf(`the document's type is %q; expected "EPCISDocument" or "EPCISQueryDocument"`, envelope.Type)
+	}
+	if document.events == nil {
+		return nil, errors.New("the document's epcisBody has no eventList")
+	}
+	return document, nil
+}
+
+// describeTypeError rewords a JSON type mismatch without the names of Go types.
+func describeTypeError(err error) error {
+	if typeErr, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Errorf("%s is a JSON %s, which EPCIS 2.0 does not allow there", cmp.Or(typeErr.Field, "the value"), typeErr.Value)
+	}
+	return err
+}
+
+// CountEvents returns the number of EPCIS events.
+func (document *Document) CountEvents() int { return len(document.events) }
+
+// MapEvent yields the log events of the EPCIS event at index: at least one, with distinct keys.
+func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
+	return func(yield func(LogEvent) bool) {
+		// ReadDocument has validated the event.
+		fields, members, _ := parseEvent(document.events[index])
+		// The repository that receives an event sets recordTime, so it is not the writer's to sign.
+		members = slices.DeleteFunc(members, func(member member) bool { return member.name == "recordTime" })
+		if document.context != nil && !slices.ContainsFunc(members, func(member member) bool { return member.name == "@context" }) {
+			members = slices.Insert(members, 0, newMember("@context", document.context))
+		}
+		eventType := cmp.Or(normalizeTerm(fields.BizStep), fields.Type)
+		seenKeys := make(map[string]bool)
+		for _, subject := range fields.listSubjects() {
+			key := NormalizeIdentifier(subject.identifier)
+			if seenKeys[key] {
+				continue
+			}
+			payloadMembers := members
+			if len(seenKeys) > 0 {
+				payloadMembers = narrowMembers(members, subject)
+			}
+			seenKeys[key] = true
+			if !yield(LogEvent{key, eventType, encodeMembers(payloadMembers)}) {
+				return
+			}
+		}
+	}
+}
+
+func parseEvent(data json.RawMessage) (*eventFields, []member, error) {
+	fields := new(eventFields)
+	if err := json.Unmarshal(data, fields); err != nil {
+		return nil, nil, describeTypeError(err)
+	}
+	if fields.Type == "" {
+		return nil, nil, errors.New(`it has no type, such as "ObjectEvent"`)
+	}
+	if _, err := time.Parse(time.RFC3339, fields.EventTime); err != nil {
+		return nil, nil, fmt.Errorf("eventTime is %q; expected an RFC 3339 time, such as 2026-03-01T08:00:00Z", fields.EventTime)
+	}
+	subjects := fields.listSubjects()
+	if len(subjects) == 0 {
+		return nil, nil, errors.New("it names no object, class, business transaction or read point to use as a key")
+	}
+	for _, subject := range subjects {
+		if subject.identifier == "" {
+			return nil, nil, fmt.Errorf("element %d of %s has no identifier", subject.index+1, subject.listName)
+		}
+	}
+	members, err := parseMembers(data)
+	return fields, members, err
+}

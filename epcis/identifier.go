@@ -1,0 +1,237 @@
+package epcis
+
+import (
+	"net/url"
+	"strings"
+)
+
+const digitalLinkPrefix = "https://id.gs1.org/"
+
+// scheme describes how the components of one EPC URN scheme map to a GS1 Digital Link.
+type scheme struct {
+	// primary is the GS1 application identifier of the key.
+	primary string
+	// digitCount is the length of the company prefix and the reference together, without the
+	// check digit. It is 0 for a key that is alphanumeric and has no check digit.
+	digitCount int
+	// hasIndicator reports that the first digit of the reference precedes the company prefix.
+	hasIndicator bool
+	// hasSerial reports a third component. It follows qualifier, or the key if qualifier is empty.
+	hasSerial bool
+	qualifier string
+}
+
+var schemes = map[string]scheme{
+	"sgtin": {primary: "01", digitCount: 13, hasIndicator: true, hasSerial: true, qualifier: "21"},
+	"lgtin": {primary: "01", digitCount: 13, hasIndicator: true, hasSerial: true, qualifier: "10"},
+	"upui":  {primary: "01", digitCount: 13, hasIndicator: true, hasSerial: true, qualifier: "235"},
+	"itip":  {primary: "8006", digitCount: 13, hasIndicator: true, hasSerial: true, qualifier: "21"},
+	"sscc":  {primary: "00", digitCount: 17, hasIndicator: true},
+	"sgln":  {primary: "414", digitCount: 12, hasSerial: true, qualifier: "254"},
+	"pgln":  {primary: "417", digitCount: 12},
+	"grai":  {primary: "8003", digitCount: 12, hasSerial: true},
+	"gdti":  {primary: "253", digitCount: 12, hasSerial: true},
+	"sgcn":  {primary: "255", digitCount: 12, hasSerial: true},
+	"gsin":  {primary: "402", digitCount: 16},
+	"gsrn":  {primary: "8018", digitCount: 17},
+	"gsrnp": {primary: "8017", digitCount: 17},
+	"ginc":  {primary: "401"},
+	"giai":  {primary: "8004"},
+	"cpi":   {primary: "8010", hasSerial: true, qualifier: "8011"},
+}
+
+// primaryKey describes one Digital Link key: how many leading digits end in a check digit (0 if
+// none), whether more characters may follow them, and its qualifiers, most specific first.
+type primaryKey struct {
+	checkedLength int
+	hasSuffix     bool
+	qualifiers    []string
+}
+
+var primaryKeys = map[string]primaryKey{
+	"00":   {checkedLength: 18},
+	"01":   {checkedLength: 14, qualifiers: []string{"21", "235", "10"}},
+	"253":  {checkedLength: 13, hasSuffix: true},
+	"255":  {checkedLength: 13, hasSuffix: true},
+	"401":  {hasSuffix: true},
+	"402":  {checkedLength: 17},
+	"414":  {checkedLength: 13, qualifiers: []string{"254"}},
+	"417":  {checkedLength: 13},
+	"8003": {checkedLength: 14, hasSuffix: true},
+	"8004": {hasSuffix: true},
+	"8006": {checkedLength: 14, hasSuffix: true, qualifiers: []string{"21", "10"}},
+	"8010": {hasSuffix: true, qualifiers: []string{"8011"}},
+	"8017": {checkedLength: 18},
+	"8018": {checkedLength: 18},
+}
+
+// NormalizeIdentifier returns the one spelling of a GS1 identifier that is used as a key: its
+// Digital Link on id.gs1.org, with only the most specific qualifier and no query. It accepts EPC
+// URNs and Digital Links on any host. It returns any other string unchanged, including an
+// identifier with a wrong length or check digit.
+func NormalizeIdentifier(identifier string) string {
+	var link string
+	switch {
+	case strings.HasPrefix(identifier, "urn:epc:"):
+		link = convertURN(identifier)
+	case strings.HasPrefix(identifier, "https://"), strings.HasPrefix(identifier, "http://"):
+		link = convertDigitalLink(identifier)
+	}
+	if link == "" {
+		return identifier
+	}
+	return link
+}
+
+// convertURN returns the Digital Link of an instance, class or pattern URN, or "" if it has none.
+func convertURN(urn string) string {
+	fields := strings.SplitN(urn, ":", 5)
+	if len(fields) != 5 {
+		return ""
+	}
+	scheme, isKnown := schemes[fields[3]]
+	body, err := url.PathUnescape(fields[4])
+	if !isKnown || err != nil {
+		return ""
+	}
+	company, reference, _ := strings.Cut(body, ".")
+	var serial string
+	if scheme.hasSerial {
+		reference, serial, _ = strings.Cut(reference, ".")
+	}
+	key := buildKey(scheme, company, reference)
+	if key == "" {
+		return ""
+	}
+	if scheme.primary == "8006" {
+		pieceTotalAndSerial := strings.SplitN(serial, ".", 3)
+		if len(pieceTotalAndSerial) != 3 {
+			return ""
+		}
+		key += pieceTotalAndSerial[0] + pieceTotalAndSerial[1]
+		serial = pieceTotalAndSerial[2]
+	}
+	switch {
+	case fields[2] == "idpat":
+		if serial != "*" {
+			return ""
+		}
+		serial = ""
+	case scheme.hasSerial && serial == "":
+		return ""
+	}
+	if scheme.qualifier == "" {
+		return formatDigitalLink(scheme.primary, key+serial, "", "")
+	}
+	return formatDigitalLink(scheme.primary, key, scheme.qualifier, serial)
+}
+
+// buildKey joins the company prefix and the reference, or returns "" if they do not fit scheme.
+func buildKey(scheme scheme, company, reference string) string {
+	if !isNumeric(company) {
+		return ""
+	}
+	key := company + reference
+	if scheme.digitCount == 0 {
+		if reference == "" {
+			return ""
+		}
+		return key
+	}
+	if len(key) != scheme.digitCount || !isNumeric(key) || (scheme.hasIndicator && reference == "") {
+		return ""
+	}
+	if scheme.hasIndicator {
+		key = reference[:1] + company + reference[1:]
+	}
+	if scheme.primary == "8003" {
+		key = "0" + key
+	}
+	return key + computeCheckDigit(key)
+}
+
+// convertDigitalLink returns the normalized form of link, or "" if its path holds no GS1 key.
+func convertDigitalLink(link string) string {
+	parsed, err := url.Parse(link)
+	if err != nil {
+		return ""
+	}
+	segments := strings.Split(strings.Trim(parsed.EscapedPath(), "/"), "/")
+	for index := range segments {
+		// EscapedPath returns a valid encoding, so decoding cannot fail.
+		segments[index], _ = url.PathUnescape(segments[index])
+	}
+	// Any path may precede the key. From the key on, the segments are pairs.
+	for start := len(segments) % 2; start < len(segments); start += 2 {
+		primary, key := segments[start], segments[start+1]
+		if primary == "01" && (len(key) == 8 || len(key) == 12 || len(key) == 13) {
+			key = strings.Repeat("0", 14-len(key)) + key
+		}
+		if definition, isKnown := primaryKeys[primary]; isKnown && definition.isValid(key) {
+			qualifier, value, ok := definition.selectQualifier(segments[start+2:])
+			if !ok {
+				return ""
+			}
+			return formatDigitalLink(primary, key, qualifier, value)
+		}
+	}
+	return ""
+}
+
+func (definition primaryKey) isValid(key string) bool {
+	const minimumCompanyPrefixLength = 4
+	length := definition.checkedLength
+	if length == 0 {
+		return len(key) > minimumCompanyPrefixLength && isNumeric(key[:minimumCompanyPrefixLength])
+	}
+	if len(key) < length || (len(key) > length && !definition.hasSuffix) {
+		return false
+	}
+	return isNumeric(key[:length]) && computeCheckDigit(key[:length-1]) == key[length-1:length]
+}
+
+// selectQualifier returns the most specific qualifier among pairs of application identifier and
+// value. It reports false if a pair does not start with an application identifier.
+func (definition primaryKey) selectQualifier(pairs []string) (qualifier, value string, ok bool) {
+	values := make(map[string]string, len(pairs)/2)
+	for index := 0; index < len(pairs); index += 2 {
+		if !isNumeric(pairs[index]) {
+			return "", "", false
+		}
+		values[pairs[index]] = pairs[index+1]
+	}
+	for _, qualifier := range definition.qualifiers {
+		if value := values[qualifier]; value != "" {
+			return qualifier, value, true
+		}
+	}
+	return "", "", true
+}
+
+func formatDigitalLink(primary, key, qualifier, value string) string {
+	link := digitalLinkPrefix + primary + "/" + escapeSegment(key)
+	// A location's extension 0 means that it has none.
+	if value == "" || (qualifier == "254" && value == "0") {
+		return link
+	}
+	return link + "/" + qualifier + "/" + escapeSegment(value)
+}
+
+// escapeSegment percent-encodes everything but RFC 3986's unreserved characters.
+func escapeSegment(segment string) string {
+	return strings.ReplaceAll(url.QueryEscape(segment), "+", "%20")
+}
+
+// computeCheckDigit returns the GS1 modulo-10 check digit.
+func computeCheckDigit(digits string) string {
+	sum, weight := 0, 3
+	for index := len(digits) - 1; index >= 0; index-- {
+		sum += int(digits[index]-'0') * weight
+		weight = 4 - weight
+	}
+	return string(rune('0' + (10-sum%10)%10))
+}
+
+func isNumeric(text string) bool {
+	return text != "" && strings.Trim(text, "0123456789") == ""
+}

@@ -1,0 +1,97 @@
+package epcis
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// member is one name and value of a JSON object. A slice of them keeps the order and the spelling
+// of numbers and strings, which a map would lose.
+type member struct {
+	name  string
+	value []byte
+	// elements holds the elements of value if it is an array.
+	elements []json.RawMessage
+}
+
+// newMember returns a member without insignificant white space. value must be valid JSON.
+func newMember(name string, value []byte) member {
+	var compacted bytes.Buffer
+	_ = json.Compact(&compacted, value) // It fails only on invalid JSON.
+	parsed := member{name: name, value: compacted.Bytes()}
+	_ = json.Unmarshal(parsed.value, &parsed.elements) // It fails only if value is no array.
+	return parsed
+}
+
+var eventFieldList = reflect.VisibleFields(reflect.TypeFor[eventFields]())
+
+// parseMembers splits a valid JSON object. It refuses a repeated member of eventFields, which
+// other parsers might resolve differently. Other names do repeat in published documents.
+func parseMembers(object []byte) ([]member, error) {
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	if _, err := decoder.Token(); err != nil {
+		return nil, err
+	}
+	var members []member
+	seenFields := make(map[int]bool)
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err != nil {
+			return nil, err
+		}
+		name := token.(string)
+		// encoding/json matches names without regard to case.
+		fieldIndex := slices.IndexFunc(eventFieldList, func(field reflect.StructField) bool {
+			return strings.EqualFold(field.Tag.Get("json"), name)
+		})
+		if fieldIndex >= 0 && seenFields[fieldIndex] {
+			return nil, fmt.Errorf("member %q appears twice", name)
+		}
+		seenFields[fieldIndex] = true
+		var value json.RawMessage
+		if err := decoder.Decode(&value); err != nil {
+			return nil, err
+		}
+		members = append(members, newMember(name, value))
+	}
+	return members, nil
+}
+
+func encodeMembers(members []member) []byte {
+	object := []byte{'{'}
+	for index, member := range members {
+		if index > 0 {
+			object = append(object, ',')
+		}
+		object = append(object, encodeString(member.name)...)
+		object = append(object, ':')
+		object = append(object, member.value...)
+	}
+	return append(object, '}')
+}
+
+// narrowMembers returns the event as it applies to one subject: without the other elements of
+// its list, and without the event's other objects and quantities.
+func narrowMembers(members []member, subject subject) []member {
+	narrowed := make([]member, 0, len(members))
+	for _, member := range members {
+		switch member.name {
+		case subject.listName:
+			member.value = fmt.Appendf(nil, "[%s]", member.elements[subject.index])
+		case "epcList", "childEPCs", "inputEPCList", "outputEPCList",
+			"quantityList", "childQuantityList", "inputQuantityList", "outputQuantityList":
+			continue
+		}
+		narrowed = append(narrowed, member)
+	}
+	return narrowed
+}
+
+func encodeString(text string) []byte {
+	encoded, _ := json.Marshal(text) // It cannot fail for a string.
+	return encoded
+}
