@@ -1,0 +1,240 @@
+package entry
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// Grant delegates authority to a key. The position of its entry identifies it.
+type Grant struct {
+	PublicKey PublicKey `json:"public_key"`
+	// Subject names the holder. Views receive it with each event.
+	Subject     string      `json:"subject"`
+	Permissions Permissions `json:"permissions"`
+	// TypePrefixes limits PermissionAppend to event types with one of these prefixes. An empty
+	// list allows every type.
+	TypePrefixes []string `json:"type_prefixes,omitempty"`
+	// ExpiresAt is the first timestamp, in Unix microseconds, at which the grant is no longer
+	// valid, or 0 for no expiry.
+	ExpiresAt int64 `json:"expires_at,omitempty"`
+	// Depth is the number of further delegation levels that may follow this grant.
+	Depth uint8 `json:"depth"`
+}
+
+// AllowsType reports whether eventType matches the grant's type prefixes.
+func (g *Grant) AllowsType(eventType string) bool {
+	for _, prefix := range g.TypePrefixes {
+		if strings.HasPrefix(eventType, prefix) {
+			return true
+		}
+	}
+	return len(g.TypePrefixes) == 0
+}
+
+// IsExpired reports whether the grant has expired at timestamp.
+func (g *Grant) IsExpired(timestamp int64) bool { return g.ExpiresAt != 0 && timestamp >= g.ExpiresAt }
+
+// CanDelegate reports whether the holder may issue grants. A grant that cannot is a leaf.
+func (g *Grant) CanDelegate() bool { return g.Permissions.Contains(PermissionGrant) && g.Depth > 0 }
+
+// CheckWithin returns CodeGrantTooWide if g allows anything that limit does not: a permission, an
+// event type, a later expiry or a greater depth.
+func (g *Grant) CheckWithin(limit *Grant) *Error {
+	switch {
+	case !limit.Permissions.Contains(g.Permissions):
+		return Errorf(CodeGrantTooWide, "permissions %s exceed the issuer's %s", g.Permissions, limit.Permissions)
+	case limit.ExpiresAt != 0 && (g.ExpiresAt == 0 || g.ExpiresAt > limit.ExpiresAt):
+		return Errorf(CodeGrantTooWide, "grant must expire no later than the issuer's, at %s", FormatTimestamp(limit.ExpiresAt))
+	case g.Depth > limit.Depth:
+		return Errorf(CodeGrantTooWide, "depth %d exceeds the maximum of %d that the issuer can give", g.Depth, limit.Depth)
+	case !g.Permissions.Contains(PermissionAppend) || len(limit.TypePrefixes) == 0:
+		return nil
+	case len(g.TypePrefixes) == 0 || slices.ContainsFunc(g.TypePrefixes, func(prefix string) bool { return !limit.AllowsType(prefix) }):
+		return Errorf(CodeGrantTooWide, "type prefixes %q are not within the issuer's %q", g.TypePrefixes, limit.TypePrefixes)
+	}
+	return nil
+}
+
+func (g *Grant) appendEncoding(buffer []byte) []byte {
+	buffer = codec.AppendBytes(append(buffer, g.PublicKey[:]...), g.Subject)
+	buffer = codec.AppendList(append(buffer, byte(g.Permissions)), g.TypePrefixes, codec.AppendBytes)
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(g.ExpiresAt)), g.Depth)
+}
+
+func readGrant(reader *codec.Reader) Grant {
+	return Grant{
+		PublicKey:    readPublicKey(reader),
+		Subject:      reader.ReadString(),
+		Permissions:  Permissions(reader.ReadUint8()),
+		TypePrefixes: codec.ReadList(reader, MaxTypePrefixes, (*codec.Reader).ReadString),
+		ExpiresAt:    reader.ReadInt64(),
+		Depth:        reader.ReadUint8(),
+	}
+}
+
+func (g *Grant) validate() error {
+	switch {
+	case g.Permissions == 0 || !AllPermissions.Contains(g.Permissions):
+		return newMalformedError("permissions %#x are not a non-empty subset of %s", uint8(g.Permissions), AllPermissions)
+	case g.ExpiresAt < 0:
+		return newMalformedError("expiry %d is negative", g.ExpiresAt)
+	case g.Depth > MaxDepth:
+		return newMalformedError("depth is %d, the limit is %d", g.Depth, MaxDepth)
+	}
+	for _, prefix := range g.TypePrefixes {
+		if err := validateText("type prefix", prefix, MaxTypeBytes); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(
+		validateText("subject", g.Subject, MaxTextBytes),
+		validateCount("type prefix", len(g.TypePrefixes), 0, MaxTypePrefixes))
+}
+
+func readPublicKey(reader *codec.Reader) (key PublicKey) {
+	reader.ReadInto(key[:])
+	return key
+}
+
+// Roots are a country's root keys, of which Threshold must sign an entry under RootGrant.
+type Roots struct {
+	Threshold int `json:"threshold"`
+	// Keys are in strictly ascending order.
+	Keys []PublicKey `json:"keys"`
+}
+
+// NewRoots returns Roots with a sorted copy of keys.
+func NewRoots(threshold int, keys ...PublicKey) Roots {
+	return Roots{Threshold: threshold, Keys: slices.SortedFunc(slices.Values(keys), PublicKey.Compare)}
+}
+
+// IsEqual reports whether r and other have the same threshold and keys.
+func (r *Roots) IsEqual(other *Roots) bool {
+	return r.Threshold == other.Threshold && slices.Equal(r.Keys, other.Keys)
+}
+
+func (r *Roots) appendEncoding(buffer []byte) []byte {
+	return codec.AppendList(append(buffer, byte(r.Threshold)), r.Keys, func(buffer []byte, key PublicKey) []byte {
+		return append(buffer, key[:]...)
+	})
+}
+
+func readRoots(reader *codec.Reader) Roots {
+	return Roots{Threshold: int(reader.ReadUint8()), Keys: codec.ReadList(reader, MaxRootKeys, readPublicKey)}
+}
+
+func (r *Roots) validate() error {
+	if r.Threshold < 1 || r.Threshold > len(r.Keys) {
+		return newMalformedError("root threshold is %d, expected 1 to the key count %d", r.Threshold, len(r.Keys))
+	}
+	if !isStrictlyAscending(r.Keys, PublicKey.Compare) {
+		return newMalformedError("root keys are not distinct and in ascending order")
+	}
+	return validateCount("root key", len(r.Keys), 1, MaxRootKeys)
+}
+
+// Genesis is a shard's first entry. It is also the grant to Creator, whose key signs it.
+type Genesis struct {
+	Name    ShardName
+	Nonce   [16]byte
+	Roots   Roots
+	Creator Grant
+	// Changes are a registry's initial configuration. Other shards have none.
+	Changes []Change
+}
+
+// BuildGenesis returns the encoded genesis entry signed by creator, and the shard's ID. It sets
+// the creator's key, and a random nonce if genesis.Nonce is zero.
+func BuildGenesis(genesis Genesis, creator *Signer) (data []byte, shardID Hash, err error) {
+	if genesis.Nonce == ([16]byte{}) {
+		rand.Read(genesis.Nonce[:])
+	}
+	genesis.Creator.PublicKey = creator.GetPublicKey()
+	built := Entry{Kind: KindGenesis, Genesis: &genesis}
+	if err := built.ValidateFields(); err != nil {
+		return nil, Hash{}, err
+	}
+	built.Sign(Hash{}, creator)
+	data = built.Encode()
+	return data, ComputeShardID(data), nil
+}
+
+func (g *Genesis) appendEncoding(buffer []byte) []byte {
+	buffer = append(codec.AppendBytes(buffer, g.Name), g.Nonce[:]...)
+	return appendChanges(g.Creator.appendEncoding(g.Roots.appendEncoding(buffer)), g.Changes)
+}
+
+func readGenesis(reader *codec.Reader) *Genesis {
+	genesis := &Genesis{Name: ShardName(reader.ReadString())}
+	reader.ReadInto(genesis.Nonce[:])
+	genesis.Roots = readRoots(reader)
+	genesis.Creator = readGrant(reader)
+	genesis.Changes = readChanges(reader)
+	return genesis
+}
+
+func (g *Genesis) validate() error {
+	if !g.Name.IsRegistry() && len(g.Changes) > 0 {
+		return newMalformedError("genesis of %.80q has registry changes but is not a registry", g.Name)
+	}
+	return cmp.Or(validateShardName(g.Name), g.Roots.validate(), g.Creator.validate(), validateChanges(g.Changes, 0))
+}
+
+func validateShardName(name ShardName) error {
+	if !name.IsValid() {
+		return newMalformedError("shard name %.80q is not canonical", name)
+	}
+	return nil
+}
+
+// Revoke ends a grant and all its descendants from the entry's position on.
+type Revoke struct {
+	// Grant is the position of the grant to end.
+	Grant uint64 `json:"grant"`
+}
+
+func (r *Revoke) appendEncoding(buffer []byte) []byte { return binary.AppendUvarint(buffer, r.Grant) }
+
+func (r *Revoke) validate() error {
+	if r.Grant == RootGrant {
+		return newMalformedError("the root keys cannot be revoked: rotate them instead")
+	}
+	return nil
+}
+
+// Rotate replaces a grant's key, or the root keys, and keeps descendants and sequence numbers.
+type Rotate struct {
+	// Grant is the position of the grant to change, or RootGrant.
+	Grant uint64 `json:"grant"`
+	// PublicKey is the new key, unless Grant is RootGrant.
+	PublicKey PublicKey `json:"public_key,omitzero"`
+	// Roots are the new root keys, if Grant is RootGrant.
+	Roots Roots `json:"roots,omitzero"`
+}
+
+func (r *Rotate) appendEncoding(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, r.Grant)
+	if r.Grant == RootGrant {
+		return r.Roots.appendEncoding(buffer)
+	}
+	return append(buffer, r.PublicKey[:]...)
+}
+
+func readRotate(reader *codec.Reader) *Rotate {
+	if grant := reader.ReadUvarint(); grant != RootGrant {
+		return &Rotate{Grant: grant, PublicKey: readPublicKey(reader)}
+	}
+	return &Rotate{Roots: readRoots(reader)}
+}
+
+func (r *Rotate) validate() error {
+	if r.Grant == RootGrant {
+		return r.Roots.validate()
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package entry
+
+import (
+	"encoding/binary"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// Tombstone authorizes the erasure of earlier events. A target that matches nothing has no effect.
+type Tombstone struct {
+	Targets []Target `json:"targets"`
+}
+
+// Target selects the events with KeyHash: all earlier ones if Position is 0, or else only the one
+// at (Position, Index).
+type Target struct {
+	KeyHash  KeyHash `json:"key_hash"`
+	Position uint64  `json:"position,omitempty"`
+	Index    int     `json:"index,omitempty"`
+}
+
+// Covers reports whether the target, in a tombstone at tombstonePosition, erases the event with
+// keyHash at (eventPosition, index).
+func (t Target) Covers(tombstonePosition, eventPosition uint64, index int, keyHash KeyHash) bool {
+	return t.KeyHash == keyHash && eventPosition < tombstonePosition &&
+		(t.Position == 0 || (t.Position == eventPosition && t.Index == index))
+}
+
+// Covers reports whether any target covers the event.
+func (t *Tombstone) Covers(tombstonePosition, eventPosition uint64, index int, keyHash KeyHash) bool {
+	for _, target := range t.Targets {
+		if target.Covers(tombstonePosition, eventPosition, index, keyHash) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Tombstone) appendEncoding(buffer []byte) []byte {
+	return codec.AppendList(buffer, t.Targets, func(buffer []byte, target Target) []byte {
+		buffer = binary.AppendUvarint(append(buffer, target.KeyHash[:]...), target.Position)
+		return binary.BigEndian.AppendUint16(buffer, uint16(target.Index))
+	})
+}
+
+func readTarget(reader *codec.Reader) (target Target) {
+	reader.ReadInto(target.KeyHash[:])
+	target.Position = reader.ReadUvarint()
+	target.Index = int(reader.ReadUint16())
+	return target
+}
+
+func (t *Tombstone) validate() error {
+	for i, target := range t.Targets {
+		if target.Index < 0 || target.Index >= MaxEvents || (target.Position == 0 && target.Index != 0) {
+			return newMalformedError("target %d has index %d at position %d: expected 0 to %d, and 0 without a position",
+				i, target.Index, target.Position, MaxEvents-1)
+		}
+	}
+	return validateCount("tombstone target", len(t.Targets), 1, MaxTargets)
+}
+
+// EraseEvents calls getErasedBy for each event of the encoded entry that has a body, and replaces
+// the body with a stub if the result, a tombstone's position, is not 0. It returns a new encoding
+// and true if it replaced any. Otherwise, and for other kinds and undecodable bytes, it returns
+// data and false. It never modifies data.
+func EraseEvents(shardID Hash, data []byte, getErasedBy func(index int, keyHash KeyHash) uint64) ([]byte, bool) {
+	var decoded Entry
+	if DecodeInto(&decoded, data) != nil {
+		return data, false
+	}
+	isChanged := false
+	for i := range decoded.Events {
+		event := &decoded.Events[i]
+		if event.IsStub() {
+			continue
+		}
+		if erasedBy := getErasedBy(i, HashKey(shardID, event.Key)); erasedBy != 0 {
+			event.DeriveHashes(shardID)
+			event.ErasedBy, isChanged = erasedBy, true
+		}
+	}
+	if !isChanged {
+		return data, false
+	}
+	return decoded.Encode(), true
+}
+
+// ScanEvents calls visit for each event of an encoded entry, without allocating or hashing.
+// data[start:end] is the event's encoding, which ends with its body: the salt, the length-prefixed
+// key and the length-prefixed payload. Other kinds have no events. It does not validate the entry.
+func ScanEvents(data []byte, visit func(index int, event Event, start, end int)) error {
+	var header Entry
+	reader := codec.NewReader(data)
+	if header.readHeader(&reader); header.Kind == KindEvents {
+		for index := range reader.ReadCount(MaxEvents) {
+			var event Event
+			start := reader.GetOffset()
+			if event.read(&reader); reader.GetError() != nil {
+				break
+			}
+			visit(index, event, start, reader.GetOffset())
+		}
+	}
+	if err := reader.GetError(); err != nil {
+		return newDecodeError(err)
+	}
+	return nil
+}

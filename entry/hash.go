@@ -1,0 +1,94 @@
+package entry
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// Domain separation tags. They have 4 bytes so that a chain hash takes 3 SHA-256 blocks, not 4.
+const (
+	tagBody      = "CL1B"
+	tagChain     = "CL1C"
+	tagDigest    = "CL1D"
+	tagGenesis   = "CL1G"
+	tagKey       = "CL1K"
+	tagMalformed = "CL1M"
+	tagState     = "CL1S"
+)
+
+func hashTagged(tag string, data []byte) (sum Hash) {
+	hasher := sha256.New()
+	hasher.Write([]byte(tag))
+	hasher.Write(data)
+	hasher.Sum(sum[:0])
+	return sum
+}
+
+// ComputeShardID returns the ID of the shard that starts with the encoded genesis entry.
+func ComputeShardID(genesis []byte) Hash { return hashTagged(tagGenesis, genesis) }
+
+// ComputeMalformedDigest returns the digest of bytes that do not decode.
+func ComputeMalformedDigest(data []byte) Hash { return hashTagged(tagMalformed, data) }
+
+// ComputeStateHash returns the hash that a checkpoint holds of an encoded verifier state.
+func ComputeStateHash(state []byte) Hash { return hashTagged(tagState, state) }
+
+// HashKey returns the key hash of an event key in a shard.
+func HashKey(shardID Hash, key []byte) KeyHash {
+	buffer := append(make([]byte, 0, 192), tagKey...)
+	sum := sha256.Sum256(append(append(buffer, shardID[:]...), key...))
+	return KeyHash(sum[:16])
+}
+
+// ComputeCommitment returns the commitment to an event's body.
+func ComputeCommitment(salt [16]byte, key, payload []byte) (sum Hash) {
+	prefix := append(make([]byte, 0, 192), tagBody...)
+	prefix = codec.AppendBytes(append(prefix, salt[:]...), key)
+	hasher := sha256.New()
+	hasher.Write(prefix)
+	hasher.Write(payload)
+	hasher.Sum(sum[:0])
+	return sum
+}
+
+// DeriveHashes sets KeyHash and Commitment from the body. It leaves a stub unchanged.
+func (e *Event) DeriveHashes(shardID Hash) {
+	if !e.IsStub() {
+		e.KeyHash = HashKey(shardID, e.Key)
+		e.Commitment = ComputeCommitment(e.Salt, e.Key, e.Payload)
+	}
+}
+
+// ComputeDigest returns the hash that the entry's signers sign, which erasure does not change. It
+// calls DeriveHashes on every event, so it modifies e. A genesis ignores shardID, which is derived
+// from it.
+func (e *Entry) ComputeDigest(shardID Hash) Hash {
+	if e.Kind == KindGenesis {
+		shardID = Hash{}
+	}
+	buffer := append(make([]byte, 0, 256), tagDigest...)
+	buffer = e.appendHeader(append(buffer, shardID[:]...))
+	if fields := e.getFields(); fields != nil {
+		return sha256.Sum256(append(buffer, fields.appendEncoding(nil)...))
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(e.Events)))
+	for i := range e.Events {
+		event := &e.Events[i]
+		event.DeriveHashes(shardID)
+		buffer = codec.AppendBytes(buffer, event.Type)
+		buffer = append(append(buffer, event.KeyHash[:]...), event.Commitment[:]...)
+	}
+	return sha256.Sum256(buffer)
+}
+
+// ComputeChainHash returns the chain hash of the entry at position. previous is the chain hash at
+// position-1, or the shard ID for the genesis. Bytes that do not decode have no signatures.
+func ComputeChainHash(previous Hash, position uint64, timestamp int64, digest Hash, signatures []Signature) Hash {
+	buffer := append(make([]byte, 0, 192), tagChain...)
+	buffer = append(buffer, previous[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, position)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(timestamp))
+	return sha256.Sum256(appendSignatures(append(buffer, digest[:]...), signatures))
+}
