@@ -1752,9 +1752,11 @@ func (x *GetCheckpointResponse) GetState() []byte {
 }
 
 type CheckReadPermissionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The IP address that the key's holder connects from, for the network allowlist.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1803,6 +1805,13 @@ func (x *CheckReadPermissionRequest) GetPublicKey() []byte {
 	return nil
 }
 
+func (x *CheckReadPermissionRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type CheckReadPermissionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1842,13 +1851,14 @@ func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
 // RelayOffer tells a source that the caller will serve what it receives to others.
 type RelayOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The host and port on which the caller listens. It also identifies the relay.
-	// An empty or unspecified host stands for the address that the caller connects from.
-	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The port on which the caller listens, at the IP address that it connects from.
+	Port uint32 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
 	// The bytes of recent pages that it keeps.
 	RetentionBytes uint64 `protobuf:"varint,2,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A random value that identifies the relay in upstream paths.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayOffer) Reset() {
@@ -1881,16 +1891,23 @@ func (*RelayOffer) Descriptor() ([]byte, []int) {
 	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *RelayOffer) GetAddress() string {
+func (x *RelayOffer) GetPort() uint32 {
 	if x != nil {
-		return x.Address
+		return x.Port
 	}
-	return ""
+	return 0
 }
 
 func (x *RelayOffer) GetRetentionBytes() uint64 {
 	if x != nil {
 		return x.RetentionBytes
+	}
+	return 0
+}
+
+func (x *RelayOffer) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -2044,8 +2061,8 @@ type TailStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last position that the source can serve.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The relay offer addresses from the replica down to this source; empty from a replica.
-	UpstreamPath  []string `protobuf:"bytes,2,rep,name=upstream_path,json=upstreamPath,proto3" json:"upstream_path,omitempty"`
+	// The relay IDs from the replica down to this source; empty from a replica.
+	UpstreamPath  []uint64 `protobuf:"fixed64,2,rep,packed,name=upstream_path,json=upstreamPath,proto3" json:"upstream_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2087,7 +2104,7 @@ func (x *TailStatus) GetPosition() uint64 {
 	return 0
 }
 
-func (x *TailStatus) GetUpstreamPath() []string {
+func (x *TailStatus) GetUpstreamPath() []uint64 {
 	if x != nil {
 		return x.UpstreamPath
 	}
@@ -2263,16 +2280,18 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x121\n" +
 	"\x06record\x18\x03 \x01(\v2\x19.chainlog.v1.ProvedRecordR\x06record\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"Q\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"k\n" +
 	"\x1aCheckReadPermissionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x1d\n" +
-	"\x1bCheckReadPermissionResponse\"O\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x1d\n" +
+	"\x1bCheckReadPermissionResponse\"Y\n" +
 	"\n" +
-	"RelayOffer\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12'\n" +
-	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\"@\n" +
+	"RelayOffer\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12'\n" +
+	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"@\n" +
 	"\x05Relay\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -2288,7 +2307,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"TailStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
-	"\rupstream_path\x18\x02 \x03(\tR\fupstreamPath\":\n" +
+	"\rupstream_path\x18\x02 \x03(\x06R\fupstreamPath\":\n" +
 	"\fTailRedirect\x12*\n" +
 	"\x06relays\x18\x01 \x03(\v2\x12.chainlog.v1.RelayR\x06relays*_\n" +
 	"\aOutcome\x12\x17\n" +

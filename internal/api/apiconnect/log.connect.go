@@ -207,8 +207,8 @@ type ReadServiceClient interface {
 	FindRecords(context.Context, *connect.Request[api.FindRecordsRequest]) (*connect.Response[api.FindRecordsResponse], error)
 	// GetCheckpoint returns a checkpoint entry and the verifier state that it hashes.
 	GetCheckpoint(context.Context, *connect.Request[api.GetCheckpointRequest]) (*connect.Response[api.GetCheckpointResponse], error)
-	// CheckReadPermission fails unless public_key may read the shard now. Relays
-	// that trail the log call it for their subscribers.
+	// CheckReadPermission fails unless public_key may read the shard now. Relays,
+	// which may trail the log, call it for their subscribers.
 	CheckReadPermission(context.Context, *connect.Request[api.CheckReadPermissionRequest]) (*connect.Response[api.CheckReadPermissionResponse], error)
 }
 
@@ -328,8 +328,8 @@ type ReadServiceHandler interface {
 	FindRecords(context.Context, *connect.Request[api.FindRecordsRequest]) (*connect.Response[api.FindRecordsResponse], error)
 	// GetCheckpoint returns a checkpoint entry and the verifier state that it hashes.
 	GetCheckpoint(context.Context, *connect.Request[api.GetCheckpointRequest]) (*connect.Response[api.GetCheckpointResponse], error)
-	// CheckReadPermission fails unless public_key may read the shard now. Relays
-	// that trail the log call it for their subscribers.
+	// CheckReadPermission fails unless public_key may read the shard now. Relays,
+	// which may trail the log, call it for their subscribers.
 	CheckReadPermission(context.Context, *connect.Request[api.CheckReadPermissionRequest]) (*connect.Response[api.CheckReadPermissionResponse], error)
 }
 
