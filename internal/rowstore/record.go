@@ -1,0 +1,88 @@
+package rowstore
+
+import (
+	"encoding/binary"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// record is a row in a slab: a header, the key, the state and padding.
+// Integers are little-endian, and positions have 48 bits.
+type record []byte
+
+const (
+	keyHashOffset       = 0
+	historyHashOffset   = 16
+	saltOffset          = 48 // A stub has no salt and keeps ErasedBy here.
+	firstPositionOffset = 64
+	lastPositionOffset  = 70
+	expiryOffset        = 76
+	skippedCountOffset  = 80
+	pageOffset          = 84
+	stateSizeOffset     = 88
+	memberIndexOffset   = 92
+	keySizeOffset       = 94
+	headerSize          = 96
+
+	// stubKeySize marks a stub. Real keys are much shorter.
+	stubKeySize  = 0xffff
+	positionMask = 1<<48 - 1
+)
+
+var littleEndian = binary.LittleEndian
+
+func getRecordSize(row *snapshot.Row) int { return headerSize + len(row.Key) + len(row.State) }
+
+func (r record) getKeyHash() entry.KeyHash { return entry.KeyHash(r[keyHashOffset:]) }
+func (r record) getPage() uint32           { return littleEndian.Uint32(r[pageOffset:]) }
+func (r record) getExpiry() uint32         { return littleEndian.Uint32(r[expiryOffset:]) }
+func (r record) getMemberIndex() int       { return int(littleEndian.Uint16(r[memberIndexOffset:])) }
+
+func (r record) setMemberIndex(index int) {
+	littleEndian.PutUint16(r[memberIndexOffset:], uint16(index))
+}
+
+// decodeRow fills row. Its key and state alias the record.
+func (r record) decodeRow(row *snapshot.Row) {
+	*row = snapshot.Row{
+		KeyHash:       r.getKeyHash(),
+		HistoryHash:   entry.Hash(r[historyHashOffset:]),
+		FirstPosition: littleEndian.Uint64(r[firstPositionOffset:]) & positionMask,
+		LastPosition:  littleEndian.Uint64(r[lastPositionOffset:]) & positionMask,
+		Expiry:        r.getExpiry(),
+		SkippedCount:  littleEndian.Uint32(r[skippedCountOffset:]),
+	}
+	keySize := int(littleEndian.Uint16(r[keySizeOffset:]))
+	if keySize == stubKeySize {
+		row.ErasedBy = littleEndian.Uint64(r[saltOffset:])
+		return
+	}
+	row.Salt = [16]byte(r[saltOffset:])
+	keyEnd := headerSize + keySize
+	stateEnd := keyEnd + int(littleEndian.Uint32(r[stateSizeOffset:]))
+	row.Key, row.State = r[headerSize:keyEnd:keyEnd], r[keyEnd:stateEnd:stateEnd]
+}
+
+// encodeRow overwrites the whole record.
+func (r record) encodeRow(row *snapshot.Row, page uint32, memberIndex int) {
+	copy(r[keyHashOffset:], row.KeyHash[:])
+	copy(r[historyHashOffset:], row.HistoryHash[:])
+	copy(r[saltOffset:], row.Salt[:])
+	// Each 64-bit store spills two bytes into the field that is written next.
+	littleEndian.PutUint64(r[firstPositionOffset:], row.FirstPosition)
+	littleEndian.PutUint64(r[lastPositionOffset:], row.LastPosition)
+	littleEndian.PutUint32(r[expiryOffset:], row.Expiry)
+	littleEndian.PutUint32(r[skippedCountOffset:], row.SkippedCount)
+	littleEndian.PutUint32(r[pageOffset:], page)
+	littleEndian.PutUint32(r[stateSizeOffset:], uint32(len(row.State)))
+	r.setMemberIndex(memberIndex)
+	littleEndian.PutUint16(r[keySizeOffset:], uint16(len(row.Key)))
+	if row.IsStub() {
+		littleEndian.PutUint64(r[saltOffset:], row.ErasedBy)
+		littleEndian.PutUint16(r[keySizeOffset:], stubKeySize)
+	}
+	end := headerSize + copy(r[headerSize:], row.Key)
+	end += copy(r[end:], row.State)
+	clear(r[end:])
+}

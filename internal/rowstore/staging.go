@@ -1,0 +1,125 @@
+package rowstore
+
+import (
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// maxRetainedStagingBytes bounds the staging buffer that is kept between commits.
+const maxRetainedStagingBytes = 1 << 20
+
+// staging holds the changes since the last commit, one per key hash.
+type staging struct {
+	changes []stagedChange
+	indexes map[entry.KeyHash]int
+	// buffer backs the keys and states of the changes.
+	buffer []byte
+}
+
+type stagedChange struct {
+	row  snapshot.Row
+	page uint32
+	// The committed row is deleted first if deletesOld, and row is put if putsNew.
+	deletesOld, putsNew bool
+}
+
+func (s *staging) getChange(keyHash entry.KeyHash) *stagedChange {
+	index, ok := s.indexes[keyHash]
+	if !ok {
+		index = len(s.changes)
+		s.indexes[keyHash] = index
+		s.changes = append(s.changes, stagedChange{row: snapshot.Row{KeyHash: keyHash}})
+	}
+	return &s.changes[index]
+}
+
+func (s *staging) copyBytes(data []byte) []byte {
+	start := len(s.buffer)
+	s.buffer = append(s.buffer, data...)
+	return s.buffer[start:len(s.buffer):len(s.buffer)]
+}
+
+func (s *staging) clearRows() {
+	clear(s.indexes)
+	clear(s.changes)
+	clear(s.buffer)
+	s.changes, s.buffer = s.changes[:0], s.buffer[:0]
+	if cap(s.buffer) > maxRetainedStagingBytes {
+		s.buffer = nil
+	}
+}
+
+// GetRow fills row with the latest row of keyHash, staged or committed, and
+// reports whether there is one. The key and state must not be modified, and are
+// valid until the next commit.
+func (s *Store) GetRow(keyHash entry.KeyHash, row *snapshot.Row) bool {
+	index, isStaged := s.staging.indexes[keyHash]
+	if !isStaged {
+		return s.lookUpRow(keyHash, row)
+	}
+	change := &s.staging.changes[index]
+	if change.putsNew {
+		*row = change.row
+	}
+	return change.putsNew
+}
+
+// StageRow stages a copy of row. If its key hash has no row, the row joins the
+// page newPage, which holds at most 65,536 rows.
+func (s *Store) StageRow(row *snapshot.Row, newPage uint32) {
+	change := s.staging.getChange(row.KeyHash)
+	if !change.putsNew {
+		change.page = newPage
+	}
+	change.row, change.putsNew = *row, true
+	change.row.Key, change.row.State = s.staging.copyBytes(row.Key), s.staging.copyBytes(row.State)
+}
+
+// StageDeletion stages the removal of the row of keyHash, if there is one.
+func (s *Store) StageDeletion(keyHash entry.KeyHash) {
+	change := s.staging.getChange(keyHash)
+	change.deletesOld, change.putsNew = true, false
+}
+
+// IsStagingFull reports whether the writer should commit at the next entry
+// boundary, to keep the time for which a commit blocks readers short.
+func (s *Store) IsStagingFull() bool {
+	return len(s.staging.changes) >= rowsPerLock || len(s.staging.buffer) >= maxRetainedStagingBytes/4
+}
+
+// VisitStaged calls visit with the committed and the staged row of each staged
+// key hash, in the order of their first changes. An absent row is the zero Row.
+func (s *Store) VisitStaged(visit func(committed, staged *snapshot.Row)) {
+	var committed, absent snapshot.Row
+	for index := range s.staging.changes {
+		change := &s.staging.changes[index]
+		if !s.lookUpRow(change.row.KeyHash, &committed) {
+			committed = snapshot.Row{}
+		}
+		if change.putsNew {
+			visit(&committed, &change.row)
+		} else {
+			visit(&committed, &absent)
+		}
+	}
+}
+
+// Commit publishes the staged changes and position to readers, atomically.
+func (s *Store) Commit(position uint64) {
+	s.captureMutex.Lock()
+	s.readMutex.Lock()
+	s.commitCount++
+	for index := range s.staging.changes {
+		change := &s.staging.changes[index]
+		if change.deletesOld {
+			s.deleteRow(change.row.KeyHash)
+		}
+		if change.putsNew {
+			s.putRow(&change.row, change.page)
+		}
+	}
+	s.position = position
+	s.readMutex.Unlock()
+	s.captureMutex.Unlock()
+	s.staging.clearRows()
+}

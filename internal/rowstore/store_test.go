@@ -1,0 +1,257 @@
+package rowstore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+func getKeyHash(keyNumber int) entry.KeyHash {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(keyNumber)))
+	return entry.KeyHash(sum[:])
+}
+
+func newRow(keyNumber, stateSize int, position uint64) *snapshot.Row {
+	return &snapshot.Row{
+		KeyHash: getKeyHash(keyNumber), FirstPosition: 1<<47 + 1, LastPosition: position, HistoryHash: entry.Hash{31: 1},
+		Salt: [16]byte{15: 2}, SkippedCount: 3, Key: []byte("key"), State: bytes.Repeat([]byte{byte(position)}, stateSize),
+	}
+}
+
+func newStore(t testing.TB) *Store {
+	store := New()
+	t.Cleanup(store.Clear)
+	return store
+}
+
+type modelRow struct {
+	row  snapshot.Row
+	page uint32
+}
+
+func readCapture(t rapid.TB, capture *Capture) map[entry.KeyHash]modelRow {
+	captured := map[entry.KeyHash]modelRow{}
+	for _, page := range capture.Pages {
+		rows, err := capture.ReadPage(page.Number)
+		if err != nil || len(rows) == 0 {
+			t.Fatalf("page %d has %d rows, error %v", page.Number, len(rows), err)
+		}
+		for _, row := range rows {
+			captured[row.KeyHash] = modelRow{row, page.Number}
+		}
+	}
+	return captured
+}
+
+// storeMachine drives a Store and a map with the same operations.
+type storeMachine struct {
+	store    *Store
+	model    map[entry.KeyHash]modelRow
+	position uint64
+	now      uint32
+	captures map[*Capture]map[entry.KeyHash]modelRow
+}
+
+const machineKeyCount = 200
+
+func (m *storeMachine) Commit(t *rapid.T) {
+	m.position++
+	for range rapid.IntRange(1, 100).Draw(t, "changeCount") {
+		keyNumber := rapid.IntRange(0, machineKeyCount-1).Draw(t, "keyNumber")
+		stateSize := rapid.SampledFrom([]int{-2, -1, 0, 5, 6, 700, 5000, 40_000}).Draw(t, "stateSize")
+		row := newRow(keyNumber, max(stateSize, 0), m.position)
+		row.Expiry = rapid.SampledFrom([]uint32{0, m.now + 1, m.now + 3}).Draw(t, "expiry")
+		if stateSize == -2 {
+			m.store.StageDeletion(row.KeyHash)
+			delete(m.model, row.KeyHash)
+			continue
+		}
+		if stateSize == -1 {
+			row.ErasedBy, row.Salt, row.SkippedCount, row.Key = 77, [16]byte{}, 0, nil
+		}
+		page := uint32(m.position / 4)
+		m.store.StageRow(row, page)
+		if old, exists := m.model[row.KeyHash]; exists {
+			page = old.page
+		}
+		m.model[row.KeyHash] = modelRow{row.Clone(), page}
+	}
+	m.store.Commit(m.position)
+}
+
+func (m *storeMachine) RemoveExpired(t *rapid.T) {
+	m.position++
+	m.now++
+	m.store.RemoveExpired(m.position, m.now, func(row *snapshot.Row) {
+		if old := m.model[row.KeyHash]; !isExpired(old.row.Expiry, m.now) {
+			t.Fatalf("removed a row with expiry %d at time %d", old.row.Expiry, m.now)
+		}
+		delete(m.model, row.KeyHash)
+	})
+}
+
+func (m *storeMachine) StartCapture(*rapid.T) {
+	m.captures[m.store.StartCapture()] = maps.Clone(m.model)
+}
+
+func (m *storeMachine) FinishCaptures(t *rapid.T) {
+	for capture, expected := range m.captures {
+		if captured := readCapture(t, capture); !reflect.DeepEqual(captured, expected) {
+			t.Fatalf("capture at %d differs from the model: %d rows, expected %d", capture.Position, len(captured), len(expected))
+		}
+		capture.Close()
+	}
+	clear(m.captures)
+}
+
+func (m *storeMachine) Check(t *rapid.T) {
+	for keyNumber := range machineKeyCount {
+		expected, exists := m.model[getKeyHash(keyNumber)]
+		row, found, position := m.store.ReadRow(getKeyHash(keyNumber))
+		if found != exists || position != m.position || !reflect.DeepEqual(row, expected.row) {
+			t.Fatalf("key %d: found %t at %d, expected %t at %d, or its row differs", keyNumber, found, position, exists, m.position)
+		}
+	}
+	if rowCount := m.store.GetUsage().RowCount; rowCount != len(m.model) {
+		t.Fatalf("RowCount = %d, expected %d", rowCount, len(m.model))
+	}
+}
+
+func TestStoreAndCapturesMatchModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		machine := &storeMachine{store: New(), model: map[entry.KeyHash]modelRow{}, captures: map[*Capture]map[entry.KeyHash]modelRow{}}
+		defer machine.store.Clear()
+		t.Repeat(rapid.StateMachineActions(machine))
+	})
+}
+
+func fillStore(store *Store, rowCount, keyStep int) {
+	for keyNumber := 0; keyNumber < rowCount; keyNumber += keyStep {
+		store.StageRow(newRow(keyNumber, 100+keyNumber/2%64, 1), uint32(keyNumber/4096))
+		if store.IsStagingFull() {
+			store.Commit(1)
+		}
+	}
+	store.Commit(1)
+}
+
+func TestRemovingHalfOfRowsFreesTheirMemory(t *testing.T) {
+	const rowCount = 250_000
+	halved, fresh := newStore(t), newStore(t)
+	fillStore(halved, rowCount, 1)
+	fillStore(fresh, rowCount, 2)
+	for keyNumber := 1; keyNumber < rowCount; keyNumber += 2 {
+		halved.StageDeletion(getKeyHash(keyNumber))
+		halved.Commit(2)
+	}
+	for keyNumber := range rowCount {
+		if _, found, _ := halved.ReadRow(getKeyHash(keyNumber)); found != (keyNumber%2 == 0) {
+			t.Fatalf("key %d: found = %t", keyNumber, found)
+		}
+	}
+	if actual, expected := halved.GetUsage().MemoryBytes, fresh.GetUsage().MemoryBytes; actual > expected*105/100 {
+		t.Errorf("MemoryBytes = %d, expected at most 1.05 times %d", actual, expected)
+	}
+}
+
+func TestRemovedAndReplacedContentIsOverwritten(t *testing.T) {
+	store, marker := newStore(t), []byte("erase this marker")
+	containsMarker := func() bool {
+		found := bytes.Contains(store.staging.buffer[:cap(store.staging.buffer)], marker)
+		for class := range store.slabs {
+			for _, block := range store.slabs[class].blocks {
+				found = found || bytes.Contains(block, marker)
+			}
+		}
+		return found
+	}
+	for name, change := range map[string]func(){
+		"deletion":           func() { store.StageDeletion(getKeyHash(1)) },
+		"same size class":    func() { store.StageRow(newRow(1, len(marker), 2), 0) },
+		"another size class": func() { store.StageRow(newRow(1, 500, 2), 0) },
+	} {
+		row := newRow(1, 0, 1)
+		row.State = marker
+		store.StageRow(row, 0)
+		store.Commit(1)
+		isPresentBefore := containsMarker()
+		change()
+		store.Commit(2)
+		if !isPresentBefore || containsMarker() {
+			t.Errorf("%s: marker present before: %t, after: %t", name, isPresentBefore, containsMarker())
+		}
+	}
+}
+
+func TestReadersAndCapturesSeeWholeCommits(t *testing.T) {
+	const keyCount = 300
+	store := newStore(t)
+	commitAll := func(position uint64) {
+		for _, keyNumber := range rand.Perm(keyCount) {
+			if rand.IntN(4) == 0 {
+				store.StageDeletion(getKeyHash(keyNumber))
+			}
+			store.StageRow(newRow(keyNumber, rand.IntN(40), position), 0)
+		}
+		store.Commit(position)
+	}
+	commitAll(1)
+	var group sync.WaitGroup
+	var isFinished atomic.Bool
+	group.Go(func() {
+		for !isFinished.Load() {
+			if row, _, position := store.ReadRow(getKeyHash(rand.IntN(keyCount))); row.LastPosition != position {
+				t.Errorf("row of position %d read at position %d", row.LastPosition, position)
+			}
+		}
+	})
+	group.Go(func() {
+		for position := uint64(2); !isFinished.Load(); position++ {
+			commitAll(position)
+		}
+	})
+	for range 200 {
+		capture := store.StartCapture()
+		rows, err := capture.ReadPage(0)
+		if err != nil || len(rows) != keyCount {
+			t.Errorf("capture has %d rows and error %v, expected %d rows", len(rows), err, keyCount)
+		}
+		for _, row := range rows {
+			if row.LastPosition != capture.Position {
+				t.Errorf("row of position %d captured at position %d", row.LastPosition, capture.Position)
+			}
+		}
+		capture.Close()
+	}
+	isFinished.Store(true)
+	group.Wait()
+}
+
+func TestOnlyChangedPagesGetNewVersion(t *testing.T) {
+	store := newStore(t)
+	fillStore(store, 3*4096, 1)
+	before := store.StartCapture()
+	store.StageRow(newRow(1, 10, 2), 9)
+	store.StageDeletion(getKeyHash(2 * 4096))
+	store.Commit(2)
+	after := store.StartCapture()
+	if after.Pages[0] == before.Pages[0] || after.Pages[1] != before.Pages[1] || after.Pages[2] == before.Pages[2] || len(after.Pages) != 3 {
+		t.Errorf("page versions %v became %v, expected changes to pages 0 and 2 only", before.Pages, after.Pages)
+	}
+	store.Clear()
+	if _, err := after.ReadPage(1); !errors.Is(err, ErrCaptureClosed) {
+		t.Errorf("ReadPage after Clear: error = %v, expected ErrCaptureClosed", err)
+	}
+}
