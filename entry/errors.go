@@ -3,6 +3,7 @@ package entry
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Code is the stable, machine-readable cause of an error.
@@ -52,6 +53,8 @@ const (
 	CodeNotReady           Code = "not_ready"            // the replica or view is still catching up
 	CodeOverloaded         Code = "overloaded"           // a bounded queue or budget is full
 	CodeUnavailable        Code = "unavailable"          // no source could be reached or holds the data
+	CodeRangeUnavailable   Code = "range_unavailable"    // this source does not hold the positions; another may
+	CodeRelayCycle         Code = "relay_cycle"          // the subscriber is upstream of the relay
 	CodePositionNotReached Code = "position_not_reached" // the minimum position was not reached by the deadline
 	CodeOutcomeUnknown     Code = "outcome_unknown"      // the entry may or may not be saved
 	CodeTimeout            Code = "timeout"              // the deadline passed
@@ -90,6 +93,8 @@ func (c Code) IsIntegrityFailure() bool {
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// RetryAfter is the time to wait before a retry. It accompanies CodeOverloaded.
+	RetryAfter time.Duration `json:"-"`
 }
 
 // Errorf returns an Error with a formatted message.

@@ -1,0 +1,214 @@
+package relay
+
+import (
+	"cmp"
+	"container/list"
+	"math"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// minFanOut is the number of relays that a feed serves itself before it redirects, whatever the budget.
+	minFanOut = 2
+	// maxRedirectChoices limits the relays that one redirect names.
+	maxRedirectChoices = 3
+	// catchUpLag is the number of records by which a subscriber trails when it counts as catching up.
+	catchUpLag = 8192
+	// catchUpShare is the share of the budget assumed for a new subscriber that is catching up.
+	catchUpShare = 0.25
+	// minRedirectShare is the share of the budget below which a redirect is not worth the added hop.
+	minRedirectShare = 1.0 / 256
+	// shedThreshold is the multiple of the budget above which existing subscribers are redirected.
+	shedThreshold = 1.25
+	// settleTime is how long a new subscriber keeps its estimated demand and is not shed.
+	settleTime = time.Second
+)
+
+// subscriber is what a server knows about one tail stream.
+type subscriber struct {
+	// offer and relay are set if the subscriber offered to relay.
+	offer          *api.RelayOffer
+	relay          *api.Relay
+	refuseRedirect bool
+	failedRelays   []string
+	from           uint64
+	subscribedAt   time.Time
+	// redirect receives at most one value, when the subscriber is shed.
+	redirect chan []*api.Relay
+
+	// next is the first position not yet sent.
+	next, sentBytes atomic.Uint64
+
+	// The rest belongs to Server.mutex.
+	element       *list.Element
+	measuredBytes uint64
+	// demand is the estimated or measured egress in bytes per second.
+	demand float64
+}
+
+func newSubscriber(request *api.TailRequest, peer transport.Peer) *subscriber {
+	created := &subscriber{
+		offer:          request.RelayOffer,
+		relay:          resolveOffer(request.RelayOffer, peer),
+		refuseRedirect: request.RefuseRedirect,
+		failedRelays:   request.FailedRelays,
+		from:           request.FromPosition,
+		subscribedAt:   time.Now(),
+		redirect:       make(chan []*api.Relay, 1),
+	}
+	created.next.Store(request.FromPosition)
+	return created
+}
+
+// resolveOffer returns how others reach the relay that peer offers, or nil
+// without a usable offer. The host is always the one that peer connects from,
+// so that an offer cannot point subscribers at another machine.
+func resolveOffer(offer *api.RelayOffer, peer transport.Peer) *api.Relay {
+	if offer.GetPort() == 0 || offer.GetPort() > math.MaxUint16 || peer.PublicKey == (entry.PublicKey{}) {
+		return nil
+	}
+	return &api.Relay{Address: netip.AddrPortFrom(peer.Address, uint16(offer.Port)).String(), PublicKey: peer.PublicKey[:]}
+}
+
+// holdsPosition estimates whether the relay s can serve a subscriber from position from.
+func (s *subscriber) holdsPosition(from, recordBytes uint64) bool {
+	next := s.next.Load()
+	// Half of the retention leaves the subscriber time to connect.
+	return from >= s.from && from <= next+catchUpLag && next <= from+s.offer.RetentionBytes/2/recordBytes
+}
+
+// audience is the set of a feed's subscribers.
+type audience struct {
+	// subscribers holds every *subscriber, and relays those that offered to relay, oldest first.
+	subscribers list.List
+	relays      []*subscriber
+	// bytesPerSecond is the rate at which the feed grows.
+	bytesPerSecond float64
+	measuredBytes  uint64
+	// rotation spreads redirects evenly over the relays.
+	rotation int
+}
+
+// measureDemand updates the rates of the feed and its subscribers, and returns the subscribers' sum.
+func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Duration) float64 {
+	a.bytesPerSecond = float64(state.addedBytes-a.measuredBytes) / elapsed.Seconds()
+	a.measuredBytes = state.addedBytes
+	var total float64
+	for element := a.subscribers.Front(); element != nil; element = element.Next() {
+		subscriber := element.Value.(*subscriber)
+		sentBytes := subscriber.sentBytes.Load()
+		if now.Sub(subscriber.subscribedAt) >= settleTime {
+			subscriber.demand = float64(sentBytes-subscriber.measuredBytes) / elapsed.Seconds()
+		}
+		subscriber.measuredBytes = sentBytes
+		total += subscriber.demand
+	}
+	return total
+}
+
+// chooseRelays returns the relays to which candidate can be redirected, or nil to keep it.
+func (a *audience) chooseRelays(candidate *subscriber, state feedState) []*api.Relay {
+	if candidate.refuseRedirect {
+		return nil
+	}
+	const typicalRecordBytes = 1024
+	recordBytes := max(1, (state.addedBytes+typicalRecordBytes)/(state.addedRecords+1))
+	from := candidate.next.Load()
+	var holders []*api.Relay
+	for _, other := range a.relays {
+		if other != candidate && other.holdsPosition(from, recordBytes) && !slices.Contains(candidate.failedRelays, other.relay.Address) {
+			holders = append(holders, other.relay)
+		}
+	}
+	if len(holders) == 0 || (candidate.relay != nil && len(holders) < minFanOut) {
+		return nil
+	}
+	a.rotation++
+	start := a.rotation % len(holders)
+	return slices.Concat(holders[start:], holders[:start])[:min(len(holders), maxRedirectChoices)]
+}
+
+// admitSubscriber adds candidate to the feed and returns nil, or returns the relays to redirect it to.
+func (s *Server) admitSubscriber(feed *Feed, candidate *subscriber, state feedState) []*api.Relay {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	candidate.demand = feed.audience.bytesPerSecond
+	if candidate.from+catchUpLag < state.position {
+		candidate.demand = max(candidate.demand, s.budget*catchUpShare)
+	}
+	if s.demand+candidate.demand > s.budget && candidate.demand >= s.budget*minRedirectShare {
+		if relays := feed.audience.chooseRelays(candidate, state); relays != nil {
+			return relays
+		}
+	}
+	s.demand += candidate.demand
+	candidate.element = feed.audience.subscribers.PushBack(candidate)
+	if candidate.relay != nil {
+		feed.audience.relays = append(feed.audience.relays, candidate)
+	}
+	return nil
+}
+
+func (s *Server) removeSubscriber(feed *Feed, removed *subscriber) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeSubscriberLocked(feed, removed)
+}
+
+func (s *Server) removeSubscriberLocked(feed *Feed, removed *subscriber) {
+	if removed.element == nil {
+		return
+	}
+	feed.audience.subscribers.Remove(removed.element)
+	removed.element = nil
+	s.demand -= removed.demand
+	if removed.relay != nil {
+		feed.audience.relays = slices.DeleteFunc(feed.audience.relays, func(other *subscriber) bool { return other == removed })
+	}
+}
+
+// shedSubscribers brings the demand back to the budget after the load has risen.
+// It starts with the busiest feeds, and within a feed with the newest subscribers.
+func (s *Server) shedSubscribers(now time.Time) {
+	if s.demand <= s.budget*shedThreshold {
+		return
+	}
+	var feeds []*Feed
+	for feed := range s.feeds {
+		if len(feed.audience.relays) > 0 {
+			feeds = append(feeds, feed)
+		}
+	}
+	slices.SortFunc(feeds, func(a, b *Feed) int { return cmp.Compare(b.audience.bytesPerSecond, a.audience.bytesPerSecond) })
+	var shed []func()
+	for _, feed := range feeds {
+		state := feed.getState()
+		for element := feed.audience.subscribers.Back(); element != nil && s.demand > s.budget; {
+			candidate := element.Value.(*subscriber)
+			element = element.Prev()
+			if now.Sub(candidate.subscribedAt) < settleTime || candidate.demand < s.budget*minRedirectShare {
+				continue
+			}
+			if relays := feed.audience.chooseRelays(candidate, state); relays != nil {
+				s.removeSubscriberLocked(feed, candidate)
+				shed = append(shed, func() {
+					// Prefer the relays that remain over those shed after this subscriber.
+					if remaining := feed.audience.chooseRelays(candidate, state); remaining != nil {
+						relays = remaining
+					}
+					candidate.redirect <- relays
+				})
+			}
+		}
+	}
+	for _, sendRedirect := range shed {
+		sendRedirect()
+	}
+}

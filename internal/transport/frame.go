@@ -1,0 +1,226 @@
+// Package transport carries chainlog's traffic: TLS 1.3 with Ed25519 identities
+// on one port, where ALPN selects either HTTP (the Connect API) or a stream of
+// length-prefixed frames.
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+)
+
+// Protocol is the ALPN name of a framed stream. Its suffix is the wire version.
+type Protocol string
+
+// The framed streams.
+const (
+	ProtocolAppend Protocol = "chainlog-append/1"
+	ProtocolTail   Protocol = "chainlog-tail/1"
+	ProtocolPeer   Protocol = "chainlog-peer/1"
+)
+
+// FrameType tells what a frame's payload is.
+type FrameType uint8
+
+// The frame types of the append and tail streams; each payload is the protobuf
+// message of the same name. The peer stream defines its own, from FramePeerBase.
+const (
+	FrameError          FrameType = 1
+	FrameAppendRequest  FrameType = 2
+	FrameAppendResponse FrameType = 3
+	FrameTailRequest    FrameType = 4
+	FrameTailStatus     FrameType = 5
+	FrameTailRedirect   FrameType = 6
+	FramePage           FrameType = 7
+	FramePeerBase       FrameType = 32
+
+	// compressedFlag in the type byte marks a payload that is an S2 block.
+	compressedFlag FrameType = 0x80
+)
+
+const (
+	// FrameHeaderBytes is the size of a big-endian uint32 payload length and a type byte.
+	FrameHeaderBytes = 5
+	// MaxMessageBytes limits a frame's payload, compressed or not, and a Connect message.
+	MaxMessageBytes = 16 << 20
+
+	// maxRetainedBytes is the largest read buffer that a connection keeps between frames.
+	maxRetainedBytes = 2 << 20
+	// minGrowthBytes is the first step by which a read buffer grows toward a declared length.
+	minGrowthBytes = 64 << 10
+	// minCompressedBytes is the size below which compression saves too little to try.
+	minCompressedBytes = 512
+)
+
+// BeginFrame appends a frame header to buffer. Append the payload to the result,
+// then call EndFrame with the length that buffer had before this call.
+func BeginFrame(buffer []byte, frameType FrameType) []byte {
+	return append(buffer, 0, 0, 0, 0, byte(frameType))
+}
+
+// EndFrame completes the frame that starts at offset start and ends with buffer.
+func EndFrame(buffer []byte, start int) []byte {
+	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-FrameHeaderBytes))
+	return buffer
+}
+
+// AppendFrame appends message to buffer as one frame.
+func AppendFrame(buffer []byte, frameType FrameType, message proto.Message) ([]byte, error) {
+	framed, err := proto.MarshalOptions{}.MarshalAppend(BeginFrame(buffer, frameType), message)
+	if err != nil {
+		return buffer, fmt.Errorf("encode a frame of type %d: %w", frameType, err)
+	}
+	return EndFrame(framed, len(buffer)), nil
+}
+
+// CompressFrame returns the compressed form of one encoded frame, or frame
+// itself if compression saves less than an eighth. ReadFrame accepts both.
+func CompressFrame(frame []byte) []byte {
+	payload := frame[FrameHeaderBytes:]
+	if len(payload) < minCompressedBytes {
+		return frame
+	}
+	compressed := make([]byte, FrameHeaderBytes+s2.MaxEncodedLen(len(payload)))
+	BeginFrame(compressed[:0], FrameType(frame[FrameHeaderBytes-1])|compressedFlag)
+	length := len(s2.Encode(compressed[FrameHeaderBytes:], payload))
+	if length > len(payload)-len(payload)/8 {
+		return frame
+	}
+	return EndFrame(compressed[:FrameHeaderBytes+length], 0)
+}
+
+// Conn is a framed stream. One goroutine may read while any number write. Write
+// sends frames that are already encoded; put several in one call to share a system call.
+type Conn struct {
+	net.Conn
+	// Peer is the other end.
+	Peer Peer
+	// MaxFrameBytes limits the payloads that ReadFrame accepts.
+	MaxFrameBytes int
+
+	header       [FrameHeaderBytes]byte
+	payload      []byte
+	decompressed []byte
+}
+
+// NewConn returns a framed stream over conn that accepts frames up to MaxMessageBytes.
+func NewConn(conn net.Conn, peer Peer) *Conn {
+	return &Conn{Conn: conn, Peer: peer, MaxFrameBytes: MaxMessageBytes}
+}
+
+// ReadFrame returns the next frame, whose payload is valid until the next call.
+// An error frame is returned as an *entry.Error, and so is a malformed frame.
+// A stream that ends between frames gives io.EOF.
+func (c *Conn) ReadFrame() (FrameType, []byte, error) {
+	if cap(c.payload) > maxRetainedBytes || cap(c.decompressed) > maxRetainedBytes {
+		c.payload, c.decompressed = nil, nil
+	}
+	if _, err := io.ReadFull(c.Conn, c.header[:]); err != nil {
+		return 0, nil, err
+	}
+	length, frameType := int(binary.BigEndian.Uint32(c.header[:])), FrameType(c.header[4])
+	if err := c.checkLength(length); err != nil {
+		return 0, nil, err
+	}
+	payload, err := c.readPayload(length)
+	if err == nil && frameType&compressedFlag != 0 {
+		frameType &^= compressedFlag
+		payload, err = c.decompress(payload)
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	if frameType == FrameError {
+		var message api.Error
+		if err := DecodeFrame(payload, &message); err != nil {
+			return 0, nil, err
+		}
+		return 0, nil, DecodeError(&message)
+	}
+	return frameType, payload, nil
+}
+
+func (c *Conn) checkLength(length int) error {
+	if length > c.MaxFrameBytes {
+		return entry.Errorf(entry.CodeMalformedFrame, "frame payload of %d bytes exceeds the limit of %d bytes", length, c.MaxFrameBytes)
+	}
+	return nil
+}
+
+// readPayload grows the buffer as bytes arrive, so that a declared length alone reserves little memory.
+func (c *Conn) readPayload(length int) ([]byte, error) {
+	c.payload = c.payload[:0]
+	for start := 0; start < length; start = len(c.payload) {
+		end := min(length, max(cap(c.payload), 2*start, minGrowthBytes))
+		c.payload = slices.Grow(c.payload, end-start)[:end]
+		if _, err := io.ReadFull(c.Conn, c.payload[start:]); err != nil {
+			if err == io.EOF {
+				err = io.ErrUnexpectedEOF
+			}
+			return nil, err
+		}
+	}
+	return c.payload, nil
+}
+
+func (c *Conn) decompress(block []byte) ([]byte, error) {
+	length, err := s2.DecodedLen(block)
+	if err == nil {
+		if err := c.checkLength(length); err != nil {
+			return nil, err
+		}
+		c.decompressed, err = s2.Decode(c.decompressed[:cap(c.decompressed)], block)
+	}
+	if err != nil {
+		return nil, entry.Errorf(entry.CodeMalformedFrame, "compressed frame payload of %d bytes does not decode: %v", len(block), err)
+	}
+	return c.decompressed, nil
+}
+
+// DecodeFrame decodes a frame's payload into message, which keeps no reference to it.
+func DecodeFrame(payload []byte, message proto.Message) error {
+	if err := proto.Unmarshal(payload, message); err != nil {
+		return entry.Errorf(entry.CodeMalformedFrame, "frame payload is not a valid %s: %v", message.ProtoReflect().Descriptor().Name(), err)
+	}
+	return nil
+}
+
+// ReadMessage reads one frame, which must have the expected type, into message.
+func (c *Conn) ReadMessage(expected FrameType, message proto.Message) error {
+	frameType, payload, err := c.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frameType != expected {
+		return entry.Errorf(entry.CodeMalformedFrame, "received a frame of type %d, expected type %d", frameType, expected)
+	}
+	return DecodeFrame(payload, message)
+}
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// WriteMessage sends message as one frame.
+func (c *Conn) WriteMessage(frameType FrameType, message proto.Message) error {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	var err error
+	if *buffer, err = AppendFrame((*buffer)[:0], frameType, message); err != nil {
+		return err
+	}
+	_, err = c.Write(*buffer)
+	return err
+}
+
+// WriteError sends err as an error frame, which ends the stream for the reader.
+func (c *Conn) WriteError(err error) error {
+	return c.WriteMessage(FrameError, EncodeError(err))
+}
