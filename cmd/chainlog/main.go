@@ -1,0 +1,41 @@
+// Command chainlog runs, uses, operates and audits a sharded, tamper-evident commit log.
+package main
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal cancels ctx. Restoring the default action lets a second one end the process.
+	context.AfterFunc(ctx, stop)
+	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}
+
+// runCommandLine executes one command and returns its exit code.
+func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	app := &application{stdin: stdin, stdout: bufio.NewWriterSize(stdout, outputBufferBytes), stderr: stderr}
+
+	root := newRootCommand(app)
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	command, err := root.ExecuteContextC(ctx)
+	if err != nil && !app.hasStarted {
+		// Cobra failed before the command's RunE, so the arguments or flags are invalid.
+		err = newUsageError("%v; see '%s --help'", err, command.CommandPath())
+		app.isJSON = app.isJSON || hasJSONFlag(arguments)
+	}
+	if flushErr := app.flushOutput(); err == nil {
+		err = flushErr
+	}
+	if err != nil {
+		app.printError(err)
+	}
+	return getExitCode(err)
+}
