@@ -77,3 +77,15 @@ func DecodeFrontier(data []byte) (Frontier, error) {
 	}
 	return frontier, nil
 }
+
+// GetLastSubtree returns the hash of the largest complete subtree that ends at the last leaf.
+func (f *Frontier) GetLastSubtree() entry.Hash { return f.subtrees[bits.TrailingZeros64(f.size)] }
+
+// AppendLastSubtree repeats an Append that was made on an equal frontier, without hashing. hash is
+// that frontier's GetLastSubtree after the Append.
+func (f *Frontier) AppendLastSubtree(hash entry.Hash) {
+	f.size++
+	level := bits.TrailingZeros64(f.size)
+	clear(f.subtrees[:level])
+	f.subtrees[level] = hash
+}

@@ -1,0 +1,172 @@
+// Package authority holds a shard's grants and sequence numbers, and decides whether they
+// authorize an entry. It performs no I/O and verifies no signatures.
+package authority
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Limits that bound the size of a shard's state.
+const (
+	MaxGrants    = 1 << 20 // unpruned grants, counting the root keys as one
+	MaxRotations = 4096    // rotations of one grant; the root keys have no limit
+)
+
+// Stream is the last accepted entry of one of a grant's streams.
+type Stream struct {
+	Number       uint8  `json:"number"`
+	Session      uint32 `json:"session"`
+	LastSequence uint64 `json:"last_sequence"`
+}
+
+// Grant is a grant, or the root keys, with its streams.
+type Grant struct {
+	entry.GrantState
+	// Streams has the used streams in ascending order of number.
+	Streams []Stream `json:"streams,omitempty"`
+}
+
+func (g *Grant) findStream(number uint8) (int, bool) {
+	return slices.BinarySearchFunc(g.Streams, number, func(stream Stream, number uint8) int {
+		return cmp.Compare(stream.Number, number)
+	})
+}
+
+// GetStream returns a stream's state. An unused stream has LastSequence 0.
+func (g *Grant) GetStream(number uint8) Stream {
+	if index, found := g.findStream(number); found {
+		return g.Streams[index]
+	}
+	return Stream{Number: number}
+}
+
+// Clone returns a copy that later entries do not change.
+func (g *Grant) Clone() Grant {
+	clone := *g
+	clone.Rotations, clone.Streams = slices.Clip(g.Rotations), slices.Clone(g.Streams)
+	return clone
+}
+
+// State is a shard's authority after some position. It is not safe for concurrent use.
+//
+// Revocation marks every descendant at once and a child never outlives its parent, so judging an
+// entry needs only its own grant, never the delegation chain.
+type State struct {
+	grants   map[uint64]*Grant
+	children map[uint64][]*Grant // by parent position
+	byKey    map[entry.PublicKey][]*Grant
+}
+
+// NewState returns the state before the genesis, which has no grants.
+func NewState() *State {
+	return &State{grants: map[uint64]*Grant{}, children: map[uint64][]*Grant{}, byKey: map[entry.PublicKey][]*Grant{}}
+}
+
+// GetGrant returns the grant at position, or nil. The result changes with the state.
+func (s *State) GetGrant(position uint64) *Grant { return s.grants[position] }
+
+// ListGrants returns all unpruned grants in ascending order of position, the root keys first.
+func (s *State) ListGrants() []*Grant { return sortByPosition(slices.Collect(maps.Values(s.grants))) }
+
+// ListGrantsOf returns the unpruned grants that key holds, in ascending order of position.
+func (s *State) ListGrantsOf(key entry.PublicKey) []*Grant {
+	return sortByPosition(slices.Clone(s.byKey[key]))
+}
+
+func sortByPosition(grants []*Grant) []*Grant {
+	slices.SortFunc(grants, func(a, b *Grant) int { return cmp.Compare(a.Position, b.Position) })
+	return grants
+}
+
+// HasPermission reports whether key holds a grant with permission that is live at timestamp.
+func (s *State) HasPermission(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
+	return slices.ContainsFunc(s.byKey[key], func(grant *Grant) bool {
+		return grant.IsLive(timestamp) && grant.Permissions.Contains(permission)
+	})
+}
+
+// ApplyGenesis adds the root keys and the creator's grant, from a genesis that passed CheckGenesis.
+func (s *State) ApplyGenesis(genesis *entry.Genesis) {
+	s.addGrant(&Grant{GrantState: entry.NewRootState(genesis.Roots)})
+	s.addGrant(&Grant{GrantState: entry.GrantState{Position: entry.GenesisPosition, Grant: genesis.Creator}})
+}
+
+// Apply records the effects of an entry at position that grant authorizes.
+func (s *State) Apply(grant *Grant, e *entry.Entry, position uint64) {
+	stream := Stream{Number: e.Stream, Session: e.Session, LastSequence: e.Sequence}
+	if index, found := grant.findStream(e.Stream); found {
+		grant.Streams[index] = stream
+	} else {
+		grant.Streams = slices.Insert(grant.Streams, index, stream)
+	}
+	switch e.Kind {
+	case entry.KindGrant:
+		s.addGrant(&Grant{GrantState: entry.GrantState{Position: position, Parent: grant.Position, Grant: *e.NewGrant}})
+	case entry.KindRevoke:
+		s.revokeSubtree(s.grants[e.Revoke.Grant], position)
+	case entry.KindRotate:
+		s.rotateKey(s.grants[e.Rotate.Grant], e.Rotate, position)
+	}
+}
+
+func (s *State) addGrant(grant *Grant) {
+	s.grants[grant.Position] = grant
+	if grant.Position != entry.RootGrant {
+		s.children[grant.Parent] = append(s.children[grant.Parent], grant)
+		s.byKey[grant.PublicKey] = append(s.byKey[grant.PublicKey], grant)
+	}
+}
+
+func (s *State) revokeSubtree(grant *Grant, position uint64) {
+	if grant.RevokedAt != 0 {
+		return
+	}
+	grant.RevokedAt = position
+	for _, child := range s.children[grant.Position] {
+		s.revokeSubtree(child, position)
+	}
+}
+
+func (s *State) rotateKey(grant *Grant, rotate *entry.Rotate, position uint64) {
+	grant.Rotations = append(grant.Rotations, position)
+	if grant.Position == entry.RootGrant {
+		grant.Roots = rotate.Roots
+		return
+	}
+	held := slices.DeleteFunc(s.byKey[grant.PublicKey], func(other *Grant) bool { return other == grant })
+	if s.byKey[grant.PublicKey] = held; len(held) == 0 {
+		delete(s.byKey, grant.PublicKey)
+	}
+	grant.PublicKey = rotate.PublicKey
+	s.byKey[grant.PublicKey] = append(s.byKey[grant.PublicKey], grant)
+}
+
+// PruneGrants removes the grants that are not live at timestamp, that of the checkpoint which has
+// just recorded them.
+func (s *State) PruneGrants(timestamp int64) {
+	grants := s.ListGrants()
+	liveGrants := slices.DeleteFunc(grants, func(grant *Grant) bool { return !grant.IsLive(timestamp) })
+	if len(liveGrants) == len(grants) {
+		return
+	}
+	*s = *NewState()
+	for _, grant := range liveGrants {
+		s.addGrant(grant)
+	}
+}
+
+// ListPath returns the grant at position followed by its ancestors, ending with the root keys. It
+// returns nil for an unknown grant.
+func (s *State) ListPath(position uint64) []*Grant {
+	var path []*Grant
+	for grant := s.grants[position]; grant != nil; grant = s.grants[grant.Parent] {
+		if path = append(path, grant); grant.Position == entry.RootGrant {
+			break
+		}
+	}
+	return path
+}

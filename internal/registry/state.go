@@ -1,0 +1,197 @@
+// Package registry holds the configuration that a country's registry shard defines: nodes, shards
+// and their replica sets, certificate authorities, witnesses and the network allowlist. It
+// performs no I/O.
+package registry
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// ReplicaSet is a group of nodes whose majority may sign a shard's heads for a range of sizes.
+type ReplicaSet struct {
+	// Index is the set's index in Shard.ReplicaSets.
+	Index uint32   `json:"index"`
+	Nodes []uint16 `json:"nodes"`
+	// StartPosition and EndPosition are inclusive. EndPosition is 0 while the set is open.
+	StartPosition uint64 `json:"start_position"`
+	EndPosition   uint64 `json:"end_position,omitempty"`
+}
+
+// IsOpen reports whether the set has no end position.
+func (r ReplicaSet) IsOpen() bool { return r.EndPosition == 0 }
+
+// Covers reports whether the set may sign a head of the given size.
+func (r ReplicaSet) Covers(size uint64) bool {
+	return size >= r.StartPosition && (r.IsOpen() || size <= r.EndPosition)
+}
+
+// Shard is a registered shard. The registry lists itself too.
+type Shard struct {
+	Name entry.ShardName
+	ID   entry.Hash
+	// Origin is the first line of the shard's heads.
+	Origin string
+	// Genesis is the encoded entry at position 1.
+	Genesis []byte
+	// ReplicaSets are in the order in which they were added.
+	ReplicaSets []ReplicaSet
+}
+
+// ListOpenSets returns the one or two open replica sets, the older first.
+func (s Shard) ListOpenSets() []ReplicaSet {
+	return slices.DeleteFunc(slices.Clone(s.ReplicaSets), func(set ReplicaSet) bool { return !set.IsOpen() })
+}
+
+// HasReplicaOn reports whether the node is in an open replica set.
+func (s Shard) HasReplicaOn(nodeNumber uint16) bool {
+	return slices.ContainsFunc(s.ReplicaSets, func(set ReplicaSet) bool {
+		return set.IsOpen() && slices.Contains(set.Nodes, nodeNumber)
+	})
+}
+
+// State is a registry's configuration after some position. It is immutable, so it is safe for
+// concurrent use, and callers must not modify the slices that they get from it.
+type State struct {
+	name     entry.ShardName
+	position uint64
+	nodes    map[uint16]entry.Node
+	// removedKeys keeps old heads verifiable and node numbers unique.
+	removedKeys  map[uint16]entry.PublicKey
+	shards       map[entry.ShardName]Shard
+	certificates [][]byte
+	witnesses    map[string]entry.Witness
+	networks     []netip.Prefix
+}
+
+// GetName returns the registry shard's name.
+func (s *State) GetName() entry.ShardName { return s.name }
+
+// GetCountry returns the country code.
+func (s *State) GetCountry() string { return s.name.GetCountry() }
+
+// GetPosition returns the position of the entry that produced this state.
+func (s *State) GetPosition() uint64 { return s.position }
+
+// GetNode returns the node with number, unless it was removed.
+func (s *State) GetNode(number uint16) (entry.Node, bool) {
+	node, found := s.nodes[number]
+	return node, found
+}
+
+// FindNodeByName returns the current node with name.
+func (s *State) FindNodeByName(name string) (entry.Node, bool) {
+	return s.findNode(func(node entry.Node) bool { return node.Name == name })
+}
+
+// FindNodeByKey returns the current node with key.
+func (s *State) FindNodeByKey(key entry.PublicKey) (entry.Node, bool) {
+	return s.findNode(func(node entry.Node) bool { return node.PublicKey == key })
+}
+
+func (s *State) findNode(matches func(entry.Node) bool) (entry.Node, bool) {
+	for _, node := range s.nodes {
+		if matches(node) {
+			return node, true
+		}
+	}
+	return entry.Node{}, false
+}
+
+// ListNodes returns the current nodes in ascending order of number.
+func (s *State) ListNodes() []entry.Node { return listSortedValues(s.nodes) }
+
+// GetNextNodeNumber returns one more than the highest node number ever used.
+func (s *State) GetNextNodeNumber() uint16 {
+	highest := uint16(0)
+	for number := range s.nodes {
+		highest = max(highest, number)
+	}
+	for number := range s.removedKeys {
+		highest = max(highest, number)
+	}
+	return highest + 1
+}
+
+// GetShard returns the shard with name.
+func (s *State) GetShard(name entry.ShardName) (Shard, bool) {
+	shard, found := s.shards[name]
+	return shard, found
+}
+
+// ListShards returns all shards, the registry included, in ascending order of name.
+func (s *State) ListShards() []Shard { return listSortedValues(s.shards) }
+
+// ListReplicaNodes returns the nodes of the shard's open replica sets in ascending order of number.
+func (s *State) ListReplicaNodes(name entry.ShardName) []entry.Node {
+	return slices.DeleteFunc(s.ListNodes(), func(node entry.Node) bool { return !s.shards[name].HasReplicaOn(node.Number) })
+}
+
+// ListReplicaKeys returns the keys of a set's nodes, removed ones included, in the set's order.
+func (s *State) ListReplicaKeys(set ReplicaSet) []entry.PublicKey {
+	keys := make([]entry.PublicKey, len(set.Nodes))
+	for i, number := range set.Nodes {
+		if node, found := s.nodes[number]; found {
+			keys[i] = node.PublicKey
+		} else {
+			keys[i] = s.removedKeys[number]
+		}
+	}
+	return keys
+}
+
+// ListCAs returns the DER certificates of the authorities that issue node certificates.
+func (s *State) ListCAs() [][]byte { return s.certificates }
+
+// ListWitnesses returns the witnesses in ascending order of name.
+func (s *State) ListWitnesses() []entry.Witness { return listSortedValues(s.witnesses) }
+
+// ListNetworks returns the network allowlist. An empty list allows every address.
+func (s *State) ListNetworks() []netip.Prefix { return s.networks }
+
+// AllowsAddress reports whether records may be served to address.
+func (s *State) AllowsAddress(address netip.Addr) bool {
+	address = address.Unmap().WithZone("")
+	return len(s.networks) == 0 || slices.ContainsFunc(s.networks, func(network netip.Prefix) bool { return network.Contains(address) })
+}
+
+// VerifyHead checks that head belongs to the named shard, and that a majority of a replica set
+// that covers its size signed it.
+func (s *State) VerifyHead(name entry.ShardName, head proof.Head) error {
+	shard, found := s.shards[name]
+	if !found {
+		return entry.Errorf(entry.CodeUnknownShard, "registry %s has no shard %s", s.name, name)
+	}
+	if head.Origin != shard.Origin {
+		return entry.Errorf(entry.CodeInvalidHead, "head has origin %.200q, expected %q", head.Origin, shard.Origin)
+	}
+	var newestSetErr error
+	for _, set := range slices.Backward(shard.ReplicaSets) {
+		if !set.Covers(head.Size) {
+			continue
+		}
+		err := proof.VerifyHead(head, s.ListReplicaKeys(set))
+		if err == nil {
+			return nil
+		}
+		if newestSetErr == nil {
+			newestSetErr = err
+		}
+	}
+	if newestSetErr == nil {
+		return entry.Errorf(entry.CodeInvalidHead, "no replica set of %s covers a head of size %d", name, head.Size)
+	}
+	return newestSetErr
+}
+
+func listSortedValues[K ~string | ~uint16, V any](values map[K]V) []V {
+	list := make([]V, 0, len(values))
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		list = append(list, values[key])
+	}
+	return list
+}

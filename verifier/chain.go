@@ -1,0 +1,98 @@
+package verifier
+
+import (
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// Chain is the part of the verifier state that heads commit to: the last chain hash and the Merkle
+// frontier. Assignment copies it. A consumer extends a copy to match a page against its head
+// before it applies anything.
+type Chain struct {
+	chainHash entry.Hash
+	frontier  proof.Frontier
+}
+
+// chainLink is the result of Chain.Append, which Verifier.Apply reuses if its inputs are the same.
+type chainLink struct {
+	isSet       bool
+	timestamp   int64
+	previous    entry.Hash
+	chainHash   entry.Hash
+	lastSubtree entry.Hash
+}
+
+// GetPosition returns the last position, or 0 before the genesis.
+func (c *Chain) GetPosition() uint64 { return c.frontier.GetSize() }
+
+// GetChainHash returns the chain hash at the last position, or the shard ID before the genesis.
+func (c *Chain) GetChainHash() entry.Hash { return c.chainHash }
+
+// GetFrontier returns a copy of the Merkle frontier.
+func (c *Chain) GetFrontier() proof.Frontier { return c.frontier }
+
+// ComputeRoot returns the Merkle root at the last position.
+func (c *Chain) ComputeRoot() entry.Hash { return c.frontier.ComputeRoot() }
+
+// Append extends the chain by one entry and returns its chain hash. It stores its results in
+// prepared, so that Verifier.Apply does not hash again.
+func (c *Chain) Append(prepared *Prepared, timestamp int64) entry.Hash {
+	previous := c.chainHash
+	c.extend(prepared, timestamp)
+	prepared.link = chainLink{isSet: true, timestamp: timestamp, previous: previous, chainHash: c.chainHash, lastSubtree: c.frontier.GetLastSubtree()}
+	return c.chainHash
+}
+
+func (c *Chain) extend(prepared *Prepared, timestamp int64) {
+	if link := &prepared.link; link.isSet && link.timestamp == timestamp && link.previous == c.chainHash {
+		c.chainHash = link.chainHash
+		c.frontier.AppendLastSubtree(link.lastSubtree)
+		return
+	}
+	c.chainHash = entry.ComputeChainHash(c.chainHash, c.GetPosition()+1, timestamp, prepared.Digest, prepared.Entry.Signatures)
+	c.frontier.Append(c.chainHash)
+}
+
+// CheckHead checks that the chain is a prefix of head's tree, whose signatures the caller has
+// verified. consistencyPath leads from the chain's position to head.Size, and is empty if they are
+// equal.
+func (c *Chain) CheckHead(head proof.Head, consistencyPath []entry.Hash) error {
+	if proof.CheckConsistency(consistencyPath, c.GetPosition(), c.ComputeRoot(), head.Size, head.Root) != nil {
+		return entry.Errorf(entry.CodeChainMismatch, "records up to position %d do not match the signed head of size %d", c.GetPosition(), head.Size)
+	}
+	return nil
+}
+
+// ProvedRecord is a record with the proof that ties it to a head.
+type ProvedRecord struct {
+	entry.Record
+	// PreviousChainHash is the chain hash at the position before, or the shard ID at position 1.
+	PreviousChainHash entry.Hash   `json:"previous_chain_hash"`
+	InclusionPath     []entry.Hash `json:"inclusion_path"`
+}
+
+// CheckInclusion checks that the record, prepared from r.Data, is at its position in head's tree,
+// and returns its chain hash. It ignores prepared.Err.
+func (r *ProvedRecord) CheckInclusion(prepared *Prepared, head proof.Head) (entry.Hash, error) {
+	chainHash := entry.ComputeChainHash(r.PreviousChainHash, r.Position, r.Timestamp, prepared.Digest, prepared.Entry.Signatures)
+	return chainHash, proof.CheckInclusion(r.InclusionPath, r.Position, chainHash, head.Size, head.Root)
+}
+
+// VerifyRecord checks that one record is in head's tree, decodes and has valid signatures. It
+// returns the entry and its chain hash. The caller verifies head's signatures. It does not check
+// the signer's authority: see TraceAuthority.
+func VerifyRecord(shardID entry.Hash, record ProvedRecord, head proof.Head) (*Prepared, entry.Hash, error) {
+	prepared := &Prepare(shardID, [][]byte{record.Data})[0]
+	chainHash, err := record.CheckInclusion(prepared, head)
+	if err != nil {
+		return nil, entry.Hash{}, err
+	}
+	if prepared.Err != nil {
+		return nil, entry.Hash{}, newRejectionError(record.Position, prepared.Err)
+	}
+	return prepared, chainHash, nil
+}
+
+func newRejectionError(position uint64, reason *entry.Error) error {
+	return entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: %v", position, reason)
+}

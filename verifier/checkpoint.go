@@ -1,0 +1,68 @@
+package verifier
+
+import (
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// A checkpoint is due after this many entries, or this long after the first event or tombstone
+// that no checkpoint covers. Validity does not depend on either: a checkpoint may come at any time.
+const (
+	CheckpointEntryCount = 1 << 20
+	CheckpointInterval   = 10 * time.Minute
+)
+
+type checkpointContent struct {
+	state      []byte
+	checkpoint entry.Checkpoint
+}
+
+func (v *Verifier) getNextCheckpoint() *checkpointContent {
+	if v.nextCheckpoint == nil {
+		state := v.EncodeState()
+		tree, grants := v.authority.BuildTree()
+		// The tree is in memory and has this size, so no read fails.
+		grantsRoot, _ := proof.ComputeRoot(uint64(len(grants)), tree.ReadSubtree)
+		v.nextCheckpoint = &checkpointContent{
+			state:      state,
+			checkpoint: entry.Checkpoint{StateHash: entry.ComputeStateHash(state), GrantCount: uint64(len(grants)), GrantsRoot: grantsRoot},
+		}
+	}
+	return v.nextCheckpoint
+}
+
+// BuildCheckpoint returns the checkpoint entry that is valid at the next position, ready for Apply.
+func (v *Verifier) BuildCheckpoint() *Prepared {
+	built := entry.Entry{Kind: entry.KindCheckpoint, Checkpoint: new(v.getNextCheckpoint().checkpoint)}
+	return &Prepared{Data: built.Encode(), Entry: built, Digest: built.ComputeDigest(v.shardID)}
+}
+
+// IsCheckpointDue reports whether replicas should append a checkpoint at timestamp.
+func (v *Verifier) IsCheckpointDue(timestamp int64) bool {
+	return v.GetPosition()-v.lastCheckpointPosition >= CheckpointEntryCount ||
+		(v.pendingSince != 0 && timestamp-v.pendingSince >= CheckpointInterval.Microseconds())
+}
+
+// GetLastCheckpointPosition returns the position of the last accepted checkpoint, or 0.
+func (v *Verifier) GetLastCheckpointPosition() uint64 { return v.lastCheckpointPosition }
+
+// GetCheckpointCount returns the number of accepted checkpoints since the genesis.
+func (v *Verifier) GetCheckpointCount() uint64 { return v.checkpointCount }
+
+// RestoreAtCheckpoint returns the verifier after the checkpoint record, given the encoded state
+// before it. It checks that the two match and belong to shardID. The caller still has to match the
+// verifier's chain to a signed head.
+func RestoreAtCheckpoint(shardID entry.Hash, state []byte, record entry.Record) (*Verifier, error) {
+	restored, err := Restore(state)
+	if err != nil {
+		return nil, err
+	}
+	prepared := &Prepare(shardID, [][]byte{record.Data})[0]
+	if restored.shardID != shardID || restored.GetPosition()+1 != record.Position ||
+		prepared.Entry.Kind != entry.KindCheckpoint || restored.Apply(prepared, record.Timestamp).Err != nil {
+		return nil, entry.Errorf(entry.CodeInvalidState, "verifier state does not match a checkpoint at position %d of shard %s", record.Position, shardID)
+	}
+	return restored, nil
+}

@@ -1,0 +1,125 @@
+package verifier
+
+import (
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/authority"
+)
+
+// Grant is a grant, or the root keys, with the state of its streams. The next sequence number of a
+// stream is GetStream(number).LastSequence+1.
+type Grant = authority.Grant
+
+// Stream is the last accepted entry of one of a grant's streams.
+type Stream = authority.Stream
+
+// GetGrant returns a copy of the unpruned grant at position, or of the root keys for RootGrant.
+func (v *Verifier) GetGrant(position uint64) (Grant, bool) {
+	grant := v.authority.GetGrant(position)
+	if grant == nil {
+		return Grant{}, false
+	}
+	return grant.Clone(), true
+}
+
+// GetStream returns the state of one stream of an unpruned grant, without allocating.
+func (v *Verifier) GetStream(grantPosition uint64, number uint8) (Stream, bool) {
+	grant := v.authority.GetGrant(grantPosition)
+	if grant == nil {
+		return Stream{}, false
+	}
+	return grant.GetStream(number), true
+}
+
+// ListGrants returns copies of all unpruned grants, dead ones included, in ascending order of
+// position. The first is the root keys.
+func (v *Verifier) ListGrants() []Grant { return cloneGrants(v.authority.ListGrants()) }
+
+// ListGrantsOf is ListGrants for the grants that key holds. A root key holds none as such.
+func (v *Verifier) ListGrantsOf(key entry.PublicKey) []Grant {
+	return cloneGrants(v.authority.ListGrantsOf(key))
+}
+
+func cloneGrants(grants []*Grant) []Grant {
+	clones := make([]Grant, len(grants))
+	for i, grant := range grants {
+		clones[i] = grant.Clone()
+	}
+	return clones
+}
+
+// HasPermission reports whether key holds a live grant with permission. It judges expiry at the
+// later of timestamp and the shard's own, so a caller passes its clock to have grants expire in a
+// shard that is idle.
+func (v *Verifier) HasPermission(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
+	return v.authority.HasPermission(key, permission, max(timestamp, v.timestamp))
+}
+
+// ListAuthorityPositions returns, in ascending order, the positions of the records that
+// TraceAuthority needs for an entry at entryPosition under the grant at grantPosition: the genesis,
+// the grant and its ancestors, and their earlier rotations. It returns nil for an unknown grant.
+func (v *Verifier) ListAuthorityPositions(grantPosition, entryPosition uint64) []uint64 {
+	var positions []uint64
+	for _, grant := range v.authority.ListPath(grantPosition) {
+		positions = append(positions, max(grant.Position, entry.GenesisPosition))
+		earlierCount, _ := slices.BinarySearch(grant.Rotations, entryPosition)
+		positions = append(positions, grant.Rotations[:earlierCount]...)
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// TraceAuthority checks by signatures alone that the signers of record derive their authority for
+// it from the shard's genesis, through authorityRecords (see ListAuthorityPositions). No verifier
+// state takes part, so a grant that was forged into a checkpoint fails. It returns the record's
+// grant and its ancestors as they were at the record, ending with the root keys.
+//
+// It cannot see a revocation or a rotation that is not in authorityRecords.
+func TraceAuthority(shardID entry.Hash, authorityRecords []entry.Record, record entry.Record) ([]entry.GrantState, error) {
+	records := append(slices.Clip(authorityRecords), record)
+	prepared := PrepareRecords(shardID, records)
+	tracer := New(shardID)
+	if records[0].Position != entry.GenesisPosition {
+		return nil, entry.Errorf(entry.CodeInvalidProof, "authority records start at position %d, not at the genesis", records[0].Position)
+	}
+	if verdict := tracer.Apply(&prepared[0], records[0].Timestamp); verdict.Err != nil {
+		return nil, newRejectionError(entry.GenesisPosition, verdict.Err)
+	}
+	state := tracer.authority
+	path := state.ListPath(entry.GenesisPosition)
+	for i := 1; i < len(records); i++ {
+		position, e := records[i].Position, &prepared[i].Entry
+		isLast := i == len(records)-1
+		if position <= records[i-1].Position || (!isLast && e.Kind != entry.KindGrant && e.Kind != entry.KindRotate) {
+			return nil, entry.Errorf(entry.CodeInvalidProof, "authority record at position %d is out of order, or neither a grant nor a rotation", position)
+		}
+		grant, err := authorizeUnsequenced(state, &prepared[i], records[i])
+		if err != nil {
+			return nil, newRejectionError(position, err)
+		}
+		if isLast {
+			path = state.ListPath(grant.Position)
+		} else {
+			state.Apply(grant, e, position)
+		}
+	}
+	states := make([]entry.GrantState, len(path))
+	for i, grant := range path {
+		states[i] = grant.GrantState
+	}
+	return states, nil
+}
+
+// authorizeUnsequenced judges a record without its sequence number, which a subset of the log
+// cannot confirm.
+func authorizeUnsequenced(state *authority.State, prepared *Prepared, record entry.Record) (*Grant, *entry.Error) {
+	if prepared.Err != nil {
+		return nil, prepared.Err
+	}
+	grant, err := state.Authenticate(&prepared.Entry, record.Timestamp)
+	if err != nil {
+		return nil, err
+	}
+	return grant, state.CheckAction(grant, &prepared.Entry, record.Position, record.Timestamp)
+}

@@ -1,0 +1,152 @@
+package verifier
+
+import (
+	"runtime"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/signature"
+)
+
+const (
+	// minEntriesPerWorker keeps each core's signature batch large enough to be efficient.
+	minEntriesPerWorker = 128
+	// maxEntriesPerBatch bounds a signature batch's memory, and the cost of one bad signature.
+	maxEntriesPerBatch = 1024
+)
+
+// Prepared is an entry after the checks that need no state: decoding, hashing and signatures.
+type Prepared struct {
+	// Data is the encoded entry. The events' keys and payloads alias it.
+	Data []byte
+	// Entry has its events' key hashes and commitments set. It is zero if Data does not decode.
+	Entry  entry.Entry
+	Digest entry.Hash
+	// Err is nil, or has CodeMalformedEntry, CodeEntryTooLarge or CodeInvalidSignature.
+	Err *entry.Error
+
+	link chainLink
+}
+
+// Prepare runs the stateless checks on encoded entries of a shard, and splits a large batch over
+// the cores. It is safe for concurrent use. No result depends on the other entries of the batch.
+func Prepare(shardID entry.Hash, data [][]byte) []Prepared {
+	prepared := make([]Prepared, len(data))
+	for i := range data {
+		prepared[i].Data = data[i]
+	}
+	prepareInParallel(shardID, prepared)
+	return prepared
+}
+
+// PrepareRecords is Prepare for the records' data.
+func PrepareRecords(shardID entry.Hash, records []entry.Record) []Prepared {
+	prepared := make([]Prepared, len(records))
+	for i := range records {
+		prepared[i].Data = records[i].Data
+	}
+	prepareInParallel(shardID, prepared)
+	return prepared
+}
+
+func prepareInParallel(shardID entry.Hash, prepared []Prepared) {
+	workerCount := len(prepared) / minEntriesPerWorker
+	if workerCount > 1 {
+		workerCount = min(workerCount, runtime.GOMAXPROCS(0))
+	}
+	if workerCount <= 1 {
+		PrepareInPlace(shardID, prepared)
+		return
+	}
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		share := prepared[worker*len(prepared)/workerCount : (worker+1)*len(prepared)/workerCount]
+		workers.Go(func() { PrepareInPlace(shardID, share) })
+	}
+	workers.Wait()
+}
+
+// PrepareInPlace is Prepare on the calling goroutine, for elements whose Data is set. It
+// overwrites their other fields and reuses their memory, so a caller that recycles the slice
+// allocates almost nothing.
+func PrepareInPlace(shardID entry.Hash, prepared []Prepared) {
+	batch := signatureBatches.Get().(*signatureBatch)
+	defer signatureBatches.Put(batch)
+	for len(prepared) > 0 {
+		// Equal parts avoid a last batch that is too small to be efficient.
+		batchCount := (len(prepared) + maxEntriesPerBatch - 1) / maxEntriesPerBatch
+		count := len(prepared) / batchCount
+		decodeAll(shardID, prepared[:count])
+		batch.verify(prepared[:count])
+		prepared = prepared[count:]
+	}
+}
+
+func decodeAll(shardID entry.Hash, prepared []Prepared) {
+	// Most entries have one event and one signature, so two allocations serve the whole batch.
+	var events []entry.Event
+	var signatures []entry.Signature
+	for i := range prepared {
+		p := &prepared[i]
+		if cap(p.Entry.Signatures) == 0 {
+			if events == nil {
+				events, signatures = make([]entry.Event, len(prepared)), make([]entry.Signature, len(prepared))
+			}
+			p.Entry.Events, p.Entry.Signatures = events[i:i:i+1], signatures[i:i:i+1]
+		}
+		p.link, p.Err = chainLink{}, nil
+		if err := entry.DecodeInto(&p.Entry, p.Data); err != nil {
+			p.Entry, p.Digest, p.Err = entry.Entry{}, entry.ComputeMalformedDigest(p.Data), entry.AsError(err)
+		} else {
+			p.Digest = p.Entry.ComputeDigest(shardID)
+		}
+	}
+}
+
+// signatureBatch holds the reusable buffers of one batch verification.
+type signatureBatch struct {
+	items []signature.Item
+	valid []bool
+}
+
+var signatureBatches = sync.Pool{New: func() any { return new(signatureBatch) }}
+
+func (b *signatureBatch) verify(prepared []Prepared) {
+	b.items, b.valid = b.items[:0], b.valid[:0]
+	for i := range prepared {
+		p := &prepared[i]
+		for j := range p.Entry.Signatures {
+			signed := &p.Entry.Signatures[j]
+			b.items = append(b.items, signature.Item{PublicKey: (*[32]byte)(&signed.PublicKey), Message: p.Digest[:], Signature: &signed.Value})
+			b.valid = append(b.valid, false)
+		}
+	}
+	signature.VerifyBatch(b.items, b.valid)
+	clear(b.items) // The pool must not keep entries reachable.
+	itemIndex := 0
+	for i := range prepared {
+		p := &prepared[i]
+		for j := range p.Entry.Signatures {
+			if !b.valid[itemIndex] && p.Err == nil {
+				p.Err = entry.Errorf(entry.CodeInvalidSignature,
+					"signature by key %s does not match digest %s: the entry was altered or signed for another shard",
+					p.Entry.Signatures[j].PublicKey, p.Digest)
+			}
+			itemIndex++
+		}
+	}
+}
+
+// CheckSubmission returns the reason, if one needs no state, for which a replica must refuse the
+// entry from a client: p.Err, a stub, or the checkpoint kind.
+func (p *Prepared) CheckSubmission() *entry.Error {
+	switch {
+	case p.Err != nil:
+		return p.Err
+	case p.Entry.Kind == entry.KindCheckpoint:
+		return entry.Errorf(entry.CodeNotSubmittable, "only replicas write checkpoint entries")
+	case p.Entry.HasStubs():
+		return entry.Errorf(entry.CodeNotSubmittable, "entry has a stub: submit every event with its body")
+	}
+	return nil
+}
