@@ -21,6 +21,9 @@ import (
 	"slices"
 	"time"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // MaxDocumentBytes is the size of the largest document that ReadDocument accepts.
@@ -44,14 +47,14 @@ type Document struct {
 // ReadDocument reads and validates an EPCISDocument or an EPCISQueryDocument in UTF-8 JSON. An
 // error names the line or the event that is invalid.
 func ReadDocument(reader io.Reader) (*Document, error) {
-	data, err := io.ReadAll(io.LimitReader(reader, MaxDocumentBytes+1))
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), MaxDocumentBytes+1))
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > MaxDocumentBytes {
 		return nil, fmt.Errorf("the document exceeds %d bytes; split its eventList", MaxDocumentBytes)
 	}
-	document, err := parseDocument(bytes.TrimPrefix(data, []byte("\uFEFF")))
+	document, err := parseDocument(data)
 	if err != nil {
 		return nil, err
 	}
