@@ -43,10 +43,12 @@ func NewLineScanner(source io.Reader) *LineScanner {
 // until the next call. The scanner is unusable after an error.
 func (s *LineScanner) ReadLine() ([]byte, error) {
 	for s.lineNumber++; s.scanner.Scan(); s.lineNumber++ {
+		if s.scanner.Err() != nil {
+			break // After a read error, the scanner yields the partial line before it.
+		}
 		// Concatenated files have a byte order mark after the first line too.
 		line := bytes.Trim(bytes.TrimPrefix(s.scanner.Bytes(), []byte("\uFEFF")), " \t\r")
-		// After a read error, the scanner also yields the partial line before it.
-		if len(line) > 0 && s.scanner.Err() == nil {
+		if len(line) > 0 {
 			return line, nil
 		}
 	}
