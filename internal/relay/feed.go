@@ -261,14 +261,11 @@ func (f *Feed) appendStored(ctx context.Context, pages []*page, from, to uint64)
 	return append(pages, stored), err
 }
 
-// maxSharedLag is how many records a subscriber may trail the head and still
-// read a page for all. One further behind reads its own, at the bulk rate, so
-// that it never holds readMutex against the live subscribers for long.
-const maxSharedLag = 8192
-
-// appendNext reads the page after the cached ones, and caches it.
+// appendNext reads the page after the cached ones, and caches it. A subscriber
+// that is catching up reads its own page instead: that read waits for the bulk
+// budget, and must not hold readMutex against the live subscribers.
 func (f *Feed) appendNext(ctx context.Context, pages []*page, from, staleThrough uint64) ([]*page, error) {
-	if position := f.getState().position; position-from > maxSharedLag {
+	if position := f.getState().position; position-from > catchUpLag {
 		return f.appendStored(ctx, pages, from, position)
 	}
 	f.readMutex.Lock()

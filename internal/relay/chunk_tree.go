@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// chunkFanOut is the number of children of each relay in a chunk tree.
+	chunkFanOut = 2
+	// maxTreeCount and maxTreeSize bound the memory of a ChunkTrees.
+	maxTreeCount = 1024
+	maxTreeSize  = 4096
+	// treeIdleTimeout discards a tree, whose relays may be gone, after this long without a new member.
+	treeIdleTimeout = time.Minute
+)
+
+// chunkTree is a complete tree in heap order. Only its root fetches from the replica.
+type chunkTree struct {
+	relays    []*api.Relay
+	indexes   map[string]int
+	updatedAt time.Time
+	// rotation spreads the callers that do not relay over the tree.
+	rotation int
+}
+
+// ChunkTrees arranges the views that download the same snapshot from a replica
+// into a tree, so that the replica sends each chunk once. It is safe for concurrent use.
+type ChunkTrees struct {
+	mutex sync.Mutex
+	trees *simplelru.LRU[entry.Hash, *chunkTree]
+}
+
+// NewChunkTrees returns an empty set of trees.
+func NewChunkTrees() *ChunkTrees {
+	// NewLRU fails only for a size below 1.
+	trees, _ := simplelru.NewLRU[entry.Hash, *chunkTree](maxTreeCount, nil)
+	return &ChunkTrees{trees: trees}
+}
+
+// AssignSources returns the relays from which peer should fetch the chunks of a
+// manifest, nearest first, and adds peer to the tree if it offers to relay. A
+// relay that returns keeps its index, so it is never sent to its own descendant.
+func (c *ChunkTrees) AssignSources(manifestHash entry.Hash, offer *api.RelayOffer, peer transport.Peer) []*api.Relay {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	tree, found := c.trees.Get(manifestHash)
+	if !found || time.Since(tree.updatedAt) > treeIdleTimeout {
+		tree = &chunkTree{indexes: map[string]int{}}
+		c.trees.Add(manifestHash, tree)
+	}
+	relay := resolveOffer(offer, peer)
+	if relay == nil || len(tree.relays) == maxTreeSize {
+		if len(tree.relays) == 0 {
+			return nil
+		}
+		tree.rotation++
+		return tree.listAncestry(tree.rotation % len(tree.relays))
+	}
+	index, found := tree.indexes[relay.Address]
+	if !found {
+		index = len(tree.relays)
+		tree.indexes[relay.Address] = index
+		tree.relays = append(tree.relays, nil)
+	}
+	tree.relays[index], tree.updatedAt = relay, time.Now()
+	return tree.listAncestry(index)[1:]
+}
+
+// listAncestry returns the relay at index and its nearest ancestors.
+func (t *chunkTree) listAncestry(index int) []*api.Relay {
+	relays := []*api.Relay{t.relays[index]}
+	for index > 0 && len(relays) <= maxRedirectChoices {
+		index = (index - 1) / chunkFanOut
+		relays = append(relays, t.relays[index])
+	}
+	return relays
+}
