@@ -12,6 +12,7 @@ const modulePath = "github.com/ridgeway-exchange/chainlog"
 // importOrder lists every package. Outside its tests, a package imports only packages before it.
 // A package that is not listed has the rank of its nearest listed parent, and may import it.
 var importOrder = []string{
+	"internal/signature/ifma",
 	"internal/signature",
 	"entry",
 	"proof",

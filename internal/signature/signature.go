@@ -6,10 +6,12 @@
 package signature
 
 import (
+	"os"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/ridgeway-exchange/chainlog/internal/signature/ifma"
 )
 
 // minBatchSize is the smallest item count for which a batch is faster than single verification.
@@ -19,24 +21,44 @@ var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 var batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
-// Item is one signature to verify.
-type Item struct {
-	PublicKey *[32]byte
-	Message   []byte
-	Signature *[64]byte
-}
+// isAccelerated selects package ifma wherever the processor supports it. Setting the environment
+// variable CHAINLOG_DISABLE_AVX512 to any value turns it off, to measure other processors' speed
+// or to save the memory of its key tables (journal/signatures.md). Verdicts are the same.
+var isAccelerated = ifma.IsSupported() && os.Getenv("CHAINLOG_DISABLE_AVX512") == ""
 
-// Verify reports whether signature is publicKey's signature of message.
+// Item is one signature to verify: a PublicKey, a Message and a Signature.
+type Item = ifma.Item
+
+// Verify reports whether signature is publicKey's signature of message. VerifyBatch is several
+// times faster for each signature, from two signatures on.
 func Verify(publicKey *[32]byte, message []byte, signature *[64]byte) bool {
-	return ed25519.VerifyWithOptions(publicKey[:], message, signature[:], zip215Options)
+	var valid [1]bool
+	VerifyBatch([]Item{{PublicKey: publicKey, Message: message, Signature: signature}}, valid[:])
+	return valid[0]
 }
 
 // VerifyBatch sets valid[i] to the result of Verify for items[i]. valid must be as long as items.
 // It runs on the calling goroutine and is safe for concurrent use.
 func VerifyBatch(items []Item, valid []bool) {
+	if !isAccelerated {
+		verifyBatchWithLibrary(items, valid)
+		return
+	}
+	ifma.Accept(items, valid)
+	for i, item := range items {
+		valid[i] = valid[i] || verifyWithLibrary(item)
+	}
+}
+
+// verifyWithLibrary defines the verdict.
+func verifyWithLibrary(item Item) bool {
+	return ed25519.VerifyWithOptions(item.PublicKey[:], item.Message, item.Signature[:], zip215Options)
+}
+
+func verifyBatchWithLibrary(items []Item, valid []bool) {
 	if len(items) < minBatchSize {
 		for i, item := range items {
-			valid[i] = Verify(item.PublicKey, item.Message, item.Signature)
+			valid[i] = verifyWithLibrary(item)
 		}
 		return
 	}

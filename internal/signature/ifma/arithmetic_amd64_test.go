@@ -1,0 +1,152 @@
+package ifma
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+var fieldPrime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+
+func combineLimbs(limbBits uint, limbs []uint64) *big.Int {
+	value := new(big.Int)
+	for _, limb := range slices.Backward(limbs) {
+		value.Lsh(value, limbBits).Add(value, new(big.Int).SetUint64(limb))
+	}
+	return value
+}
+
+func toInteger(value uint256) *big.Int { return combineLimbs(64, value[:]) }
+
+func add(a, b *big.Int) *big.Int      { return new(big.Int).Add(a, b) }
+func subtract(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
+func multiply(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
+
+func (e *element) getLimbs(lane int) []uint64 {
+	return []uint64{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
+}
+
+func (e *element) getInteger(lane int) *big.Int { return combineLimbs(51, e.getLimbs(lane)) }
+
+// generateElement favors limbs at the ends of their range, where carries and biases would fail.
+func generateElement(random *rand.Rand) (result element) {
+	for lane := range laneCount {
+		common := []uint64{0, 1<<51 - 1, 1<<52 - 1, 1<<52 - 1}[random.IntN(4)]
+		for i := range result {
+			result[i][lane] = []uint64{common, common, common, common, common ^ random.Uint64N(32), random.Uint64N(1 << 52)}[random.IntN(6)]
+		}
+	}
+	return result
+}
+
+func requireLane(t *testing.T, name string, actual *element, lane int, expected *big.Int) {
+	t.Helper()
+	var words wordVectors
+	packElement(&words, actual)
+	expected = new(big.Int).Mod(expected, fieldPrime)
+	if slices.Max(actual.getLimbs(lane)) >= 1<<52 || toInteger(words.getLane(lane)).Cmp(expected) != 0 {
+		t.Fatalf("%s, lane %d: limbs %x pack to %x, expected %x", name, lane, actual.getLimbs(lane), toInteger(words.getLane(lane)), expected)
+	}
+}
+
+func TestFieldKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
+	requireSupport(t)
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		a, b := generateElement(random), generateElement(random)
+		var sum, difference, product, square, unpacked element
+		addElements(&sum, &a, &b)
+		subtractElements(&difference, &a, &b)
+		multiplyElements(&product, &a, &b)
+		squareElement(&square, &a, 1)
+		var words wordVectors
+		packElement(&words, &a)
+		unpackElement(&unpacked, &words)
+		for lane := range laneCount {
+			x, y := a.getInteger(lane), b.getInteger(lane)
+			requireLane(t, "pack", &a, lane, x)
+			requireLane(t, "unpack", &unpacked, lane, x)
+			requireLane(t, "sum", &sum, lane, add(x, y))
+			requireLane(t, "difference", &difference, lane, subtract(x, y))
+			requireLane(t, "product", &product, lane, multiply(x, y))
+			requireLane(t, "square", &square, lane, multiply(x, x))
+		}
+	}
+}
+
+// The formulas are polynomial identities, so the inputs need not be on the curve.
+func TestPointKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
+	requireSupport(t)
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 1000 {
+		p := point{generateElement(random), generateElement(random), generateElement(random), generateElement(random)}
+		q := addend{generateElement(random), generateElement(random), generateElement(random), generateElement(random)}
+		doubled, sum := p, p
+		doublePoint(&doubled, 1)
+		addPoint(&sum, &sum, &q)
+		for lane := range laneCount {
+			requirePoint := func(name string, actual *point, e, f, g, h *big.Int) {
+				requireLane(t, name+" e", &actual.e, lane, e)
+				requireLane(t, name+" f", &actual.f, lane, f)
+				requireLane(t, name+" g", &actual.g, lane, g)
+				requireLane(t, name+" h", &actual.h, lane, h)
+			}
+			e, f, g, h := p.e.getInteger(lane), p.f.getInteger(lane), p.g.getInteger(lane), p.h.getInteger(lane)
+			x, y, z := multiply(e, f), multiply(g, h), multiply(f, g)
+			xx, yy := multiply(x, x), multiply(y, y)
+			requirePoint("double", &doubled, multiply(add(x, x), y), subtract(multiply(add(z, z), z), subtract(yy, xx)), subtract(yy, xx), add(yy, xx))
+			a, b := multiply(subtract(y, x), q.yMinusX.getInteger(lane)), multiply(add(y, x), q.yPlusX.getInteger(lane))
+			c, d := multiply(multiply(e, h), q.t2D.getInteger(lane)), multiply(add(z, z), q.z.getInteger(lane))
+			requirePoint("sum", &sum, subtract(b, a), subtract(d, c), add(d, c), add(b, a))
+		}
+	}
+}
+
+func TestReducedScalarsAreOddCongruentAndInRange(t *testing.T) {
+	random, order := rand.New(rand.NewPCG(3, 3)), toInteger(groupOrder)
+	for range 50000 {
+		var words [8]uint64
+		for i := range words {
+			words[i] = []uint64{0, 0, 1<<64 - 1, 1<<64 - 1, 1 << 60, groupOrder[i%4], random.Uint64()}[random.IntN(7)]
+		}
+		input := combineLimbs(64, words[:])
+		actual := toInteger(makeOdd(reduceScalar(&words)))
+		if actual.Bit(0) != 1 || actual.BitLen() > scalarBits || new(big.Int).Mod(subtract(input, actual), order).Sign() != 0 {
+			t.Fatalf("%x reduced to %x", input, actual)
+		}
+	}
+}
+
+func TestFullCacheEvictsAndNeverReturnsAnotherKeysTable(t *testing.T) {
+	cache := &tableCache{seed: maphash.MakeSeed()}
+	var keys [][32]byte
+	for i := uint64(0); len(keys) < 3*cacheWayCount; i++ {
+		key := [32]byte(binary.LittleEndian.AppendUint64(make([]byte, 24), i))
+		if set, _ := cache.locateSet(&key); set == &cache.sets[0] {
+			keys = append(keys, key)
+			table := &keyTable{publicKey: key}
+			if cache.insertTable(table); cache.findTable(&key) != table {
+				t.Fatalf("key %d is missing right after its insertion", len(keys))
+			}
+		}
+	}
+	foundCount := 0
+	for _, key := range keys {
+		_, tag := cache.locateSet(&key)
+		for way := range cacheWayCount {
+			cache.sets[0].tags[way].Store(tag) // as if every hash collided
+		}
+		if table := cache.findTable(&key); table != nil {
+			foundCount++
+			if table.publicKey != key {
+				t.Fatalf("key %x found the table of %x", key, table.publicKey)
+			}
+		}
+	}
+	if foundCount != cacheWayCount {
+		t.Fatalf("the set holds %d tables, expected %d", foundCount, cacheWayCount)
+	}
+}

@@ -1,0 +1,63 @@
+package ifma
+
+import (
+	"hash/maphash"
+	"math/rand/v2"
+	"sync/atomic"
+)
+
+// The cache holds at most 32,768 tables of 3,200 bytes (100 MiB), allocated as keys appear.
+const (
+	cacheSetCount = 2048
+	cacheWayCount = 16
+)
+
+// keyTable is the comb table of a public key's negation. It is immutable once it is in a cache.
+type keyTable struct {
+	entries   [keyEntryCount]tableEntry
+	publicKey [32]byte
+}
+
+// tableCache is a lock-free, set-associative cache with random replacement, which degrades
+// gradually when keys outnumber it. Races can lose or duplicate a table, but a lookup compares the
+// whole key and so never returns a wrong one.
+type tableCache struct {
+	seed maphash.Seed // secret, so that nobody can aim keys at one set
+	sets [cacheSetCount]cacheSet
+}
+
+type cacheSet struct {
+	tags   [cacheWayCount]atomic.Uint32 // hash bits, to skip other keys' tables without reading them
+	tables [cacheWayCount]atomic.Pointer[keyTable]
+}
+
+func (c *tableCache) locateSet(publicKey *[32]byte) (set *cacheSet, tag uint32) {
+	hash := maphash.Bytes(c.seed, publicKey[:])
+	return &c.sets[hash%cacheSetCount], uint32(hash >> 32)
+}
+
+// findTable returns nil if publicKey has no table.
+func (c *tableCache) findTable(publicKey *[32]byte) *keyTable {
+	set, tag := c.locateSet(publicKey)
+	for way := range cacheWayCount {
+		if set.tags[way].Load() == tag {
+			if table := set.tables[way].Load(); table != nil && table.publicKey == *publicKey {
+				return table
+			}
+		}
+	}
+	return nil
+}
+
+func (c *tableCache) insertTable(table *keyTable) {
+	set, tag := c.locateSet(&table.publicKey)
+	for way := range cacheWayCount {
+		if set.tables[way].CompareAndSwap(nil, table) {
+			set.tags[way].Store(tag)
+			return
+		}
+	}
+	way := rand.IntN(cacheWayCount)
+	set.tables[way].Store(table)
+	set.tags[way].Store(tag)
+}

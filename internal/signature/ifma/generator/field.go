@@ -1,0 +1,210 @@
+package main
+
+import (
+	. "github.com/mmcloughlin/avo/build"
+	. "github.com/mmcloughlin/avo/operand"
+	. "github.com/mmcloughlin/avo/reg"
+)
+
+// A field element has five limbs in radix 2^51, and each limb is a vector of eight lanes. The
+// multiplier reads only the low 52 bits of a limb, so there are two ranges:
+//
+//   - reduced: every limb is below 2^52. Only these may be multiplied.
+//   - wide: every limb fits in 64 bits. A product's limbs are below 267 * 2^52 < 2^60.1.
+//
+// Products are added and subtracted while wide, and reduced once before the next multiplication.
+const (
+	limbCount   = 5
+	limbBits    = 51
+	limbMask    = 1<<limbBits - 1
+	elementSize = limbCount * vectorSize
+	// biasShift scales p so that each of its limbs, about 2^62, exceeds those of two products.
+	biasShift = 11
+)
+
+type element [limbCount]VecVirtual
+
+func mapLimbs(compute func(i int) VecVirtual) (result element) {
+	for i := range result {
+		result[i] = compute(i)
+	}
+	return result
+}
+
+func loadElement(source Mem) element {
+	return mapLimbs(func(i int) VecVirtual { return loadVector(source, i) })
+}
+
+func storeElement(target Mem, a element) {
+	for i, limb := range a {
+		VMOVDQU64(limb, target.Offset(i*vectorSize))
+	}
+}
+
+func storeReduced(target Mem, a element) { storeElement(target, reduceElement(a)) }
+
+func addElements(a, b element) element {
+	return mapLimbs(func(i int) VecVirtual { return apply(VPADDQ, a[i], b[i]) })
+}
+
+// addBias adds a multiple of p, after which up to two products can be subtracted limb by limb.
+func addBias(a element) element {
+	return mapLimbs(func(i int) VecVirtual {
+		limb := uint64(limbMask)
+		if i == 0 {
+			limb -= 18
+		}
+		return apply(VPADDQ_BCST, getConstant(limb<<biasShift), a[i])
+	})
+}
+
+// subtractLimbs requires that no limb of b exceeds that of a.
+func subtractLimbs(a, b element) element {
+	return mapLimbs(func(i int) VecVirtual { return apply(VPSUBQ, b[i], a[i]) })
+}
+
+func subtractElements(a, b element) element { return subtractLimbs(addBias(a), b) }
+
+// reduceElement carries all limbs at once, which leaves each below 2^51 + 19 * 2^13.
+func reduceElement(a element) element {
+	return mapLimbs(func(i int) VecVirtual {
+		carry := apply(VPSRLQ, U8(limbBits), a[(i+limbCount-1)%limbCount])
+		limb := apply(VPANDQ_BCST, getConstant(limbMask), a[i])
+		if i == 0 {
+			VPMADD52LUQ_BCST(getConstant(19), carry, limb)
+		} else {
+			VPADDQ(carry, limb, limb)
+		}
+		return limb
+	})
+}
+
+// column accumulates the partial products of one power of 2^51. A nil sum stands for zero.
+type column struct{ sum VecVirtual }
+
+// accumulate adds one half of a[i] * b[j] for every i + j = index that isIncluded accepts.
+func (c *column) accumulate(instruction func(...Op), a, b element, index int, isIncluded func(i, j int) bool) {
+	for i := range limbCount {
+		if j := index - i; j >= 0 && j < limbCount && isIncluded(i, j) {
+			if c.sum == nil {
+				c.sum = createZeroVector()
+			}
+			instruction(a[i], b[j], c.sum)
+		}
+	}
+}
+
+func (c *column) double() {
+	if c.sum != nil {
+		VPADDQ(c.sum, c.sum, c.sum)
+	}
+}
+
+func isAnyPair(int, int) bool      { return true }
+func isCrossPair(i, j int) bool    { return i < j }
+func isDiagonalPair(i, j int) bool { return i == j }
+
+// foldColumns builds a wide element from ten columns, using 2^255 = 19.
+func foldColumns(computeColumn func(index int) VecVirtual) element {
+	return mapLimbs(func(i int) VecVirtual {
+		high := apply(VPMULLQ_BCST, getConstant(19), computeColumn(i+limbCount))
+		return apply(VPADDQ, high, computeColumn(i))
+	})
+}
+
+// multiplyElements returns the wide product. The high half of a partial product has weight 2^52,
+// so it counts twice in the next column.
+func multiplyElements(a, b element) element {
+	return foldColumns(func(index int) VecVirtual {
+		var c column
+		c.accumulate(VPMADD52HUQ, a, b, index-1, isAnyPair)
+		c.double()
+		c.accumulate(VPMADD52LUQ, a, b, index, isAnyPair)
+		return c.sum
+	})
+}
+
+// squareElement returns the wide square, with 30 multiplications instead of 50.
+func squareElement(a element) element {
+	return foldColumns(func(index int) VecVirtual {
+		var c column
+		c.accumulate(VPMADD52HUQ, a, a, index-1, isCrossPair)
+		c.double()
+		c.accumulate(VPMADD52HUQ, a, a, index-1, isDiagonalPair)
+		c.accumulate(VPMADD52LUQ, a, a, index, isCrossPair)
+		c.double()
+		c.accumulate(VPMADD52LUQ, a, a, index, isDiagonalPair)
+		return c.sum
+	})
+}
+
+func multiplyStored(a, b Mem) element { return multiplyElements(loadElement(a), loadElement(b)) }
+
+// unpackElement splits four 64-bit words, of a value below 2^256, into reduced limbs.
+func unpackElement(words []VecVirtual) element {
+	return mapLimbs(func(i int) VecVirtual {
+		limb := words[0]
+		if i > 0 {
+			limb = extractBits(words, i*limbBits)
+		}
+		if i == limbCount-1 {
+			return limb
+		}
+		return apply(VPANDQ_BCST, getConstant(limbMask), limb)
+	})
+}
+
+// packElement returns the four words of the value below p that equals the reduced element a.
+func packElement(a element) (words [4]VecVirtual) {
+	a = reduceElement(a) // now below 2p
+	// The value is at least p exactly if adding 19 carries out of bit 255.
+	carry := broadcastConstant(19)
+	for _, limb := range a {
+		carry = apply(VPSRLQ, U8(limbBits), apply(VPADDQ, limb, carry))
+	}
+	VPMADD52LUQ_BCST(getConstant(19), carry, a[0])
+	for i, limb := range a {
+		if i+1 < limbCount {
+			VPADDQ(apply(VPSRLQ, U8(limbBits), limb), a[i+1], a[i+1])
+		}
+		VPANDQ_BCST(getConstant(limbMask), limb, limb)
+	}
+	for i := range words {
+		usedBits := i * (64 - limbBits)
+		words[i] = apply(VPORQ, apply(VPSRLQ, U8(usedBits), a[i]), apply(VPSLLQ, U8(limbBits-usedBits), a[i+1]))
+	}
+	return words
+}
+
+func loadWords(source Mem) []VecVirtual {
+	return []VecVirtual{loadVector(source, 0), loadVector(source, 1), loadVector(source, 2), loadVector(source, 3)}
+}
+
+func generateFieldKernels() {
+	for _, kernel := range []struct {
+		name    string
+		compute func(a, b element) element
+	}{{"addElements", addElements}, {"subtractElements", subtractElements}, {"multiplyElements", multiplyElements}} {
+		generateKernel(kernel.name, "result, a, b", func(arguments ...Mem) {
+			storeReduced(arguments[0], kernel.compute(loadElement(arguments[1]), loadElement(arguments[2])))
+		})
+	}
+	generateKernel("squareElement", "result, a, count", func(arguments ...Mem) {
+		a := loadElement(arguments[1])
+		Label("loop")
+		for i, limb := range reduceElement(squareElement(a)) {
+			VMOVDQA64(limb, a[i])
+		}
+		DECQ(arguments[2].Base)
+		JNZ(LabelRef("loop"))
+		storeElement(arguments[0], a)
+	})
+	generateKernel("unpackElement", "result, words", func(arguments ...Mem) {
+		storeElement(arguments[0], unpackElement(loadWords(arguments[1])))
+	})
+	generateKernel("packElement", "words, a", func(arguments ...Mem) {
+		for i, word := range packElement(loadElement(arguments[1])) {
+			VMOVDQU64(word, arguments[0].Offset(i*vectorSize))
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"math/big"
+
+	. "github.com/mmcloughlin/avo/build"
+	. "github.com/mmcloughlin/avo/operand"
+	. "github.com/mmcloughlin/avo/reg"
+)
+
+// Truth tables for VPTERNLOGQ.
+const (
+	ternaryXOR      = U8(0x96)
+	ternaryChoose   = U8(0xca)
+	ternaryMajority = U8(0xe8)
+)
+
+// computeRootFractions returns the first 64 fractional bits of the degree-th roots of the first
+// count primes, which is how FIPS 180-4 defines the constants of SHA-512.
+func computeRootFractions(degree, count int) []uint64 {
+	var fractions []uint64
+	for candidate := int64(2); len(fractions) < count; candidate++ {
+		prime := big.NewInt(candidate)
+		if !prime.ProbablyPrime(0) {
+			continue
+		}
+		scaled, root := prime.Lsh(prime, uint(64*degree)), new(big.Int)
+		for bit := 70; bit >= 0; bit-- {
+			if new(big.Int).Exp(root.SetBit(root, bit, 1), big.NewInt(int64(degree)), nil).Cmp(scaled) > 0 {
+				root.SetBit(root, bit, 0)
+			}
+		}
+		fractions = append(fractions, root.And(root, new(big.Int).SetUint64(1<<64-1)).Uint64())
+	}
+	return fractions
+}
+
+func applyTernary(table U8, a, b, c VecVirtual) VecVirtual {
+	result := ZMM()
+	VMOVDQA64(a, result)
+	VPTERNLOGQ(table, c, b, result)
+	return result
+}
+
+// computeSigma is two rotations and a third rotation or shift of x, combined with XOR.
+func computeSigma(x VecVirtual, first, second U8, thirdInstruction func(...Op), third U8) VecVirtual {
+	result := apply(VPRORQ, first, x)
+	VPTERNLOGQ(ternaryXOR, apply(VPRORQ, second, x), apply(thirdInstruction, third, x), result)
+	return result
+}
+
+func addVectors(sum VecVirtual, terms ...VecVirtual) {
+	for _, term := range terms {
+		VPADDQ(term, sum, sum)
+	}
+}
+
+// emitRounds emits 16 rounds, after which the state is back in its original registers.
+func emitRounds(state, w []VecVirtual, roundConstants Mem, shouldExpand bool) {
+	for i := range w {
+		if shouldExpand {
+			addVectors(w[i], w[(i+9)%16], computeSigma(w[(i+1)%16], 1, 8, VPSRLQ, 7), computeSigma(w[(i+14)%16], 19, 61, VPSRLQ, 6))
+		}
+		get := func(index int) VecVirtual { return state[(index+16-i)%8] }
+		a, b, c, d, e, f, g, h := get(0), get(1), get(2), get(3), get(4), get(5), get(6), get(7)
+		addVectors(h, apply(VPADDQ_BCST, roundConstants.Offset(8*i), w[i]), applyTernary(ternaryChoose, e, f, g), computeSigma(e, 14, 18, VPRORQ, 41))
+		addVectors(d, h)
+		addVectors(h, applyTernary(ternaryMajority, a, b, c), computeSigma(a, 28, 34, VPRORQ, 39))
+	}
+}
+
+func generateHashKernel() {
+	table := GLOBL("roundConstants", RODATA|NOPTR)
+	for i, value := range computeRootFractions(3, 80) {
+		DATA(8*i, U64(value))
+	}
+	initialState := computeRootFractions(2, 8)
+	generateKernel("hashBlock", "digest, block", func(arguments ...Mem) {
+		var state, w []VecVirtual
+		for _, value := range initialState {
+			state = append(state, broadcastConstant(value))
+		}
+		for i := range 16 {
+			w = append(w, loadVector(arguments[1], i))
+		}
+		roundConstants, remaining := Mem{Base: GP64()}, GP64()
+		LEAQ(table, roundConstants.Base)
+		emitRounds(state, w, roundConstants, false)
+		MOVQ(U32(4), remaining)
+		Label("loop")
+		ADDQ(U32(16*8), roundConstants.Base)
+		emitRounds(state, w, roundConstants, true)
+		DECQ(remaining)
+		JNZ(LabelRef("loop"))
+		for i, value := range initialState {
+			VMOVDQU64(apply(VPADDQ_BCST, getConstant(value), state[i]), arguments[0].Offset(i*vectorSize))
+		}
+	})
+}

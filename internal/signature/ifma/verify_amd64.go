@@ -1,0 +1,161 @@
+package ifma
+
+import (
+	"crypto/sha512"
+	"encoding/binary"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	// maxGroupCount groups of eight signatures share one inversion.
+	maxGroupCount = 32
+	maxChunkSize  = maxGroupCount * laneCount
+	// digestSize is the message length for which challenges are hashed in parallel.
+	digestSize = 32
+)
+
+var (
+	sharedCache = tableCache{seed: maphash.MakeSeed()}
+	// pointBuffers hold no pointers, so the allocator aligns them to cache lines.
+	pointBuffers = sync.Pool{New: func() any { return new(pointBuffer) }}
+)
+
+type pointBuffer [max(maxGroupCount, keyEntryCount)]point
+
+// IsSupported reports whether this processor can run Accept.
+func IsSupported() bool {
+	return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
+}
+
+// Accept sets accepted[i] to true only if items[i] is valid under ZIP-215. False means undecided.
+// It requires IsSupported and is safe for concurrent use.
+func Accept(items []Item, accepted []bool) {
+	points := pointBuffers.Get().(*pointBuffer)
+	defer pointBuffers.Put(points)
+	for start := 0; start < len(items); start += maxChunkSize {
+		end := min(start+maxChunkSize, len(items))
+		acceptChunk(items[start:end], accepted[start:end], points)
+	}
+}
+
+func acceptChunk(items []Item, accepted []bool, points *pointBuffer) {
+	var tables [maxChunkSize]*keyTable
+	resolveTables(items, tables[:len(items)], points)
+	groupCount := (len(items) + laneCount - 1) / laneCount
+	for group := range groupCount {
+		start, end := group*laneCount, min((group+1)*laneCount, len(items))
+		computeCommitments(&points[group], items[start:end], tables[start:end], accepted[start:end])
+	}
+	normalizePoints(points[:groupCount])
+	var encodings wordVectors
+	for i, item := range items {
+		if i%laneCount == 0 {
+			encodePoints(&encodings, &points[i/laneCount])
+		}
+		accepted[i] = accepted[i] && encodings.getLane(i%laneCount) == decodeUint256(item.Signature[:32])
+	}
+}
+
+// computeCommitments sets each lane of result to [s]B - [h]A for up to eight items, and
+// isWellFormed to whether the item has a table and a canonical s. Other lanes get some curve point.
+func computeCommitments(result *point, items []Item, tables []*keyTable, isWellFormed []bool) {
+	var digests [8]vector
+	hashChallenges(&digests, items)
+	var responses, challenges wordVectors
+	keyTables := *getBaseTables()
+	for lane, item := range items {
+		response := decodeUint256(item.Signature[32:])
+		isWellFormed[lane] = tables[lane] != nil && isBelowOrder(response)
+		if !isWellFormed[lane] {
+			continue
+		}
+		var digest [8]uint64
+		for i := range digest {
+			digest[i] = bits.ReverseBytes64(digests[i][lane])
+		}
+		responses.setLane(lane, makeOdd(response))
+		challenges.setLane(lane, makeOdd(reduceScalar(&digest)))
+		keyTables[lane] = &tables[lane].entries[0]
+	}
+	multiplyCombs(result, &responses, &challenges, &keyTables)
+}
+
+// hashChallenges computes SHA-512(R || A || message) of up to eight items, as big-endian words.
+func hashChallenges(digests *[8]vector, items []Item) {
+	var block [16]vector
+	for lane, item := range items {
+		if len(item.Message) == digestSize {
+			setBigEndianWords(block[0:4], lane, item.Signature[:32])
+			setBigEndianWords(block[4:8], lane, item.PublicKey[:])
+			setBigEndianWords(block[8:12], lane, item.Message)
+			block[12][lane], block[15][lane] = 0x80<<56, 8*(64+digestSize) // padding and bit length
+		}
+	}
+	hashBlock(digests, &block)
+	for lane, item := range items {
+		if len(item.Message) != digestSize {
+			var digest [sha512.Size]byte
+			hash := sha512.New()
+			hash.Write(item.Signature[:32])
+			hash.Write(item.PublicKey[:])
+			hash.Write(item.Message)
+			setBigEndianWords(digests[:], lane, hash.Sum(digest[:0]))
+		}
+	}
+}
+
+func setBigEndianWords(words []vector, lane int, bytes []byte) {
+	for i := range words {
+		words[i][lane] = binary.BigEndian.Uint64(bytes[8*i:])
+	}
+}
+
+// resolveTables sets tables[i] to the table of items[i], or to nil if its key is not on the curve.
+// It builds the missing ones eight at a time.
+func resolveTables(items []Item, tables []*keyTable, points *pointBuffer) {
+	pending := make([]*keyTable, 0, laneCount)
+	for i, item := range items {
+		if tables[i] = sharedCache.findTable(item.PublicKey); tables[i] == nil {
+			index := slices.IndexFunc(pending, func(table *keyTable) bool { return table.publicKey == *item.PublicKey })
+			if index < 0 {
+				index, pending = len(pending), append(pending, &keyTable{publicKey: *item.PublicKey})
+			}
+			tables[i] = pending[index]
+		}
+		if len(pending) == laneCount || (len(pending) > 0 && i == len(items)-1) {
+			buildKeyTables(pending, tables[:i+1], points)
+			pending = pending[:0]
+		}
+	}
+}
+
+// buildKeyTables fills and caches the pending tables. It replaces by nil each reference to one
+// whose key is not on the curve.
+func buildKeyTables(pending, references []*keyTable, points *pointBuffer) {
+	var encodings wordVectors
+	var entries [laneCount][]tableEntry
+	for lane, table := range pending {
+		encodings.setLane(lane, decodeUint256(table.publicKey[:]))
+		entries[lane] = table.entries[:]
+	}
+	var keys point
+	isOnCurve := decodePoints(&keys, &encodings)
+	keys.negate()
+	buildTables(entries[:len(pending)], &keys, keyToothCount, keySpacing, points[:keyEntryCount])
+	for lane, table := range pending {
+		if isOnCurve[lane] {
+			sharedCache.insertTable(table)
+			continue
+		}
+		for i := range references {
+			if references[i] == table {
+				references[i] = nil
+			}
+		}
+	}
+}
