@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
@@ -61,4 +62,23 @@ func VerifyCosignatures(head Head, policy WitnessPolicy) ([]string, error) {
 			head.Size, len(names), len(policy.Witnesses), policy.MinCount)
 	}
 	return names, nil
+}
+
+// FormatWitnessKey returns the witness's C2SP verifier key: "NAME+KEY_ID+KEY".
+func FormatWitnessKey(witness entry.Witness) string {
+	return formatKey(witness.Name, algorithmCosignature, witness.PublicKey)
+}
+
+// ParseWitnessKey is the inverse of FormatWitnessKey. The result has no URL.
+func ParseWitnessKey(text string) (entry.Witness, error) {
+	if parts := strings.SplitN(text, "+", 3); len(parts) == 3 {
+		if key := decodeBase64(parts[2]); len(key) == 1+len(entry.PublicKey{}) {
+			witness := entry.Witness{Name: parts[0], PublicKey: entry.PublicKey(key[1:])}
+			if FormatWitnessKey(witness) == text && witness.PublicKey.IsValid() {
+				return witness, nil
+			}
+		}
+	}
+	return entry.Witness{}, entry.Errorf(entry.CodeInvalidArgument,
+		"witness key %.200q is not an Ed25519 cosignature/v1 verifier key of the form NAME+KEY_ID+KEY", text)
 }

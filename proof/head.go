@@ -158,8 +158,12 @@ func computeKeyID(name string, algorithm byte, key entry.PublicKey) [4]byte {
 // FormatVerifierKey returns the C2SP verifier key with which other transparency-log software
 // checks a replica's signatures on heads with origin.
 func FormatVerifierKey(origin string, key entry.PublicKey) string {
-	return fmt.Sprintf("%s+%x+%s", origin, computeKeyID(origin, algorithmEd25519, key),
-		base64.StdEncoding.EncodeToString(append([]byte{algorithmEd25519}, key[:]...)))
+	return formatKey(origin, algorithmEd25519, key)
+}
+
+func formatKey(name string, algorithm byte, key entry.PublicKey) string {
+	return fmt.Sprintf("%s+%x+%s", name, computeKeyID(name, algorithm, key),
+		base64.StdEncoding.EncodeToString(append([]byte{algorithm}, key[:]...)))
 }
 
 // NewSignature returns the signature line for a replica's raw signature of Head.EncodeBody.

@@ -77,38 +77,49 @@ func (v *Verifier) ListAuthorityPositions(grantPosition, entryPosition uint64) [
 //
 // It cannot see a revocation or a rotation that is not in authorityRecords.
 func TraceAuthority(shardID entry.Hash, authorityRecords []entry.Record, record entry.Record) ([]entry.GrantState, error) {
-	records := append(slices.Clip(authorityRecords), record)
-	prepared := PrepareRecords(shardID, records)
-	tracer := New(shardID)
-	if records[0].Position != entry.GenesisPosition {
-		return nil, entry.Errorf(entry.CodeInvalidProof, "authority records start at position %d, not at the genesis", records[0].Position)
+	prepared := &Prepare(shardID, [][]byte{record.Data})[0]
+	tracer, err := replayAuthority(shardID, authorityRecords, record, prepared)
+	if err != nil {
+		return nil, err
 	}
-	if verdict := tracer.Apply(&prepared[0], records[0].Timestamp); verdict.Err != nil {
+	return tracer.listPath(prepared.Entry.Grant), nil
+}
+
+// replayAuthority returns a verifier whose grants are those that authorityRecords define, after
+// checking that they authorize record.
+func replayAuthority(shardID entry.Hash, authorityRecords []entry.Record, record entry.Record, preparedRecord *Prepared) (*Verifier, error) {
+	if len(authorityRecords) == 0 || authorityRecords[0].Position != entry.GenesisPosition {
+		return nil, newProofError("authority records of position %d do not start at the genesis", record.Position)
+	}
+	prepared := PrepareRecords(shardID, authorityRecords)
+	tracer := New(shardID)
+	if verdict := tracer.Apply(&prepared[0], authorityRecords[0].Timestamp); verdict.Err != nil {
 		return nil, newRejectionError(entry.GenesisPosition, verdict.Err)
 	}
-	state := tracer.authority
-	path := state.ListPath(entry.GenesisPosition)
-	for i := 1; i < len(records); i++ {
-		position, e := records[i].Position, &prepared[i].Entry
-		isLast := i == len(records)-1
-		if position <= records[i-1].Position || (!isLast && e.Kind != entry.KindGrant && e.Kind != entry.KindRotate) {
-			return nil, entry.Errorf(entry.CodeInvalidProof, "authority record at position %d is out of order, or neither a grant nor a rotation", position)
-		}
-		grant, err := authorizeUnsequenced(state, &prepared[i], records[i])
+	for i := 1; i < len(authorityRecords); i++ {
+		position, e := authorityRecords[i].Position, &prepared[i].Entry
+		grant, err := authorizeUnsequenced(tracer.authority, &prepared[i], authorityRecords[i])
 		if err != nil {
 			return nil, newRejectionError(position, err)
 		}
-		if isLast {
-			path = state.ListPath(grant.Position)
-		} else {
-			state.Apply(grant, e, position)
+		if position <= authorityRecords[i-1].Position || position >= record.Position || (e.Kind != entry.KindGrant && e.Kind != entry.KindRotate) {
+			return nil, newProofError("authority record at position %d is out of order, or neither a grant nor a rotation", position)
 		}
+		tracer.authority.Apply(grant, e, position)
 	}
-	states := make([]entry.GrantState, len(path))
-	for i, grant := range path {
-		states[i] = grant.GrantState
+	if _, err := authorizeUnsequenced(tracer.authority, preparedRecord, record); err != nil {
+		return nil, newRejectionError(record.Position, err)
 	}
-	return states, nil
+	return tracer, nil
+}
+
+// listPath returns the grant at position and its ancestors, ending with the root keys.
+func (v *Verifier) listPath(position uint64) []entry.GrantState {
+	var path []entry.GrantState
+	for _, grant := range v.authority.ListPath(position) {
+		path = append(path, grant.GrantState)
+	}
+	return path
 }
 
 // authorizeUnsequenced judges a record without its sequence number, which a subset of the log

@@ -1,0 +1,159 @@
+package verifier
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// The values of FileHeader.Format.
+const (
+	FormatProof  = "chainlog-proof"
+	FormatFork   = "chainlog-fork"
+	FormatExport = "chainlog-export"
+)
+
+const fileVersion = 1
+
+// Trust is everything that an offline check takes on trust.
+type Trust struct {
+	// RegistryIDs has each country's registry shard ID, from the trust file.
+	RegistryIDs map[string]entry.Hash
+	// WitnessPolicy applies to the shard's head. Without Witnesses it uses the registry's.
+	WitnessPolicy proof.WitnessPolicy
+}
+
+// VerifyCosignatures applies the witness policy to head and returns the cosigners' names.
+func (t Trust) VerifyCosignatures(head proof.Head, state *registry.State) ([]string, error) {
+	policy := t.WitnessPolicy
+	if len(policy.Witnesses) == 0 {
+		policy.Witnesses = state.ListWitnesses()
+	}
+	return proof.VerifyCosignatures(head, policy)
+}
+
+// RegistryLog is a registry's records from its genesis to a signed head.
+type RegistryLog struct {
+	Records []entry.Record `json:"records"`
+	Head    proof.Head     `json:"head"`
+}
+
+// Verify replays the records from the genesis that trust pins for country, checks the head against
+// the result, and returns the registry's state.
+func (l *RegistryLog) Verify(country string, trust Trust) (*registry.State, error) {
+	registryID, found := trust.RegistryIDs[country]
+	if !found {
+		return nil, entry.Errorf(entry.CodeUnknownCountry, "trust file has no country %.80q", country)
+	}
+	v := New(registryID)
+	prepared := PrepareRecords(registryID, l.Records)
+	for i, record := range l.Records {
+		if v.Apply(&prepared[i], record.Timestamp).Position != record.Position {
+			return nil, newProofError("registry record %d has position %d", i+1, record.Position)
+		}
+	}
+	if v.registry == nil || v.registry.GetCountry() != country {
+		return nil, newProofError("registry does not start with the genesis %s that the trust file pins for %s", registryID, country)
+	}
+	if v.chain.CheckHead(l.Head, nil) != nil {
+		return nil, newProofError("registry's %d records do not match its head of size %d", len(l.Records), l.Head.Size)
+	}
+	return v.registry, v.registry.VerifyHead(v.name, l.Head)
+}
+
+// FileHeader starts every proof file, fork file and export manifest.
+type FileHeader struct {
+	Format   string          `json:"format"`
+	Version  int             `json:"version"`
+	Shard    entry.ShardName `json:"shard"`
+	Registry RegistryLog     `json:"registry"`
+}
+
+// NewFileHeader returns the header of a file in the current version.
+func NewFileHeader(format string, shard entry.ShardName, registryLog RegistryLog) FileHeader {
+	return FileHeader{Format: format, Version: fileVersion, Shard: shard, Registry: registryLog}
+}
+
+// VerifyHeader checks the format, the version and the registry, and that heads belong to the shard
+// and have a majority. It returns the registry's state.
+func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Head) (*registry.State, error) {
+	if h.Format != format || h.Version != fileVersion {
+		return nil, entry.Errorf(entry.CodeUnsupportedVersion, "file is %.80q version %d, expected %q version %d", h.Format, h.Version, format, fileVersion)
+	}
+	if len(heads) > 0 {
+		if name, _, err := proof.ParseOrigin(heads[0].Origin); err != nil || name != h.Shard {
+			return nil, newProofError("file names shard %.80q, but its head has origin %.200q", h.Shard, heads[0].Origin)
+		}
+	}
+	state, err := h.Registry.Verify(h.Shard.GetCountry(), trust)
+	if err != nil {
+		return nil, err
+	}
+	for _, head := range heads {
+		if err := state.VerifyHead(h.Shard, head); err != nil {
+			return nil, newProofError("%v", err)
+		}
+	}
+	return state, nil
+}
+
+// DecodeFile decodes the JSON of a *ProofFile, a *ForkFile or an export manifest into file. Unlike
+// json.Unmarshal it refuses unknown and missing members and values that are not canonical, so that
+// no alteration of a file goes unnoticed.
+func DecodeFile(data []byte, file any) error {
+	if err := json.Unmarshal(data, file); err != nil {
+		return newProofError("file does not decode: %v", err)
+	}
+	canonical, err := json.Marshal(file)
+	if err != nil || !reflect.DeepEqual(decodeGenericJSON(data), decodeGenericJSON(canonical)) {
+		return newProofError("file has an unknown or missing member, or a value that is not in canonical form")
+	}
+	return nil
+}
+
+// decodeGenericJSON decodes valid JSON without rounding its numbers.
+func decodeGenericJSON(data []byte) (value any) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	_ = decoder.Decode(&value) // Both inputs of DecodeFile are known to be valid.
+	return value
+}
+
+// ForkFile is portable evidence that a majority of a shard's replicas signed two histories.
+type ForkFile struct {
+	FileHeader
+	proof.ForkEvidence
+}
+
+// NewForkFile returns the file for evidence of a fork in shard.
+func NewForkFile(shard entry.ShardName, registryLog RegistryLog, evidence proof.ForkEvidence) *ForkFile {
+	evidence.ConsistencyPath = append([]entry.Hash{}, evidence.ConsistencyPath...) // JSON [] and not null
+	return &ForkFile{FileHeader: NewFileHeader(FormatFork, shard, registryLog), ForkEvidence: evidence}
+}
+
+// Verify checks that both heads have a majority and that they conflict. It returns the names of the
+// current nodes that signed both.
+func (f *ForkFile) Verify(trust Trust) ([]string, error) {
+	state, err := f.VerifyHeader(FormatFork, trust, f.First, f.Second)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.Check(); err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, node := range state.ListNodes() {
+		if f.First.IsSignedBy(node.PublicKey) && f.Second.IsSignedBy(node.PublicKey) {
+			names = append(names, node.Name)
+		}
+	}
+	return names, nil
+}
+
+func newProofError(format string, arguments ...any) error {
+	return entry.Errorf(entry.CodeInvalidProof, format, arguments...)
+}

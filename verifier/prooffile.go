@@ -1,0 +1,234 @@
+package verifier
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// ProofFile shows, to someone who has only the trust file, that an entry is at its position in a
+// shard and was authorized there.
+type ProofFile struct {
+	FileHeader
+	Head  proof.Head `json:"head"`
+	Entry EntryProof `json:"entry"`
+	// Tombstones are those that the entry's stubs cite, in ascending order of position. A stub
+	// that cites the entry's own position is content that the prover omitted.
+	Tombstones []EntryProof `json:"tombstones"`
+}
+
+// EntryProof ties one entry and its authority to the file's head. For a genesis or a checkpoint,
+// which need no grant, only Record is set.
+type EntryProof struct {
+	Record ProvedRecord `json:"record"`
+	// AuthorityRecords are at the result of ListAuthorityPositions for GetProofGrant.
+	AuthorityRecords []ProvedRecord `json:"authority_records,omitempty"`
+	// Checkpoint is a later checkpoint, and Grants are its leaves for GetProofGrant and that
+	// grant's ancestors. They show that no revocation or rotation was left out.
+	Checkpoint *ProvedRecord `json:"checkpoint,omitempty"`
+	Grants     []ProvedGrant `json:"grants,omitempty"`
+}
+
+// ProvedGrant is a leaf of a checkpoint's grant tree with its inclusion proof.
+type ProvedGrant struct {
+	// State is an encoded entry.GrantState.
+	State         []byte       `json:"state"`
+	LeafIndex     uint64       `json:"leaf_index"`
+	InclusionPath []entry.Hash `json:"inclusion_path"`
+}
+
+// ProvedEntry is what a valid EntryProof shows.
+type ProvedEntry struct {
+	Position  uint64
+	Timestamp int64
+	ChainHash entry.Hash
+	Entry     *entry.Entry
+	// Authority is the entry's grant and its ancestors as they were at the entry, ending with the
+	// root keys. It is empty for a genesis or a checkpoint.
+	Authority []entry.GrantState
+	// CheckpointPosition is that of the checkpoint which shows that the grant was live.
+	CheckpointPosition uint64
+}
+
+// ProofResult is what a valid ProofFile shows.
+type ProofResult struct {
+	ProvedEntry
+	Tombstones []ProvedEntry
+	// Witnesses are the names of the witnesses that cosigned the head.
+	Witnesses []string
+}
+
+// GetProofGrant returns the grant whose delegation path a proof of e contains: the target of a
+// revocation or rotation, whose path includes the signer's, or else the signer's own.
+func GetProofGrant(e *entry.Entry) uint64 {
+	switch e.Kind {
+	case entry.KindRevoke:
+		return e.Revoke.Grant
+	case entry.KindRotate:
+		return e.Rotate.Grant
+	}
+	return e.Grant
+}
+
+// ProveGrantPath returns the leaves of the grant at position and its ancestors in the grant tree
+// of a checkpoint at the next position.
+func (v *Verifier) ProveGrantPath(position uint64) ([]ProvedGrant, error) {
+	tree, grants := v.authority.BuildTree()
+	var proved []ProvedGrant
+	for _, grant := range v.authority.ListPath(position) {
+		index := uint64(slices.Index(grants, grant))
+		path, err := proof.ProveInclusion(index+1, uint64(len(grants)), tree.ReadSubtree)
+		if err != nil {
+			return nil, err
+		}
+		proved = append(proved, ProvedGrant{State: grant.AppendEncoding(nil), LeafIndex: index, InclusionPath: path})
+	}
+	return proved, nil
+}
+
+// ListCitedTombstones returns the distinct positions that the stubs of e, the entry at position,
+// cite, in ascending order. It leaves out position itself, which marks omitted content.
+func ListCitedTombstones(e *entry.Entry, position uint64) []uint64 {
+	var positions []uint64
+	for i := range e.Events {
+		if event := &e.Events[i]; event.IsStub() && event.ErasedBy != position {
+			positions = append(positions, event.ErasedBy)
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// Verify checks the file without any other input than trust.
+func (f *ProofFile) Verify(trust Trust) (*ProofResult, error) {
+	state, err := f.VerifyHeader(FormatProof, trust, f.Head)
+	if err != nil {
+		return nil, err
+	}
+	result := new(ProofResult)
+	if result.Witnesses, err = trust.VerifyCosignatures(f.Head, state); err != nil {
+		return nil, err
+	}
+	shard, _ := state.GetShard(f.Shard)
+	if result.ProvedEntry, err = f.Entry.verify(shard.ID, f.Head); err != nil {
+		return nil, err
+	}
+	cited := ListCitedTombstones(result.Entry, result.Position)
+	if !slices.EqualFunc(cited, f.Tombstones, func(position uint64, tombstone EntryProof) bool { return tombstone.Record.Position == position }) {
+		return nil, entry.Errorf(entry.CodeInvalidStub, "proof does not have exactly the tombstones %v that the entry's stubs cite", cited)
+	}
+	for i := range f.Tombstones {
+		tombstone, err := f.Tombstones[i].verify(shard.ID, f.Head)
+		if err != nil {
+			return nil, err
+		}
+		if err := CheckStubs(result.Entry, result.Position, tombstone.Entry.Tombstone, tombstone.Position); err != nil {
+			return nil, err
+		}
+		result.Tombstones = append(result.Tombstones, tombstone)
+	}
+	return result, nil
+}
+
+// CheckStubs checks that tombstone covers each stub of e, the entry at position, that cites
+// tombstonePosition. tombstone is nil if the entry there is of another kind.
+func CheckStubs(e *entry.Entry, position uint64, tombstone *entry.Tombstone, tombstonePosition uint64) error {
+	for index := range e.Events {
+		event := &e.Events[index]
+		if event.ErasedBy == tombstonePosition && (tombstone == nil || !tombstone.Covers(tombstonePosition, position, index, event.KeyHash)) {
+			return entry.Errorf(entry.CodeInvalidStub, "event %d at position %d is a stub, but position %d has no tombstone that covers it",
+				index, position, tombstonePosition)
+		}
+	}
+	return nil
+}
+
+func (p *EntryProof) verify(shardID entry.Hash, head proof.Head) (ProvedEntry, error) {
+	prepared, chainHash, err := VerifyRecord(shardID, p.Record, head)
+	if err != nil {
+		return ProvedEntry{}, err
+	}
+	proved := ProvedEntry{Position: p.Record.Position, Timestamp: p.Record.Timestamp, ChainHash: chainHash, Entry: &prepared.Entry}
+	if kind := prepared.Entry.Kind; kind == entry.KindGenesis || kind == entry.KindCheckpoint {
+		if len(p.AuthorityRecords) > 0 || p.Checkpoint != nil || len(p.Grants) > 0 {
+			return ProvedEntry{}, newProofError("proof of a %s entry has authority records, a checkpoint or grants", kind)
+		}
+		if kind == entry.KindGenesis && (proved.Position != entry.GenesisPosition || entry.ComputeShardID(prepared.Data) != shardID) {
+			return ProvedEntry{}, newProofError("genesis at position %d is not that of shard %s", proved.Position, shardID)
+		}
+		return proved, nil
+	}
+	tracer, err := p.verifyAuthorityRecords(shardID, head, prepared)
+	if err != nil {
+		return ProvedEntry{}, err
+	}
+	if err := p.verifyLiveness(shardID, head, tracer.listPath(GetProofGrant(&prepared.Entry))); err != nil {
+		return ProvedEntry{}, err
+	}
+	proved.Authority, proved.CheckpointPosition = tracer.listPath(prepared.Entry.Grant), p.Checkpoint.Position
+	return proved, nil
+}
+
+func (p *EntryProof) verifyAuthorityRecords(shardID entry.Hash, head proof.Head, prepared *Prepared) (*Verifier, error) {
+	records, positions := make([]entry.Record, len(p.AuthorityRecords)), make([]uint64, len(p.AuthorityRecords))
+	for i, record := range p.AuthorityRecords {
+		if _, _, err := VerifyRecord(shardID, record, head); err != nil {
+			return nil, err
+		}
+		records[i], positions[i] = record.Record, record.Position
+	}
+	tracer, err := replayAuthority(shardID, records, p.Record.Record, prepared)
+	if err != nil {
+		return nil, err
+	}
+	if expected := tracer.ListAuthorityPositions(GetProofGrant(&prepared.Entry), p.Record.Position); !slices.Equal(positions, expected) {
+		return nil, newProofError("authority records of position %d are at %v, expected %v", p.Record.Position, positions, expected)
+	}
+	return tracer, nil
+}
+
+// verifyLiveness checks that the checkpoint's grants agree with path, which was traced by signatures.
+func (p *EntryProof) verifyLiveness(shardID entry.Hash, head proof.Head, path []entry.GrantState) error {
+	position := p.Record.Position
+	if p.Checkpoint == nil || p.Checkpoint.Position <= position || len(p.Grants) != len(path) {
+		return newProofError("proof of position %d needs a later checkpoint with %d grants", position, len(path))
+	}
+	prepared, _, err := VerifyRecord(shardID, *p.Checkpoint, head)
+	if err != nil {
+		return err
+	}
+	checkpoint := prepared.Entry.Checkpoint
+	if checkpoint == nil {
+		return newProofError("entry at position %d is not a checkpoint", p.Checkpoint.Position)
+	}
+	for i, grant := range p.Grants {
+		if proof.CheckLeafInclusion(grant.InclusionPath, grant.LeafIndex+1, proof.HashLeaf(grant.State), checkpoint.GrantCount, checkpoint.GrantsRoot) != nil {
+			return newProofError("state of grant %d is not in the checkpoint at position %d", path[i].Position, p.Checkpoint.Position)
+		}
+		recorded, err := entry.DecodeGrantState(grant.State)
+		if err != nil {
+			return err
+		}
+		if err := checkRecordedGrant(recorded, path[i], position); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRecordedGrant checks that undoing the changes from position on turns recorded into traced.
+func checkRecordedGrant(recorded, traced entry.GrantState, position uint64) error {
+	if recorded.RevokedAt != 0 && recorded.RevokedAt < position {
+		return newRejectionError(position, entry.Errorf(entry.CodeGrantRevoked, "grant %d was revoked at position %d", recorded.Position, recorded.RevokedAt))
+	}
+	recorded.RevokedAt = 0
+	if earlierCount, _ := slices.BinarySearch(recorded.Rotations, position); earlierCount < len(recorded.Rotations) {
+		recorded.Rotations, recorded.PublicKey, recorded.Roots = recorded.Rotations[:earlierCount], traced.PublicKey, traced.Roots
+	}
+	if !bytes.Equal(recorded.AppendEncoding(nil), traced.AppendEncoding(nil)) {
+		return newProofError("checkpoint's state of grant %d differs from the signed grant and rotations", traced.Position)
+	}
+	return nil
+}
