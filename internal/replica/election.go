@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// campaignStagger separates the first campaigns of the surviving voters, to avoid a split vote.
+	campaignStagger = 30 * time.Millisecond
+	// preVoteTimeout and voteTimeout double with each failed attempt, up to maxBackoffShift times.
+	// A vote takes two fsyncs; a pre-vote takes none.
+	preVoteTimeout  = 20 * time.Millisecond
+	voteTimeout     = 250 * time.Millisecond
+	maxBackoffShift = 5
+	// startupDelay gives an existing leader time to reach a replica that has just started.
+	startupDelay = 100 * time.Millisecond
+	// leaderSilenceTimeout replaces a leader whose node is alive while its replica is not.
+	leaderSilenceTimeout = 3 * idleHeartbeatInterval
+	// preferenceDelay is how long a preferred leader follows another one before it asks to lead.
+	preferenceDelay = 2 * time.Second
+	// slowDiskPenalty is how long after a slow Write a preferred leader does not ask to lead.
+	slowDiskPenalty = 30 * time.Second
+)
+
+type electionState struct {
+	campaignAt              time.Duration
+	preVoteCount, termCount int
+	leaderHeardAt           time.Duration
+	nextTransferRequestAt   time.Duration
+	// slowDiskAt is when a Write last took longer than diskStallTimeout, or 0.
+	slowDiskAt time.Duration
+}
+
+// mayCampaign reports whether the restart rule and the replica's state allow an election.
+func (r *Replica) mayCampaign() bool {
+	return r.isVoter() && r.state.floor == entryID{} && r.snapshot == nil
+}
+
+func (r *Replica) getStartupDelay() time.Duration {
+	if len(r.membership.voters) == 1 {
+		return 0
+	}
+	return startupDelay + r.getCampaignDelay()
+}
+
+// getCampaignDelay staggers the live voters: the preferred leader first, then in cyclic order after
+// it, so that a dead node's shards spread over the others. Nodes that decline come last.
+func (r *Replica) getCampaignDelay() time.Duration {
+	preferred, rank := r.config.Placement.PreferredLeader, 0
+	for _, node := range listNodesOf(r.membership.voters) {
+		if peer := r.getPeer(node); peer.IsAlive && !peer.DeclinesLeadership && node-preferred < r.config.Node-preferred {
+			rank++
+		}
+	}
+	if r.getPeer(r.config.Node).DeclinesLeadership {
+		rank = len(r.membership.voters)
+	}
+	return time.Duration(rank) * campaignStagger
+}
+
+func (r *Replica) handleLeaderChange() {
+	e := &r.election
+	if r.leader == raft.None {
+		r.survey.startedAt, r.survey.nextQueryAt = r.now.Monotonic, r.now.Monotonic+startupDelay
+		return
+	}
+	e.preVoteCount, e.termCount = 0, 0
+	e.nextTransferRequestAt = r.now.Monotonic + r.drawTimeout(preferenceDelay)
+	r.reads.retryAt = r.now.Monotonic
+}
+
+// postponeCampaign lets the election of a new term finish.
+func (r *Replica) postponeCampaign() {
+	e := &r.election
+	e.campaignAt = r.now.Monotonic + r.drawTimeout(voteTimeout<<min(e.termCount/2, maxBackoffShift))
+	e.termCount++
+}
+
+func (r *Replica) resetElectionBackoff() {
+	e := &r.election
+	if e.preVoteCount > 0 && r.role == raft.StatePreCandidate {
+		e.campaignAt = min(e.campaignAt, r.now.Monotonic+preVoteTimeout+r.getCampaignDelay())
+	}
+	e.preVoteCount = 0
+}
+
+func (r *Replica) tickFollower() {
+	e := &r.election
+	r.forgetFailedLeader()
+	switch {
+	case !r.mayCampaign():
+	case r.leader != raft.None:
+		r.requestLeadership()
+	case !r.hasLiveQuorum():
+		e.campaignAt = max(e.campaignAt, r.now.Monotonic+r.getCampaignDelay())
+	case r.now.Monotonic >= e.campaignAt && r.disk.termSequence <= r.disk.durableSequence:
+		e.campaignAt = r.now.Monotonic + r.drawTimeout(preVoteTimeout<<min(e.preVoteCount/2, maxBackoffShift))
+		e.preVoteCount++
+		_ = r.raft.Campaign() // never fails for a voter
+		r.drainReady()
+	}
+}
+
+func (r *Replica) forgetFailedLeader() {
+	if r.leader != raft.None && !r.isLeader() &&
+		(!r.config.Monitor.GetPeer(getNode(r.leader)).IsAlive || r.now.Monotonic-r.election.leaderHeardAt > leaderSilenceTimeout) {
+		r.forgetLeader()
+	}
+}
+
+// forgetLeader ends the lease that makes this follower ignore candidates.
+func (r *Replica) forgetLeader() {
+	r.election.campaignAt = r.now.Monotonic + r.getCampaignDelay()
+	_ = r.raft.ForgetLeader() // never fails for a follower
+	r.drainReady()
+}
+
+// requestLeadership asks for a transfer if this replica is the preferred leader and is healthy.
+func (r *Replica) requestLeadership() {
+	e := &r.election
+	if r.config.Placement.PreferredLeader != r.config.Node || r.now.Monotonic < e.nextTransferRequestAt ||
+		!slices.Contains(r.config.Placement.getTargetSet().Nodes, r.config.Node) ||
+		r.getPeer(r.config.Node).DeclinesLeadership || r.getDiskDelay() > diskStallTimeout ||
+		e.slowDiskAt != 0 && r.now.Monotonic-e.slowDiskAt < slowDiskPenalty ||
+		r.log.countBytes(r.applied.id.index, r.state.commit) > maxLagBytes {
+		return
+	}
+	e.nextTransferRequestAt = r.now.Monotonic + r.drawTimeout(preferenceDelay)
+	r.raft.TransferLeader(r.state.id)
+	r.drainReady()
+}
+
+func (r *Replica) receiveVoteRequest(m *raftpb.Message) {
+	candidateLast := entryID{term: m.GetLogTerm(), index: m.GetIndex()}
+	if !r.hasLog() || candidateLast.isBefore(r.state.floor) {
+		return
+	}
+	r.forgetFailedLeader()
+	if m.GetFrom() == r.leader && m.GetType() == raftpb.MsgPreVote && m.GetTerm() > r.state.term {
+		r.forgetLeader()
+	}
+	e := &r.election
+	switch {
+	case m.GetType() == raftpb.MsgVote && m.GetTerm() == r.state.term && r.role == raft.StateCandidate && e.termCount < 3:
+		// The vote is split. Waiting for voteTimeout would multiply the failover time.
+		e.campaignAt = r.now.Monotonic + preVoteTimeout + r.getCampaignDelay()
+	case m.GetType() == raftpb.MsgPreVote && !candidateLast.isBefore(r.log.getLastID()):
+		e.campaignAt = max(e.campaignAt, r.now.Monotonic+campaignStagger/2)
+	}
+	r.step(m)
+}

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// heartbeatInterval applies while a live follower lacks an entry or the commit index.
+	heartbeatInterval = 50 * time.Millisecond
+	// idleHeartbeatInterval applies otherwise. Failover does not depend on it.
+	idleHeartbeatInterval = 5 * time.Second
+	// diskStallTimeout is how long the leader's disk may trail a majority before it hands over.
+	diskStallTimeout = 250 * time.Millisecond
+	// transferTimeout bounds how long proposals wait for a leadership transfer.
+	transferTimeout = 300 * time.Millisecond
+	// transferRetryDelay follows a transfer that timed out.
+	transferRetryDelay = time.Second
+	// maxLagBytes is how far a replica may trail the commit index and still count as caught up.
+	maxLagBytes = 4 << 20
+)
+
+// leaderState is reset whenever the replica gains or loses the leadership.
+type leaderState struct {
+	heartbeatAt time.Duration
+	followers   []followerState
+	// outrunAt is when a majority was first seen to be ahead of the stalled disk, or 0.
+	outrunAt time.Duration
+	// transferee is the target of the transfer in progress, or raft.None.
+	transferee                       uint64
+	transferDeadline, nextTransferAt time.Duration
+	// changeIndex is the index of the last membership change that this leader proposed.
+	changeIndex        uint64
+	hasProposedGenesis bool
+	timerProposedAt    time.Duration
+}
+
+type followerState struct {
+	id uint64
+	// match equals the library's Match. commit is the commit index that the follower last reported,
+	// or 0 if it may have restarted or missed messages since.
+	match, commit uint64
+}
+
+func (l *leaderState) getFollower(id uint64) *followerState {
+	for i := range l.followers {
+		if l.followers[i].id == id {
+			return &l.followers[i]
+		}
+	}
+	l.followers = append(l.followers, followerState{id: id})
+	return &l.followers[len(l.followers)-1]
+}
+
+func (l *leaderState) retainFollowers(members membership) {
+	l.followers = slices.DeleteFunc(l.followers, func(f followerState) bool { return !members.hasMember(f.id) })
+}
+
+func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
+	if r.isLeader() && m.GetTerm() == r.state.term && r.membership.hasMember(m.GetFrom()) {
+		follower := r.leadership.getFollower(m.GetFrom())
+		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+			if m.GetIndex() > r.log.getLastIndex() {
+				return
+			}
+			follower.match = max(follower.match, m.GetIndex())
+		}
+		follower.commit = m.GetCommit()
+	}
+	r.step(m)
+}
+
+// probeFollower makes the leader find out what the members on node have received.
+func (r *Replica) probeFollower(node NodeID) {
+	for _, id := range r.membership.listMembers() {
+		if getNode(id) == node && id != r.state.id {
+			r.leadership.getFollower(id).commit = 0
+			r.raft.ReportUnreachable(id)
+		}
+	}
+}
+
+// needsHeartbeat reports whether the shard is not idle: something is unconfirmed by a live
+// follower, or the leader has to find out that it has lost its majority.
+func (r *Replica) needsHeartbeat() bool {
+	lastIndex := r.log.getLastIndex()
+	for _, members := range [][]uint64{r.membership.voters, r.membership.learners} {
+		for _, id := range members {
+			if id != r.state.id && r.getPeer(getNode(id)).IsAlive && r.leadership.getFollower(id).commit < lastIndex {
+				return true
+			}
+		}
+	}
+	return r.pipeline.queuedIndex < lastIndex || r.leadership.transferee != raft.None || !r.hasLiveQuorum()
+}
+
+func (r *Replica) tickLeader() {
+	l := &r.leadership
+	if l.transferee != raft.None && r.now.Monotonic >= l.transferDeadline {
+		l.transferee, l.nextTransferAt = raft.None, r.now.Monotonic+transferRetryDelay
+		r.raft.TransferLeader(r.state.id) // aborts the transfer
+	}
+	if r.isDiskStalled() || r.getPeer(r.config.Node).DeclinesLeadership {
+		r.handOver()
+	}
+	r.proposeCheckpointTimer()
+	elapsed := r.now.Monotonic - l.heartbeatAt
+	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && r.needsHeartbeat() {
+		l.heartbeatAt = r.now.Monotonic
+		r.raft.Tick()
+		r.drainReady()
+	}
+}
+
+// isDiskStalled reports whether this disk has held back committed entries for diskStallTimeout.
+// A disk that is no slower than the majority's is no reason to hand over.
+func (r *Replica) isDiskStalled() bool {
+	l := &r.leadership
+	if r.state.commit <= r.pipeline.queuedIndex || r.getDiskDelay() < heartbeatInterval {
+		l.outrunAt = 0
+		return false
+	}
+	if l.outrunAt == 0 {
+		l.outrunAt = r.now.Monotonic
+	}
+	return r.now.Monotonic-l.outrunAt >= diskStallTimeout-heartbeatInterval
+}
+
+// isCaughtUp reports whether a live follower has acknowledged nearly all committed entries.
+func (r *Replica) isCaughtUp(id uint64) bool {
+	follower := r.leadership.getFollower(id)
+	return r.getPeer(getNode(id)).IsAlive && follower.commit > 0 &&
+		follower.match >= r.log.base.index && r.log.countBytes(follower.match, r.state.commit) <= maxLagBytes
+}
+
+func (r *Replica) canLead(id uint64) bool {
+	return id != r.state.id && r.membership.hasVoter(id) && r.isCaughtUp(id) && !r.getPeer(getNode(id)).DeclinesLeadership
+}
+
+// handOver transfers the leadership to the most advanced follower that can lead, if there is one.
+func (r *Replica) handOver() {
+	var best followerState
+	for _, id := range r.membership.voters {
+		if !r.canLead(id) {
+			continue
+		}
+		follower := *r.leadership.getFollower(id)
+		if follower.match > best.match || follower.match == best.match && getNode(id) == r.config.Placement.PreferredLeader {
+			best = follower
+		}
+	}
+	if best.id != raft.None {
+		r.transferLeadership(best.id)
+	}
+}
+
+func (r *Replica) receiveTransferRequest(from uint64) {
+	if r.isLeader() && r.canLead(from) {
+		r.transferLeadership(from)
+	}
+}
+
+func (r *Replica) transferLeadership(to uint64) {
+	l := &r.leadership
+	if l.transferee != raft.None || r.now.Monotonic < l.nextTransferAt {
+		return
+	}
+	r.config.Logger.Info("transferring leadership", "to", getNode(to), "disk_delay", r.getDiskDelay())
+	l.transferee, l.transferDeadline = to, r.now.Monotonic+transferTimeout
+	r.raft.TransferLeader(to)
+	r.drainReady()
+}
+
+// hasCommittedInTerm reports whether the leader has queued an entry of its own term, and so knows
+// everything that earlier leaders committed.
+func (r *Replica) hasCommittedInTerm() bool {
+	return r.log.getTerm(r.pipeline.queuedIndex) == r.state.term
+}
+
+// hasEnoughVoters reports whether a committed entry is on enough nodes for a receipt. It is false
+// between a founding or recovery and the promotion of the other replicas.
+func (r *Replica) hasEnoughVoters(members membership) bool {
+	required := computeMajority(len(r.config.Placement.getActiveSet(members.activeSet).Nodes))
+	return len(members.voters) >= min(required, computeMajority(len(r.config.Placement.getTargetSet().Nodes)))
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// The second byte of a message between replicas is its kind.
+const (
+	kindRaft = iota + 1
+	kindReport
+)
+
+// encodeRaftMessage encodes m without copying its entries' data. Beyond the Raft library's use of
+// the fields:
+//
+//   - MsgHeartbeat has the leader's Match for the recipient in Index, and its term in LogTerm.
+//   - MsgHeartbeatResp and MsgAppResp have the sender's commit index in Commit.
+//   - MsgSnap has the index before the leader's first entry in Index, and the apply point in Context.
+func encodeRaftMessage(generation uint64, m *raftpb.Message) [][]byte {
+	header := append(make([]byte, 0, 80), formatVersion, kindRaft)
+	header = appendNumbers(header, generation, uint64(m.GetType()), m.GetFrom(), m.GetTo())
+	header = appendNumbers(header, m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
+	header = codec.AppendBytes(appendFlags(header, m.GetReject()), m.GetContext())
+	return appendEntryParts(header, m.GetEntries())
+}
+
+func (d *decoder) readRaftMessage() (generation uint64, m *raftpb.Message) {
+	// One allocation holds the message and the values that its fields point to.
+	var block struct {
+		message     raftpb.Message
+		messageType raftpb.MessageType
+		numbers     [7]uint64
+		isRejected  bool
+	}
+	m = &block.message
+	generation = d.ReadUvarint()
+	block.messageType = raftpb.MessageType(d.ReadUvarint())
+	for i, field := range [...]**uint64{&m.From, &m.To, &m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint} {
+		block.numbers[i] = d.ReadUvarint()
+		*field = &block.numbers[i]
+	}
+	d.readFlags(&block.isRejected)
+	m.Type, m.Reject, m.Context = &block.messageType, &block.isRejected, d.ReadBytes()
+	m.Entries = d.readEntries(m.GetIndex())
+	return generation, m
+}
+
+// checkRaftMessage rejects what no replica sends and the Raft library would panic on.
+func checkRaftMessage(from NodeID, m *raftpb.Message) error {
+	if getNode(m.GetFrom()) != from || m.GetFrom()>>63 != 0 {
+		return fmt.Errorf("sender's Raft ID %x does not belong to node %d", m.GetFrom(), from)
+	}
+	isValid := m.GetTerm() != 0
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		return checkAppend(m)
+	case raftpb.MsgReadIndex:
+		isValid = m.GetTerm() == 0 && len(m.GetEntries()) == 1
+	case raftpb.MsgHeartbeatResp:
+		isValid = isValid && (len(m.GetContext()) == 0 || len(m.GetContext()) == 8)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgReadIndexResp,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
+		raftpb.MsgTransferLeader, raftpb.MsgTimeoutNow:
+	default:
+		isValid = false
+	}
+	if !isValid {
+		return fmt.Errorf("%s with term %d and %d entries is not a valid peer message", m.GetType(), m.GetTerm(), len(m.GetEntries()))
+	}
+	return nil
+}
+
+func checkAppend(m *raftpb.Message) error {
+	previousTerm := m.GetLogTerm()
+	if previousTerm == 0 || previousTerm > m.GetTerm() {
+		return fmt.Errorf("append of term %d follows an entry of term %d", m.GetTerm(), previousTerm)
+	}
+	for _, e := range m.GetEntries() {
+		if e.GetTerm() < previousTerm || e.GetTerm() > m.GetTerm() {
+			return fmt.Errorf("entry %d has term %d, expected %d to %d", e.GetIndex(), e.GetTerm(), previousTerm, m.GetTerm())
+		}
+		previousTerm = e.GetTerm()
+	}
+	return nil
+}
+
+// reportPurpose says why a report is sent.
+type reportPurpose uint64
+
+const (
+	// purposeQuery asks for the recipient's report.
+	purposeQuery reportPurpose = iota
+	// purposeFreeze is a query that first makes the recipient durably unconfirmed.
+	purposeFreeze
+	// purposeAnswer answers the query with the same nonce.
+	purposeAnswer
+)
+
+// report describes a replica to another one, outside Raft. It serves the restart rule, founding,
+// joining and recovery.
+type report struct {
+	purpose reportPurpose
+	nonce   uint64
+
+	id, generation, term, commit uint64
+	// last ends the log, or is the apply point of a replica without a log.
+	last entryID
+	// appliedGeneration and position describe the sender's records.
+	appliedGeneration, position uint64
+	membership                  membership
+	// pending lists the memberships in the sender's log that it has not applied.
+	pending []membership
+
+	hasLog, isNew, isUnconfirmed, isRecovering, isLeader bool
+	// hasOtherQuorum is true if the sender leads a majority that excludes the recipient's node.
+	hasOtherQuorum bool
+}
+
+func (p *report) listFlags() []*bool {
+	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.hasOtherQuorum}
+}
+
+func encodeReport(p *report) [][]byte {
+	var flags []bool
+	for _, flag := range p.listFlags() {
+		flags = append(flags, *flag)
+	}
+	buffer := appendFlags([]byte{formatVersion, kindReport}, flags...)
+	buffer = appendNumbers(buffer, uint64(p.purpose), p.nonce, p.id, p.generation, p.term, p.commit)
+	buffer = appendNumbers(buffer, p.last.term, p.last.index, p.appliedGeneration, p.position)
+	return [][]byte{codec.AppendList(appendMembership(buffer, p.membership), p.pending, appendMembership)}
+}
+
+func (d *decoder) readReport() *report {
+	p := &report{}
+	d.readFlags(p.listFlags()...)
+	p.purpose, p.nonce = reportPurpose(d.ReadUvarint()), d.ReadUvarint()
+	p.id, p.generation, p.term, p.commit = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
+	p.last, p.appliedGeneration, p.position = d.readEntryID(), d.ReadUvarint(), d.ReadUvarint()
+	p.membership = d.readMembership()
+	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })
+	return p
+}

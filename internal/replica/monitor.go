@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// PingInterval is the period of pings to each peer node and of [Monitor.Tick].
+	PingInterval = 50 * time.Millisecond
+	// silenceTimeout is how long a connected peer may send nothing before it counts as dead.
+	silenceTimeout = 350 * time.Millisecond
+)
+
+// Time is one reading of a node's clocks.
+type Time struct {
+	// Monotonic has an arbitrary origin and never decreases. All timeouts use it.
+	Monotonic time.Duration
+	// Wall is in Unix microseconds. It may be wrong and may jump.
+	Wall int64
+}
+
+// Clock reads the node's clocks.
+type Clock func() Time
+
+// Peer is what a Monitor knows about a node.
+type Peer struct {
+	// IsAlive is true while traffic flows in both directions.
+	IsAlive bool
+	// DeclinesLeadership is true if the node is draining, stopping or out of disk space.
+	DeclinesLeadership bool
+	// Session increases whenever messages to the node may have been lost.
+	Session uint64
+
+	// suspectsUs is true if the node's last ping said that it does not hear this node.
+	suspectsUs bool
+	// clockOffset is the node's wall clock minus the local monotonic clock, in microseconds.
+	// It is 0 before the first ping.
+	clockOffset int64
+}
+
+type peerRecord struct {
+	Peer
+	isConnected bool
+	silence     time.Duration
+}
+
+func (p *peerRecord) isHeard() bool { return p.isConnected && p.silence < silenceTimeout }
+
+// Monitor is a node's failure detector. All shards share it, so an idle shard needs no heartbeats
+// to notice that its leader's node has failed. It is safe for concurrent use.
+type Monitor struct {
+	self    NodeID
+	clock   Clock
+	changes chan struct{}
+
+	mutex              sync.Mutex
+	peers              map[NodeID]*peerRecord
+	declinesLeadership bool
+	lastTick           time.Duration
+}
+
+// NewMonitor returns the Monitor of node self. A peer is dead until its first ping.
+func NewMonitor(self NodeID, clock Clock) *Monitor {
+	return &Monitor{
+		self:     self,
+		clock:    clock,
+		changes:  make(chan struct{}, 1),
+		peers:    make(map[NodeID]*peerRecord),
+		lastTick: clock().Monotonic,
+	}
+}
+
+// GetChanges returns a channel that is signalled after an exported field of any Peer has changed.
+// The receiver calls [Replica.Tick] on every replica.
+func (m *Monitor) GetChanges() <-chan struct{} { return m.changes }
+
+// GetPeer returns the state of node, which may be the Monitor's own.
+func (m *Monitor) GetPeer(node NodeID) Peer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if node == m.self {
+		return Peer{IsAlive: true, DeclinesLeadership: m.declinesLeadership}
+	}
+	if peer := m.peers[node]; peer != nil {
+		return peer.Peer
+	}
+	return Peer{}
+}
+
+// EncodePing returns the ping to send to a node each PingInterval and first on a new connection.
+func (m *Monitor) EncodePing(to NodeID) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.peers[to]
+	ping := appendFlags([]byte{formatVersion}, peer == nil || !peer.isHeard(), m.declinesLeadership)
+	return appendNumbers(ping, uint64(m.clock().Wall))
+}
+
+// ReceivePing processes the result of another node's EncodePing.
+func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
+	var suspectsUs, declinesLeadership bool
+	d := newDecoder(ping)
+	d.readFlags(&suspectsUs, &declinesLeadership)
+	clockOffset := int64(d.ReadUvarint()) - m.clock().Monotonic.Microseconds()
+	if err := d.Finish(); err != nil {
+		return fmt.Errorf("decode ping from node %d: %w", from, err)
+	}
+	m.updatePeer(from, func(peer *peerRecord) {
+		peer.isConnected, peer.silence = true, 0
+		peer.suspectsUs, peer.DeclinesLeadership, peer.clockOffset = suspectsUs, declinesLeadership, clockOffset
+	})
+	return nil
+}
+
+// ObserveTraffic records that other frames arrived from a node, so that a ping queued behind them
+// causes no suspicion.
+func (m *Monitor) ObserveTraffic(from NodeID) {
+	m.updatePeer(from, func(peer *peerRecord) { peer.silence = 0 })
+}
+
+// ReportDisconnect records a broken connection. The node is dead until its next ping.
+func (m *Monitor) ReportDisconnect(node NodeID) {
+	m.updatePeer(node, func(peer *peerRecord) { peer.isConnected = false })
+}
+
+// ReportLoss records that frames for a node were dropped, or that a new connection replaced one.
+func (m *Monitor) ReportLoss(node NodeID) {
+	m.updatePeer(node, func(peer *peerRecord) { peer.Session++ })
+}
+
+// SetDeclinesLeadership makes this node's replicas hand over their leaderships and ask for none.
+func (m *Monitor) SetDeclinesLeadership(declines bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.declinesLeadership != declines {
+		m.declinesLeadership = declines
+		m.signalChange()
+	}
+}
+
+// Tick advances the silence timers. A late Tick counts as at most two intervals: while this
+// process was not running, it could not have heard its peers.
+func (m *Monitor) Tick() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.clock().Monotonic
+	elapsed := min(now-m.lastTick, 2*PingInterval)
+	m.lastTick = now
+	for _, peer := range m.peers {
+		before := peer.Peer
+		peer.silence += elapsed
+		m.publishPeer(peer, before)
+	}
+}
+
+func (m *Monitor) updatePeer(node NodeID, update func(*peerRecord)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.peers[node]
+	if peer == nil {
+		peer = &peerRecord{}
+		m.peers[node] = peer
+	}
+	before := peer.Peer
+	update(peer)
+	m.publishPeer(peer, before)
+}
+
+func (m *Monitor) publishPeer(peer *peerRecord, before Peer) {
+	peer.IsAlive = peer.isHeard() && !peer.suspectsUs
+	if peer.IsAlive != before.IsAlive {
+		peer.Session++
+	}
+	if peer.Session != before.Session || peer.DeclinesLeadership != before.DeclinesLeadership {
+		m.signalChange()
+	}
+}
+
+func (m *Monitor) signalChange() {
+	select {
+	case m.changes <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// maxOutstandingBytes bounds the Batches that are emitted and not applied.
+	maxOutstandingBytes = 32 << 20
+	// storeThresholdBytes of applied entries that are not stored set Effects.NeedsStore.
+	storeThresholdBytes = 64 << 20
+	// maxUnstoredBytes of entries that are not stored stop proposals and appends.
+	maxUnstoredBytes     = 256 << 20
+	defaultRetainedBytes = 64 << 20
+	// retentionPeriod bounds, to twice its value, how long stored entries stay in memory. They may
+	// hold content that is erased later.
+	retentionPeriod = 10 * time.Second
+)
+
+// applyPipeline tracks entries from their commit until their records are durable in storage:
+// storedIndex <= Replica.applied.id.index <= emittedIndex <= queuedIndex <= commit index.
+type applyPipeline struct {
+	storedIndex, emittedIndex, queuedIndex uint64
+	queue                                  []Batch
+	outstandingCount                       int
+	// checkpointDueAt is the latest Progress.checkpointDueAt.
+	checkpointDueAt int64
+	// expiringIndex is released from memory at expiresAt.
+	expiringIndex uint64
+	expiresAt     time.Duration
+}
+
+// resetLog replaces the log by one whose base is applied and stored.
+func (r *Replica) resetLog(log memoryLog, members membership) {
+	r.dropQueuedBatches()
+	clear(r.proposer.proposals)
+	r.log, r.membership = log, members
+	base := log.base.index
+	r.pipeline = applyPipeline{storedIndex: base, emittedIndex: base, queuedIndex: base, outstandingCount: r.pipeline.outstandingCount}
+}
+
+func (r *Replica) dropQueuedBatches() {
+	for _, batch := range r.pipeline.queue {
+		r.abandonProposal(batch.proposal)
+	}
+	r.pipeline.queue = nil
+}
+
+// queueCommitted queues one Batch for each committed entry. Membership changes take effect here,
+// not in the Applier, so that a slow Applier delays no election.
+func (r *Replica) queueCommitted(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		batch := Batch{id: entryID{term: e.GetTerm(), index: e.GetIndex()}}
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			r.applyChange(e)
+		} else if len(e.GetData()) > 0 {
+			batch.proposal = r.takeProposal(e)
+		}
+		batch.membership = r.membership
+		r.pipeline.queue = append(r.pipeline.queue, batch)
+		r.pipeline.queuedIndex = e.GetIndex()
+	}
+}
+
+func (r *Replica) applyChange(e *raftpb.Entry) {
+	change, next, err := decodeChange(e.GetData())
+	if err != nil {
+		panic(fmt.Sprintf("committed entry %d: %v", e.GetIndex(), err))
+	}
+	if next.generation != r.membership.generation || next.version != r.membership.version+1 {
+		return // a change of the generation before a recovery
+	}
+	r.membership = next
+	r.config.Logger.Info("membership changed", "voters", listNodesOf(next.voters), "learners", listNodesOf(next.learners))
+	if r.raft != nil {
+		r.raft.ApplyConfChange(change)
+		r.leadership.retainFollowers(next)
+		// With the commit index durable, a rebooted replica does not wait for a removed member.
+		r.writeState()
+	}
+}
+
+func (r *Replica) emitBatches() {
+	p := &r.pipeline
+	for len(p.queue) > 0 && p.outstandingCount < MaxOutstandingBatches &&
+		(p.outstandingCount == 0 || r.log.countBytes(r.applied.id.index, p.emittedIndex) < maxOutstandingBytes) &&
+		(r.snapshot == nil || !r.snapshot.isEmitted) {
+		r.effects.Batches = append(r.effects.Batches, p.queue[0])
+		p.emittedIndex = p.queue[0].id.index
+		p.outstandingCount++
+		p.queue[0], p.queue = Batch{}, p.queue[1:]
+	}
+	r.emitSnapshot()
+}
+
+// ReportApplied reports, once for each Batch and in order, that its records are in storage.
+func (r *Replica) ReportApplied(progress Progress) {
+	r.applied, r.isAppliedUnstored = progress.point, true
+	r.pipeline.checkpointDueAt = progress.checkpointDueAt
+	r.pipeline.outstandingCount--
+}
+
+// ReportStored reports that the state and records at point, a result of [Applier.GetPoint], are
+// durable.
+func (r *Replica) ReportStored(point ApplyPoint) {
+	r.isAppliedUnstored = r.isAppliedUnstored && point.id != r.applied.id
+	if point.id.index <= r.pipeline.emittedIndex && r.log.getTerm(point.id.index) == point.id.term {
+		r.pipeline.storedIndex = max(r.pipeline.storedIndex, point.id.index)
+		r.compactLog()
+	}
+}
+
+func (r *Replica) needsStore() bool {
+	return !r.hasLog() && r.isAppliedUnstored || r.log.countBytes(r.pipeline.storedIndex, r.applied.id.index) > storeThresholdBytes
+}
+
+// compactLog releases stored entries that exceed Config.RetainedBytes or retentionPeriod.
+func (r *Replica) compactLog() {
+	p := &r.pipeline
+	r.log.discardThrough(r.log.findIndexWithin(p.storedIndex, r.config.RetainedBytes))
+	if r.now.Monotonic >= p.expiresAt {
+		r.log.discardThrough(p.expiringIndex)
+		p.expiringIndex, p.expiresAt = p.storedIndex, r.now.Monotonic+retentionPeriod
+	}
+}

@@ -1,0 +1,76 @@
+package replica
+
+import "slices"
+
+// NodeID is a node's number in the registry. It is never 0 and never reused.
+type NodeID = uint16
+
+// ReplicaSet is one of the registry's replica sets for a shard.
+type ReplicaSet struct {
+	// Number increases with each set of the shard, from 1.
+	Number uint64
+	Nodes  []NodeID
+	// StartPosition and EndPosition bound, inclusively, the head sizes that the set may sign.
+	// EndPosition is 0 while the set is open.
+	StartPosition, EndPosition uint64
+}
+
+func (s ReplicaSet) isOpen() bool { return s.EndPosition == 0 }
+
+func (s ReplicaSet) coversSize(size uint64) bool {
+	return size >= s.StartPosition && (s.isOpen() || size <= s.EndPosition)
+}
+
+// Placement is what the registry says about a shard's replicas.
+type Placement struct {
+	// Sets lists every replica set, oldest first. The last one is open, and Raft membership
+	// converges to it.
+	Sets []ReplicaSet
+	// PreferredLeader asks for the leadership whenever it is healthy. 0 means no preference.
+	PreferredLeader NodeID
+}
+
+func (p Placement) getTargetSet() ReplicaSet { return p.Sets[len(p.Sets)-1] }
+
+// getActiveSet returns the oldest open set whose Number is at least minNumber, or else the newest.
+func (p Placement) getActiveSet(minNumber uint64) ReplicaSet {
+	for _, set := range p.Sets {
+		if set.isOpen() && set.Number >= minNumber {
+			return set
+		}
+	}
+	return p.getTargetSet()
+}
+
+// listNodes returns the nodes of the open sets, in ascending order.
+func (p Placement) listNodes() []NodeID {
+	var nodes []NodeID
+	for _, set := range p.Sets {
+		if set.isOpen() {
+			nodes = append(nodes, set.Nodes...)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// AssignLeaders returns a preferred leader for each shard: the candidate with the fewest
+// assignments so far, or 0 if the shard has no candidate. With shards in creation order, every node
+// computes the same result and a new shard moves no other leader.
+func AssignLeaders(candidates [][]NodeID) []NodeID {
+	leaders := make([]NodeID, len(candidates))
+	shardCounts := make(map[NodeID]int)
+	for shard, nodes := range candidates {
+		if len(nodes) > 0 {
+			leaders[shard] = slices.MinFunc(nodes, func(a, b NodeID) int { return shardCounts[a] - shardCounts[b] })
+			shardCounts[leaders[shard]]++
+		}
+	}
+	return leaders
+}
+
+func computeMajority(memberCount int) int { return memberCount/2 + 1 }
+
+func deleteNode(nodes []NodeID, node NodeID) []NodeID {
+	return slices.DeleteFunc(nodes, func(other NodeID) bool { return other == node })
+}

@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// confirmationTimeout is how long an unconfirmed replica waits for all its peers before it accepts
+// a new Raft ID from a leader that has a majority without it.
+const confirmationTimeout = time.Second
+
+// restoreState classifies the disk as current, unconfirmed or stale. journal/restart-rule.md gives
+// the argument for the rules in this file.
+func (r *Replica) restoreState(recovered replay, isComplete bool) {
+	r.state = recovered.state
+	members := r.applied.membership
+	if members.generation != r.state.generation && r.state.isFounder {
+		members = newFounderMembership(r.state)
+	}
+	if !isComplete || members.generation != r.state.generation || getNode(r.state.id) != r.config.Node {
+		r.state.isNew = recovered.lastIndex == 0 && (r.state.isNew || r.config.IsNew)
+		r.rejoin("the disk holds no complete Raft log")
+		return
+	}
+	r.resetLog(recovered.log, members)
+	r.disk.retained = []retainedWrite{{sequence: 0, lastIndex: r.log.getLastIndex()}}
+	r.queueCommitted(r.log.getRange(r.log.base.index, r.state.commit))
+	r.restartSurvey()
+	if r.config.TrustDisk && r.state.diskEpoch != 0 {
+		r.state.diskEpoch = r.config.DiskEpoch
+	}
+	if r.isUnconfirmed() {
+		r.config.Logger.Warn("replica is unconfirmed until its peers answer")
+		return
+	}
+	r.startRaft()
+}
+
+// rejoin abandons the Raft ID and its log. The records stay, and a leader adds the new ID.
+func (r *Replica) rejoin(reason string) {
+	r.stopRaft()
+	r.cancelSnapshot()
+	r.resetLog(memoryLog{}, membership{})
+	r.state = durableState{id: generateRaftID(r.config.Node, r.random), diskEpoch: r.config.DiskEpoch, isNew: r.state.isNew}
+	r.config.Logger.Info("replica joins under a new Raft ID", "raft_id", r.state.id, "reason", reason)
+	r.rewriteAndHold()
+	r.restartSurvey()
+	r.startRaft()
+}
+
+// listReports returns the answers in node order.
+func (r *Replica) listReports() []*report {
+	var reports []*report
+	for _, node := range slices.Sorted(maps.Keys(r.survey.answers)) {
+		reports = append(reports, r.survey.answers[node])
+	}
+	return reports
+}
+
+// listGroupReports returns this replica's report and the answers from logs of its generation.
+func (r *Replica) listGroupReports() []*report {
+	return slices.DeleteFunc(append(r.listReports(), r.buildReport()), func(p *report) bool {
+		return !p.hasLog || p.generation != r.state.generation
+	})
+}
+
+// listRequiredVoters returns every Raft ID that can have led, or can still win an election, with a
+// vote or acknowledgement that this replica has forgotten. A mere intersection with every majority
+// is not enough: the forgotten message can complete a majority after the answers were sent.
+func (r *Replica) listRequiredVoters() []uint64 {
+	reports := r.listGroupReports()
+	var newest membership
+	for _, p := range reports {
+		if p.membership.version >= newest.version {
+			newest = p.membership
+		}
+	}
+	ids := slices.Clone(newest.voters)
+	if newest.removedVoter != 0 {
+		ids = append(ids, newest.removedVoter)
+	}
+	for _, p := range reports {
+		for _, pending := range p.pending {
+			if pending.version > newest.version {
+				ids = append(ids, pending.voters...)
+			}
+		}
+	}
+	return ids
+}
+
+// listMissingVoters returns the required voters that have not answered under their Raft ID.
+func (r *Replica) listMissingVoters() []uint64 {
+	return slices.DeleteFunc(r.listRequiredVoters(), func(id uint64) bool {
+		answer := r.survey.answers[getNode(id)]
+		return id == r.state.id || answer != nil && answer.id == id && answer.hasLog
+	})
+}
+
+// findFloor returns the most recent log reported, or zero if this replica's log is as recent.
+func (r *Replica) findFloor() (floor entryID) {
+	for _, p := range r.listGroupReports() {
+		if floor.isBefore(p.last) && r.log.getLastID().isBefore(p.last) {
+			floor = p.last
+		}
+	}
+	return floor
+}
+
+// confirmDisk makes an unconfirmed replica current once every required voter has answered.
+func (r *Replica) confirmDisk() {
+	if len(r.listMissingVoters()) > 0 {
+		return
+	}
+	if !slices.ContainsFunc(r.listRequiredVoters(), func(id uint64) bool { return id != r.state.id }) {
+		r.confirmSoleVoter()
+		return
+	}
+	for _, p := range r.listGroupReports() {
+		if p.term > r.state.term {
+			r.state.term, r.state.vote = p.term, 0
+		}
+	}
+	if r.state.vote == 0 {
+		r.state.vote = r.state.id // the forgotten writes may include a vote in this term
+	}
+	r.state.floor, r.state.diskEpoch = r.findFloor(), r.config.DiskEpoch
+	r.config.Logger.Info("disk confirmed", "term", r.state.term, "floor_index", r.state.floor.index)
+	r.rewriteAndHold()
+	r.startRaft()
+}
+
+// confirmSoleVoter handles a disk that lists no other voter. Nobody can bound what it has lost, so
+// the replica asks the whole placement whether the group has moved on, and starts a generation in
+// which no forgotten message is valid.
+func (r *Replica) confirmSoleVoter() {
+	for _, node := range deleteNode(r.config.Placement.listNodes(), r.config.Node) {
+		answer := r.survey.answers[node]
+		if answer == nil || answer.hasLog && (answer.generation > r.state.generation ||
+			answer.generation == r.state.generation && answer.commit > r.log.getLastIndex()) {
+			return
+		}
+	}
+	r.startGeneration()
+}
+
+// lowerFloor replaces the floor by that of newer answers. The entries that set it may never have
+// committed, and may be gone from every log.
+func (r *Replica) lowerFloor() {
+	if floor := r.findFloor(); floor.isBefore(r.state.floor) && len(r.listMissingVoters()) == 0 {
+		r.state.floor = floor
+		r.writeState()
+	}
+}
+
+// receiveLeaderReport gives up the Raft ID if a leader shows it to be obsolete or dispensable.
+func (r *Replica) receiveLeaderReport(leader *report) {
+	if r.recovery != nil || r.state.generation == 0 {
+		return
+	}
+	if leader.generation != r.state.generation {
+		isWorking := r.leader != 0 && r.hasEnoughVoters(r.membership)
+		isDeadEnd := !r.isVoter() || !r.hasEnoughVoters(r.membership)
+		if !isWorking && (leader.generation > r.state.generation || isDeadEnd && leader.hasOtherQuorum && r.hasEnoughVoters(leader.membership)) {
+			r.rejoin("the shard continues in another generation")
+		}
+		return
+	}
+	if !r.isUnconfirmed() || leader.term < r.state.term || leader.membership.version < r.membership.version {
+		return
+	}
+	if !leader.membership.hasMember(r.state.id) {
+		r.rejoin("the leader has removed the unconfirmed Raft ID")
+	} else if leader.hasOtherQuorum && r.now.Monotonic-r.survey.startedAt > confirmationTimeout && len(r.listMissingVoters()) > 0 {
+		r.rejoin("a peer does not answer, and the leader has a majority without this replica")
+	}
+}
+
+// foundShard starts the first generation. Only the first node of the only replica set does, and
+// only if every node holds nothing: a majority would not do, since one wiped replica and one that
+// never started are a majority.
+func (r *Replica) foundShard() {
+	sets := r.config.Placement.Sets
+	if len(sets) != 1 || sets[0].Nodes[0] != r.config.Node || r.applied.Position > 0 || r.state.generation != 0 || r.snapshot != nil {
+		return
+	}
+	isNew := r.state.isNew
+	for _, node := range sets[0].Nodes[1:] {
+		answer := r.survey.answers[node]
+		if answer == nil || answer.hasLog || answer.position > 0 {
+			return
+		}
+		isNew = isNew || answer.isNew
+	}
+	if isNew {
+		r.startGeneration()
+	}
+}
+
+// startGeneration makes this replica, with its whole log, the only voter of a new generation. The
+// others join as learners, and appends wait until a majority of the replica set votes.
+func (r *Replica) startGeneration() {
+	generation := uint64(max(r.now.Wall, 0))
+	for _, p := range append(r.listReports(), r.buildReport()) {
+		generation = max(generation, p.generation+1, p.appliedGeneration+1)
+	}
+	r.stopRaft()
+	r.cancelSnapshot()
+	if !r.hasLog() {
+		r.resetLog(memoryLog{base: r.applied.id}, membership{})
+		r.state.commit = r.applied.id.index
+	}
+	r.state = durableState{
+		id:         generateRaftID(r.config.Node, r.random),
+		generation: generation,
+		diskEpoch:  r.config.DiskEpoch,
+		term:       max(r.state.term, r.log.getLastID().term),
+		commit:     r.state.commit,
+		isFounder:  true,
+	}
+	r.membership = newFounderMembership(r.state)
+	r.config.Logger.Info("starting a generation", "generation", generation, "raft_id", r.state.id, "position", r.applied.Position)
+	r.rewriteAndHold()
+	latest := r.survey.latest
+	r.restartSurvey()
+	r.survey.latest = latest
+	r.startRaft()
+}
+
+func newFounderMembership(state durableState) membership {
+	return membership{generation: state.generation, voters: []uint64{state.id}}
+}
