@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/signature"
 )
 
 // Limits of an encoded head.
@@ -73,8 +74,8 @@ func (h *Head) EncodeBody() []byte {
 // Encode returns the signed note.
 func (h *Head) Encode() []byte {
 	note := append(h.EncodeBody(), '\n')
-	for _, signature := range h.Signatures {
-		note = signature.AppendLine(note)
+	for _, line := range h.Signatures {
+		note = line.AppendLine(note)
 	}
 	return note
 }
@@ -177,27 +178,40 @@ func SignHead(head Head, signer *entry.Signer) Signature {
 }
 
 // IsSignedBy reports whether the head has a valid replica signature by key.
-func (h *Head) IsSignedBy(key entry.PublicKey) bool {
-	keyID := computeKeyID(h.Origin, algorithmEd25519, key)
-	return slices.ContainsFunc(h.Signatures, func(signature Signature) bool {
-		return signature.KeyID == keyID && signature.Name == h.Origin && len(signature.Value) == 64 &&
-			key.Verify(h.EncodeBody(), [64]byte(signature.Value))
-	})
+func (h *Head) IsSignedBy(key entry.PublicKey) bool { return h.countSigners([]entry.PublicKey{key}) == 1 }
+
+// countSigners returns the number of keys that signed the head, using one batch verification.
+func (h *Head) countSigners(keys []entry.PublicKey) int {
+	body := h.EncodeBody()
+	items := make([]signature.Item, 0, len(keys))
+	for i := range keys {
+		keyID := computeKeyID(h.Origin, algorithmEd25519, keys[i])
+		for _, line := range h.Signatures {
+			if line.KeyID == keyID && line.Name == h.Origin && len(line.Value) == 64 {
+				items = append(items, signature.Item{PublicKey: (*[32]byte)(&keys[i]), Message: body, Signature: (*[64]byte)(line.Value)})
+			}
+		}
+	}
+	valid := make([]bool, len(items))
+	signature.VerifyBatch(items, valid)
+	count, lastCounted := 0, (*[32]byte)(nil)
+	for i, item := range items {
+		// One key's items are adjacent, and it counts once.
+		if valid[i] && item.PublicKey != lastCounted {
+			count, lastCounted = count+1, item.PublicKey
+		}
+	}
+	return count
 }
 
 // VerifyHead checks that a majority of replicaKeys, which must be distinct, signed head. It ignores
 // other signatures. The caller checks the origin.
 func VerifyHead(head Head, replicaKeys []entry.PublicKey) error {
-	validCount, majority := 0, len(replicaKeys)/2+1
-	for _, key := range replicaKeys {
-		if head.IsSignedBy(key) {
-			if validCount++; validCount == majority {
-				return nil
-			}
-		}
+	if validCount, majority := head.countSigners(replicaKeys), len(replicaKeys)/2+1; validCount < majority {
+		return newHeadError("head of size %d has valid signatures from %d of %d replicas, and needs %d",
+			head.Size, validCount, len(replicaKeys), majority)
 	}
-	return newHeadError("head of size %d has valid signatures from %d of %d replicas, and needs %d",
-		head.Size, validCount, len(replicaKeys), majority)
+	return nil
 }
 
 func newHeadError(format string, arguments ...any) error {

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -9,8 +10,10 @@ import (
 )
 
 const (
-	// minEntriesPerWorker keeps each core's signature batch large enough to be efficient.
-	minEntriesPerWorker = 128
+	// minEntriesPerWorker makes each goroutine's share worth more than the cost of waking a core.
+	minEntriesPerWorker = 64
+	// signatureLanes is the number of signatures that the vector verifier checks at once.
+	signatureLanes = 8
 	// maxEntriesPerBatch bounds a signature batch's memory, and the cost of one bad signature.
 	maxEntriesPerBatch = 1024
 )
@@ -59,8 +62,8 @@ func prepareInParallel(shardID entry.Hash, prepared []Prepared) {
 		return
 	}
 	var workers sync.WaitGroup
-	for worker := range workerCount {
-		share := prepared[worker*len(prepared)/workerCount : (worker+1)*len(prepared)/workerCount]
+	groupsPerWorker := (len(prepared)-1)/(workerCount*signatureLanes) + 1
+	for share := range slices.Chunk(prepared, groupsPerWorker*signatureLanes) {
 		workers.Go(func() { PrepareInPlace(shardID, share) })
 	}
 	workers.Wait()
@@ -72,13 +75,9 @@ func prepareInParallel(shardID entry.Hash, prepared []Prepared) {
 func PrepareInPlace(shardID entry.Hash, prepared []Prepared) {
 	batch := signatureBatches.Get().(*signatureBatch)
 	defer signatureBatches.Put(batch)
-	for len(prepared) > 0 {
-		// Equal parts avoid a last batch that is too small to be efficient.
-		batchCount := (len(prepared) + maxEntriesPerBatch - 1) / maxEntriesPerBatch
-		count := len(prepared) / batchCount
-		decodeAll(shardID, prepared[:count])
-		batch.verify(prepared[:count])
-		prepared = prepared[count:]
+	for part := range slices.Chunk(prepared, maxEntriesPerBatch) {
+		decodeAll(shardID, part)
+		batch.verify(part)
 	}
 }
 
