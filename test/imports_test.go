@@ -31,7 +31,7 @@ var importOrder = []string{
 	"view",
 	"custody",
 	"internal/wal",
-	"internal/storage",
+	"internal/storage/index", "internal/storage",
 	"internal/replica",
 	"internal/simulation",
 	"internal/readservice",

@@ -1,0 +1,252 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
+)
+
+const (
+	chunkBytes = 1 << 20
+	// maxBufferedBytes bounds one shard's unwritten records; past it, Append waits.
+	maxBufferedBytes = 64 << 20
+	// cachedTailBytes of a shard's newest records stay in the page cache for its consumers.
+	cachedTailBytes    = 16 << 20
+	writeRetryInterval = 100 * time.Millisecond
+)
+
+var (
+	chunkPool    = sync.Pool{New: func() any { return new(chunk) }}
+	postingsPool = sync.Pool{New: func() any { return new(index.Postings) }}
+)
+
+// append buffers consecutive records and indexes them in memory.
+func (l *recordLog) append(records []Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	postings := postingsPool.Get().(*index.Postings)
+	defer postingsPool.Put(postings)
+	postings.Reset()
+	first, last := records[0].Position, records[0].Position+uint64(len(records))-1
+	for i := range records {
+		record := &records[i]
+		if record.Position != first+uint64(i) || len(record.Data) > entry.MaxEncodedBytes || (record.Entry == nil && !record.Rejected) {
+			return fmt.Errorf("record %d of a batch from position %d has position %d and %d bytes: expected consecutive, decoded records of at most %d bytes",
+				i, first, record.Position, len(record.Data), entry.MaxEncodedBytes)
+		}
+		addPostings(postings, record)
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for {
+		if l.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		if errors.Is(l.writeErr, ErrFailed) {
+			return l.writeErr
+		}
+		if l.bufferedBytes < maxBufferedBytes {
+			break
+		}
+		l.bufferDrained.Wait()
+	}
+	if first != l.position+1 {
+		return fmt.Errorf("append at position %d to %s: expected position %d", first, l.directory, l.position+1)
+	}
+	for i := range records {
+		l.bufferRecord(&records[i])
+	}
+	l.position, l.chainHash = last, records[len(records)-1].ChainHash
+	l.index.Add(first, last, postings)
+	if l.frozenCount > 0 {
+		l.startWriter()
+	}
+	return nil
+}
+
+// bufferRecord adds record to the last chunk. The caller holds l.mutex.
+func (l *recordLog) bufferRecord(record *Record) {
+	if l.frozenCount == len(l.chunks) {
+		created := chunkPool.Get().(*chunk)
+		created.reset(record.Position)
+		l.chunks = append(l.chunks, created)
+	}
+	current := l.chunks[len(l.chunks)-1]
+	start := len(current.slots)
+	current.slots = l.codec.appendSlot(current.slots, record)
+	current.finishSlot(record.ChainHash)
+	l.bufferedBytes += len(current.slots) - start
+	if len(current.slots) >= chunkBytes || record.Position&(1<<l.segmentHeight-1) == 0 {
+		l.frozenCount++
+	}
+	if !record.Rejected && record.Entry.Kind == entry.KindTombstone {
+		l.erasures.add(record.Position, record.Entry.Tombstone)
+	}
+}
+
+// startWriter writes the frozen chunks in the background, so that an idle shard
+// has no goroutine. The caller holds l.mutex.
+func (l *recordLog) startWriter() {
+	if l.isWriterRunning || l.lifetime.Err() != nil {
+		return
+	}
+	l.isWriterRunning = true
+	l.background.Go(func() {
+		for l.shouldWriterContinue() {
+			l.writeMutex.Lock()
+			err := l.writeFrozenChunks()
+			l.writeMutex.Unlock()
+			if err != nil {
+				time.Sleep(writeRetryInterval)
+			} else {
+				_ = l.extendTree() // Readers compute missing nodes, and report what prevents that.
+			}
+		}
+	})
+}
+
+func (l *recordLog) shouldWriterContinue() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWriterRunning = l.frozenCount > 0 && l.lifetime.Err() == nil && !errors.Is(l.writeErr, ErrFailed)
+	return l.isWriterRunning
+}
+
+// setWriteError records the result of a write and returns it. Every error other
+// than a full disk is permanent.
+func (l *recordLog) setWriteError(err error) error {
+	if !errors.Is(err, ErrNoSpace) {
+		err = markFailed(err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !errors.Is(l.writeErr, ErrFailed) {
+		l.writeErr = err
+	}
+	if l.writeErr != nil && l.frozenCount > 0 {
+		l.startWriter()
+	}
+	l.bufferDrained.Broadcast()
+	return l.writeErr
+}
+
+func (l *recordLog) getWriteError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.writeErr
+}
+
+// writeFrozenChunks writes the chunks that are frozen when it is called. The caller holds l.writeMutex.
+func (l *recordLog) writeFrozenChunks() error {
+	l.mutex.Lock()
+	frozen, err := slices.Clone(l.chunks[:l.frozenCount]), l.writeErr
+	l.mutex.Unlock()
+	if errors.Is(err, ErrFailed) {
+		return err
+	}
+	for _, written := range frozen {
+		if err := l.writeChunk(written); err != nil {
+			return l.setWriteError(err)
+		}
+		l.mutex.Lock()
+		l.chunks, l.frozenCount = slices.Delete(l.chunks, 0, 1), l.frozenCount-1
+		l.writtenPosition, l.bufferedBytes = written.getLast(), l.bufferedBytes-len(written.slots)
+		l.bufferDrained.Broadcast()
+		l.mutex.Unlock()
+		chunkPool.Put(written)
+	}
+	return l.setWriteError(nil)
+}
+
+func (l *recordLog) writeChunk(source *chunk) (err error) {
+	if l.tail == nil {
+		if l.tail, err = openSegmentWriter(l.files, &l.codec, l.getSegment(source.first), source.first-1, l.tailSize); err != nil {
+			return err
+		}
+		if source.first == l.tail.segment.first {
+			if err := syncParent(l.files, l.tail.segment.name); err != nil {
+				return err
+			}
+		}
+	}
+	previousSize := l.tail.size
+	if err := l.tail.writeChunk(source); err != nil {
+		return err
+	}
+	l.tailSize = l.tail.size
+	isComplete := l.tail.position == l.tail.segment.last
+	if previousSize < cachedTailBytes && (isComplete || l.tailSize >= cachedTailBytes) && l.tail.segment.first > l.base+1 {
+		l.dropSegmentCache(l.getSegment(l.tail.segment.first - 1))
+	}
+	if l.tailSize > cachedTailBytes {
+		l.tail.records.DropCache(l.tailSize - cachedTailBytes)
+	}
+	if isComplete {
+		return l.syncTail()
+	}
+	if len(source.slots) < chunkBytes {
+		return nil // An fsync follows.
+	}
+	return markFailed(l.tail.records.StartWriteback(l.tailSize))
+}
+
+func (f *logFiles) dropSegmentCache(source segment) {
+	if file, err := f.files.OpenForRead(source.name + recordsSuffix); err == nil {
+		file.DropCache(0)
+		_ = file.Close() // It was not written.
+	}
+}
+
+// syncTail makes every written record durable. The caller holds l.writeMutex.
+func (l *recordLog) syncTail() error {
+	if l.tail == nil {
+		return nil
+	}
+	err := l.tail.sync()
+	l.tail.close()
+	l.tail = nil
+	if err != nil {
+		return l.setWriteError(err)
+	}
+	return nil
+}
+
+// writeBuffer moves every appended record into the files and, with shouldSync, makes it durable.
+func (l *recordLog) writeBuffer(shouldSync bool) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	l.mutex.Lock()
+	l.frozenCount = len(l.chunks)
+	l.mutex.Unlock()
+	if err := l.writeFrozenChunks(); err != nil || !shouldSync {
+		return err
+	}
+	return l.syncTail()
+}
+
+// sync makes every appended record and its index durable, and sets state to end at position.
+func (l *recordLog) sync(state *logState, position uint64) error {
+	chainHash, err := l.getChainHash(position)
+	if err != nil {
+		return err
+	}
+	if err := l.writeBuffer(true); err != nil {
+		return err
+	}
+	_ = l.extendTree() // As in startWriter.
+	if err := l.index.Sync(); err != nil && !errors.Is(err, index.ErrIncomplete) {
+		return err
+	}
+	state.Position, state.ChainHash = position, chainHash
+	return nil
+}

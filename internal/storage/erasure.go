@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
+)
+
+// ErasureBacklog describes the tombstones that readers already see applied, but the files do not.
+type ErasureBacklog struct {
+	// TargetCount is the number of targets. Each takes about 100 bytes of memory.
+	TargetCount int
+	// FirstPosition and LastPosition are the oldest and newest tombstone, or 0.
+	FirstPosition, LastPosition uint64
+}
+
+type pendingTombstone struct {
+	position uint64
+	targets  []entry.Target
+}
+
+// erasureSet holds the tombstones that are not yet compacted.
+type erasureSet struct {
+	mutex      sync.RWMutex
+	tombstones []pendingTombstone // ascending; only appended to or replaced
+	// earliest maps a target to its first tombstone, and repeated to the later ones, ascending.
+	earliest    map[entry.Target]uint64
+	repeated    map[entry.Target][]uint64
+	targetCount int
+}
+
+func (s *erasureSet) add(position uint64, tombstone *entry.Tombstone) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.insert(pendingTombstone{position, slices.Clone(tombstone.Targets)})
+}
+
+func (s *erasureSet) insert(tombstone pendingTombstone) {
+	if s.earliest == nil {
+		s.earliest, s.repeated = map[entry.Target]uint64{}, map[entry.Target][]uint64{}
+	}
+	s.tombstones = append(s.tombstones, tombstone)
+	s.targetCount += len(tombstone.targets)
+	for _, target := range tombstone.targets {
+		if _, isFound := s.earliest[target]; isFound {
+			s.repeated[target] = append(s.repeated[target], tombstone.position)
+		} else {
+			s.earliest[target] = tombstone.position
+		}
+	}
+}
+
+// removeThrough forgets the tombstones at or below position.
+func (s *erasureSet) removeThrough(position uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tombstones := s.tombstones
+	s.tombstones, s.earliest, s.repeated, s.targetCount = nil, nil, nil, 0
+	for _, tombstone := range tombstones {
+		if tombstone.position > position {
+			s.insert(tombstone)
+		}
+	}
+}
+
+// listThrough returns the tombstones at or below position.
+func (s *erasureSet) listThrough(position uint64) []pendingTombstone {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	count := len(s.tombstones)
+	for count > 0 && s.tombstones[count-1].position > position {
+		count--
+	}
+	return s.tombstones[:count:count]
+}
+
+func (s *erasureSet) getBacklog() ErasureBacklog {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if len(s.tombstones) == 0 {
+		return ErasureBacklog{}
+	}
+	return ErasureBacklog{s.targetCount, s.tombstones[0].position, s.tombstones[len(s.tombstones)-1].position}
+}
+
+func (s *erasureSet) getLastPosition() uint64 { return s.getBacklog().LastPosition }
+
+// findAfter returns the first tombstone after position that has target, or math.MaxUint64.
+func (s *erasureSet) findAfter(target entry.Target, position uint64) uint64 {
+	earliest, isFound := s.earliest[target]
+	if earliest > position {
+		return earliest
+	}
+	if isFound {
+		later := s.repeated[target]
+		if i, _ := slices.BinarySearch(later, position+1); i < len(later) {
+			return later[i]
+		}
+	}
+	return math.MaxUint64
+}
+
+// eraseEvents returns record's data with a stub for each event that a tombstone
+// at or below maxTombstone covers, citing the earliest, and whether there was any.
+func (s *erasureSet) eraseEvents(shardID entry.Hash, record *entry.Record, maxTombstone uint64) ([]byte, bool) {
+	return entry.EraseEvents(shardID, record.Data, func(eventIndex int, keyHash entry.KeyHash) uint64 {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		tombstone := min(
+			s.findAfter(entry.Target{KeyHash: keyHash}, record.Position),
+			s.findAfter(entry.Target{KeyHash: keyHash, Position: record.Position, Index: eventIndex}, record.Position))
+		if tombstone > maxTombstone {
+			return 0
+		}
+		return tombstone
+	})
+}
+
+// loadErasures reads the tombstones after compactedPosition into l.erasures.
+func (l *recordLog) loadErasures(compactedPosition uint64) error {
+	positions, err := l.findPositions(index.TableKind, makeKindTerm(entry.KindTombstone), compactedPosition+1, math.MaxUint64, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for _, position := range positions {
+		tombstone, err := l.readTombstone(position)
+		if err != nil {
+			return err
+		}
+		l.erasures.add(position, tombstone)
+	}
+	return nil
+}
+
+// readTombstone returns the accepted tombstone at position, or one without targets if the record is something else.
+func (l *recordLog) readTombstone(position uint64) (*entry.Tombstone, error) {
+	tombstone := &entry.Tombstone{}
+	err := l.scanRecords(position, position, func(records []Record) error {
+		if record := &records[0]; !record.Rejected && record.Entry != nil && record.Entry.Tombstone != nil {
+			tombstone = record.Entry.Tombstone
+		}
+		return nil
+	})
+	return tombstone, err
+}

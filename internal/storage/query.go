@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"fmt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// ReadRecords returns the records from position from on in the page encoding of
+// entry.AppendRecord. It stops after position to or GetPosition, and before the
+// page exceeds maxBytes, but returns at least one record unless from is above to.
+//
+// Here and in GetRecord, an event is a stub from the Append of a tombstone that
+// covers it on, and cites the earliest such tombstone.
+func (s *Shard) ReadRecords(from, to uint64, maxBytes int) (page []byte, count int, err error) {
+	page, err = useLog(s, func(log *recordLog) (page []byte, err error) {
+		page, count, err = log.readPage(from, min(to, max(from, log.getPosition())), maxBytes)
+		return page, err
+	})
+	return page, count, err
+}
+
+// GetRecord returns the record at position.
+func (s *Shard) GetRecord(position uint64) (entry.Record, error) {
+	return useLog(s, func(log *recordLog) (entry.Record, error) { return log.getRecord(position) })
+}
+
+// GetChainHash returns the chain hash at position, from GetFirstPosition-1 on. At position 0 it is the shard ID.
+func (s *Shard) GetChainHash(position uint64) (entry.Hash, error) {
+	return useLog(s, func(log *recordLog) (entry.Hash, error) { return log.getChainHash(position) })
+}
+
+// ReadChainHashes returns the chain hashes of the positions from to to.
+func (s *Shard) ReadChainHashes(from, to uint64) ([]entry.Hash, error) {
+	return useLog(s, func(log *recordLog) ([]entry.Hash, error) { return log.readChainHashes(from, to) })
+}
+
+func useTree[Result any](s *Shard, size uint64, operation func(read proof.SubtreeReader) (Result, error)) (Result, error) {
+	return useLog(s, func(log *recordLog) (result Result, err error) {
+		if err := log.prepareTree(size); err != nil {
+			return result, err
+		}
+		return operation(log.readSubtree)
+	})
+}
+
+// GetRoot returns the root of the Merkle tree over the first size positions.
+func (s *Shard) GetRoot(size uint64) (entry.Hash, error) {
+	return useTree(s, size, func(read proof.SubtreeReader) (entry.Hash, error) { return proof.ComputeRoot(size, read) })
+}
+
+// ProveInclusion returns the path for proof.CheckInclusion.
+func (s *Shard) ProveInclusion(position, size uint64) ([]entry.Hash, error) {
+	return useTree(s, size, func(read proof.SubtreeReader) ([]entry.Hash, error) {
+		return proof.ProveInclusion(position, size, read)
+	})
+}
+
+// ProveConsistency returns the path for proof.CheckConsistency.
+func (s *Shard) ProveConsistency(oldSize, newSize uint64) ([]entry.Hash, error) {
+	return useTree(s, newSize, func(read proof.SubtreeReader) ([]entry.Hash, error) {
+		return proof.ProveConsistency(oldSize, newSize, read)
+	})
+}
+
+// ReadTile returns the first width hashes of a C2SP tile. Level 0 holds leaf hashes.
+func (s *Shard) ReadTile(level int, tileIndex uint64, width int) ([]entry.Hash, error) {
+	return useLog(s, func(log *recordLog) ([]entry.Hash, error) { return log.readTile(level, tileIndex, width) })
+}
+
+// FindSequence returns the position of the accepted entry with a sequence number,
+// or 0. It returns ErrNotStored if the entry could be below GetFirstPosition.
+//
+// Like every Find method, it covers all appended records, so it waits while a
+// lost index is rebuilt.
+func (s *Shard) FindSequence(grant uint64, stream uint8, sequence uint64) (uint64, error) {
+	return useLog(s, func(log *recordLog) (uint64, error) {
+		position, err := log.findSequence(grant, stream, sequence)
+		if err == nil && position == 0 && grant < log.base {
+			err = fmt.Errorf("sequence %d of grant %d, stream %d may precede position %d: %w", sequence, grant, stream, log.base+1, ErrNotStored)
+		}
+		return position, err
+	})
+}
+
+// FindKey returns the first limit positions in [from, to] of accepted entries
+// with an event or a tombstone target that has keyHash.
+func (s *Shard) FindKey(keyHash entry.KeyHash, from, to uint64, limit int) ([]uint64, error) {
+	return useLog(s, func(log *recordLog) ([]uint64, error) {
+		return log.findCompletePositions(index.TableKey, makeKeyTerm(keyHash), from, to, limit)
+	})
+}
+
+// FindKind returns the first limit positions in [from, to] of accepted entries of
+// a kind other than entry.KindEvents.
+func (s *Shard) FindKind(kind entry.Kind, from, to uint64, limit int) ([]uint64, error) {
+	return useLog(s, func(log *recordLog) ([]uint64, error) {
+		return log.findCompletePositions(index.TableKind, makeKindTerm(kind), from, to, limit)
+	})
+}
+
+// FindCheckpoint returns the position of the last checkpoint from GetFirstPosition to maxPosition, or 0.
+func (s *Shard) FindCheckpoint(maxPosition uint64) (uint64, error) {
+	return useLog(s, func(log *recordLog) (uint64, error) { return log.findLastCheckpoint(maxPosition) })
+}
+
+// ListCheckpoints returns the first limit positions of checkpoints in [from, to], from GetFirstPosition on.
+func (s *Shard) ListCheckpoints(from, to uint64, limit int) ([]uint64, error) {
+	return useLog(s, func(log *recordLog) ([]uint64, error) {
+		return log.findPositions(index.TableKind, makeKindTerm(entry.KindCheckpoint), from, to, limit)
+	})
+}

@@ -1,0 +1,290 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	maxBatchRecordCount = 2048
+	maxBatchBytes       = 1 << 20
+)
+
+// readBatch holds consecutive records of one segment, and the buffers that they alias.
+type readBatch struct {
+	records []storedRecord
+	rows    []row
+	slots   []byte
+}
+
+var readBatchPool = sync.Pool{New: func() any { return new(readBatch) }}
+
+// readRows appends the rows from to to of source to rows.
+func (f *logFiles) readRows(rows []row, source segment, from, to uint64) ([]row, error) {
+	data := make([]byte, (to-from+1)*rowBytes)
+	if err := readOrZero(f.files, source.name+tableSuffix, data, source.getRowOffset(from)); err != nil {
+		return nil, err
+	}
+	for position := from; position <= to; position, data = position+1, data[rowBytes:] {
+		rows = append(rows, f.codec.decodeRow(position, data))
+	}
+	return rows, nil
+}
+
+// readFiles fills batch with at least one record from position from on, damaged
+// or not. It stops after to, after maxBytes, or at the end of the segment.
+func (f *logFiles) readFiles(batch *readBatch, from, to uint64, maxBytes int) (err error) {
+	source := f.getSegment(from)
+	to = min(to, source.last, from+maxBatchRecordCount-1)
+	batch.rows = batch.rows[:0]
+	if from == source.first {
+		batch.rows = append(batch.rows, row{slotEnd: headerBytes})
+	}
+	if batch.rows, err = f.readRows(batch.rows, source, max(from-1, source.first), to); err != nil {
+		return err
+	}
+	rows, count := batch.rows, 0
+	start := rows[0].slotEnd
+	for start != 0 && count+1 < len(rows) && rows[count].slotEnd-start < int64(maxBytes) {
+		if slotBytes := rows[count+1].slotEnd - rows[count].slotEnd; slotBytes < 0 || slotBytes > maxSlotBytes {
+			break
+		}
+		count++
+	}
+	if count == 0 {
+		f.setUnlocatedRecords(batch, from)
+		return nil
+	}
+	size := int(rows[count].slotEnd - start)
+	batch.slots = slices.Grow(batch.slots[:0], size)[:size]
+	if err := readOrZero(f.files, source.name+recordsSuffix, batch.slots, start); err != nil {
+		return err
+	}
+	f.decodeSlots(batch, from, rows[1:count+1], start)
+	return nil
+}
+
+// setUnlocatedRecords fills batch with the record at from, whose slot a damaged
+// row hides, and the following ones for which the same holds.
+func (f *logFiles) setUnlocatedRecords(batch *readBatch, from uint64) {
+	batch.records = batch.records[:0]
+	for i, value := range batch.rows[1:] {
+		if i > 0 && !value.isDamaged() && !batch.rows[i].isDamaged() {
+			break
+		}
+		batch.records = append(batch.records, storedRecord{Record: entry.Record{Position: from + uint64(i)}, row: value})
+	}
+}
+
+// decodeSlots fills batch.records from batch.slots, which begins at the offset start.
+func (f *logFiles) decodeSlots(batch *readBatch, from uint64, rows []row, start int64) {
+	batch.records = slices.Grow(batch.records[:0], len(rows))[:len(rows)]
+	slotStart := start
+	for i, value := range rows {
+		batch.records[i] = storedRecord{
+			Record: entry.Record{Position: from + uint64(i)}, row: value,
+			slot: batch.slots[slotStart-start : value.slotEnd-start],
+		}
+		f.codec.decodeFrame(&batch.records[i])
+		slotStart = value.slotEnd
+	}
+}
+
+func (f *logFiles) newDamageError(stored *storedRecord) error {
+	suffix := recordsSuffix
+	if stored.slot == nil {
+		suffix = tableSuffix
+	}
+	return &CorruptionError{File: f.getSegment(stored.Position).name + suffix, Position: stored.Position, Reason: "checksum mismatch or missing bytes"}
+}
+
+// findChunk returns the chunk with position and the index of its row, or nil if
+// the position is in the files. The caller holds l.mutex.
+func (l *recordLog) findChunk(position uint64) (*chunk, int, error) {
+	if position <= l.base || position > l.position {
+		return nil, 0, fmt.Errorf("position %d is outside the range %d to %d: %w", position, l.base+1, l.position, ErrNotStored)
+	}
+	for _, candidate := range slices.Backward(l.chunks) {
+		if candidate.first <= position {
+			return candidate, int(position - candidate.first), nil
+		}
+	}
+	return nil, 0, nil
+}
+
+// readStored is readFiles for buffered records too. The caller holds l.fileMutex or l.maintenanceMutex.
+func (l *recordLog) readStored(batch *readBatch, from, to uint64, maxBytes int) error {
+	l.mutex.Lock()
+	source, firstRow, err := l.findChunk(from)
+	if source == nil {
+		to = min(to, l.writtenPosition)
+		l.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		return l.readFiles(batch, from, to, maxBytes)
+	}
+	start := int64(0)
+	if firstRow > 0 {
+		start = source.rows[firstRow-1].slotEnd
+	}
+	rows, count := source.rows[firstRow:], 1
+	for count < len(rows) && from+uint64(count) <= to && rows[count-1].slotEnd-start < int64(maxBytes) {
+		count++
+	}
+	batch.rows = append(batch.rows[:0], rows[:count]...)
+	batch.slots = append(batch.slots[:0], source.slots[start:rows[count-1].slotEnd]...)
+	l.mutex.Unlock()
+	l.decodeSlots(batch, from, batch.rows, start)
+	return nil
+}
+
+// readVisible is readStored with erased bodies replaced by stubs in Data.
+func (l *recordLog) readVisible(batch *readBatch, from, to uint64, maxBytes int) error {
+	l.fileMutex.RLock()
+	defer l.fileMutex.RUnlock()
+	if err := l.readStored(batch, from, to, maxBytes); err != nil {
+		return err
+	}
+	if lastTombstone := l.erasures.getLastPosition(); lastTombstone > from {
+		for i := range batch.records {
+			if stored := &batch.records[i]; stored.isIntact() && stored.Position < lastTombstone {
+				stored.Data, _ = l.erasures.eraseEvents(l.codec.shardID, &stored.Record, lastTombstone)
+			}
+		}
+	}
+	return nil
+}
+
+// scanBatches calls visit for batches of the visible records from to to, damaged
+// or not. The records are valid during the call.
+func (l *recordLog) scanBatches(from, to uint64, visit func(batch *readBatch) error) error {
+	batch := readBatchPool.Get().(*readBatch)
+	defer readBatchPool.Put(batch)
+	for ; from <= to; from += uint64(len(batch.records)) {
+		if l.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		if err := l.readVisible(batch, from, to, maxBatchBytes); err != nil {
+			return err
+		}
+		if err := visit(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanRecords is scanBatches for intact records, decoded and with their key hashes.
+func (l *recordLog) scanRecords(from, to uint64, visit func(records []Record) error) error {
+	var records []Record
+	var entries []entry.Entry
+	return l.scanBatches(from, to, func(batch *readBatch) error {
+		records = records[:0]
+		entries = append(entries, make([]entry.Entry, max(0, len(batch.records)-len(entries)))...)
+		for i := range batch.records {
+			stored := &batch.records[i]
+			if !stored.isIntact() {
+				return l.newDamageError(stored)
+			}
+			records = append(records, Record{Record: stored.Record, ChainHash: stored.chainHash, Rejected: stored.isRejected})
+			if decoded := &entries[i]; entry.DecodeInto(decoded, stored.Data) == nil {
+				records[i].Entry = decoded
+				for j := range decoded.Events {
+					if event := &decoded.Events[j]; !event.IsStub() {
+						event.KeyHash = entry.HashKey(l.codec.shardID, event.Key)
+					}
+				}
+			}
+		}
+		return visit(records)
+	})
+}
+
+// readPage implements Shard.ReadRecords.
+func (l *recordLog) readPage(from, to uint64, maxBytes int) (page []byte, count int, err error) {
+	batch := readBatchPool.Get().(*readBatch)
+	defer readBatchPool.Put(batch)
+	for next := from; next <= to && (count == 0 || len(page) < maxBytes); next = from + uint64(count) {
+		if err := l.readVisible(batch, next, to, min(max(maxBytes-len(page), 1), maxBatchBytes)); err != nil {
+			return nil, 0, err
+		}
+		page = slices.Grow(page, len(batch.slots))
+		for i := range batch.records {
+			stored := &batch.records[i]
+			if !stored.isIntact() && count == 0 {
+				return nil, 0, l.newDamageError(stored)
+			}
+			extended := entry.AppendRecord(page, stored.Record)
+			if !stored.isIntact() || (len(extended) > maxBytes && count > 0) {
+				return page, count, nil
+			}
+			page, count = extended, count+1
+		}
+	}
+	return page, count, nil
+}
+
+func (l *recordLog) getRecord(position uint64) (record entry.Record, err error) {
+	err = l.scanBatches(position, position, func(batch *readBatch) error {
+		if stored := &batch.records[0]; !stored.isIntact() {
+			return l.newDamageError(stored)
+		}
+		record = batch.records[0].Record
+		record.Data = slices.Clone(record.Data)
+		return nil
+	})
+	return record, err
+}
+
+// readChainHashes returns the chain hashes of the positions from to to.
+func (l *recordLog) readChainHashes(from, to uint64) ([]entry.Hash, error) {
+	l.fileMutex.RLock()
+	defer l.fileMutex.RUnlock()
+	var hashes []entry.Hash
+	var rows []row
+	for next := from; next <= to; next += uint64(len(rows)) {
+		l.mutex.Lock()
+		source, firstRow, err := l.findChunk(next)
+		last := min(to, l.writtenPosition)
+		if source != nil {
+			rows = append(rows[:0], source.rows[firstRow:min(to, source.getLast())-source.first+1]...)
+		}
+		l.mutex.Unlock()
+		if source == nil && err == nil {
+			current := l.getSegment(next)
+			rows, err = l.readRows(rows[:0], current, next, min(last, current.last))
+		}
+		if err != nil {
+			return nil, err
+		}
+		hashes = slices.Grow(hashes, len(rows))
+		for i, value := range rows {
+			if value.isDamaged() {
+				return nil, l.newDamageError(&storedRecord{Record: entry.Record{Position: next + uint64(i)}})
+			}
+			hashes = append(hashes, value.chainHash)
+		}
+	}
+	return hashes, nil
+}
+
+func (l *recordLog) getChainHash(position uint64) (entry.Hash, error) {
+	l.mutex.Lock()
+	lastPosition, lastChainHash := l.position, l.chainHash
+	l.mutex.Unlock()
+	switch position {
+	case l.base:
+		return l.baseChainHash, nil
+	case lastPosition:
+		return lastChainHash, nil
+	}
+	hashes, err := l.readChainHashes(position, position)
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	return hashes[0], nil
+}

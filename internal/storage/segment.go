@@ -1,0 +1,265 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// A segment holds a fixed range of positions in two files. The records file has
+// one slot per position: a frame and, after it, unused zero bytes. The table file
+// has one fixed-size row per position: the chain hash and the end of the slot.
+// docs/storage.md specifies the bytes.
+const (
+	defaultSegmentHeight = 16 // a segment has 2^16 positions
+
+	recordsSuffix = ".records"
+	tableSuffix   = ".table"
+
+	headerBytes  = envelopeOverhead + 32 + 8 + 8
+	rowBytes     = 32 + 8
+	rowCheckBits = 24 // the other 40 bits of a row's last word are the offset
+
+	// minBodyBytes is the length of key and payload below which a stub can be
+	// longer than the body that it replaces.
+	minBodyBytes = 37
+	maxSlotBytes = entry.MaxEncodedBytes + entry.MaxEvents*minBodyBytes + 64
+)
+
+// segment identifies the two files of the positions first to last.
+type segment struct {
+	name        string // without a suffix
+	first, last uint64
+}
+
+func (s segment) getRowOffset(position uint64) int64 {
+	return headerBytes + int64(position-s.first)*rowBytes
+}
+
+// segmentCodec encodes the files of one shard. The shard ID and the position seed
+// every checksum, so bytes that were written to the wrong place fail it.
+type segmentCodec struct{ shardID entry.Hash }
+
+func (c *segmentCodec) computeChecksum(position uint64, data []byte) uint32 {
+	return crc32.Update(binary.BigEndian.Uint32(c.shardID[:])^uint32(position), castagnoli, data)
+}
+
+// encodeHeader returns a file's header. wastedBytes counts the bytes of a
+// records file that erasing in place has zeroed.
+func (c *segmentCodec) encodeHeader(magic string, first, wastedBytes uint64) []byte {
+	payload := binary.BigEndian.AppendUint64(slices.Clone(c.shardID[:]), first)
+	return encodeEnvelope(magic, binary.BigEndian.AppendUint64(payload, wastedBytes))
+}
+
+// readHeader checks the header of one file of source and returns its wastedBytes.
+func (c *segmentCodec) readHeader(files FileStore, source segment, suffix, magic string) (uint64, error) {
+	name, header := source.name+suffix, make([]byte, headerBytes)
+	if err := readOrZero(files, name, header, 0); err != nil {
+		return 0, err
+	}
+	payload, err := decodeEnvelope(name, magic, header)
+	if isCorruption(err) || err == nil && (entry.Hash(payload) != c.shardID || binary.BigEndian.Uint64(payload[32:]) != source.first) {
+		return 0, &CorruptionError{File: name, Position: source.first, Reason: "the header is damaged or belongs to another segment"}
+	}
+	if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(payload[40:]), nil
+}
+
+// row is one decoded row of a table file.
+type row struct {
+	chainHash entry.Hash
+	slotEnd   int64 // 0 if the row is damaged
+}
+
+func (r row) isDamaged() bool { return r.slotEnd == 0 }
+
+// appendRow appends value's encoding. A damaged row stays damaged.
+func (c *segmentCodec) appendRow(buffer []byte, position uint64, value row) []byte {
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, value.chainHash[:]...), uint64(value.slotEnd)<<rowCheckBits)
+	checksum := c.computeChecksum(position, buffer[start:start+rowBytes-rowCheckBits/8])
+	binary.BigEndian.PutUint64(buffer[start+32:], uint64(value.slotEnd)<<rowCheckBits|uint64(checksum>>(32-rowCheckBits)))
+	return buffer
+}
+
+func (c *segmentCodec) decodeRow(position uint64, data []byte) row {
+	word := binary.BigEndian.Uint64(data[32:])
+	if c.computeChecksum(position, data[:rowBytes-rowCheckBits/8])>>(32-rowCheckBits) != uint32(word&(1<<rowCheckBits-1)) {
+		return row{}
+	}
+	return row{chainHash: entry.Hash(data), slotEnd: int64(word >> rowCheckBits)}
+}
+
+// appendFrame appends a checksum, the data length and rejected flag, the timestamp and the data.
+func (c *segmentCodec) appendFrame(buffer []byte, record *entry.Record, isRejected bool) []byte {
+	start, lengthAndFlag := len(buffer), uint64(len(record.Data))<<1
+	if isRejected {
+		lengthAndFlag |= 1
+	}
+	buffer = binary.AppendUvarint(append(buffer, 0, 0, 0, 0), lengthAndFlag)
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(record.Timestamp)), record.Data...)
+	binary.BigEndian.PutUint32(buffer[start:], c.computeChecksum(record.Position, buffer[start+checksumBytes:]))
+	return buffer
+}
+
+// appendSlot appends the frame of record, and room for its short bodies to become stubs in place.
+func (c *segmentCodec) appendSlot(buffer []byte, record *Record) []byte {
+	buffer = c.appendFrame(buffer, &record.Record, record.Rejected)
+	if record.Entry != nil {
+		for i := range record.Entry.Events {
+			buffer = append(buffer, make([]byte, getEventGrowth(&record.Entry.Events[i]))...)
+		}
+	}
+	return buffer
+}
+
+// decodeFrame fills stored from stored.slot, and leaves frameBytes 0 if the frame is damaged.
+func (c *segmentCodec) decodeFrame(stored *storedRecord) {
+	if len(stored.slot) < checksumBytes {
+		return
+	}
+	lengthAndFlag, prefixBytes := binary.Uvarint(stored.slot[checksumBytes:])
+	dataStart := checksumBytes + prefixBytes + 8
+	if prefixBytes <= 0 || uint64(dataStart)+lengthAndFlag>>1 > uint64(len(stored.slot)) {
+		return
+	}
+	frame := stored.slot[:dataStart+int(lengthAndFlag>>1)]
+	if c.computeChecksum(stored.Position, frame[checksumBytes:]) != binary.BigEndian.Uint32(frame) {
+		return
+	}
+	stored.Timestamp = int64(binary.BigEndian.Uint64(frame[dataStart-8:]))
+	stored.Data, stored.isRejected, stored.frameBytes = frame[dataStart:], lengthAndFlag&1 != 0, len(frame)
+}
+
+// storedRecord is one slot as it was read. Data aliases slot.
+type storedRecord struct {
+	entry.Record
+	row
+	slot       []byte // nil if this row or the previous one is damaged
+	frameBytes int
+	isRejected bool
+}
+
+func (r *storedRecord) isIntact() bool { return r.frameBytes > 0 }
+
+// readOrZero fills buffer from the file name, and zeroes what is lost, which then fails its checksum.
+func readOrZero(files FileStore, name string, buffer []byte, offset int64) error {
+	readCount := 0
+	file, err := files.OpenForRead(name)
+	if err == nil {
+		readCount, err = file.ReadAt(buffer, offset)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil && !isDataLoss(err) {
+		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(buffer), offset, name, err)
+	}
+	clear(buffer[readCount:])
+	return nil
+}
+
+// segmentWriter appends to the two files of a segment.
+type segmentWriter struct {
+	codec          *segmentCodec
+	segment        segment
+	records, table File
+	position       uint64 // the last position written
+	size           int64  // of the records file
+	encodedRows    []byte
+}
+
+// openSegmentWriter opens the files of target to
+// append after position, whose slot ends at size.
+func openSegmentWriter(files FileStore, codec *segmentCodec, target segment, position uint64, size int64) (*segmentWriter, error) {
+	records, err := files.OpenForWrite(target.name + recordsSuffix)
+	if err != nil {
+		return nil, err
+	}
+	table, err := files.OpenForWrite(target.name + tableSuffix)
+	if err != nil {
+		return nil, errors.Join(err, records.Close())
+	}
+	w := &segmentWriter{codec: codec, segment: target, records: records, table: table, position: position, size: size}
+	if position < target.first {
+		w.size = headerBytes
+		if _, err = records.WriteAt(codec.encodeHeader(magicRecords, target.first, 0), 0); err == nil {
+			_, err = table.WriteAt(codec.encodeHeader(magicTable, target.first, 0), 0)
+		}
+	}
+	if err != nil {
+		w.close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// writeChunk appends source. After an error it can be called again with the same chunk.
+func (w *segmentWriter) writeChunk(source *chunk) error {
+	w.encodedRows = w.encodedRows[:0]
+	for i, value := range source.rows {
+		if value.chainHash == (entry.Hash{}) {
+			value = row{}
+		} else {
+			value.slotEnd += w.size
+		}
+		w.encodedRows = w.codec.appendRow(w.encodedRows, source.first+uint64(i), value)
+	}
+	if _, err := w.records.WriteAt(source.slots, w.size); err != nil {
+		return err
+	}
+	if _, err := w.table.WriteAt(w.encodedRows, w.segment.getRowOffset(source.first)); err != nil {
+		return err
+	}
+	w.position, w.size = source.getLast(), w.size+int64(len(source.slots))
+	return nil
+}
+
+func (w *segmentWriter) sync() error {
+	return markFailed(errors.Join(w.records.Sync(), w.table.Sync()))
+}
+
+func (w *segmentWriter) close() {
+	_ = w.records.Close() // Sync reports what Close would.
+	_ = w.table.Close()
+}
+
+// chunk is consecutive slots of one segment in memory.
+type chunk struct {
+	first uint64
+	slots []byte
+	rows  []row // slotEnd is an offset in slots; a zero chain hash is written as a damaged row
+}
+
+func (c *chunk) getLast() uint64 { return c.first + uint64(len(c.rows)) - 1 }
+
+// finishSlot makes the bytes appended since the last call the slot of the next position.
+func (c *chunk) finishSlot(chainHash entry.Hash) {
+	c.rows = append(c.rows, row{chainHash: chainHash, slotEnd: int64(len(c.slots))})
+}
+
+func (c *chunk) reset(first uint64) { c.first, c.slots, c.rows = first, c.slots[:0], c.rows[:0] }
+
+// getEventGrowth returns the most bytes by which erasing event lengthens its frame.
+func getEventGrowth(event *entry.Event) int {
+	if event.IsStub() {
+		return 0
+	}
+	return max(0, minBodyBytes-len(event.Key)-len(event.Payload))
+}
+
+// getStubGrowth returns the sum of getEventGrowth over the events of an encoded entry.
+func getStubGrowth(data []byte) (byteCount int) {
+	// Bytes that do not decode are never erased.
+	_ = entry.ScanEvents(data, func(_ int, event entry.Event, _, _ int) { byteCount += getEventGrowth(&event) })
+	return byteCount
+}
+
+// appendRewrittenSlot is appendSlot for a record that is not decoded.
+func (c *segmentCodec) appendRewrittenSlot(buffer []byte, record *entry.Record, isRejected bool) []byte {
+	return append(c.appendFrame(buffer, record, isRejected), make([]byte, getStubGrowth(record.Data))...)
+}
