@@ -19,7 +19,7 @@ func combineLimbs(limbBits uint, limbs []uint64) *big.Int {
 	return value
 }
 
-func toInteger(value uint256) *big.Int { return combineLimbs(64, value[:]) }
+func toInteger(a uint256) *big.Int { return combineLimbs(64, []uint64{a.w0, a.w1, a.w2, a.w3}) }
 
 func add(a, b *big.Int) *big.Int      { return new(big.Int).Add(a, b) }
 func subtract(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
@@ -110,10 +110,10 @@ func TestReducedScalarsAreOddCongruentAndInRange(t *testing.T) {
 	for range 50000 {
 		var words [8]uint64
 		for i := range words {
-			words[i] = []uint64{0, 0, 1<<64 - 1, 1<<64 - 1, 1 << 60, groupOrder[i%4], random.Uint64()}[random.IntN(7)]
+			words[i] = []uint64{0, 0, 1<<64 - 1, 1<<64 - 1, 1 << 60, groupOrder.w0, groupOrder.w1, random.Uint64()}[random.IntN(8)]
 		}
 		input := combineLimbs(64, words[:])
-		actual := toInteger(makeOdd(reduceScalar(&words)))
+		actual := toInteger(makeOdd(reduceScalar(uint256{words[0], words[1], words[2], words[3]}, uint256{words[4], words[5], words[6], words[7]})))
 		if actual.Bit(0) != 1 || actual.BitLen() > scalarBits || new(big.Int).Mod(subtract(input, actual), order).Sign() != 0 {
 			t.Fatalf("%x reduced to %x", input, actual)
 		}

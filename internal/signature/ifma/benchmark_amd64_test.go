@@ -84,8 +84,8 @@ func BenchmarkKernel(b *testing.B) {
 	requireSupport(b)
 	points, tables := new(pointBuffer), getBaseTables()
 	p, q := &points[0], &points[1]
-	var digest [8]vector
-	var block [16]vector
+	var digests [2]wordVectors
+	var messages [3]wordVectors
 	var scalars wordVectors
 	for _, kernel := range []struct {
 		name string
@@ -94,10 +94,10 @@ func BenchmarkKernel(b *testing.B) {
 		{"multiplyElements", func() { multiplyElements(&p.e, &q.e, &q.f) }},
 		{"invertElement", func() { invertElement(&p.e, &p.e) }},
 		{"doublePoint", func() { doublePoint(p, 1) }},
-		{"addTableEntries", func() { addTableEntries(p, tables, &block[0]) }},
+		{"addTableEntries", func() { addTableEntries(p, tables, &scalars[0]) }},
 		{"multiplyCombs", func() { multiplyCombs(p, &scalars, &scalars, tables) }},
-		{"hashBlock", func() { hashBlock(&digest, &block) }},
-		{"reduceScalarOneLane", func() { reduceScalar((*[8]uint64)(&digest[0])) }},
+		{"hashMessages", func() { hashMessages(&digests, &messages) }},
+		{"reduceScalarOneLane", func() { reduceScalar(digests[0].getLane(0), digests[1].getLane(0)) }},
 	} {
 		b.Run(kernel.name, func(b *testing.B) {
 			for b.Loop() {

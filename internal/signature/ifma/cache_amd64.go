@@ -49,6 +49,26 @@ func (c *tableCache) findTable(publicKey *[32]byte) *keyTable {
 	return nil
 }
 
+// findTables is findTable for each item, except that it may miss a table. Its short loops let the
+// processor overlap the memory accesses of many items.
+func (c *tableCache) findTables(items []Item, tables []*keyTable) {
+	for i, item := range items {
+		set, tag := c.locateSet(item.PublicKey)
+		match := 0
+		for way := range cacheWayCount {
+			if set.tags[way].Load() == tag {
+				match = way
+			}
+		}
+		tables[i] = set.tables[match].Load()
+	}
+	for i, table := range tables {
+		if table != nil && decodeUint256(table.publicKey[:]) != decodeUint256(items[i].PublicKey[:]) {
+			tables[i] = nil
+		}
+	}
+}
+
 func (c *tableCache) insertTable(table *keyTable) {
 	set, tag := c.locateSet(&table.publicKey)
 	for way := range cacheWayCount {

@@ -2,8 +2,8 @@ package ifma
 
 import "encoding/binary"
 
-// uint256 is one lane of wordVectors.
-type uint256 [4]uint64
+// uint256 is one lane of wordVectors. Unlike an array, the compiler keeps it in registers.
+type uint256 struct{ w0, w1, w2, w3 uint64 }
 
 var (
 	zeroElement element
@@ -33,7 +33,7 @@ func (w *wordVectors) getLane(lane int) uint256 {
 }
 
 func (w *wordVectors) setLane(lane int, value uint256) {
-	w[0][lane], w[1][lane], w[2][lane], w[3][lane] = value[0], value[1], value[2], value[3]
+	w[0][lane], w[1][lane], w[2][lane], w[3][lane] = value.w0, value.w1, value.w2, value.w3
 }
 
 func (e *element) copyLane(lane int, source *element) {

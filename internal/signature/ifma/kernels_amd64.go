@@ -67,7 +67,7 @@ func addTableEntries(p *point, tables *laneTables, digits *vector)
 //go:noescape
 func prefetchTableEntries(tables *laneTables, digits *vector)
 
-// hashBlock computes the SHA-512 state words of a message that is padded to one block of words.
+// hashMessages computes SHA-512 of a 96-byte message. Both are bytes read as little-endian words.
 //
 //go:noescape
-func hashBlock(digest *[8]vector, block *[16]vector)
+func hashMessages(digests *[2]wordVectors, messages *[3]wordVectors)

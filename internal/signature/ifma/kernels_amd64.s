@@ -124,104 +124,104 @@ TEXT ·multiplyElements(SB), $0-24
 	VMOVDQU64        192(DX), Z8
 	VMOVDQU64        256(DX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z2
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z2
-	VPSRLQ           $0x33, Z10, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z11, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z12, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z13, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
-	VMOVDQU64        Z2, (AX)
-	VMOVDQU64        Z3, 64(AX)
-	VMOVDQU64        Z4, 128(AX)
-	VMOVDQU64        Z5, 192(AX)
-	VMOVDQU64        Z0, 256(AX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
+	VPADDQ           Z0, Z3, Z3
+	VMOVDQU64        Z6, (AX)
+	VMOVDQU64        Z5, 64(AX)
+	VMOVDQU64        Z1, 128(AX)
+	VMOVDQU64        Z2, 192(AX)
+	VMOVDQU64        Z3, 256(AX)
 	VZEROUPPER
 	RET
 
@@ -239,91 +239,110 @@ TEXT ·squareElement(SB), $0-24
 
 loop:
 	VPXORQ           Z5, Z5, Z5
-	VPMADD52HUQ      Z0, Z4, Z5
-	VPMADD52HUQ      Z1, Z3, Z5
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52HUQ      Z2, Z2, Z5
-	VPMADD52LUQ      Z1, Z4, Z5
-	VPMADD52LUQ      Z2, Z3, Z5
-	VPADDQ           Z5, Z5, Z5
-	VPMULLQ.BCST     constant13<>+0(SB), Z5, Z5
+	VPMADD52LUQ      Z0, Z1, Z5
 	VPXORQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z0, Z0, Z6
-	VPADDQ           Z5, Z6, Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z1, Z4, Z6
-	VPMADD52HUQ      Z2, Z3, Z6
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z2, Z4, Z6
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z3, Z3, Z6
-	VPMULLQ.BCST     constant13<>+0(SB), Z6, Z6
+	VPMADD52LUQ      Z0, Z2, Z6
 	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z0, Z0, Z7
-	VPMADD52LUQ      Z0, Z1, Z7
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z6, Z7, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z2, Z4, Z7
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z3, Z3, Z7
-	VPMADD52LUQ      Z3, Z4, Z7
-	VPADDQ           Z7, Z7, Z7
-	VPMULLQ.BCST     constant13<>+0(SB), Z7, Z7
+	VPMADD52LUQ      Z0, Z3, Z7
 	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z0, Z1, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z0, Z2, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z1, Z1, Z8
-	VPADDQ           Z7, Z8, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z3, Z4, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z4, Z4, Z8
-	VPMULLQ.BCST     constant13<>+0(SB), Z8, Z8
+	VPMADD52LUQ      Z0, Z4, Z8
+	VPMADD52LUQ      Z1, Z2, Z7
+	VPMADD52LUQ      Z1, Z3, Z8
 	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z0, Z2, Z9
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z1, Z1, Z9
-	VPMADD52LUQ      Z0, Z3, Z9
-	VPMADD52LUQ      Z1, Z2, Z9
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z8, Z9, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z4, Z4, Z9
-	VPADDQ           Z9, Z9, Z9
-	VPMULLQ.BCST     constant13<>+0(SB), Z9, Z9
+	VPMADD52LUQ      Z1, Z4, Z9
+	VPMADD52LUQ      Z2, Z3, Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z3, Z10
-	VPMADD52HUQ      Z1, Z2, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z0, Z4, Z10
-	VPMADD52LUQ      Z1, Z3, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z2, Z2, Z10
-	VPADDQ           Z9, Z10, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z2
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z2
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z6, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z7, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z8, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z8, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ      Z2, Z4, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52LUQ      Z3, Z4, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52HUQ      Z0, Z1, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z0, Z2, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52HUQ      Z0, Z3, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z0, Z4, Z15
+	VPMADD52HUQ      Z1, Z2, Z14
+	VPMADD52HUQ      Z1, Z3, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z1, Z4, Z16
+	VPMADD52HUQ      Z2, Z3, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z2, Z4, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z3, Z4, Z18
+	VPMADD52HUQ      Z0, Z0, Z5
+	VPMADD52HUQ      Z1, Z1, Z7
+	VPMADD52HUQ      Z2, Z2, Z9
+	VPMADD52HUQ      Z3, Z3, Z11
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z4, Z4, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z0, Z0, Z20
+	VPXORQ           Z0, Z0, Z0
+	VPMADD52LUQ      Z1, Z1, Z0
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52LUQ      Z2, Z2, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z3, Z3, Z2
+	VPXORQ           Z3, Z3, Z3
+	VPMADD52LUQ      Z4, Z4, Z3
+	VPSLLQ           $0x02, Z12, Z4
+	VPADDQ           Z0, Z4, Z4
+	VPSLLQ           $0x02, Z13, Z0
+	VPSLLQ           $0x02, Z14, Z12
+	VPADDQ           Z1, Z12, Z12
+	VPSLLQ           $0x02, Z15, Z1
+	VPSLLQ           $0x02, Z16, Z13
+	VPADDQ           Z2, Z13, Z13
+	VPSLLQ           $0x02, Z17, Z2
+	VPSLLQ           $0x02, Z18, Z14
+	VPADDQ           Z3, Z14, Z14
+	VPSLLQ           $0x01, Z5, Z3
+	VPSLLQ           $0x01, Z6, Z5
+	VPADDQ           Z4, Z5, Z5
+	VPSLLQ           $0x01, Z7, Z4
+	VPADDQ           Z0, Z4, Z4
+	VPSLLQ           $0x01, Z8, Z0
+	VPADDQ           Z12, Z0, Z0
+	VPSLLQ           $0x01, Z9, Z6
 	VPADDQ           Z1, Z6, Z6
-	VMOVDQA64        Z2, Z0
-	VMOVDQA64        Z3, Z1
-	VMOVDQA64        Z4, Z2
-	VMOVDQA64        Z5, Z3
-	VMOVDQA64        Z6, Z4
+	VPSLLQ           $0x01, Z10, Z1
+	VPADDQ           Z13, Z1, Z1
+	VPSLLQ           $0x01, Z11, Z7
+	VPADDQ           Z2, Z7, Z7
+	VPSLLQ           $0x01, Z19, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z6, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z1, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z7, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z2, Z2
+	VPADDQ           Z6, Z20, Z6
+	VPADDQ           Z1, Z3, Z1
+	VPADDQ           Z7, Z5, Z3
+	VPADDQ           Z8, Z4, Z4
+	VPADDQ           Z2, Z0, Z0
+	VPSRLQ           $0x33, Z0, Z2
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z5
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z2, Z5
+	VPSRLQ           $0x33, Z6, Z2
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z6
+	VPADDQ           Z2, Z6, Z6
+	VPSRLQ           $0x33, Z1, Z1
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
+	VPADDQ           Z1, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z1
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
+	VPADDQ           Z1, Z3, Z3
+	VPSRLQ           $0x33, Z4, Z1
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z4
+	VPADDQ           Z1, Z4, Z4
+	VMOVDQA64        Z5, Z0
+	VMOVDQA64        Z6, Z1
+	VMOVDQA64        Z2, Z2
+	VMOVDQA64        Z3, Z3
+	VMOVDQA64        Z4, Z4
 	DECQ             DX
 	JNZ              loop
 	VMOVDQU64        Z0, (AX)
@@ -448,238 +467,238 @@ loop:
 	VMOVDQU64        512(AX), Z8
 	VMOVDQU64        576(AX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z2
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z2
-	VPSRLQ           $0x33, Z10, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z11, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z12, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z13, Z1
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VPSRLQ           $0x33, Z4, Z5
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
-	VPADDQ           Z1, Z6, Z6
-	VMOVDQU64        Z2, (DX)
-	VMOVDQU64        Z3, 64(DX)
-	VMOVDQU64        Z4, 128(DX)
-	VMOVDQU64        Z5, 192(DX)
-	VMOVDQU64        Z6, 256(DX)
-	VMOVDQU64        640(AX), Z1
-	VMOVDQU64        704(AX), Z2
-	VMOVDQU64        768(AX), Z3
-	VMOVDQU64        832(AX), Z4
-	VMOVDQU64        896(AX), Z5
-	VMOVDQU64        960(AX), Z6
-	VMOVDQU64        1024(AX), Z7
-	VMOVDQU64        1088(AX), Z8
-	VMOVDQU64        1152(AX), Z9
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z7
+	VPADDQ           Z5, Z7, Z7
+	VPSRLQ           $0x33, Z1, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z8
+	VPADDQ           Z5, Z8, Z8
+	VPSRLQ           $0x33, Z2, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z9
+	VPADDQ           Z5, Z9, Z9
+	VPSRLQ           $0x33, Z3, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z10
+	VPADDQ           Z5, Z10, Z10
+	VMOVDQU64        Z6, (DX)
+	VMOVDQU64        Z7, 64(DX)
+	VMOVDQU64        Z8, 128(DX)
+	VMOVDQU64        Z9, 192(DX)
+	VMOVDQU64        Z10, 256(DX)
+	VMOVDQU64        640(AX), Z5
+	VMOVDQU64        704(AX), Z6
+	VMOVDQU64        768(AX), Z7
+	VMOVDQU64        832(AX), Z8
+	VMOVDQU64        896(AX), Z9
+	VMOVDQU64        960(AX), Z10
+	VMOVDQU64        1024(AX), Z11
+	VMOVDQU64        1088(AX), Z12
+	VMOVDQU64        1152(AX), Z13
 	VMOVDQU64        1216(AX), Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z14, Z15
-	VPMADD52HUQ      Z2, Z9, Z15
-	VPMADD52HUQ      Z3, Z8, Z15
-	VPMADD52HUQ      Z4, Z7, Z15
-	VPMADD52HUQ      Z5, Z6, Z15
-	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z2, Z14, Z15
-	VPMADD52LUQ      Z3, Z9, Z15
-	VPMADD52LUQ      Z4, Z8, Z15
-	VPMADD52LUQ      Z5, Z7, Z15
-	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z15
+	VPMADD52HUQ      Z5, Z10, Z15
 	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z1, Z6, Z16
-	VPADDQ           Z15, Z16, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z2, Z14, Z16
-	VPMADD52HUQ      Z3, Z9, Z16
-	VPMADD52HUQ      Z4, Z8, Z16
-	VPMADD52HUQ      Z5, Z7, Z16
-	VPADDQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z3, Z14, Z16
-	VPMADD52LUQ      Z4, Z9, Z16
-	VPMADD52LUQ      Z5, Z8, Z16
-	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z16
+	VPMADD52HUQ      Z5, Z11, Z16
 	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z1, Z6, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z1, Z7, Z17
-	VPMADD52LUQ      Z2, Z6, Z17
-	VPADDQ           Z16, Z17, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z3, Z14, Z17
-	VPMADD52HUQ      Z4, Z9, Z17
-	VPMADD52HUQ      Z5, Z8, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z4, Z14, Z17
-	VPMADD52LUQ      Z5, Z9, Z17
-	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z17
+	VPMADD52HUQ      Z5, Z12, Z17
 	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z1, Z7, Z18
-	VPMADD52HUQ      Z2, Z6, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z1, Z8, Z18
-	VPMADD52LUQ      Z2, Z7, Z18
-	VPMADD52LUQ      Z3, Z6, Z18
-	VPADDQ           Z17, Z18, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z4, Z14, Z18
-	VPMADD52HUQ      Z5, Z9, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z5, Z14, Z18
-	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z1, Z8, Z19
-	VPMADD52HUQ      Z2, Z7, Z19
-	VPMADD52HUQ      Z3, Z6, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z1, Z9, Z19
-	VPMADD52LUQ      Z2, Z8, Z19
-	VPMADD52LUQ      Z3, Z7, Z19
-	VPMADD52LUQ      Z4, Z6, Z19
-	VPADDQ           Z18, Z19, Z18
+	VPMADD52HUQ      Z5, Z13, Z18
 	VPXORQ           Z19, Z19, Z19
 	VPMADD52HUQ      Z5, Z14, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z19
+	VPMADD52HUQ      Z6, Z10, Z16
+	VPMADD52HUQ      Z6, Z11, Z17
+	VPMADD52HUQ      Z6, Z12, Z18
+	VPMADD52HUQ      Z6, Z13, Z19
 	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z1, Z9, Z20
-	VPMADD52HUQ      Z2, Z8, Z20
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z4, Z6, Z20
+	VPMADD52HUQ      Z6, Z14, Z20
+	VPMADD52HUQ      Z7, Z10, Z17
+	VPMADD52HUQ      Z7, Z11, Z18
+	VPMADD52HUQ      Z7, Z12, Z19
+	VPMADD52HUQ      Z7, Z13, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z7, Z14, Z21
+	VPMADD52HUQ      Z8, Z10, Z18
+	VPMADD52HUQ      Z8, Z11, Z19
+	VPMADD52HUQ      Z8, Z12, Z20
+	VPMADD52HUQ      Z8, Z13, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z8, Z14, Z22
+	VPMADD52HUQ      Z9, Z10, Z19
+	VPMADD52HUQ      Z9, Z11, Z20
+	VPMADD52HUQ      Z9, Z12, Z21
+	VPMADD52HUQ      Z9, Z13, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPMADD52HUQ      Z9, Z14, Z23
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
 	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z1, Z14, Z20
-	VPMADD52LUQ      Z2, Z9, Z20
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z4, Z7, Z20
-	VPMADD52LUQ      Z5, Z6, Z20
-	VPADDQ           Z19, Z20, Z1
-	VPSRLQ           $0x33, Z1, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z15, Z3
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z2, Z3
-	VPSRLQ           $0x33, Z15, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z16, Z4
-	VPADDQ           Z2, Z4, Z4
-	VPSRLQ           $0x33, Z16, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z17, Z5
-	VPADDQ           Z2, Z5, Z5
-	VPSRLQ           $0x33, Z17, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z18, Z6
-	VPADDQ           Z2, Z6, Z6
-	VPSRLQ           $0x33, Z18, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z7
-	VPADDQ           Z2, Z7, Z7
-	VMOVDQU64        Z3, 320(DX)
-	VMOVDQU64        Z4, 384(DX)
-	VMOVDQU64        Z5, 448(DX)
-	VMOVDQU64        Z6, 512(DX)
-	VMOVDQU64        Z7, 576(DX)
-	VPADDQ           Z10, Z15, Z2
-	VPADDQ           Z11, Z16, Z3
-	VPADDQ           Z12, Z17, Z4
-	VPADDQ           Z13, Z18, Z5
-	VPADDQ           Z0, Z1, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z6
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z6
-	VPSRLQ           $0x33, Z2, Z1
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z5, Z10, Z24
+	VPMADD52LUQ      Z5, Z11, Z15
+	VPMADD52LUQ      Z5, Z12, Z16
+	VPMADD52LUQ      Z5, Z13, Z17
+	VPMADD52LUQ      Z5, Z14, Z18
+	VPMADD52LUQ      Z6, Z10, Z15
+	VPMADD52LUQ      Z6, Z11, Z16
+	VPMADD52LUQ      Z6, Z12, Z17
+	VPMADD52LUQ      Z6, Z13, Z18
+	VPMADD52LUQ      Z6, Z14, Z19
+	VPMADD52LUQ      Z7, Z10, Z16
+	VPMADD52LUQ      Z7, Z11, Z17
+	VPMADD52LUQ      Z7, Z12, Z18
+	VPMADD52LUQ      Z7, Z13, Z19
+	VPMADD52LUQ      Z7, Z14, Z20
+	VPMADD52LUQ      Z8, Z10, Z17
+	VPMADD52LUQ      Z8, Z11, Z18
+	VPMADD52LUQ      Z8, Z12, Z19
+	VPMADD52LUQ      Z8, Z13, Z20
+	VPMADD52LUQ      Z8, Z14, Z21
+	VPMADD52LUQ      Z9, Z10, Z18
+	VPMADD52LUQ      Z9, Z11, Z19
+	VPMADD52LUQ      Z9, Z12, Z20
+	VPMADD52LUQ      Z9, Z13, Z21
+	VPMADD52LUQ      Z9, Z14, Z22
+	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z20, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z21, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z22, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z23, Z9
+	VPADDQ           Z5, Z24, Z5
+	VPADDQ           Z6, Z15, Z6
+	VPADDQ           Z7, Z16, Z7
+	VPADDQ           Z8, Z17, Z8
+	VPADDQ           Z9, Z18, Z9
+	VPSRLQ           $0x33, Z9, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z11
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z10, Z11
+	VPSRLQ           $0x33, Z5, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z12
+	VPADDQ           Z10, Z12, Z12
+	VPSRLQ           $0x33, Z6, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z13
+	VPADDQ           Z10, Z13, Z13
+	VPSRLQ           $0x33, Z7, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z8, Z14
+	VPADDQ           Z10, Z14, Z14
+	VPSRLQ           $0x33, Z8, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z9, Z15
+	VPADDQ           Z10, Z15, Z15
+	VMOVDQU64        Z11, 320(DX)
+	VMOVDQU64        Z12, 384(DX)
+	VMOVDQU64        Z13, 448(DX)
+	VMOVDQU64        Z14, 512(DX)
+	VMOVDQU64        Z15, 576(DX)
+	VPADDQ           Z0, Z5, Z0
+	VPADDQ           Z1, Z6, Z1
+	VPADDQ           Z2, Z7, Z2
+	VPADDQ           Z3, Z8, Z3
+	VPADDQ           Z4, Z9, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 640(DX)
-	VMOVDQU64        Z2, 704(DX)
-	VMOVDQU64        Z3, 768(DX)
-	VMOVDQU64        Z4, 832(DX)
-	VMOVDQU64        Z0, 896(DX)
+	VMOVDQU64        Z5, 704(DX)
+	VMOVDQU64        Z1, 768(DX)
+	VMOVDQU64        Z2, 832(DX)
+	VMOVDQU64        Z3, 896(DX)
 	VMOVDQU64        320(AX), Z0
 	VMOVDQU64        384(AX), Z1
 	VMOVDQU64        448(AX), Z2
@@ -691,513 +710,513 @@ loop:
 	VMOVDQU64        832(AX), Z8
 	VMOVDQU64        896(AX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z2
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z2
-	VPSRLQ           $0x33, Z10, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z11, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z12, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z13, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
-	VMOVDQU64        Z2, 960(DX)
-	VMOVDQU64        Z3, 1024(DX)
-	VMOVDQU64        Z4, 1088(DX)
-	VMOVDQU64        Z5, 1152(DX)
-	VMOVDQU64        Z0, 1216(DX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
+	VPADDQ           Z0, Z3, Z3
+	VMOVDQU64        Z6, 960(DX)
+	VMOVDQU64        Z5, 1024(DX)
+	VMOVDQU64        Z1, 1088(DX)
+	VMOVDQU64        Z2, 1152(DX)
+	VMOVDQU64        Z3, 1216(DX)
 	VMOVDQU64        (DX), Z0
 	VMOVDQU64        64(DX), Z1
 	VMOVDQU64        128(DX), Z2
 	VMOVDQU64        192(DX), Z3
 	VMOVDQU64        256(DX), Z4
 	VPXORQ           Z5, Z5, Z5
-	VPMADD52HUQ      Z0, Z4, Z5
-	VPMADD52HUQ      Z1, Z3, Z5
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52HUQ      Z2, Z2, Z5
-	VPMADD52LUQ      Z1, Z4, Z5
-	VPMADD52LUQ      Z2, Z3, Z5
-	VPADDQ           Z5, Z5, Z5
-	VPMULLQ.BCST     constant13<>+0(SB), Z5, Z5
+	VPMADD52HUQ      Z0, Z1, Z5
 	VPXORQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z0, Z0, Z6
-	VPADDQ           Z5, Z6, Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z1, Z4, Z6
-	VPMADD52HUQ      Z2, Z3, Z6
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z2, Z4, Z6
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z3, Z3, Z6
-	VPMULLQ.BCST     constant13<>+0(SB), Z6, Z6
+	VPMADD52HUQ      Z0, Z2, Z6
 	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z0, Z0, Z7
-	VPMADD52LUQ      Z0, Z1, Z7
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z6, Z7, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z2, Z4, Z7
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z3, Z3, Z7
-	VPMADD52LUQ      Z3, Z4, Z7
-	VPADDQ           Z7, Z7, Z7
-	VPMULLQ.BCST     constant13<>+0(SB), Z7, Z7
+	VPMADD52HUQ      Z0, Z3, Z7
 	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z0, Z1, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z0, Z2, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z1, Z1, Z8
-	VPADDQ           Z7, Z8, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z3, Z4, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z4, Z4, Z8
-	VPMULLQ.BCST     constant13<>+0(SB), Z8, Z8
+	VPMADD52HUQ      Z0, Z4, Z8
+	VPMADD52HUQ      Z1, Z2, Z7
+	VPMADD52HUQ      Z1, Z3, Z8
 	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z0, Z2, Z9
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z1, Z1, Z9
-	VPMADD52LUQ      Z0, Z3, Z9
-	VPMADD52LUQ      Z1, Z2, Z9
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z8, Z9, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z4, Z4, Z9
-	VPADDQ           Z9, Z9, Z9
-	VPMULLQ.BCST     constant13<>+0(SB), Z9, Z9
+	VPMADD52HUQ      Z1, Z4, Z9
+	VPMADD52HUQ      Z2, Z3, Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z3, Z10
-	VPMADD52HUQ      Z1, Z2, Z10
+	VPMADD52HUQ      Z2, Z4, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z3, Z4, Z11
+	VPADDQ           Z5, Z5, Z5
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z9, Z9
 	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z0, Z4, Z10
-	VPMADD52LUQ      Z1, Z3, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52HUQ      Z0, Z0, Z12
+	VPMADD52HUQ      Z1, Z1, Z6
+	VPMADD52HUQ      Z2, Z2, Z8
+	VPMADD52HUQ      Z3, Z3, Z10
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z4, Z4, Z13
+	VPMADD52LUQ      Z0, Z1, Z12
+	VPMADD52LUQ      Z0, Z2, Z5
+	VPMADD52LUQ      Z0, Z3, Z6
+	VPMADD52LUQ      Z0, Z4, Z7
+	VPMADD52LUQ      Z1, Z2, Z6
+	VPMADD52LUQ      Z1, Z3, Z7
+	VPMADD52LUQ      Z1, Z4, Z8
+	VPMADD52LUQ      Z2, Z3, Z8
+	VPMADD52LUQ      Z2, Z4, Z9
+	VPMADD52LUQ      Z3, Z4, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z5, Z5, Z5
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z9, Z9
 	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z2, Z2, Z10
-	VPADDQ           Z9, Z10, Z0
-	VMOVDQU64        320(DX), Z1
-	VMOVDQU64        384(DX), Z2
-	VMOVDQU64        448(DX), Z3
-	VMOVDQU64        512(DX), Z4
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z0, Z0, Z14
+	VPMADD52LUQ      Z1, Z1, Z5
+	VPMADD52LUQ      Z2, Z2, Z7
+	VPMADD52LUQ      Z3, Z3, Z9
+	VPMADD52LUQ      Z4, Z4, Z11
+	VPMULLQ.BCST     constant13<>+0(SB), Z8, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z9, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z4
+	VPADDQ           Z0, Z14, Z0
+	VPADDQ           Z1, Z12, Z1
+	VPADDQ           Z2, Z5, Z2
+	VPADDQ           Z3, Z6, Z3
+	VPADDQ           Z4, Z7, Z4
+	VMOVDQU64        320(DX), Z5
+	VMOVDQU64        384(DX), Z6
+	VMOVDQU64        448(DX), Z7
+	VMOVDQU64        512(DX), Z8
 	VMOVDQU64        576(DX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z1, Z9, Z10
-	VPMADD52HUQ      Z2, Z4, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z3, Z3, Z10
-	VPMADD52LUQ      Z2, Z9, Z10
-	VPMADD52LUQ      Z3, Z4, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z5, Z6, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z1, Z1, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z2, Z9, Z11
-	VPMADD52HUQ      Z3, Z4, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z3, Z9, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z4, Z4, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z5, Z7, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z1, Z1, Z12
-	VPMADD52LUQ      Z1, Z2, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z3, Z9, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z4, Z4, Z12
-	VPMADD52LUQ      Z4, Z9, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z5, Z8, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z1, Z2, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z1, Z3, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z2, Z2, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z9, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z9, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z5, Z9, Z13
+	VPMADD52HUQ      Z6, Z7, Z12
+	VPMADD52HUQ      Z6, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z1, Z3, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z2, Z2, Z14
-	VPMADD52LUQ      Z1, Z4, Z14
-	VPMADD52LUQ      Z2, Z3, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z9, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z6, Z9, Z14
+	VPMADD52HUQ      Z7, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z4, Z15
-	VPMADD52HUQ      Z2, Z3, Z15
+	VPMADD52HUQ      Z7, Z9, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z8, Z9, Z16
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z1, Z9, Z15
-	VPMADD52LUQ      Z2, Z4, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z5, Z5, Z17
+	VPMADD52HUQ      Z6, Z6, Z11
+	VPMADD52HUQ      Z7, Z7, Z13
+	VPMADD52HUQ      Z8, Z8, Z15
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z9, Z9, Z18
+	VPMADD52LUQ      Z5, Z6, Z17
+	VPMADD52LUQ      Z5, Z7, Z10
+	VPMADD52LUQ      Z5, Z8, Z11
+	VPMADD52LUQ      Z5, Z9, Z12
+	VPMADD52LUQ      Z6, Z7, Z11
+	VPMADD52LUQ      Z6, Z8, Z12
+	VPMADD52LUQ      Z6, Z9, Z13
+	VPMADD52LUQ      Z7, Z8, Z13
+	VPMADD52LUQ      Z7, Z9, Z14
+	VPMADD52LUQ      Z8, Z9, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z3, Z3, Z15
-	VPADDQ           Z14, Z15, Z1
-	VPADDQ           Z10, Z5, Z2
-	VPADDQ           Z11, Z6, Z3
-	VPADDQ           Z12, Z7, Z4
-	VPADDQ           Z13, Z8, Z9
-	VPADDQ           Z1, Z0, Z14
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z10, Z10
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z11, Z11
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z12, Z12
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z13, Z13
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z1
-	VPSUBQ           Z5, Z10, Z5
-	VPSUBQ           Z6, Z11, Z6
-	VPSUBQ           Z7, Z12, Z7
-	VPSUBQ           Z8, Z13, Z8
-	VPSUBQ           Z0, Z1, Z0
-	VPSRLQ           $0x33, Z14, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z10
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z10
-	VPSRLQ           $0x33, Z2, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z11
-	VPADDQ           Z1, Z11, Z11
-	VPSRLQ           $0x33, Z3, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z12
-	VPADDQ           Z1, Z12, Z12
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z9, Z13
-	VPADDQ           Z1, Z13, Z13
-	VPSRLQ           $0x33, Z9, Z1
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z5, Z5, Z19
+	VPMADD52LUQ      Z6, Z6, Z10
+	VPMADD52LUQ      Z7, Z7, Z12
+	VPMADD52LUQ      Z8, Z8, Z14
+	VPMADD52LUQ      Z9, Z9, Z16
+	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z9
+	VPADDQ           Z5, Z19, Z5
+	VPADDQ           Z6, Z17, Z6
+	VPADDQ           Z7, Z10, Z7
+	VPADDQ           Z8, Z11, Z8
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z5, Z0, Z10
+	VPADDQ           Z6, Z1, Z11
+	VPADDQ           Z7, Z2, Z12
+	VPADDQ           Z8, Z3, Z13
+	VPADDQ           Z9, Z4, Z14
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z5
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z6
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z7
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z8
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z9
+	VPSUBQ           Z0, Z5, Z0
+	VPSUBQ           Z1, Z6, Z1
+	VPSUBQ           Z2, Z7, Z2
+	VPSUBQ           Z3, Z8, Z3
+	VPSUBQ           Z4, Z9, Z4
+	VPSRLQ           $0x33, Z14, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z10, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z7
+	VPADDQ           Z5, Z7, Z7
+	VPSRLQ           $0x33, Z11, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z8
+	VPADDQ           Z5, Z8, Z8
+	VPSRLQ           $0x33, Z12, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z9
+	VPADDQ           Z5, Z9, Z9
+	VPSRLQ           $0x33, Z13, Z5
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z15
-	VPADDQ           Z1, Z15, Z15
-	VMOVDQU64        Z10, 960(AX)
-	VMOVDQU64        Z11, 1024(AX)
-	VMOVDQU64        Z12, 1088(AX)
-	VMOVDQU64        Z13, 1152(AX)
+	VPADDQ           Z5, Z15, Z15
+	VMOVDQU64        Z6, 960(AX)
+	VMOVDQU64        Z7, 1024(AX)
+	VMOVDQU64        Z8, 1088(AX)
+	VMOVDQU64        Z9, 1152(AX)
 	VMOVDQU64        Z15, 1216(AX)
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z10
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z10
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z11
-	VPADDQ           Z1, Z11, Z11
-	VPSRLQ           $0x33, Z6, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z12
-	VPADDQ           Z1, Z12, Z12
-	VPSRLQ           $0x33, Z7, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z8, Z13
-	VPADDQ           Z1, Z13, Z13
-	VPSRLQ           $0x33, Z8, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z15
-	VPADDQ           Z1, Z15, Z15
-	VMOVDQU64        Z10, 640(AX)
-	VMOVDQU64        Z11, 704(AX)
-	VMOVDQU64        Z12, 768(AX)
-	VMOVDQU64        Z13, 832(AX)
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z7
+	VPADDQ           Z5, Z7, Z7
+	VPSRLQ           $0x33, Z1, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z8
+	VPADDQ           Z5, Z8, Z8
+	VPSRLQ           $0x33, Z2, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z9
+	VPADDQ           Z5, Z9, Z9
+	VPSRLQ           $0x33, Z3, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z15
+	VPADDQ           Z5, Z15, Z15
+	VMOVDQU64        Z6, 640(AX)
+	VMOVDQU64        Z7, 704(AX)
+	VMOVDQU64        Z8, 768(AX)
+	VMOVDQU64        Z9, 832(AX)
 	VMOVDQU64        Z15, 896(AX)
-	VMOVDQU64        640(DX), Z1
-	VMOVDQU64        704(DX), Z10
-	VMOVDQU64        768(DX), Z11
-	VMOVDQU64        832(DX), Z12
-	VMOVDQU64        896(DX), Z13
+	VMOVDQU64        640(DX), Z5
+	VMOVDQU64        704(DX), Z6
+	VMOVDQU64        768(DX), Z7
+	VMOVDQU64        832(DX), Z8
+	VMOVDQU64        896(DX), Z9
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z13, Z15
-	VPMADD52HUQ      Z10, Z12, Z15
-	VPADDQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z11, Z11, Z15
-	VPMADD52LUQ      Z10, Z13, Z15
-	VPMADD52LUQ      Z11, Z12, Z15
-	VPADDQ           Z15, Z15, Z15
-	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z15
+	VPMADD52HUQ      Z5, Z6, Z15
 	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z1, Z1, Z16
-	VPADDQ           Z15, Z16, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z10, Z13, Z16
-	VPMADD52HUQ      Z11, Z12, Z16
-	VPADDQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z11, Z13, Z16
-	VPADDQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z12, Z12, Z16
-	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z16
+	VPMADD52HUQ      Z5, Z7, Z16
 	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z1, Z1, Z17
-	VPMADD52LUQ      Z1, Z10, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z16, Z17, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z11, Z13, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z12, Z12, Z17
-	VPMADD52LUQ      Z12, Z13, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z17
+	VPMADD52HUQ      Z5, Z8, Z17
 	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z1, Z10, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z1, Z11, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z10, Z10, Z18
-	VPADDQ           Z17, Z18, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z12, Z13, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z13, Z13, Z18
-	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z18
+	VPMADD52HUQ      Z5, Z9, Z18
+	VPMADD52HUQ      Z6, Z7, Z17
+	VPMADD52HUQ      Z6, Z8, Z18
 	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z1, Z11, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z10, Z10, Z19
-	VPMADD52LUQ      Z1, Z12, Z19
-	VPMADD52LUQ      Z10, Z11, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z18, Z19, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z13, Z13, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z19
+	VPMADD52HUQ      Z6, Z9, Z19
+	VPMADD52HUQ      Z7, Z8, Z19
 	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z1, Z12, Z20
-	VPMADD52HUQ      Z10, Z11, Z20
+	VPMADD52HUQ      Z7, Z9, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z8, Z9, Z21
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
 	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z1, Z13, Z20
-	VPMADD52LUQ      Z10, Z12, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z5, Z5, Z22
+	VPMADD52HUQ      Z6, Z6, Z16
+	VPMADD52HUQ      Z7, Z7, Z18
+	VPMADD52HUQ      Z8, Z8, Z20
+	VPXORQ           Z23, Z23, Z23
+	VPMADD52HUQ      Z9, Z9, Z23
+	VPMADD52LUQ      Z5, Z6, Z22
+	VPMADD52LUQ      Z5, Z7, Z15
+	VPMADD52LUQ      Z5, Z8, Z16
+	VPMADD52LUQ      Z5, Z9, Z17
+	VPMADD52LUQ      Z6, Z7, Z16
+	VPMADD52LUQ      Z6, Z8, Z17
+	VPMADD52LUQ      Z6, Z9, Z18
+	VPMADD52LUQ      Z7, Z8, Z18
+	VPMADD52LUQ      Z7, Z9, Z19
+	VPMADD52LUQ      Z8, Z9, Z20
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
 	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z11, Z11, Z20
-	VPADDQ           Z19, Z20, Z1
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z15, Z10
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z16, Z11
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z17, Z12
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z18, Z13
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z1
-	VPSUBQ           Z2, Z10, Z2
-	VPSUBQ           Z3, Z11, Z3
-	VPSUBQ           Z4, Z12, Z4
-	VPSUBQ           Z9, Z13, Z9
-	VPSUBQ           Z14, Z1, Z1
-	VPSRLQ           $0x33, Z1, Z10
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z11
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z5, Z5, Z24
+	VPMADD52LUQ      Z6, Z6, Z15
+	VPMADD52LUQ      Z7, Z7, Z17
+	VPMADD52LUQ      Z8, Z8, Z19
+	VPMADD52LUQ      Z9, Z9, Z21
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z20, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z21, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z23, Z9
+	VPADDQ           Z5, Z24, Z5
+	VPADDQ           Z6, Z22, Z6
+	VPADDQ           Z7, Z15, Z7
+	VPADDQ           Z8, Z16, Z8
+	VPADDQ           Z9, Z17, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z5
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z6
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z7
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z8
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z9
+	VPSUBQ           Z10, Z5, Z5
+	VPSUBQ           Z11, Z6, Z6
+	VPSUBQ           Z12, Z7, Z7
+	VPSUBQ           Z13, Z8, Z8
+	VPSUBQ           Z14, Z9, Z9
+	VPSRLQ           $0x33, Z9, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z11
 	VPMADD52LUQ.BCST constant13<>+0(SB), Z10, Z11
-	VPSRLQ           $0x33, Z2, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z10
-	VPADDQ           Z2, Z10, Z10
-	VPSRLQ           $0x33, Z3, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z2, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z9, Z4
-	VPADDQ           Z2, Z4, Z4
-	VPSRLQ           $0x33, Z9, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z1
-	VPADDQ           Z2, Z1, Z1
+	VPSRLQ           $0x33, Z5, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z10
+	VPADDQ           Z5, Z10, Z10
+	VPSRLQ           $0x33, Z6, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z6
+	VPADDQ           Z5, Z6, Z6
+	VPSRLQ           $0x33, Z7, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z8, Z7
+	VPADDQ           Z5, Z7, Z7
+	VPSRLQ           $0x33, Z8, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z9, Z8
+	VPADDQ           Z5, Z8, Z8
 	VMOVDQU64        Z11, (AX)
 	VMOVDQU64        Z10, 64(AX)
-	VMOVDQU64        Z3, 128(AX)
-	VMOVDQU64        Z4, 192(AX)
-	VMOVDQU64        Z1, 256(AX)
-	VMOVDQU64        960(DX), Z1
-	VMOVDQU64        1024(DX), Z2
-	VMOVDQU64        1088(DX), Z3
-	VMOVDQU64        1152(DX), Z4
+	VMOVDQU64        Z6, 128(AX)
+	VMOVDQU64        Z7, 192(AX)
+	VMOVDQU64        Z8, 256(AX)
+	VMOVDQU64        960(DX), Z5
+	VMOVDQU64        1024(DX), Z6
+	VMOVDQU64        1088(DX), Z7
+	VMOVDQU64        1152(DX), Z8
 	VMOVDQU64        1216(DX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z1, Z9, Z10
-	VPMADD52HUQ      Z2, Z4, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z3, Z3, Z10
-	VPMADD52LUQ      Z2, Z9, Z10
-	VPMADD52LUQ      Z3, Z4, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z5, Z6, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z1, Z1, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z2, Z9, Z11
-	VPMADD52HUQ      Z3, Z4, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z3, Z9, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z4, Z4, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z5, Z7, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z1, Z1, Z12
-	VPMADD52LUQ      Z1, Z2, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z3, Z9, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z4, Z4, Z12
-	VPMADD52LUQ      Z4, Z9, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z5, Z8, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z1, Z2, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z1, Z3, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z2, Z2, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z9, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z9, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z5, Z9, Z13
+	VPMADD52HUQ      Z6, Z7, Z12
+	VPMADD52HUQ      Z6, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z1, Z3, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z2, Z2, Z14
-	VPMADD52LUQ      Z1, Z4, Z14
-	VPMADD52LUQ      Z2, Z3, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z9, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z6, Z9, Z14
+	VPMADD52HUQ      Z7, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z4, Z15
-	VPMADD52HUQ      Z2, Z3, Z15
+	VPMADD52HUQ      Z7, Z9, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z8, Z9, Z16
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z1, Z9, Z15
-	VPMADD52LUQ      Z2, Z4, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z5, Z5, Z17
+	VPMADD52HUQ      Z6, Z6, Z11
+	VPMADD52HUQ      Z7, Z7, Z13
+	VPMADD52HUQ      Z8, Z8, Z15
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z9, Z9, Z18
+	VPMADD52LUQ      Z5, Z6, Z17
+	VPMADD52LUQ      Z5, Z7, Z10
+	VPMADD52LUQ      Z5, Z8, Z11
+	VPMADD52LUQ      Z5, Z9, Z12
+	VPMADD52LUQ      Z6, Z7, Z11
+	VPMADD52LUQ      Z6, Z8, Z12
+	VPMADD52LUQ      Z6, Z9, Z13
+	VPMADD52LUQ      Z7, Z8, Z13
+	VPMADD52LUQ      Z7, Z9, Z14
+	VPMADD52LUQ      Z8, Z9, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z3, Z3, Z15
-	VPADDQ           Z14, Z15, Z1
-	VPADDQ           Z10, Z10, Z2
-	VPADDQ           Z11, Z11, Z3
-	VPADDQ           Z12, Z12, Z4
-	VPADDQ           Z13, Z13, Z9
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z2, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z3, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z4, Z4
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z5, Z5, Z19
+	VPMADD52LUQ      Z6, Z6, Z10
+	VPMADD52LUQ      Z7, Z7, Z12
+	VPMADD52LUQ      Z8, Z8, Z14
+	VPMADD52LUQ      Z9, Z9, Z16
+	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z9
+	VPADDQ           Z5, Z19, Z5
+	VPADDQ           Z6, Z17, Z6
+	VPADDQ           Z7, Z10, Z7
+	VPADDQ           Z8, Z11, Z8
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z5, Z5, Z5
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z5
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z6
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z7
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z8
 	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z9
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z1
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z2, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z3, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z4, Z4
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z5
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z6
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z7
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z8
 	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z9
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z1
-	VPSUBQ           Z5, Z2, Z2
-	VPSUBQ           Z6, Z3, Z3
-	VPSUBQ           Z7, Z4, Z4
-	VPSUBQ           Z8, Z9, Z5
-	VPSUBQ           Z0, Z1, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z6
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z6
-	VPSRLQ           $0x33, Z2, Z1
+	VPSUBQ           Z0, Z5, Z0
+	VPSUBQ           Z1, Z6, Z1
+	VPSUBQ           Z2, Z7, Z2
+	VPSUBQ           Z3, Z8, Z3
+	VPSUBQ           Z4, Z9, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 320(AX)
-	VMOVDQU64        Z2, 384(AX)
-	VMOVDQU64        Z3, 448(AX)
-	VMOVDQU64        Z4, 512(AX)
-	VMOVDQU64        Z0, 576(AX)
+	VMOVDQU64        Z5, 384(AX)
+	VMOVDQU64        Z1, 448(AX)
+	VMOVDQU64        Z2, 512(AX)
+	VMOVDQU64        Z3, 576(AX)
 	DECQ             CX
 	JNZ              loop
 	VZEROUPPER
@@ -1222,228 +1241,228 @@ TEXT ·addPoint(SB), $1344-24
 	VMOVDQU64        512(CX), Z8
 	VMOVDQU64        576(CX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VMOVDQU64        640(CX), Z1
-	VMOVDQU64        704(CX), Z2
-	VMOVDQU64        768(CX), Z3
-	VMOVDQU64        832(CX), Z4
-	VMOVDQU64        896(CX), Z5
-	VMOVDQU64        960(CX), Z6
-	VMOVDQU64        1024(CX), Z7
-	VMOVDQU64        1088(CX), Z8
-	VMOVDQU64        1152(CX), Z9
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VMOVDQU64        640(CX), Z5
+	VMOVDQU64        704(CX), Z6
+	VMOVDQU64        768(CX), Z7
+	VMOVDQU64        832(CX), Z8
+	VMOVDQU64        896(CX), Z9
+	VMOVDQU64        960(CX), Z10
+	VMOVDQU64        1024(CX), Z11
+	VMOVDQU64        1088(CX), Z12
+	VMOVDQU64        1152(CX), Z13
 	VMOVDQU64        1216(CX), Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z14, Z15
-	VPMADD52HUQ      Z2, Z9, Z15
-	VPMADD52HUQ      Z3, Z8, Z15
-	VPMADD52HUQ      Z4, Z7, Z15
-	VPMADD52HUQ      Z5, Z6, Z15
-	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z2, Z14, Z15
-	VPMADD52LUQ      Z3, Z9, Z15
-	VPMADD52LUQ      Z4, Z8, Z15
-	VPMADD52LUQ      Z5, Z7, Z15
-	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z15
+	VPMADD52HUQ      Z5, Z10, Z15
 	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z1, Z6, Z16
-	VPADDQ           Z15, Z16, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z2, Z14, Z16
-	VPMADD52HUQ      Z3, Z9, Z16
-	VPMADD52HUQ      Z4, Z8, Z16
-	VPMADD52HUQ      Z5, Z7, Z16
-	VPADDQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z3, Z14, Z16
-	VPMADD52LUQ      Z4, Z9, Z16
-	VPMADD52LUQ      Z5, Z8, Z16
-	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z16
+	VPMADD52HUQ      Z5, Z11, Z16
 	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z1, Z6, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z1, Z7, Z17
-	VPMADD52LUQ      Z2, Z6, Z17
-	VPADDQ           Z16, Z17, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z3, Z14, Z17
-	VPMADD52HUQ      Z4, Z9, Z17
-	VPMADD52HUQ      Z5, Z8, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z4, Z14, Z17
-	VPMADD52LUQ      Z5, Z9, Z17
-	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z17
+	VPMADD52HUQ      Z5, Z12, Z17
 	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z1, Z7, Z18
-	VPMADD52HUQ      Z2, Z6, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z1, Z8, Z18
-	VPMADD52LUQ      Z2, Z7, Z18
-	VPMADD52LUQ      Z3, Z6, Z18
-	VPADDQ           Z17, Z18, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z4, Z14, Z18
-	VPMADD52HUQ      Z5, Z9, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z5, Z14, Z18
-	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z1, Z8, Z19
-	VPMADD52HUQ      Z2, Z7, Z19
-	VPMADD52HUQ      Z3, Z6, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z1, Z9, Z19
-	VPMADD52LUQ      Z2, Z8, Z19
-	VPMADD52LUQ      Z3, Z7, Z19
-	VPMADD52LUQ      Z4, Z6, Z19
-	VPADDQ           Z18, Z19, Z18
+	VPMADD52HUQ      Z5, Z13, Z18
 	VPXORQ           Z19, Z19, Z19
 	VPMADD52HUQ      Z5, Z14, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z19
+	VPMADD52HUQ      Z6, Z10, Z16
+	VPMADD52HUQ      Z6, Z11, Z17
+	VPMADD52HUQ      Z6, Z12, Z18
+	VPMADD52HUQ      Z6, Z13, Z19
 	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z1, Z9, Z20
-	VPMADD52HUQ      Z2, Z8, Z20
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z4, Z6, Z20
+	VPMADD52HUQ      Z6, Z14, Z20
+	VPMADD52HUQ      Z7, Z10, Z17
+	VPMADD52HUQ      Z7, Z11, Z18
+	VPMADD52HUQ      Z7, Z12, Z19
+	VPMADD52HUQ      Z7, Z13, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z7, Z14, Z21
+	VPMADD52HUQ      Z8, Z10, Z18
+	VPMADD52HUQ      Z8, Z11, Z19
+	VPMADD52HUQ      Z8, Z12, Z20
+	VPMADD52HUQ      Z8, Z13, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z8, Z14, Z22
+	VPMADD52HUQ      Z9, Z10, Z19
+	VPMADD52HUQ      Z9, Z11, Z20
+	VPMADD52HUQ      Z9, Z12, Z21
+	VPMADD52HUQ      Z9, Z13, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPMADD52HUQ      Z9, Z14, Z23
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
 	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z1, Z14, Z20
-	VPMADD52LUQ      Z2, Z9, Z20
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z4, Z7, Z20
-	VPMADD52LUQ      Z5, Z6, Z20
-	VPADDQ           Z19, Z20, Z1
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z15, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z16, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z17, Z4
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z18, Z5
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z6
-	VPSUBQ           Z10, Z2, Z2
-	VPSUBQ           Z11, Z3, Z3
-	VPSUBQ           Z12, Z4, Z4
-	VPSUBQ           Z13, Z5, Z5
-	VPSUBQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z6, Z7
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z8
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z7, Z8
-	VPSRLQ           $0x33, Z2, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z7
-	VPADDQ           Z2, Z7, Z7
-	VPSRLQ           $0x33, Z3, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z2, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z2, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z5
-	VPADDQ           Z2, Z5, Z5
-	VMOVDQU64        Z8, (BX)
-	VMOVDQU64        Z7, 64(BX)
-	VMOVDQU64        Z3, 128(BX)
-	VMOVDQU64        Z4, 192(BX)
-	VMOVDQU64        Z5, 256(BX)
-	VPADDQ           Z15, Z10, Z2
-	VPADDQ           Z16, Z11, Z3
-	VPADDQ           Z17, Z12, Z4
-	VPADDQ           Z18, Z13, Z5
-	VPADDQ           Z1, Z0, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z6
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z6
-	VPSRLQ           $0x33, Z2, Z1
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z5, Z10, Z24
+	VPMADD52LUQ      Z5, Z11, Z15
+	VPMADD52LUQ      Z5, Z12, Z16
+	VPMADD52LUQ      Z5, Z13, Z17
+	VPMADD52LUQ      Z5, Z14, Z18
+	VPMADD52LUQ      Z6, Z10, Z15
+	VPMADD52LUQ      Z6, Z11, Z16
+	VPMADD52LUQ      Z6, Z12, Z17
+	VPMADD52LUQ      Z6, Z13, Z18
+	VPMADD52LUQ      Z6, Z14, Z19
+	VPMADD52LUQ      Z7, Z10, Z16
+	VPMADD52LUQ      Z7, Z11, Z17
+	VPMADD52LUQ      Z7, Z12, Z18
+	VPMADD52LUQ      Z7, Z13, Z19
+	VPMADD52LUQ      Z7, Z14, Z20
+	VPMADD52LUQ      Z8, Z10, Z17
+	VPMADD52LUQ      Z8, Z11, Z18
+	VPMADD52LUQ      Z8, Z12, Z19
+	VPMADD52LUQ      Z8, Z13, Z20
+	VPMADD52LUQ      Z8, Z14, Z21
+	VPMADD52LUQ      Z9, Z10, Z18
+	VPMADD52LUQ      Z9, Z11, Z19
+	VPMADD52LUQ      Z9, Z12, Z20
+	VPMADD52LUQ      Z9, Z13, Z21
+	VPMADD52LUQ      Z9, Z14, Z22
+	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z20, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z21, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z22, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z23, Z9
+	VPADDQ           Z5, Z24, Z5
+	VPADDQ           Z6, Z15, Z6
+	VPADDQ           Z7, Z16, Z7
+	VPADDQ           Z8, Z17, Z8
+	VPADDQ           Z9, Z18, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z10
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z11
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z12
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z13
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z14
+	VPSUBQ           Z0, Z10, Z10
+	VPSUBQ           Z1, Z11, Z11
+	VPSUBQ           Z2, Z12, Z12
+	VPSUBQ           Z3, Z13, Z13
+	VPSUBQ           Z4, Z14, Z14
+	VPSRLQ           $0x33, Z14, Z15
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z16
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
+	VPSRLQ           $0x33, Z10, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z15
+	VPADDQ           Z10, Z15, Z15
+	VPSRLQ           $0x33, Z11, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z11
+	VPADDQ           Z10, Z11, Z11
+	VPSRLQ           $0x33, Z12, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z12
+	VPADDQ           Z10, Z12, Z12
+	VPSRLQ           $0x33, Z13, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z13
+	VPADDQ           Z10, Z13, Z13
+	VMOVDQU64        Z16, (BX)
+	VMOVDQU64        Z15, 64(BX)
+	VMOVDQU64        Z11, 128(BX)
+	VMOVDQU64        Z12, 192(BX)
+	VMOVDQU64        Z13, 256(BX)
+	VPADDQ           Z5, Z0, Z0
+	VPADDQ           Z6, Z1, Z1
+	VPADDQ           Z7, Z2, Z2
+	VPADDQ           Z8, Z3, Z3
+	VPADDQ           Z9, Z4, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 320(BX)
-	VMOVDQU64        Z2, 384(BX)
-	VMOVDQU64        Z3, 448(BX)
-	VMOVDQU64        Z4, 512(BX)
-	VMOVDQU64        Z0, 576(BX)
+	VMOVDQU64        Z5, 384(BX)
+	VMOVDQU64        Z1, 448(BX)
+	VMOVDQU64        Z2, 512(BX)
+	VMOVDQU64        Z3, 576(BX)
 	VMOVDQU64        (CX), Z0
 	VMOVDQU64        64(CX), Z1
 	VMOVDQU64        128(CX), Z2
@@ -1455,104 +1474,104 @@ TEXT ·addPoint(SB), $1344-24
 	VMOVDQU64        1152(CX), Z8
 	VMOVDQU64        1216(CX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z2
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z2
-	VPSRLQ           $0x33, Z10, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z11, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z12, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z13, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
-	VMOVDQU64        Z2, 640(BX)
-	VMOVDQU64        Z3, 704(BX)
-	VMOVDQU64        Z4, 768(BX)
-	VMOVDQU64        Z5, 832(BX)
-	VMOVDQU64        Z0, 896(BX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
+	VPADDQ           Z0, Z3, Z3
+	VMOVDQU64        Z6, 640(BX)
+	VMOVDQU64        Z5, 704(BX)
+	VMOVDQU64        Z1, 768(BX)
+	VMOVDQU64        Z2, 832(BX)
+	VMOVDQU64        Z3, 896(BX)
 	VMOVDQU64        320(CX), Z0
 	VMOVDQU64        384(CX), Z1
 	VMOVDQU64        448(CX), Z2
@@ -1564,188 +1583,188 @@ TEXT ·addPoint(SB), $1344-24
 	VMOVDQU64        832(CX), Z8
 	VMOVDQU64        896(CX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z2
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z2
-	VPSRLQ           $0x33, Z10, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z11, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z12, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z13, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
-	VMOVDQU64        960(DX), Z1
-	VMOVDQU64        1024(DX), Z6
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
+	VPADDQ           Z0, Z3, Z3
+	VMOVDQU64        960(DX), Z0
+	VMOVDQU64        1024(DX), Z4
 	VMOVDQU64        1088(DX), Z7
 	VMOVDQU64        1152(DX), Z8
 	VMOVDQU64        1216(DX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z2, Z9, Z10
-	VPMADD52HUQ      Z3, Z8, Z10
-	VPMADD52HUQ      Z4, Z7, Z10
-	VPMADD52HUQ      Z5, Z6, Z10
-	VPMADD52HUQ      Z0, Z1, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z3, Z9, Z10
-	VPMADD52LUQ      Z4, Z8, Z10
-	VPMADD52LUQ      Z5, Z7, Z10
-	VPMADD52LUQ      Z0, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z6, Z0, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z1, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z3, Z9, Z11
-	VPMADD52HUQ      Z4, Z8, Z11
-	VPMADD52HUQ      Z5, Z7, Z11
-	VPMADD52HUQ      Z0, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z4, Z9, Z11
-	VPMADD52LUQ      Z5, Z8, Z11
-	VPMADD52LUQ      Z0, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z6, Z4, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z1, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z2, Z6, Z12
-	VPMADD52LUQ      Z3, Z1, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z4, Z9, Z12
-	VPMADD52HUQ      Z5, Z8, Z12
-	VPMADD52HUQ      Z0, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z5, Z9, Z12
-	VPMADD52LUQ      Z0, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z6, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z2, Z6, Z13
-	VPMADD52HUQ      Z3, Z1, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z2, Z7, Z13
-	VPMADD52LUQ      Z3, Z6, Z13
-	VPMADD52LUQ      Z4, Z1, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z5, Z9, Z13
-	VPMADD52HUQ      Z0, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z6, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z2, Z7, Z14
-	VPMADD52HUQ      Z3, Z6, Z14
-	VPMADD52HUQ      Z4, Z1, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z2, Z8, Z14
-	VPMADD52LUQ      Z3, Z7, Z14
-	VPMADD52LUQ      Z4, Z6, Z14
-	VPMADD52LUQ      Z5, Z1, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z6, Z9, Z14
+	VPMADD52HUQ      Z5, Z0, Z11
+	VPMADD52HUQ      Z5, Z4, Z12
+	VPMADD52HUQ      Z5, Z7, Z13
+	VPMADD52HUQ      Z5, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z2, Z8, Z15
-	VPMADD52HUQ      Z3, Z7, Z15
-	VPMADD52HUQ      Z4, Z6, Z15
-	VPMADD52HUQ      Z5, Z1, Z15
+	VPMADD52HUQ      Z5, Z9, Z15
+	VPMADD52HUQ      Z1, Z0, Z12
+	VPMADD52HUQ      Z1, Z4, Z13
+	VPMADD52HUQ      Z1, Z7, Z14
+	VPMADD52HUQ      Z1, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z1, Z9, Z16
+	VPMADD52HUQ      Z2, Z0, Z13
+	VPMADD52HUQ      Z2, Z4, Z14
+	VPMADD52HUQ      Z2, Z7, Z15
+	VPMADD52HUQ      Z2, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z2, Z9, Z17
+	VPMADD52HUQ      Z3, Z0, Z14
+	VPMADD52HUQ      Z3, Z4, Z15
+	VPMADD52HUQ      Z3, Z7, Z16
+	VPMADD52HUQ      Z3, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z3, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z2, Z9, Z15
-	VPMADD52LUQ      Z3, Z8, Z15
-	VPMADD52LUQ      Z4, Z7, Z15
-	VPMADD52LUQ      Z5, Z6, Z15
-	VPMADD52LUQ      Z0, Z1, Z15
-	VPADDQ           Z14, Z15, Z0
-	VMOVDQU64        Z10, 960(BX)
-	VMOVDQU64        Z11, 1024(BX)
-	VMOVDQU64        Z12, 1088(BX)
-	VMOVDQU64        Z13, 1152(BX)
-	VMOVDQU64        Z0, 1216(BX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z6, Z0, Z19
+	VPMADD52LUQ      Z6, Z4, Z10
+	VPMADD52LUQ      Z6, Z7, Z11
+	VPMADD52LUQ      Z6, Z8, Z12
+	VPMADD52LUQ      Z6, Z9, Z13
+	VPMADD52LUQ      Z5, Z0, Z10
+	VPMADD52LUQ      Z5, Z4, Z11
+	VPMADD52LUQ      Z5, Z7, Z12
+	VPMADD52LUQ      Z5, Z8, Z13
+	VPMADD52LUQ      Z5, Z9, Z14
+	VPMADD52LUQ      Z1, Z0, Z11
+	VPMADD52LUQ      Z1, Z4, Z12
+	VPMADD52LUQ      Z1, Z7, Z13
+	VPMADD52LUQ      Z1, Z8, Z14
+	VPMADD52LUQ      Z1, Z9, Z15
+	VPMADD52LUQ      Z2, Z0, Z12
+	VPMADD52LUQ      Z2, Z4, Z13
+	VPMADD52LUQ      Z2, Z7, Z14
+	VPMADD52LUQ      Z2, Z8, Z15
+	VPMADD52LUQ      Z2, Z9, Z16
+	VPMADD52LUQ      Z3, Z0, Z13
+	VPMADD52LUQ      Z3, Z4, Z14
+	VPMADD52LUQ      Z3, Z7, Z15
+	VPMADD52LUQ      Z3, Z8, Z16
+	VPMADD52LUQ      Z3, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VMOVDQU64        Z0, 960(BX)
+	VMOVDQU64        Z1, 1024(BX)
+	VMOVDQU64        Z2, 1088(BX)
+	VMOVDQU64        Z3, 1152(BX)
+	VMOVDQU64        Z4, 1216(BX)
 	VMOVDQU64        320(DX), Z0
 	VMOVDQU64        384(DX), Z1
 	VMOVDQU64        448(DX), Z2
@@ -1757,228 +1776,228 @@ TEXT ·addPoint(SB), $1344-24
 	VMOVDQU64        192(BX), Z8
 	VMOVDQU64        256(BX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VMOVDQU64        (DX), Z1
-	VMOVDQU64        64(DX), Z2
-	VMOVDQU64        128(DX), Z3
-	VMOVDQU64        192(DX), Z4
-	VMOVDQU64        256(DX), Z5
-	VMOVDQU64        320(BX), Z6
-	VMOVDQU64        384(BX), Z7
-	VMOVDQU64        448(BX), Z8
-	VMOVDQU64        512(BX), Z9
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VMOVDQU64        (DX), Z5
+	VMOVDQU64        64(DX), Z6
+	VMOVDQU64        128(DX), Z7
+	VMOVDQU64        192(DX), Z8
+	VMOVDQU64        256(DX), Z9
+	VMOVDQU64        320(BX), Z10
+	VMOVDQU64        384(BX), Z11
+	VMOVDQU64        448(BX), Z12
+	VMOVDQU64        512(BX), Z13
 	VMOVDQU64        576(BX), Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z14, Z15
-	VPMADD52HUQ      Z2, Z9, Z15
-	VPMADD52HUQ      Z3, Z8, Z15
-	VPMADD52HUQ      Z4, Z7, Z15
-	VPMADD52HUQ      Z5, Z6, Z15
-	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z2, Z14, Z15
-	VPMADD52LUQ      Z3, Z9, Z15
-	VPMADD52LUQ      Z4, Z8, Z15
-	VPMADD52LUQ      Z5, Z7, Z15
-	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z15
+	VPMADD52HUQ      Z5, Z10, Z15
 	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z1, Z6, Z16
-	VPADDQ           Z15, Z16, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z2, Z14, Z16
-	VPMADD52HUQ      Z3, Z9, Z16
-	VPMADD52HUQ      Z4, Z8, Z16
-	VPMADD52HUQ      Z5, Z7, Z16
-	VPADDQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z3, Z14, Z16
-	VPMADD52LUQ      Z4, Z9, Z16
-	VPMADD52LUQ      Z5, Z8, Z16
-	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z16
+	VPMADD52HUQ      Z5, Z11, Z16
 	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z1, Z6, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z1, Z7, Z17
-	VPMADD52LUQ      Z2, Z6, Z17
-	VPADDQ           Z16, Z17, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z3, Z14, Z17
-	VPMADD52HUQ      Z4, Z9, Z17
-	VPMADD52HUQ      Z5, Z8, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z4, Z14, Z17
-	VPMADD52LUQ      Z5, Z9, Z17
-	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z17
+	VPMADD52HUQ      Z5, Z12, Z17
 	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z1, Z7, Z18
-	VPMADD52HUQ      Z2, Z6, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z1, Z8, Z18
-	VPMADD52LUQ      Z2, Z7, Z18
-	VPMADD52LUQ      Z3, Z6, Z18
-	VPADDQ           Z17, Z18, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z4, Z14, Z18
-	VPMADD52HUQ      Z5, Z9, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z5, Z14, Z18
-	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z1, Z8, Z19
-	VPMADD52HUQ      Z2, Z7, Z19
-	VPMADD52HUQ      Z3, Z6, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z1, Z9, Z19
-	VPMADD52LUQ      Z2, Z8, Z19
-	VPMADD52LUQ      Z3, Z7, Z19
-	VPMADD52LUQ      Z4, Z6, Z19
-	VPADDQ           Z18, Z19, Z18
+	VPMADD52HUQ      Z5, Z13, Z18
 	VPXORQ           Z19, Z19, Z19
 	VPMADD52HUQ      Z5, Z14, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z19
+	VPMADD52HUQ      Z6, Z10, Z16
+	VPMADD52HUQ      Z6, Z11, Z17
+	VPMADD52HUQ      Z6, Z12, Z18
+	VPMADD52HUQ      Z6, Z13, Z19
 	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z1, Z9, Z20
-	VPMADD52HUQ      Z2, Z8, Z20
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z4, Z6, Z20
+	VPMADD52HUQ      Z6, Z14, Z20
+	VPMADD52HUQ      Z7, Z10, Z17
+	VPMADD52HUQ      Z7, Z11, Z18
+	VPMADD52HUQ      Z7, Z12, Z19
+	VPMADD52HUQ      Z7, Z13, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z7, Z14, Z21
+	VPMADD52HUQ      Z8, Z10, Z18
+	VPMADD52HUQ      Z8, Z11, Z19
+	VPMADD52HUQ      Z8, Z12, Z20
+	VPMADD52HUQ      Z8, Z13, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z8, Z14, Z22
+	VPMADD52HUQ      Z9, Z10, Z19
+	VPMADD52HUQ      Z9, Z11, Z20
+	VPMADD52HUQ      Z9, Z12, Z21
+	VPMADD52HUQ      Z9, Z13, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPMADD52HUQ      Z9, Z14, Z23
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
 	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z1, Z14, Z20
-	VPMADD52LUQ      Z2, Z9, Z20
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z4, Z7, Z20
-	VPMADD52LUQ      Z5, Z6, Z20
-	VPADDQ           Z19, Z20, Z1
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z15, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z16, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z17, Z4
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z18, Z5
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z6
-	VPSUBQ           Z10, Z2, Z2
-	VPSUBQ           Z11, Z3, Z3
-	VPSUBQ           Z12, Z4, Z4
-	VPSUBQ           Z13, Z5, Z5
-	VPSUBQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z6, Z7
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z8
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z7, Z8
-	VPSRLQ           $0x33, Z2, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z7
-	VPADDQ           Z2, Z7, Z7
-	VPSRLQ           $0x33, Z3, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z2, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z2, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z5
-	VPADDQ           Z2, Z5, Z5
-	VMOVDQU64        Z8, (AX)
-	VMOVDQU64        Z7, 64(AX)
-	VMOVDQU64        Z3, 128(AX)
-	VMOVDQU64        Z4, 192(AX)
-	VMOVDQU64        Z5, 256(AX)
-	VPADDQ           Z15, Z10, Z2
-	VPADDQ           Z16, Z11, Z3
-	VPADDQ           Z17, Z12, Z4
-	VPADDQ           Z18, Z13, Z5
-	VPADDQ           Z1, Z0, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z6
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z6
-	VPSRLQ           $0x33, Z2, Z1
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z5, Z10, Z24
+	VPMADD52LUQ      Z5, Z11, Z15
+	VPMADD52LUQ      Z5, Z12, Z16
+	VPMADD52LUQ      Z5, Z13, Z17
+	VPMADD52LUQ      Z5, Z14, Z18
+	VPMADD52LUQ      Z6, Z10, Z15
+	VPMADD52LUQ      Z6, Z11, Z16
+	VPMADD52LUQ      Z6, Z12, Z17
+	VPMADD52LUQ      Z6, Z13, Z18
+	VPMADD52LUQ      Z6, Z14, Z19
+	VPMADD52LUQ      Z7, Z10, Z16
+	VPMADD52LUQ      Z7, Z11, Z17
+	VPMADD52LUQ      Z7, Z12, Z18
+	VPMADD52LUQ      Z7, Z13, Z19
+	VPMADD52LUQ      Z7, Z14, Z20
+	VPMADD52LUQ      Z8, Z10, Z17
+	VPMADD52LUQ      Z8, Z11, Z18
+	VPMADD52LUQ      Z8, Z12, Z19
+	VPMADD52LUQ      Z8, Z13, Z20
+	VPMADD52LUQ      Z8, Z14, Z21
+	VPMADD52LUQ      Z9, Z10, Z18
+	VPMADD52LUQ      Z9, Z11, Z19
+	VPMADD52LUQ      Z9, Z12, Z20
+	VPMADD52LUQ      Z9, Z13, Z21
+	VPMADD52LUQ      Z9, Z14, Z22
+	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z20, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z21, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z22, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z23, Z9
+	VPADDQ           Z5, Z24, Z5
+	VPADDQ           Z6, Z15, Z6
+	VPADDQ           Z7, Z16, Z7
+	VPADDQ           Z8, Z17, Z8
+	VPADDQ           Z9, Z18, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z10
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z11
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z12
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z13
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z14
+	VPSUBQ           Z0, Z10, Z10
+	VPSUBQ           Z1, Z11, Z11
+	VPSUBQ           Z2, Z12, Z12
+	VPSUBQ           Z3, Z13, Z13
+	VPSUBQ           Z4, Z14, Z14
+	VPSRLQ           $0x33, Z14, Z15
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z16
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
+	VPSRLQ           $0x33, Z10, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z15
+	VPADDQ           Z10, Z15, Z15
+	VPSRLQ           $0x33, Z11, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z11
+	VPADDQ           Z10, Z11, Z11
+	VPSRLQ           $0x33, Z12, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z12
+	VPADDQ           Z10, Z12, Z12
+	VPSRLQ           $0x33, Z13, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z13
+	VPADDQ           Z10, Z13, Z13
+	VMOVDQU64        Z16, (AX)
+	VMOVDQU64        Z15, 64(AX)
+	VMOVDQU64        Z11, 128(AX)
+	VMOVDQU64        Z12, 192(AX)
+	VMOVDQU64        Z13, 256(AX)
+	VPADDQ           Z5, Z0, Z0
+	VPADDQ           Z6, Z1, Z1
+	VPADDQ           Z7, Z2, Z2
+	VPADDQ           Z8, Z3, Z3
+	VPADDQ           Z9, Z4, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 960(AX)
-	VMOVDQU64        Z2, 1024(AX)
-	VMOVDQU64        Z3, 1088(AX)
-	VMOVDQU64        Z4, 1152(AX)
-	VMOVDQU64        Z0, 1216(AX)
+	VMOVDQU64        Z5, 1024(AX)
+	VMOVDQU64        Z1, 1088(AX)
+	VMOVDQU64        Z2, 1152(AX)
+	VMOVDQU64        Z3, 1216(AX)
 	VMOVDQU64        640(DX), Z0
 	VMOVDQU64        704(DX), Z1
 	VMOVDQU64        768(DX), Z2
@@ -1990,149 +2009,149 @@ TEXT ·addPoint(SB), $1344-24
 	VMOVDQU64        832(BX), Z8
 	VMOVDQU64        896(BX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VMOVDQU64        960(BX), Z1
-	VMOVDQU64        1024(BX), Z2
-	VMOVDQU64        1088(BX), Z3
-	VMOVDQU64        1152(BX), Z4
-	VMOVDQU64        1216(BX), Z5
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z2, Z2, Z2
-	VPADDQ           Z3, Z3, Z3
-	VPADDQ           Z4, Z4, Z4
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z1, Z1
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z2, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z3, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z4, Z4
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z5, Z5
-	VPSUBQ           Z10, Z1, Z6
-	VPSUBQ           Z11, Z2, Z7
-	VPSUBQ           Z12, Z3, Z8
-	VPSUBQ           Z13, Z4, Z9
-	VPSUBQ           Z0, Z5, Z14
-	VPSRLQ           $0x33, Z14, Z15
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z16
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
-	VPSRLQ           $0x33, Z6, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z15
-	VPADDQ           Z6, Z15, Z15
-	VPSRLQ           $0x33, Z7, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z8, Z7
-	VPADDQ           Z6, Z7, Z7
-	VPSRLQ           $0x33, Z8, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z9, Z8
-	VPADDQ           Z6, Z8, Z8
-	VPSRLQ           $0x33, Z9, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z9
-	VPADDQ           Z6, Z9, Z9
-	VMOVDQU64        Z16, 320(AX)
-	VMOVDQU64        Z15, 384(AX)
-	VMOVDQU64        Z7, 448(AX)
-	VMOVDQU64        Z8, 512(AX)
-	VMOVDQU64        Z9, 576(AX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
 	VPADDQ           Z1, Z10, Z1
 	VPADDQ           Z2, Z11, Z2
 	VPADDQ           Z3, Z12, Z3
 	VPADDQ           Z4, Z13, Z4
+	VMOVDQU64        960(BX), Z5
+	VMOVDQU64        1024(BX), Z6
+	VMOVDQU64        1088(BX), Z7
+	VMOVDQU64        1152(BX), Z8
+	VMOVDQU64        1216(BX), Z9
+	VPADDQ           Z5, Z5, Z5
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z5
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z6
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z7
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z8
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z9
+	VPSUBQ           Z0, Z5, Z10
+	VPSUBQ           Z1, Z6, Z11
+	VPSUBQ           Z2, Z7, Z12
+	VPSUBQ           Z3, Z8, Z13
+	VPSUBQ           Z4, Z9, Z14
+	VPSRLQ           $0x33, Z14, Z15
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z16
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
+	VPSRLQ           $0x33, Z10, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z15
+	VPADDQ           Z10, Z15, Z15
+	VPSRLQ           $0x33, Z11, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z11
+	VPADDQ           Z10, Z11, Z11
+	VPSRLQ           $0x33, Z12, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z12
+	VPADDQ           Z10, Z12, Z12
+	VPSRLQ           $0x33, Z13, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z13
+	VPADDQ           Z10, Z13, Z13
+	VMOVDQU64        Z16, 320(AX)
+	VMOVDQU64        Z15, 384(AX)
+	VMOVDQU64        Z11, 448(AX)
+	VMOVDQU64        Z12, 512(AX)
+	VMOVDQU64        Z13, 576(AX)
 	VPADDQ           Z5, Z0, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z6
+	VPADDQ           Z6, Z1, Z1
+	VPADDQ           Z7, Z2, Z2
+	VPADDQ           Z8, Z3, Z3
+	VPADDQ           Z9, Z4, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
 	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
-	VPSRLQ           $0x33, Z1, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z2, Z1
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 640(AX)
 	VMOVDQU64        Z5, 704(AX)
-	VMOVDQU64        Z2, 768(AX)
-	VMOVDQU64        Z3, 832(AX)
-	VMOVDQU64        Z0, 896(AX)
+	VMOVDQU64        Z1, 768(AX)
+	VMOVDQU64        Z2, 832(AX)
+	VMOVDQU64        Z3, 896(AX)
 	VZEROUPPER
 	RET
 
@@ -2316,228 +2335,228 @@ TEXT ·addTableEntries(SB), $1344-24
 	VMOVDQU64        512(AX), Z8
 	VMOVDQU64        576(AX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VMOVDQU64        640(AX), Z1
-	VMOVDQU64        704(AX), Z2
-	VMOVDQU64        768(AX), Z3
-	VMOVDQU64        832(AX), Z4
-	VMOVDQU64        896(AX), Z5
-	VMOVDQU64        960(AX), Z6
-	VMOVDQU64        1024(AX), Z7
-	VMOVDQU64        1088(AX), Z8
-	VMOVDQU64        1152(AX), Z9
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VMOVDQU64        640(AX), Z5
+	VMOVDQU64        704(AX), Z6
+	VMOVDQU64        768(AX), Z7
+	VMOVDQU64        832(AX), Z8
+	VMOVDQU64        896(AX), Z9
+	VMOVDQU64        960(AX), Z10
+	VMOVDQU64        1024(AX), Z11
+	VMOVDQU64        1088(AX), Z12
+	VMOVDQU64        1152(AX), Z13
 	VMOVDQU64        1216(AX), Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z14, Z15
-	VPMADD52HUQ      Z2, Z9, Z15
-	VPMADD52HUQ      Z3, Z8, Z15
-	VPMADD52HUQ      Z4, Z7, Z15
-	VPMADD52HUQ      Z5, Z6, Z15
-	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z2, Z14, Z15
-	VPMADD52LUQ      Z3, Z9, Z15
-	VPMADD52LUQ      Z4, Z8, Z15
-	VPMADD52LUQ      Z5, Z7, Z15
-	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z15
+	VPMADD52HUQ      Z5, Z10, Z15
 	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z1, Z6, Z16
-	VPADDQ           Z15, Z16, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z2, Z14, Z16
-	VPMADD52HUQ      Z3, Z9, Z16
-	VPMADD52HUQ      Z4, Z8, Z16
-	VPMADD52HUQ      Z5, Z7, Z16
-	VPADDQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z3, Z14, Z16
-	VPMADD52LUQ      Z4, Z9, Z16
-	VPMADD52LUQ      Z5, Z8, Z16
-	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z16
+	VPMADD52HUQ      Z5, Z11, Z16
 	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z1, Z6, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z1, Z7, Z17
-	VPMADD52LUQ      Z2, Z6, Z17
-	VPADDQ           Z16, Z17, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z3, Z14, Z17
-	VPMADD52HUQ      Z4, Z9, Z17
-	VPMADD52HUQ      Z5, Z8, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z4, Z14, Z17
-	VPMADD52LUQ      Z5, Z9, Z17
-	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z17
+	VPMADD52HUQ      Z5, Z12, Z17
 	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z1, Z7, Z18
-	VPMADD52HUQ      Z2, Z6, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z1, Z8, Z18
-	VPMADD52LUQ      Z2, Z7, Z18
-	VPMADD52LUQ      Z3, Z6, Z18
-	VPADDQ           Z17, Z18, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z4, Z14, Z18
-	VPMADD52HUQ      Z5, Z9, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z5, Z14, Z18
-	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z1, Z8, Z19
-	VPMADD52HUQ      Z2, Z7, Z19
-	VPMADD52HUQ      Z3, Z6, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z1, Z9, Z19
-	VPMADD52LUQ      Z2, Z8, Z19
-	VPMADD52LUQ      Z3, Z7, Z19
-	VPMADD52LUQ      Z4, Z6, Z19
-	VPADDQ           Z18, Z19, Z18
+	VPMADD52HUQ      Z5, Z13, Z18
 	VPXORQ           Z19, Z19, Z19
 	VPMADD52HUQ      Z5, Z14, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z19
+	VPMADD52HUQ      Z6, Z10, Z16
+	VPMADD52HUQ      Z6, Z11, Z17
+	VPMADD52HUQ      Z6, Z12, Z18
+	VPMADD52HUQ      Z6, Z13, Z19
 	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z1, Z9, Z20
-	VPMADD52HUQ      Z2, Z8, Z20
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z4, Z6, Z20
+	VPMADD52HUQ      Z6, Z14, Z20
+	VPMADD52HUQ      Z7, Z10, Z17
+	VPMADD52HUQ      Z7, Z11, Z18
+	VPMADD52HUQ      Z7, Z12, Z19
+	VPMADD52HUQ      Z7, Z13, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z7, Z14, Z21
+	VPMADD52HUQ      Z8, Z10, Z18
+	VPMADD52HUQ      Z8, Z11, Z19
+	VPMADD52HUQ      Z8, Z12, Z20
+	VPMADD52HUQ      Z8, Z13, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z8, Z14, Z22
+	VPMADD52HUQ      Z9, Z10, Z19
+	VPMADD52HUQ      Z9, Z11, Z20
+	VPMADD52HUQ      Z9, Z12, Z21
+	VPMADD52HUQ      Z9, Z13, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPMADD52HUQ      Z9, Z14, Z23
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
 	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z1, Z14, Z20
-	VPMADD52LUQ      Z2, Z9, Z20
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z4, Z7, Z20
-	VPMADD52LUQ      Z5, Z6, Z20
-	VPADDQ           Z19, Z20, Z1
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z15, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z16, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z17, Z4
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z18, Z5
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z6
-	VPSUBQ           Z10, Z2, Z2
-	VPSUBQ           Z11, Z3, Z3
-	VPSUBQ           Z12, Z4, Z4
-	VPSUBQ           Z13, Z5, Z5
-	VPSUBQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z6, Z7
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z8
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z7, Z8
-	VPSRLQ           $0x33, Z2, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z7
-	VPADDQ           Z2, Z7, Z7
-	VPSRLQ           $0x33, Z3, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z2, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z2, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z5
-	VPADDQ           Z2, Z5, Z5
-	VMOVDQU64        Z8, (BX)
-	VMOVDQU64        Z7, 64(BX)
-	VMOVDQU64        Z3, 128(BX)
-	VMOVDQU64        Z4, 192(BX)
-	VMOVDQU64        Z5, 256(BX)
-	VPADDQ           Z15, Z10, Z2
-	VPADDQ           Z16, Z11, Z3
-	VPADDQ           Z17, Z12, Z4
-	VPADDQ           Z18, Z13, Z5
-	VPADDQ           Z1, Z0, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z6
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z6
-	VPSRLQ           $0x33, Z2, Z1
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z5, Z10, Z24
+	VPMADD52LUQ      Z5, Z11, Z15
+	VPMADD52LUQ      Z5, Z12, Z16
+	VPMADD52LUQ      Z5, Z13, Z17
+	VPMADD52LUQ      Z5, Z14, Z18
+	VPMADD52LUQ      Z6, Z10, Z15
+	VPMADD52LUQ      Z6, Z11, Z16
+	VPMADD52LUQ      Z6, Z12, Z17
+	VPMADD52LUQ      Z6, Z13, Z18
+	VPMADD52LUQ      Z6, Z14, Z19
+	VPMADD52LUQ      Z7, Z10, Z16
+	VPMADD52LUQ      Z7, Z11, Z17
+	VPMADD52LUQ      Z7, Z12, Z18
+	VPMADD52LUQ      Z7, Z13, Z19
+	VPMADD52LUQ      Z7, Z14, Z20
+	VPMADD52LUQ      Z8, Z10, Z17
+	VPMADD52LUQ      Z8, Z11, Z18
+	VPMADD52LUQ      Z8, Z12, Z19
+	VPMADD52LUQ      Z8, Z13, Z20
+	VPMADD52LUQ      Z8, Z14, Z21
+	VPMADD52LUQ      Z9, Z10, Z18
+	VPMADD52LUQ      Z9, Z11, Z19
+	VPMADD52LUQ      Z9, Z12, Z20
+	VPMADD52LUQ      Z9, Z13, Z21
+	VPMADD52LUQ      Z9, Z14, Z22
+	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z20, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z21, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z22, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z23, Z9
+	VPADDQ           Z5, Z24, Z5
+	VPADDQ           Z6, Z15, Z6
+	VPADDQ           Z7, Z16, Z7
+	VPADDQ           Z8, Z17, Z8
+	VPADDQ           Z9, Z18, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z10
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z11
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z12
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z13
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z14
+	VPSUBQ           Z0, Z10, Z10
+	VPSUBQ           Z1, Z11, Z11
+	VPSUBQ           Z2, Z12, Z12
+	VPSUBQ           Z3, Z13, Z13
+	VPSUBQ           Z4, Z14, Z14
+	VPSRLQ           $0x33, Z14, Z15
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z16
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
+	VPSRLQ           $0x33, Z10, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z15
+	VPADDQ           Z10, Z15, Z15
+	VPSRLQ           $0x33, Z11, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z11
+	VPADDQ           Z10, Z11, Z11
+	VPSRLQ           $0x33, Z12, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z12
+	VPADDQ           Z10, Z12, Z12
+	VPSRLQ           $0x33, Z13, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z13
+	VPADDQ           Z10, Z13, Z13
+	VMOVDQU64        Z16, (BX)
+	VMOVDQU64        Z15, 64(BX)
+	VMOVDQU64        Z11, 128(BX)
+	VMOVDQU64        Z12, 192(BX)
+	VMOVDQU64        Z13, 256(BX)
+	VPADDQ           Z5, Z0, Z0
+	VPADDQ           Z6, Z1, Z1
+	VPADDQ           Z7, Z2, Z2
+	VPADDQ           Z8, Z3, Z3
+	VPADDQ           Z9, Z4, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 320(BX)
-	VMOVDQU64        Z2, 384(BX)
-	VMOVDQU64        Z3, 448(BX)
-	VMOVDQU64        Z4, 512(BX)
-	VMOVDQU64        Z0, 576(BX)
+	VMOVDQU64        Z5, 384(BX)
+	VMOVDQU64        Z1, 448(BX)
+	VMOVDQU64        Z2, 512(BX)
+	VMOVDQU64        Z3, 576(BX)
 	VMOVDQU64        (AX), Z0
 	VMOVDQU64        64(AX), Z1
 	VMOVDQU64        128(AX), Z2
@@ -2549,104 +2568,104 @@ TEXT ·addTableEntries(SB), $1344-24
 	VMOVDQU64        1152(AX), Z8
 	VMOVDQU64        1216(AX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z2
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z2
-	VPSRLQ           $0x33, Z10, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z11, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z12, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z13, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
-	VMOVDQU64        Z2, 640(BX)
-	VMOVDQU64        Z3, 704(BX)
-	VMOVDQU64        Z4, 768(BX)
-	VMOVDQU64        Z5, 832(BX)
-	VMOVDQU64        Z0, 896(BX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
+	VPADDQ           Z0, Z3, Z3
+	VMOVDQU64        Z6, 640(BX)
+	VMOVDQU64        Z5, 704(BX)
+	VMOVDQU64        Z1, 768(BX)
+	VMOVDQU64        Z2, 832(BX)
+	VMOVDQU64        Z3, 896(BX)
 	VMOVDQU64        320(AX), Z0
 	VMOVDQU64        384(AX), Z1
 	VMOVDQU64        448(AX), Z2
@@ -2658,89 +2677,89 @@ TEXT ·addTableEntries(SB), $1344-24
 	VMOVDQU64        832(AX), Z8
 	VMOVDQU64        896(AX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z9, Z10
-	VPMADD52HUQ      Z1, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z3, Z6, Z10
-	VPMADD52HUQ      Z4, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z1, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z3, Z7, Z10
-	VPMADD52LUQ      Z4, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z0, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z1, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z3, Z7, Z11
-	VPMADD52HUQ      Z4, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z3, Z8, Z11
-	VPMADD52LUQ      Z4, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z0, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z3, Z8, Z12
-	VPMADD52HUQ      Z4, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z3, Z9, Z12
-	VPMADD52LUQ      Z4, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z0, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z3, Z9, Z13
-	VPMADD52HUQ      Z4, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z4, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z0, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z4, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z0, Z9, Z14
+	VPMADD52HUQ      Z1, Z5, Z11
+	VPMADD52HUQ      Z1, Z6, Z12
+	VPMADD52HUQ      Z1, Z7, Z13
+	VPMADD52HUQ      Z1, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z5, Z15
+	VPMADD52HUQ      Z1, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z3, Z5, Z13
+	VPMADD52HUQ      Z3, Z6, Z14
+	VPMADD52HUQ      Z3, Z7, Z15
+	VPMADD52HUQ      Z3, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z3, Z9, Z17
+	VPMADD52HUQ      Z4, Z5, Z14
+	VPMADD52HUQ      Z4, Z6, Z15
+	VPMADD52HUQ      Z4, Z7, Z16
+	VPMADD52HUQ      Z4, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z4, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z4, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VMOVDQU64        Z10, 960(BX)
-	VMOVDQU64        Z11, 1024(BX)
-	VMOVDQU64        Z12, 1088(BX)
-	VMOVDQU64        Z13, 1152(BX)
-	VMOVDQU64        Z0, 1216(BX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z0, Z5, Z19
+	VPMADD52LUQ      Z0, Z6, Z10
+	VPMADD52LUQ      Z0, Z7, Z11
+	VPMADD52LUQ      Z0, Z8, Z12
+	VPMADD52LUQ      Z0, Z9, Z13
+	VPMADD52LUQ      Z1, Z5, Z10
+	VPMADD52LUQ      Z1, Z6, Z11
+	VPMADD52LUQ      Z1, Z7, Z12
+	VPMADD52LUQ      Z1, Z8, Z13
+	VPMADD52LUQ      Z1, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z3, Z5, Z12
+	VPMADD52LUQ      Z3, Z6, Z13
+	VPMADD52LUQ      Z3, Z7, Z14
+	VPMADD52LUQ      Z3, Z8, Z15
+	VPMADD52LUQ      Z3, Z9, Z16
+	VPMADD52LUQ      Z4, Z5, Z13
+	VPMADD52LUQ      Z4, Z6, Z14
+	VPMADD52LUQ      Z4, Z7, Z15
+	VPMADD52LUQ      Z4, Z8, Z16
+	VPMADD52LUQ      Z4, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
+	VMOVDQU64        Z0, 960(BX)
+	VMOVDQU64        Z1, 1024(BX)
+	VMOVDQU64        Z2, 1088(BX)
+	VMOVDQU64        Z3, 1152(BX)
+	VMOVDQU64        Z4, 1216(BX)
 	MOVL             4(DX), SI
 	XORQ             $0x20, SI
 	MOVL             (DX), DI
@@ -2803,271 +2822,271 @@ TEXT ·addTableEntries(SB), $1344-24
 	VMOVDQU64        192(BX), Z8
 	VMOVDQU64        256(BX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z1, Z9, Z10
-	VPMADD52HUQ      Z3, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z4, Z6, Z10
-	VPMADD52HUQ      Z0, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z3, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z4, Z7, Z10
-	VPMADD52LUQ      Z0, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z1, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z1, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z3, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z4, Z7, Z11
-	VPMADD52HUQ      Z0, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z4, Z8, Z11
-	VPMADD52LUQ      Z0, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z1, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z1, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z1, Z6, Z12
-	VPMADD52LUQ      Z3, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z4, Z8, Z12
-	VPMADD52HUQ      Z0, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z4, Z9, Z12
-	VPMADD52LUQ      Z0, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z1, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z1, Z6, Z13
-	VPMADD52HUQ      Z3, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z1, Z7, Z13
-	VPMADD52LUQ      Z3, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z9, Z13
-	VPMADD52HUQ      Z0, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z1, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z1, Z7, Z14
-	VPMADD52HUQ      Z3, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z1, Z8, Z14
-	VPMADD52LUQ      Z3, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z4, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z1, Z9, Z14
+	VPMADD52HUQ      Z3, Z5, Z11
+	VPMADD52HUQ      Z3, Z6, Z12
+	VPMADD52HUQ      Z3, Z7, Z13
+	VPMADD52HUQ      Z3, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z8, Z15
-	VPMADD52HUQ      Z3, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z4, Z5, Z15
+	VPMADD52HUQ      Z3, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z4, Z5, Z13
+	VPMADD52HUQ      Z4, Z6, Z14
+	VPMADD52HUQ      Z4, Z7, Z15
+	VPMADD52HUQ      Z4, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z4, Z9, Z17
+	VPMADD52HUQ      Z0, Z5, Z14
+	VPMADD52HUQ      Z0, Z6, Z15
+	VPMADD52HUQ      Z0, Z7, Z16
+	VPMADD52HUQ      Z0, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z0, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z1, Z9, Z15
-	VPMADD52LUQ      Z3, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z4, Z6, Z15
-	VPMADD52LUQ      Z0, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z1, Z5, Z19
+	VPMADD52LUQ      Z1, Z6, Z10
+	VPMADD52LUQ      Z1, Z7, Z11
+	VPMADD52LUQ      Z1, Z8, Z12
+	VPMADD52LUQ      Z1, Z9, Z13
+	VPMADD52LUQ      Z3, Z5, Z10
+	VPMADD52LUQ      Z3, Z6, Z11
+	VPMADD52LUQ      Z3, Z7, Z12
+	VPMADD52LUQ      Z3, Z8, Z13
+	VPMADD52LUQ      Z3, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z4, Z5, Z12
+	VPMADD52LUQ      Z4, Z6, Z13
+	VPMADD52LUQ      Z4, Z7, Z14
+	VPMADD52LUQ      Z4, Z8, Z15
+	VPMADD52LUQ      Z4, Z9, Z16
+	VPMADD52LUQ      Z0, Z5, Z13
+	VPMADD52LUQ      Z0, Z6, Z14
+	VPMADD52LUQ      Z0, Z7, Z15
+	VPMADD52LUQ      Z0, Z8, Z16
+	VPMADD52LUQ      Z0, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z11, Z2
+	VPADDQ           Z3, Z12, Z3
+	VPADDQ           Z4, Z13, Z4
 	MOVL             4(DX), SI
 	MOVL             (DX), DI
 	ADDQ             (CX), DI
-	VBROADCASTI64X4  (DI)(SI*1), Z1
+	VBROADCASTI64X4  (DI)(SI*1), Z5
 	MOVL             20(DX), SI
 	MOVL             16(DX), DI
 	ADDQ             16(CX), DI
-	VINSERTI64X4     $0x01, (DI)(SI*1), Z1, Z1
+	VINSERTI64X4     $0x01, (DI)(SI*1), Z5, Z5
 	MOVL             12(DX), SI
 	MOVL             8(DX), DI
 	ADDQ             8(CX), DI
-	VBROADCASTI64X4  (DI)(SI*1), Z2
+	VBROADCASTI64X4  (DI)(SI*1), Z6
 	MOVL             28(DX), SI
 	MOVL             24(DX), DI
 	ADDQ             24(CX), DI
-	VINSERTI64X4     $0x01, (DI)(SI*1), Z2, Z2
+	VINSERTI64X4     $0x01, (DI)(SI*1), Z6, Z6
 	MOVL             36(DX), SI
 	MOVL             32(DX), DI
 	ADDQ             32(CX), DI
-	VBROADCASTI64X4  (DI)(SI*1), Z3
+	VBROADCASTI64X4  (DI)(SI*1), Z7
 	MOVL             52(DX), SI
 	MOVL             48(DX), DI
 	ADDQ             48(CX), DI
-	VINSERTI64X4     $0x01, (DI)(SI*1), Z3, Z3
+	VINSERTI64X4     $0x01, (DI)(SI*1), Z7, Z7
 	MOVL             44(DX), SI
 	MOVL             40(DX), DI
 	ADDQ             40(CX), DI
-	VBROADCASTI64X4  (DI)(SI*1), Z4
+	VBROADCASTI64X4  (DI)(SI*1), Z8
 	MOVL             60(DX), SI
 	MOVL             56(DX), DI
 	ADDQ             56(CX), DI
-	VINSERTI64X4     $0x01, (DI)(SI*1), Z4, Z4
-	VPUNPCKLQDQ      Z2, Z1, Z5
-	VPUNPCKLQDQ      Z4, Z3, Z6
+	VINSERTI64X4     $0x01, (DI)(SI*1), Z8, Z8
+	VPUNPCKLQDQ      Z6, Z5, Z9
+	VPUNPCKLQDQ      Z8, Z7, Z10
+	VSHUFI64X2       $0x88, Z10, Z9, Z11
+	VSHUFI64X2       $0xdd, Z10, Z9, Z9
+	VPUNPCKHQDQ      Z6, Z5, Z5
+	VPUNPCKHQDQ      Z8, Z7, Z6
 	VSHUFI64X2       $0x88, Z6, Z5, Z7
 	VSHUFI64X2       $0xdd, Z6, Z5, Z5
-	VPUNPCKHQDQ      Z2, Z1, Z1
-	VPUNPCKHQDQ      Z4, Z3, Z2
-	VSHUFI64X2       $0x88, Z2, Z1, Z3
-	VSHUFI64X2       $0xdd, Z2, Z1, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z2
-	VPSHRDQ          $0x33, Z3, Z7, Z4
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z4
-	VPSHRDQ          $0x26, Z5, Z3, Z3
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z3
-	VPSHRDQ          $0x19, Z1, Z5, Z5
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z5
-	VPSRLQ           $0x0c, Z1, Z1
-	VMOVDQU64        320(BX), Z6
-	VMOVDQU64        384(BX), Z7
-	VMOVDQU64        448(BX), Z8
-	VMOVDQU64        512(BX), Z9
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z6
+	VPSHRDQ          $0x33, Z7, Z11, Z8
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z8, Z8
+	VPSHRDQ          $0x26, Z9, Z7, Z7
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z7
+	VPSHRDQ          $0x19, Z5, Z9, Z9
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z9, Z9
+	VPSRLQ           $0x0c, Z5, Z5
+	VMOVDQU64        320(BX), Z10
+	VMOVDQU64        384(BX), Z11
+	VMOVDQU64        448(BX), Z12
+	VMOVDQU64        512(BX), Z13
 	VMOVDQU64        576(BX), Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z2, Z14, Z15
-	VPMADD52HUQ      Z4, Z9, Z15
-	VPMADD52HUQ      Z3, Z8, Z15
-	VPMADD52HUQ      Z5, Z7, Z15
-	VPMADD52HUQ      Z1, Z6, Z15
-	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z4, Z14, Z15
-	VPMADD52LUQ      Z3, Z9, Z15
-	VPMADD52LUQ      Z5, Z8, Z15
-	VPMADD52LUQ      Z1, Z7, Z15
-	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z15
+	VPMADD52HUQ      Z6, Z10, Z15
 	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z2, Z6, Z16
-	VPADDQ           Z15, Z16, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z4, Z14, Z16
-	VPMADD52HUQ      Z3, Z9, Z16
-	VPMADD52HUQ      Z5, Z8, Z16
-	VPMADD52HUQ      Z1, Z7, Z16
-	VPADDQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z3, Z14, Z16
-	VPMADD52LUQ      Z5, Z9, Z16
-	VPMADD52LUQ      Z1, Z8, Z16
-	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z16
+	VPMADD52HUQ      Z6, Z11, Z16
 	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z2, Z6, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z2, Z7, Z17
-	VPMADD52LUQ      Z4, Z6, Z17
-	VPADDQ           Z16, Z17, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z3, Z14, Z17
-	VPMADD52HUQ      Z5, Z9, Z17
-	VPMADD52HUQ      Z1, Z8, Z17
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z14, Z17
-	VPMADD52LUQ      Z1, Z9, Z17
-	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z17
+	VPMADD52HUQ      Z6, Z12, Z17
 	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z2, Z7, Z18
-	VPMADD52HUQ      Z4, Z6, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z2, Z8, Z18
-	VPMADD52LUQ      Z4, Z7, Z18
-	VPMADD52LUQ      Z3, Z6, Z18
-	VPADDQ           Z17, Z18, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z14, Z18
-	VPMADD52HUQ      Z1, Z9, Z18
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z1, Z14, Z18
-	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z18
+	VPMADD52HUQ      Z6, Z13, Z18
 	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z2, Z8, Z19
-	VPMADD52HUQ      Z4, Z7, Z19
-	VPMADD52HUQ      Z3, Z6, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z2, Z9, Z19
-	VPMADD52LUQ      Z4, Z8, Z19
-	VPMADD52LUQ      Z3, Z7, Z19
-	VPMADD52LUQ      Z5, Z6, Z19
-	VPADDQ           Z18, Z19, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z1, Z14, Z19
-	VPADDQ           Z19, Z19, Z19
-	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z19
+	VPMADD52HUQ      Z6, Z14, Z19
+	VPMADD52HUQ      Z8, Z10, Z16
+	VPMADD52HUQ      Z8, Z11, Z17
+	VPMADD52HUQ      Z8, Z12, Z18
+	VPMADD52HUQ      Z8, Z13, Z19
 	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z2, Z9, Z20
-	VPMADD52HUQ      Z4, Z8, Z20
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z5, Z6, Z20
+	VPMADD52HUQ      Z8, Z14, Z20
+	VPMADD52HUQ      Z7, Z10, Z17
+	VPMADD52HUQ      Z7, Z11, Z18
+	VPMADD52HUQ      Z7, Z12, Z19
+	VPMADD52HUQ      Z7, Z13, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z7, Z14, Z21
+	VPMADD52HUQ      Z9, Z10, Z18
+	VPMADD52HUQ      Z9, Z11, Z19
+	VPMADD52HUQ      Z9, Z12, Z20
+	VPMADD52HUQ      Z9, Z13, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z9, Z14, Z22
+	VPMADD52HUQ      Z5, Z10, Z19
+	VPMADD52HUQ      Z5, Z11, Z20
+	VPMADD52HUQ      Z5, Z12, Z21
+	VPMADD52HUQ      Z5, Z13, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPMADD52HUQ      Z5, Z14, Z23
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
 	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z2, Z14, Z20
-	VPMADD52LUQ      Z4, Z9, Z20
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z5, Z7, Z20
-	VPMADD52LUQ      Z1, Z6, Z20
-	VPADDQ           Z19, Z20, Z1
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z15, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z16, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z17, Z4
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z18, Z5
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z1, Z6
-	VPSUBQ           Z10, Z2, Z2
-	VPSUBQ           Z11, Z3, Z3
-	VPSUBQ           Z12, Z4, Z4
-	VPSUBQ           Z13, Z5, Z5
-	VPSUBQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z6, Z7
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z8
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z7, Z8
-	VPSRLQ           $0x33, Z2, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z7
-	VPADDQ           Z2, Z7, Z7
-	VPSRLQ           $0x33, Z3, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z2, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z2, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z2
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z5
-	VPADDQ           Z2, Z5, Z5
-	VMOVDQU64        Z8, (AX)
-	VMOVDQU64        Z7, 64(AX)
-	VMOVDQU64        Z3, 128(AX)
-	VMOVDQU64        Z4, 192(AX)
-	VMOVDQU64        Z5, 256(AX)
-	VPADDQ           Z15, Z10, Z2
-	VPADDQ           Z16, Z11, Z3
-	VPADDQ           Z17, Z12, Z4
-	VPADDQ           Z18, Z13, Z5
-	VPADDQ           Z1, Z0, Z0
-	VPSRLQ           $0x33, Z0, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z6
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z1, Z6
-	VPSRLQ           $0x33, Z2, Z1
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z6, Z10, Z24
+	VPMADD52LUQ      Z6, Z11, Z15
+	VPMADD52LUQ      Z6, Z12, Z16
+	VPMADD52LUQ      Z6, Z13, Z17
+	VPMADD52LUQ      Z6, Z14, Z18
+	VPMADD52LUQ      Z8, Z10, Z15
+	VPMADD52LUQ      Z8, Z11, Z16
+	VPMADD52LUQ      Z8, Z12, Z17
+	VPMADD52LUQ      Z8, Z13, Z18
+	VPMADD52LUQ      Z8, Z14, Z19
+	VPMADD52LUQ      Z7, Z10, Z16
+	VPMADD52LUQ      Z7, Z11, Z17
+	VPMADD52LUQ      Z7, Z12, Z18
+	VPMADD52LUQ      Z7, Z13, Z19
+	VPMADD52LUQ      Z7, Z14, Z20
+	VPMADD52LUQ      Z9, Z10, Z17
+	VPMADD52LUQ      Z9, Z11, Z18
+	VPMADD52LUQ      Z9, Z12, Z19
+	VPMADD52LUQ      Z9, Z13, Z20
+	VPMADD52LUQ      Z9, Z14, Z21
+	VPMADD52LUQ      Z5, Z10, Z18
+	VPMADD52LUQ      Z5, Z11, Z19
+	VPMADD52LUQ      Z5, Z12, Z20
+	VPMADD52LUQ      Z5, Z13, Z21
+	VPMADD52LUQ      Z5, Z14, Z22
+	VPMULLQ.BCST     constant13<>+0(SB), Z19, Z5
+	VPMULLQ.BCST     constant13<>+0(SB), Z20, Z6
+	VPMULLQ.BCST     constant13<>+0(SB), Z21, Z7
+	VPMULLQ.BCST     constant13<>+0(SB), Z22, Z8
+	VPMULLQ.BCST     constant13<>+0(SB), Z23, Z9
+	VPADDQ           Z5, Z24, Z5
+	VPADDQ           Z6, Z15, Z6
+	VPADDQ           Z7, Z16, Z7
+	VPADDQ           Z8, Z17, Z8
+	VPADDQ           Z9, Z18, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z10
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z11
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z12
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z13
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z14
+	VPSUBQ           Z0, Z10, Z10
+	VPSUBQ           Z1, Z11, Z11
+	VPSUBQ           Z2, Z12, Z12
+	VPSUBQ           Z3, Z13, Z13
+	VPSUBQ           Z4, Z14, Z14
+	VPSRLQ           $0x33, Z14, Z15
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z16
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
+	VPSRLQ           $0x33, Z10, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z15
+	VPADDQ           Z10, Z15, Z15
+	VPSRLQ           $0x33, Z11, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z11
+	VPADDQ           Z10, Z11, Z11
+	VPSRLQ           $0x33, Z12, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z12
+	VPADDQ           Z10, Z12, Z12
+	VPSRLQ           $0x33, Z13, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z13
+	VPADDQ           Z10, Z13, Z13
+	VMOVDQU64        Z16, (AX)
+	VMOVDQU64        Z15, 64(AX)
+	VMOVDQU64        Z11, 128(AX)
+	VMOVDQU64        Z12, 192(AX)
+	VMOVDQU64        Z13, 256(AX)
+	VPADDQ           Z5, Z0, Z0
+	VPADDQ           Z6, Z1, Z1
+	VPADDQ           Z7, Z2, Z2
+	VPADDQ           Z8, Z3, Z3
+	VPADDQ           Z9, Z4, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z5, Z4
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 960(AX)
-	VMOVDQU64        Z2, 1024(AX)
-	VMOVDQU64        Z3, 1088(AX)
-	VMOVDQU64        Z4, 1152(AX)
-	VMOVDQU64        Z0, 1216(AX)
+	VMOVDQU64        Z5, 1024(AX)
+	VMOVDQU64        Z1, 1088(AX)
+	VMOVDQU64        Z2, 1152(AX)
+	VMOVDQU64        Z3, 1216(AX)
 	MOVL             (DX), SI
 	ADDQ             (CX), SI
 	VBROADCASTI64X4  64(SI), Z0
@@ -3114,159 +3133,159 @@ TEXT ·addTableEntries(SB), $1344-24
 	VMOVDQU64        832(BX), Z8
 	VMOVDQU64        896(BX), Z9
 	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z1, Z9, Z10
-	VPMADD52HUQ      Z3, Z8, Z10
-	VPMADD52HUQ      Z2, Z7, Z10
-	VPMADD52HUQ      Z4, Z6, Z10
-	VPMADD52HUQ      Z0, Z5, Z10
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z3, Z9, Z10
-	VPMADD52LUQ      Z2, Z8, Z10
-	VPMADD52LUQ      Z4, Z7, Z10
-	VPMADD52LUQ      Z0, Z6, Z10
-	VPMULLQ.BCST     constant13<>+0(SB), Z10, Z10
+	VPMADD52HUQ      Z1, Z5, Z10
 	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z1, Z5, Z11
-	VPADDQ           Z10, Z11, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z3, Z9, Z11
-	VPMADD52HUQ      Z2, Z8, Z11
-	VPMADD52HUQ      Z4, Z7, Z11
-	VPMADD52HUQ      Z0, Z6, Z11
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z2, Z9, Z11
-	VPMADD52LUQ      Z4, Z8, Z11
-	VPMADD52LUQ      Z0, Z7, Z11
-	VPMULLQ.BCST     constant13<>+0(SB), Z11, Z11
+	VPMADD52HUQ      Z1, Z6, Z11
 	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z1, Z5, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z1, Z6, Z12
-	VPMADD52LUQ      Z3, Z5, Z12
-	VPADDQ           Z11, Z12, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z2, Z9, Z12
-	VPMADD52HUQ      Z4, Z8, Z12
-	VPMADD52HUQ      Z0, Z7, Z12
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z4, Z9, Z12
-	VPMADD52LUQ      Z0, Z8, Z12
-	VPMULLQ.BCST     constant13<>+0(SB), Z12, Z12
+	VPMADD52HUQ      Z1, Z7, Z12
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z1, Z6, Z13
-	VPMADD52HUQ      Z3, Z5, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z1, Z7, Z13
-	VPMADD52LUQ      Z3, Z6, Z13
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPADDQ           Z12, Z13, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z9, Z13
-	VPMADD52HUQ      Z0, Z8, Z13
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z0, Z9, Z13
-	VPMULLQ.BCST     constant13<>+0(SB), Z13, Z13
+	VPMADD52HUQ      Z1, Z8, Z13
 	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z1, Z7, Z14
-	VPMADD52HUQ      Z3, Z6, Z14
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z1, Z8, Z14
-	VPMADD52LUQ      Z3, Z7, Z14
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z4, Z5, Z14
-	VPADDQ           Z13, Z14, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z9, Z14
-	VPADDQ           Z14, Z14, Z14
-	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z14
+	VPMADD52HUQ      Z1, Z9, Z14
+	VPMADD52HUQ      Z3, Z5, Z11
+	VPMADD52HUQ      Z3, Z6, Z12
+	VPMADD52HUQ      Z3, Z7, Z13
+	VPMADD52HUQ      Z3, Z8, Z14
 	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z8, Z15
-	VPMADD52HUQ      Z3, Z7, Z15
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z4, Z5, Z15
+	VPMADD52HUQ      Z3, Z9, Z15
+	VPMADD52HUQ      Z2, Z5, Z12
+	VPMADD52HUQ      Z2, Z6, Z13
+	VPMADD52HUQ      Z2, Z7, Z14
+	VPMADD52HUQ      Z2, Z8, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z2, Z9, Z16
+	VPMADD52HUQ      Z4, Z5, Z13
+	VPMADD52HUQ      Z4, Z6, Z14
+	VPMADD52HUQ      Z4, Z7, Z15
+	VPMADD52HUQ      Z4, Z8, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z4, Z9, Z17
+	VPMADD52HUQ      Z0, Z5, Z14
+	VPMADD52HUQ      Z0, Z6, Z15
+	VPMADD52HUQ      Z0, Z7, Z16
+	VPMADD52HUQ      Z0, Z8, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z0, Z9, Z18
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z1, Z9, Z15
-	VPMADD52LUQ      Z3, Z8, Z15
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z4, Z6, Z15
-	VPMADD52LUQ      Z0, Z5, Z15
-	VPADDQ           Z14, Z15, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPSUBQ           Z10, Z1, K1, Z10
-	VPXORQ           Z1, Z1, Z1
-	VPSUBQ           Z11, Z1, K1, Z11
-	VPXORQ           Z1, Z1, Z1
-	VPSUBQ           Z12, Z1, K1, Z12
-	VPXORQ           Z1, Z1, Z1
-	VPSUBQ           Z13, Z1, K1, Z13
-	VPXORQ           Z1, Z1, Z1
-	VPSUBQ           Z0, Z1, K1, Z0
-	VMOVDQU64        960(BX), Z1
-	VMOVDQU64        1024(BX), Z2
-	VMOVDQU64        1088(BX), Z3
-	VMOVDQU64        1152(BX), Z4
-	VMOVDQU64        1216(BX), Z5
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z2, Z2, Z2
-	VPADDQ           Z3, Z3, Z3
-	VPADDQ           Z4, Z4, Z4
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z1, Z1
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z2, Z2
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z3, Z3
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z4, Z4
-	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z5, Z5
-	VPSUBQ           Z10, Z1, Z6
-	VPSUBQ           Z11, Z2, Z7
-	VPSUBQ           Z12, Z3, Z8
-	VPSUBQ           Z13, Z4, Z9
-	VPSUBQ           Z0, Z5, Z14
-	VPSRLQ           $0x33, Z14, Z15
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z6, Z16
-	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
-	VPSRLQ           $0x33, Z6, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z7, Z15
-	VPADDQ           Z6, Z15, Z15
-	VPSRLQ           $0x33, Z7, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z8, Z7
-	VPADDQ           Z6, Z7, Z7
-	VPSRLQ           $0x33, Z8, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z9, Z8
-	VPADDQ           Z6, Z8, Z8
-	VPSRLQ           $0x33, Z9, Z6
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z9
-	VPADDQ           Z6, Z9, Z9
-	VMOVDQU64        Z16, 320(AX)
-	VMOVDQU64        Z15, 384(AX)
-	VMOVDQU64        Z7, 448(AX)
-	VMOVDQU64        Z8, 512(AX)
-	VMOVDQU64        Z9, 576(AX)
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z1, Z5, Z19
+	VPMADD52LUQ      Z1, Z6, Z10
+	VPMADD52LUQ      Z1, Z7, Z11
+	VPMADD52LUQ      Z1, Z8, Z12
+	VPMADD52LUQ      Z1, Z9, Z13
+	VPMADD52LUQ      Z3, Z5, Z10
+	VPMADD52LUQ      Z3, Z6, Z11
+	VPMADD52LUQ      Z3, Z7, Z12
+	VPMADD52LUQ      Z3, Z8, Z13
+	VPMADD52LUQ      Z3, Z9, Z14
+	VPMADD52LUQ      Z2, Z5, Z11
+	VPMADD52LUQ      Z2, Z6, Z12
+	VPMADD52LUQ      Z2, Z7, Z13
+	VPMADD52LUQ      Z2, Z8, Z14
+	VPMADD52LUQ      Z2, Z9, Z15
+	VPMADD52LUQ      Z4, Z5, Z12
+	VPMADD52LUQ      Z4, Z6, Z13
+	VPMADD52LUQ      Z4, Z7, Z14
+	VPMADD52LUQ      Z4, Z8, Z15
+	VPMADD52LUQ      Z4, Z9, Z16
+	VPMADD52LUQ      Z0, Z5, Z13
+	VPMADD52LUQ      Z0, Z6, Z14
+	VPMADD52LUQ      Z0, Z7, Z15
+	VPMADD52LUQ      Z0, Z8, Z16
+	VPMADD52LUQ      Z0, Z9, Z17
+	VPMULLQ.BCST     constant13<>+0(SB), Z14, Z0
+	VPMULLQ.BCST     constant13<>+0(SB), Z15, Z1
+	VPMULLQ.BCST     constant13<>+0(SB), Z16, Z2
+	VPMULLQ.BCST     constant13<>+0(SB), Z17, Z3
+	VPMULLQ.BCST     constant13<>+0(SB), Z18, Z4
+	VPADDQ           Z0, Z19, Z0
 	VPADDQ           Z1, Z10, Z1
 	VPADDQ           Z2, Z11, Z2
 	VPADDQ           Z3, Z12, Z3
 	VPADDQ           Z4, Z13, Z4
+	VPXORQ           Z5, Z5, Z5
+	VPSUBQ           Z0, Z5, K1, Z0
+	VPXORQ           Z5, Z5, Z5
+	VPSUBQ           Z1, Z5, K1, Z1
+	VPXORQ           Z5, Z5, Z5
+	VPSUBQ           Z2, Z5, K1, Z2
+	VPXORQ           Z5, Z5, Z5
+	VPSUBQ           Z3, Z5, K1, Z3
+	VPXORQ           Z5, Z5, Z5
+	VPSUBQ           Z4, Z5, K1, Z4
+	VMOVDQU64        960(BX), Z5
+	VMOVDQU64        1024(BX), Z6
+	VMOVDQU64        1088(BX), Z7
+	VMOVDQU64        1152(BX), Z8
+	VMOVDQU64        1216(BX), Z9
+	VPADDQ           Z5, Z5, Z5
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ.BCST      constant3fffffffffff6800<>+0(SB), Z5, Z5
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z6, Z6
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z7, Z7
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z8, Z8
+	VPADDQ.BCST      constant3ffffffffffff800<>+0(SB), Z9, Z9
+	VPSUBQ           Z0, Z5, Z10
+	VPSUBQ           Z1, Z6, Z11
+	VPSUBQ           Z2, Z7, Z12
+	VPSUBQ           Z3, Z8, Z13
+	VPSUBQ           Z4, Z9, Z14
+	VPSRLQ           $0x33, Z14, Z15
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z10, Z16
+	VPMADD52LUQ.BCST constant13<>+0(SB), Z15, Z16
+	VPSRLQ           $0x33, Z10, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z11, Z15
+	VPADDQ           Z10, Z15, Z15
+	VPSRLQ           $0x33, Z11, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z12, Z11
+	VPADDQ           Z10, Z11, Z11
+	VPSRLQ           $0x33, Z12, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z13, Z12
+	VPADDQ           Z10, Z12, Z12
+	VPSRLQ           $0x33, Z13, Z10
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z14, Z13
+	VPADDQ           Z10, Z13, Z13
+	VMOVDQU64        Z16, 320(AX)
+	VMOVDQU64        Z15, 384(AX)
+	VMOVDQU64        Z11, 448(AX)
+	VMOVDQU64        Z12, 512(AX)
+	VMOVDQU64        Z13, 576(AX)
 	VPADDQ           Z5, Z0, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z6
+	VPADDQ           Z6, Z1, Z1
+	VPADDQ           Z7, Z2, Z2
+	VPADDQ           Z8, Z3, Z3
+	VPADDQ           Z9, Z4, Z4
+	VPSRLQ           $0x33, Z4, Z5
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z6
 	VPMADD52LUQ.BCST constant13<>+0(SB), Z5, Z6
-	VPSRLQ           $0x33, Z1, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z5
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z2, Z1
+	VPSRLQ           $0x33, Z0, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z1, Z5
+	VPADDQ           Z0, Z5, Z5
+	VPSRLQ           $0x33, Z1, Z0
+	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z2, Z1
+	VPADDQ           Z0, Z1, Z1
+	VPSRLQ           $0x33, Z2, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z3, Z2
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
+	VPADDQ           Z0, Z2, Z2
+	VPSRLQ           $0x33, Z3, Z0
 	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z4, Z3
-	VPADDQ           Z1, Z3, Z3
-	VPSRLQ           $0x33, Z4, Z1
-	VPANDQ.BCST      constant7ffffffffffff<>+0(SB), Z0, Z0
-	VPADDQ           Z1, Z0, Z0
+	VPADDQ           Z0, Z3, Z3
 	VMOVDQU64        Z6, 640(AX)
 	VMOVDQU64        Z5, 704(AX)
-	VMOVDQU64        Z2, 768(AX)
-	VMOVDQU64        Z3, 832(AX)
-	VMOVDQU64        Z0, 896(AX)
+	VMOVDQU64        Z1, 768(AX)
+	VMOVDQU64        Z2, 832(AX)
+	VMOVDQU64        Z3, 896(AX)
 	VZEROUPPER
 	RET
 
@@ -3392,11 +3411,21 @@ DATA roundConstants<>+624(SB)/8, $0x5fcb6fab3ad6faec
 DATA roundConstants<>+632(SB)/8, $0x6c44198c4a475817
 GLOBL roundConstants<>(SB), RODATA|NOPTR, $640
 
-// func hashBlock(digest uintptr, block uintptr)
-// Requires: AVX, AVX512F
-TEXT ·hashBlock(SB), $0-16
-	MOVQ         digest+0(FP), AX
-	MOVQ         block+8(FP), CX
+DATA byteReversal<>+0(SB)/8, $0x0001020304050607
+DATA byteReversal<>+8(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+16(SB)/8, $0x0001020304050607
+DATA byteReversal<>+24(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+32(SB)/8, $0x0001020304050607
+DATA byteReversal<>+40(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+48(SB)/8, $0x0001020304050607
+DATA byteReversal<>+56(SB)/8, $0x08090a0b0c0d0e0f
+GLOBL byteReversal<>(SB), RODATA|NOPTR, $64
+
+// func hashMessages(digests uintptr, messages uintptr)
+// Requires: AVX, AVX512BW, AVX512F
+TEXT ·hashMessages(SB), $0-16
+	MOVQ         digests+0(FP), AX
+	MOVQ         messages+8(FP), CX
 	VPBROADCASTQ constant6a09e667f3bcc908<>+0(SB), Z0
 	VPBROADCASTQ constantbb67ae8584caa73b<>+0(SB), Z1
 	VPBROADCASTQ constant3c6ef372fe94f82b<>+0(SB), Z2
@@ -3406,21 +3435,33 @@ TEXT ·hashBlock(SB), $0-16
 	VPBROADCASTQ constant1f83d9abfb41bd6b<>+0(SB), Z6
 	VPBROADCASTQ constant5be0cd19137e2179<>+0(SB), Z7
 	VMOVDQU64    (CX), Z8
+	VPSHUFB      byteReversal<>+0(SB), Z8, Z8
 	VMOVDQU64    64(CX), Z9
+	VPSHUFB      byteReversal<>+0(SB), Z9, Z9
 	VMOVDQU64    128(CX), Z10
+	VPSHUFB      byteReversal<>+0(SB), Z10, Z10
 	VMOVDQU64    192(CX), Z11
+	VPSHUFB      byteReversal<>+0(SB), Z11, Z11
 	VMOVDQU64    256(CX), Z12
+	VPSHUFB      byteReversal<>+0(SB), Z12, Z12
 	VMOVDQU64    320(CX), Z13
+	VPSHUFB      byteReversal<>+0(SB), Z13, Z13
 	VMOVDQU64    384(CX), Z14
+	VPSHUFB      byteReversal<>+0(SB), Z14, Z14
 	VMOVDQU64    448(CX), Z15
+	VPSHUFB      byteReversal<>+0(SB), Z15, Z15
 	VMOVDQU64    512(CX), Z16
+	VPSHUFB      byteReversal<>+0(SB), Z16, Z16
 	VMOVDQU64    576(CX), Z17
+	VPSHUFB      byteReversal<>+0(SB), Z17, Z17
 	VMOVDQU64    640(CX), Z18
+	VPSHUFB      byteReversal<>+0(SB), Z18, Z18
 	VMOVDQU64    704(CX), Z19
-	VMOVDQU64    768(CX), Z20
-	VMOVDQU64    832(CX), Z21
-	VMOVDQU64    896(CX), Z22
-	VMOVDQU64    960(CX), Z23
+	VPSHUFB      byteReversal<>+0(SB), Z19, Z19
+	VPBROADCASTQ constant8000000000000000<>+0(SB), Z20
+	VPXORQ       Z21, Z21, Z21
+	VPXORQ       Z22, Z22, Z22
+	VPBROADCASTQ constant300<>+0(SB), Z23
 	LEAQ         roundConstants<>+0(SB), CX
 	VPADDQ.BCST  (CX), Z8, Z24
 	VMOVDQA64    Z4, Z25
@@ -4213,20 +4254,28 @@ loop:
 	DECQ        DX
 	JNZ         loop
 	VPADDQ.BCST constant6a09e667f3bcc908<>+0(SB), Z0, Z0
+	VPSHUFB     byteReversal<>+0(SB), Z0, Z0
 	VMOVDQU64   Z0, (AX)
-	VPADDQ.BCST constantbb67ae8584caa73b<>+0(SB), Z1, Z0
+	VPADDQ.BCST constantbb67ae8584caa73b<>+0(SB), Z1, Z1
+	VPSHUFB     byteReversal<>+0(SB), Z1, Z0
 	VMOVDQU64   Z0, 64(AX)
-	VPADDQ.BCST constant3c6ef372fe94f82b<>+0(SB), Z2, Z0
+	VPADDQ.BCST constant3c6ef372fe94f82b<>+0(SB), Z2, Z2
+	VPSHUFB     byteReversal<>+0(SB), Z2, Z0
 	VMOVDQU64   Z0, 128(AX)
-	VPADDQ.BCST constanta54ff53a5f1d36f1<>+0(SB), Z3, Z0
+	VPADDQ.BCST constanta54ff53a5f1d36f1<>+0(SB), Z3, Z3
+	VPSHUFB     byteReversal<>+0(SB), Z3, Z0
 	VMOVDQU64   Z0, 192(AX)
-	VPADDQ.BCST constant510e527fade682d1<>+0(SB), Z4, Z0
+	VPADDQ.BCST constant510e527fade682d1<>+0(SB), Z4, Z4
+	VPSHUFB     byteReversal<>+0(SB), Z4, Z0
 	VMOVDQU64   Z0, 256(AX)
-	VPADDQ.BCST constant9b05688c2b3e6c1f<>+0(SB), Z5, Z0
+	VPADDQ.BCST constant9b05688c2b3e6c1f<>+0(SB), Z5, Z5
+	VPSHUFB     byteReversal<>+0(SB), Z5, Z0
 	VMOVDQU64   Z0, 320(AX)
-	VPADDQ.BCST constant1f83d9abfb41bd6b<>+0(SB), Z6, Z0
+	VPADDQ.BCST constant1f83d9abfb41bd6b<>+0(SB), Z6, Z6
+	VPSHUFB     byteReversal<>+0(SB), Z6, Z0
 	VMOVDQU64   Z0, 384(AX)
-	VPADDQ.BCST constant5be0cd19137e2179<>+0(SB), Z7, Z0
+	VPADDQ.BCST constant5be0cd19137e2179<>+0(SB), Z7, Z7
+	VPSHUFB     byteReversal<>+0(SB), Z7, Z0
 	VMOVDQU64   Z0, 448(AX)
 	VZEROUPPER
 	RET
@@ -4254,3 +4303,6 @@ GLOBL constant1f83d9abfb41bd6b<>(SB), RODATA|NOPTR, $8
 
 DATA constant5be0cd19137e2179<>+0(SB)/8, $0x5be0cd19137e2179
 GLOBL constant5be0cd19137e2179<>(SB), RODATA|NOPTR, $8
+
+DATA constant8000000000000000<>+0(SB)/8, $0x8000000000000000
+GLOBL constant8000000000000000<>(SB), RODATA|NOPTR, $8

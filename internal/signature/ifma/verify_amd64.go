@@ -2,9 +2,7 @@ package ifma
 
 import (
 	"crypto/sha512"
-	"encoding/binary"
 	"hash/maphash"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -29,7 +27,7 @@ type pointBuffer [max(maxGroupCount, keyEntryCount)]point
 
 // IsSupported reports whether this processor can run Accept.
 func IsSupported() bool {
-	return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
+	return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2
 }
 
 // Accept sets accepted[i] to true only if items[i] is valid under ZIP-215. False means undecided.
@@ -64,7 +62,7 @@ func acceptChunk(items []Item, accepted []bool, points *pointBuffer) {
 // computeCommitments sets each lane of result to [s]B - [h]A for up to eight items, and
 // isWellFormed to whether the item has a table and a canonical s. Other lanes get some curve point.
 func computeCommitments(result *point, items []Item, tables []*keyTable, isWellFormed []bool) {
-	var digests [8]vector
+	var digests [2]wordVectors
 	hashChallenges(&digests, items)
 	var responses, challenges wordVectors
 	keyTables := *getBaseTables()
@@ -74,29 +72,24 @@ func computeCommitments(result *point, items []Item, tables []*keyTable, isWellF
 		if !isWellFormed[lane] {
 			continue
 		}
-		var digest [8]uint64
-		for i := range digest {
-			digest[i] = bits.ReverseBytes64(digests[i][lane])
-		}
 		responses.setLane(lane, makeOdd(response))
-		challenges.setLane(lane, makeOdd(reduceScalar(&digest)))
+		challenges.setLane(lane, makeOdd(reduceScalar(digests[0].getLane(lane), digests[1].getLane(lane))))
 		keyTables[lane] = &tables[lane].entries[0]
 	}
 	multiplyCombs(result, &responses, &challenges, &keyTables)
 }
 
-// hashChallenges computes SHA-512(R || A || message) of up to eight items, as big-endian words.
-func hashChallenges(digests *[8]vector, items []Item) {
-	var block [16]vector
+// hashChallenges computes SHA-512(R || A || message) of up to eight items.
+func hashChallenges(digests *[2]wordVectors, items []Item) {
+	var messages [3]wordVectors
 	for lane, item := range items {
 		if len(item.Message) == digestSize {
-			setBigEndianWords(block[0:4], lane, item.Signature[:32])
-			setBigEndianWords(block[4:8], lane, item.PublicKey[:])
-			setBigEndianWords(block[8:12], lane, item.Message)
-			block[12][lane], block[15][lane] = 0x80<<56, 8*(64+digestSize) // padding and bit length
+			messages[0].setLane(lane, decodeUint256(item.Signature[:32]))
+			messages[1].setLane(lane, decodeUint256(item.PublicKey[:]))
+			messages[2].setLane(lane, decodeUint256(item.Message))
 		}
 	}
-	hashBlock(digests, &block)
+	hashMessages(digests, &messages)
 	for lane, item := range items {
 		if len(item.Message) != digestSize {
 			var digest [sha512.Size]byte
@@ -104,14 +97,10 @@ func hashChallenges(digests *[8]vector, items []Item) {
 			hash.Write(item.Signature[:32])
 			hash.Write(item.PublicKey[:])
 			hash.Write(item.Message)
-			setBigEndianWords(digests[:], lane, hash.Sum(digest[:0]))
+			hash.Sum(digest[:0])
+			digests[0].setLane(lane, decodeUint256(digest[:32]))
+			digests[1].setLane(lane, decodeUint256(digest[32:]))
 		}
-	}
-}
-
-func setBigEndianWords(words []vector, lane int, bytes []byte) {
-	for i := range words {
-		words[i][lane] = binary.BigEndian.Uint64(bytes[8*i:])
 	}
 }
 
@@ -119,8 +108,12 @@ func setBigEndianWords(words []vector, lane int, bytes []byte) {
 // It builds the missing ones eight at a time.
 func resolveTables(items []Item, tables []*keyTable, points *pointBuffer) {
 	pending := make([]*keyTable, 0, laneCount)
+	sharedCache.findTables(items, tables)
 	for i, item := range items {
-		if tables[i] = sharedCache.findTable(item.PublicKey); tables[i] == nil {
+		if tables[i] == nil {
+			tables[i] = sharedCache.findTable(item.PublicKey) // may have been built for an earlier item
+		}
+		if tables[i] == nil {
 			index := slices.IndexFunc(pending, func(table *keyTable) bool { return table.publicKey == *item.PublicKey })
 			if index < 0 {
 				index, pending = len(pending), append(pending, &keyTable{publicKey: *item.PublicKey})

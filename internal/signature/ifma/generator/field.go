@@ -79,63 +79,88 @@ func reduceElement(a element) element {
 	})
 }
 
-// column accumulates the partial products of one power of 2^51. A nil sum stands for zero.
-type column struct{ sum VecVirtual }
+// columns accumulates partial products by their power of 2^51. A nil column stands for zero.
+type columns [2 * limbCount]VecVirtual
 
-// accumulate adds one half of a[i] * b[j] for every i + j = index that isIncluded accepts.
-func (c *column) accumulate(instruction func(...Op), a, b element, index int, isIncluded func(i, j int) bool) {
+// accumulate adds one half of a[i] * b[j] to column i + j + offset, for each included pair.
+// Consecutive instructions go to different columns, so that none waits for the one before it.
+func (c *columns) accumulate(instruction func(...Op), offset int, a, b element, isIncluded func(i, j int) bool) {
 	for i := range limbCount {
-		if j := index - i; j >= 0 && j < limbCount && isIncluded(i, j) {
-			if c.sum == nil {
-				c.sum = createZeroVector()
+		for j := range limbCount {
+			if index := i + j + offset; isIncluded(i, j) {
+				if c[index] == nil {
+					c[index] = createZeroVector()
+				}
+				instruction(a[i], b[j], c[index])
 			}
-			instruction(a[i], b[j], c.sum)
 		}
 	}
 }
 
-func (c *column) double() {
-	if c.sum != nil {
-		VPADDQ(c.sum, c.sum, c.sum)
+func (c *columns) double() {
+	for _, column := range c {
+		if column != nil {
+			VPADDQ(column, column, column)
+		}
 	}
+}
+
+// fold returns the columns as a wide element, using 2^255 = 19.
+func (c *columns) fold() element {
+	high := mapLimbs(func(i int) VecVirtual { return apply(VPMULLQ_BCST, getConstant(19), c[i+limbCount]) })
+	return addElements(high, element(c[:limbCount]))
 }
 
 func isAnyPair(int, int) bool      { return true }
 func isCrossPair(i, j int) bool    { return i < j }
 func isDiagonalPair(i, j int) bool { return i == j }
 
-// foldColumns builds a wide element from ten columns, using 2^255 = 19.
-func foldColumns(computeColumn func(index int) VecVirtual) element {
-	return mapLimbs(func(i int) VecVirtual {
-		high := apply(VPMULLQ_BCST, getConstant(19), computeColumn(i+limbCount))
-		return apply(VPADDQ, high, computeColumn(i))
-	})
-}
-
 // multiplyElements returns the wide product. The high half of a partial product has weight 2^52,
 // so it counts twice in the next column.
 func multiplyElements(a, b element) element {
-	return foldColumns(func(index int) VecVirtual {
-		var c column
-		c.accumulate(VPMADD52HUQ, a, b, index-1, isAnyPair)
-		c.double()
-		c.accumulate(VPMADD52LUQ, a, b, index, isAnyPair)
-		return c.sum
-	})
+	var c columns
+	c.accumulate(VPMADD52HUQ, 1, a, b, isAnyPair)
+	c.double()
+	c.accumulate(VPMADD52LUQ, 0, a, b, isAnyPair)
+	return c.fold()
 }
 
 // squareElement returns the wide square, with 30 multiplications instead of 50.
 func squareElement(a element) element {
-	return foldColumns(func(index int) VecVirtual {
-		var c column
-		c.accumulate(VPMADD52HUQ, a, a, index-1, isCrossPair)
-		c.double()
-		c.accumulate(VPMADD52HUQ, a, a, index-1, isDiagonalPair)
-		c.accumulate(VPMADD52LUQ, a, a, index, isCrossPair)
-		c.double()
-		c.accumulate(VPMADD52LUQ, a, a, index, isDiagonalPair)
-		return c.sum
-	})
+	var c columns
+	c.accumulate(VPMADD52HUQ, 1, a, a, isCrossPair)
+	c.double()
+	c.accumulate(VPMADD52HUQ, 1, a, a, isDiagonalPair)
+	c.accumulate(VPMADD52LUQ, 0, a, a, isCrossPair)
+	c.double()
+	c.accumulate(VPMADD52LUQ, 0, a, a, isDiagonalPair)
+	return c.fold()
+}
+
+// squareElementWithLowLatency is squareElement for a chain in which each square waits for the last.
+// It sums the partial products of each weight separately, at the price of more additions.
+func squareElementWithLowLatency(a element) element {
+	var once, twice, fourTimes columns
+	twice.accumulate(VPMADD52LUQ, 0, a, a, isCrossPair)
+	fourTimes.accumulate(VPMADD52HUQ, 1, a, a, isCrossPair)
+	twice.accumulate(VPMADD52HUQ, 1, a, a, isDiagonalPair)
+	once.accumulate(VPMADD52LUQ, 0, a, a, isDiagonalPair)
+	once.addShifted(&fourTimes, 2)
+	once.addShifted(&twice, 1)
+	return once.fold()
+}
+
+func (c *columns) addShifted(terms *columns, shift U8) {
+	for i, term := range terms {
+		if term == nil {
+			continue
+		}
+		term = apply(VPSLLQ, shift, term)
+		if c[i] != nil {
+			VPADDQ(c[i], term, term)
+		}
+		c[i] = term
+	}
 }
 
 func multiplyStored(a, b Mem) element { return multiplyElements(loadElement(a), loadElement(b)) }
@@ -192,7 +217,7 @@ func generateFieldKernels() {
 	generateKernel("squareElement", "result, a, count", func(arguments ...Mem) {
 		a := loadElement(arguments[1])
 		Label("loop")
-		for i, limb := range reduceElement(squareElement(a)) {
+		for i, limb := range reduceElement(squareElementWithLowLatency(a)) {
 			VMOVDQA64(limb, a[i])
 		}
 		DECQ(arguments[2].Base)

@@ -8,6 +8,9 @@ import (
 	. "github.com/mmcloughlin/avo/reg"
 )
 
+// messageWordCount covers a commitment, a public key and a 32-byte digest.
+const messageWordCount = 12
+
 // Truth tables for VPTERNLOGQ.
 const (
 	ternaryXOR      = U8(0x96)
@@ -74,15 +77,20 @@ func generateHashKernel() {
 	for i, value := range computeRootFractions(3, 80) {
 		DATA(8*i, U64(value))
 	}
+	byteReversal := GLOBL("byteReversal", RODATA|NOPTR)
+	for lane := range laneCount {
+		DATA(8*lane, U64(0x0001020304050607+0x0808080808080808*(lane%2)))
+	}
 	initialState := computeRootFractions(2, 8)
-	generateKernel("hashBlock", "digest, block", func(arguments ...Mem) {
+	generateKernel("hashMessages", "digests, messages", func(arguments ...Mem) {
 		var state, w []VecVirtual
 		for _, value := range initialState {
 			state = append(state, broadcastConstant(value))
 		}
-		for i := range 16 {
-			w = append(w, loadVector(arguments[1], i))
+		for i := range messageWordCount {
+			w = append(w, apply(VPSHUFB, byteReversal, loadVector(arguments[1], i)))
 		}
+		w = append(w, broadcastConstant(0x80<<56), createZeroVector(), createZeroVector(), broadcastConstant(64*messageWordCount)) // padding
 		roundConstants, remaining := Mem{Base: GP64()}, GP64()
 		LEAQ(table, roundConstants.Base)
 		emitRounds(state, w, roundConstants, false)
@@ -93,7 +101,8 @@ func generateHashKernel() {
 		DECQ(remaining)
 		JNZ(LabelRef("loop"))
 		for i, value := range initialState {
-			VMOVDQU64(apply(VPADDQ_BCST, getConstant(value), state[i]), arguments[0].Offset(i*vectorSize))
+			VPADDQ_BCST(getConstant(value), state[i], state[i])
+			VMOVDQU64(apply(VPSHUFB, byteReversal, state[i]), arguments[0].Offset(i*vectorSize))
 		}
 	})
 }
