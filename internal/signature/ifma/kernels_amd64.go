@@ -71,3 +71,8 @@ func prefetchTableEntries(tables *laneTables, digits *vector)
 //
 //go:noescape
 func hashMessages(digests *[2]wordVectors, messages *[3]wordVectors)
+
+// selectAddend picks the multiple 2*digit - 15 from a table of odd multiples, in constant time.
+//
+//go:noescape
+func selectAddend(result *addend, table *[8]addend, digits *vector) //nolint:unused // for experiment_amd64_test.go

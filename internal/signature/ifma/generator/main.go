@@ -23,6 +23,7 @@ func main() {
 	generatePointKernels()
 	generateCombKernels()
 	generateHashKernel()
+	generateExperimentKernels()
 	Generate()
 }
 
