@@ -784,7 +784,10 @@ type GetHeadRequest struct {
 	// Wait for a head of at least this size.
 	MinPosition uint64 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
 	// Ask a majority first, so that the head covers every entry acknowledged before the call.
-	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// Return the latest head that witnesses have cosigned. It trails the latest
+	// signed head, and the country may have no witnesses, so set a deadline.
+	Cosigned      bool `protobuf:"varint,4,opt,name=cosigned,proto3" json:"cosigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +839,13 @@ func (x *GetHeadRequest) GetMinPosition() uint64 {
 func (x *GetHeadRequest) GetConfirm() bool {
 	if x != nil {
 		return x.Confirm
+	}
+	return false
+}
+
+func (x *GetHeadRequest) GetCosigned() bool {
+	if x != nil {
+		return x.Cosigned
 	}
 	return false
 }
@@ -1226,7 +1236,7 @@ type ProvedRecord struct {
 	// Unix microseconds.
 	Timestamp int64  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Entry     []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	// The chain hash of position - 1; 32 zero bytes for the genesis.
+	// The chain hash of position - 1; the shard ID for the genesis.
 	PreviousChainHash []byte   `protobuf:"bytes,4,opt,name=previous_chain_hash,json=previousChainHash,proto3" json:"previous_chain_hash,omitempty"`
 	InclusionProof    [][]byte `protobuf:"bytes,5,rep,name=inclusion_proof,json=inclusionProof,proto3" json:"inclusion_proof,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1304,7 +1314,10 @@ type GetRecordsRequest struct {
 	// At most 1,000. The call waits for a head that covers them all.
 	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	// Wait for a head of at least this size.
-	MinPosition   uint64 `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	MinPosition uint64 `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// If set, prove the records into the tree of this size, which must cover them,
+	// instead of into the returned head.
+	TreeSize      uint64 `protobuf:"varint,4,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,6 +1369,13 @@ func (x *GetRecordsRequest) GetPositions() []uint64 {
 func (x *GetRecordsRequest) GetMinPosition() uint64 {
 	if x != nil {
 		return x.MinPosition
+	}
+	return 0
+}
+
+func (x *GetRecordsRequest) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
 	}
 	return 0
 }
@@ -2210,11 +2230,12 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\asubject\x18\a \x01(\tR\asubject\"J\n" +
 	"\vStreamState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12#\n" +
-	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"c\n" +
+	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"\x7f\n" +
 	"\x0eGetHeadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x18\n" +
-	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"p\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x1a\n" +
+	"\bcosigned\x18\x04 \x01(\bR\bcosigned\"p\n" +
 	"\x0fGetHeadResponse\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12+\n" +
@@ -2246,11 +2267,12 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x12.\n" +
 	"\x13previous_chain_hash\x18\x04 \x01(\fR\x11previousChainHash\x12'\n" +
-	"\x0finclusion_proof\x18\x05 \x03(\fR\x0einclusionProof\"j\n" +
+	"\x0finclusion_proof\x18\x05 \x03(\fR\x0einclusionProof\"\x87\x01\n" +
 	"\x11GetRecordsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12!\n" +
-	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\"\x8a\x01\n" +
+	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12\x1b\n" +
+	"\ttree_size\x18\x04 \x01(\x04R\btreeSize\"\x8a\x01\n" +
 	"\x12GetRecordsResponse\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x123\n" +

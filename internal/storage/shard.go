@@ -197,6 +197,9 @@ func (s *Shard) GetPosition() uint64 {
 	return log.getPosition()
 }
 
+// GetShardID returns the hash of the shard's genesis entry.
+func (s *Shard) GetShardID() entry.Hash { return s.id }
+
 // Append adds committed records that follow GetPosition, and retains none of
 // their memory. They are readable and indexed when it returns. It waits for the
 // disk only while 64 MiB are unwritten, and a full disk is not an error here.

@@ -1,0 +1,212 @@
+package readservice
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// feedRetentionBytes is the size of a shard's cache of pages for live subscribers.
+	feedRetentionBytes = 16 << 20
+	defaultPageBytes   = 1 << 20
+	maxResponseBytes   = 4 << 20
+	// maxLiveLag is how many records below the head a read may start without counting as bulk.
+	maxLiveLag = 16384
+	// maxHeadWait bounds the wait for a position when the caller sets no earlier deadline.
+	maxHeadWait = time.Minute
+	// confirmTimeout bounds the wait for a majority to confirm the latest position.
+	confirmTimeout = 2 * time.Second
+)
+
+// signedHead is a majority-signed head; size is 0 before the first.
+type signedHead struct {
+	size uint64
+	note []byte
+	// replaced is closed when a newer head is published.
+	replaced chan struct{}
+}
+
+// headSlot holds the latest of a series of heads.
+type headSlot struct{ atomic.Pointer[signedHead] }
+
+func (h *headSlot) publish(size uint64, note []byte) {
+	if previous := h.Swap(&signedHead{size: size, note: note, replaced: make(chan struct{})}); previous != nil {
+		close(previous.replaced)
+	}
+}
+
+// Shard is one shard of a Service.
+type Shard struct {
+	service *Service
+	name    entry.ShardName
+	store   *storage.Shard
+	replica Replica
+	feed    *relay.Feed
+	removed chan struct{}
+	// head is the latest majority-signed head, and cosignedHead the latest that witnesses cosigned too.
+	head, cosignedHead headSlot
+}
+
+func newShard(service *Service, name entry.ShardName, store *storage.Shard, replica Replica) *Shard {
+	shard := &Shard{service: service, name: name, store: store, replica: replica, removed: make(chan struct{})}
+	shard.head.publish(0, nil)
+	shard.cosignedHead.publish(0, nil)
+	shard.feed = service.tails.AddFeed(name, relay.FeedOptions{
+		Admit: func(ctx context.Context, peer transport.Peer) error {
+			return shard.authorize(ctx, peer, entry.PermissionRead)
+		},
+		Authorize: func(_ context.Context, peer transport.Peer) error {
+			return shard.checkPermission(peer, entry.PermissionRead)
+		},
+		ReadPage: func(ctx context.Context, from, to uint64) (*api.Page, error) {
+			return shard.readPage(ctx, shard.head.Load(), from, to, defaultPageBytes)
+		},
+		RetentionBytes: feedRetentionBytes,
+	})
+	return shard
+}
+
+// PublishHead serves the records up to size, which the store must hold, under
+// the majority-signed note. Calls must not overlap, and size must not decrease.
+func (s *Shard) PublishHead(size uint64, note []byte) {
+	s.head.publish(size, note)
+	s.feed.Advance(size)
+}
+
+// PublishCosignedHead serves note, a published head with witnesses' cosignatures
+// added, to the callers that ask for one. Calls must not overlap.
+func (s *Shard) PublishCosignedHead(size uint64, note []byte) { s.cosignedHead.publish(size, note) }
+
+// GetHead returns the size and note of the latest published head, or 0 and nil.
+func (s *Shard) GetHead() (uint64, []byte) {
+	head := s.head.Load()
+	return head.size, head.note
+}
+
+// DropCachedPages releases the pages held for live subscribers, which may contain erased content.
+func (s *Shard) DropCachedPages() { s.feed.DropPages() }
+
+// GetName returns the shard's name.
+func (s *Shard) GetName() entry.ShardName { return s.name }
+
+// GetStore returns the shard's records.
+func (s *Shard) GetStore() *storage.Shard { return s.store }
+
+// checkPermission judges peer by this replica's applied state.
+func (s *Shard) checkPermission(peer transport.Peer, permission entry.Permissions) error {
+	if err := s.replica.CheckServing(); err != nil {
+		return err
+	}
+	if s.name.IsRegistry() && permission == entry.PermissionRead {
+		return nil
+	}
+	return s.replica.Authorize(peer, permission)
+}
+
+// authorize is checkPermission for a new call. It catches up before it refuses,
+// so that a follower honors a grant that the leader has just acknowledged.
+func (s *Shard) authorize(ctx context.Context, peer transport.Peer, permission entry.Permissions) error {
+	err := s.checkPermission(peer, permission)
+	if err == nil || peer.PublicKey == (entry.PublicKey{}) {
+		return err
+	}
+	if _, isConfirmed := s.confirmHead(ctx); !isConfirmed {
+		return err
+	}
+	return s.checkPermission(peer, permission)
+}
+
+// confirmHead returns a head that covers every entry acknowledged before the
+// call, or the latest head and false if no majority confirms one in time.
+func (s *Shard) confirmHead(ctx context.Context) (*signedHead, bool) {
+	timeout := confirmTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		// Leave the caller time to receive and use the unconfirmed head.
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if position, err := s.replica.ConfirmPosition(ctx); err == nil {
+		if head, err := s.waitForHead(ctx, position); err == nil {
+			return head, true
+		}
+	}
+	return s.head.Load(), false
+}
+
+// WaitForPosition returns once a published head covers position.
+func (s *Shard) WaitForPosition(ctx context.Context, position uint64) error {
+	_, err := s.waitForHead(ctx, position)
+	return err
+}
+
+// waitForHead returns the latest head once its size is at least minPosition.
+func (s *Shard) waitForHead(ctx context.Context, minPosition uint64) (*signedHead, error) {
+	return s.waitForSlot(ctx, &s.head, "signed", minPosition)
+}
+
+func (s *Shard) waitForSlot(ctx context.Context, slot *headSlot, adjective string, minPosition uint64) (*signedHead, error) {
+	minPosition = max(minPosition, 1)
+	head := slot.Load()
+	if head.size >= minPosition {
+		return head, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxHeadWait)
+	defer cancel()
+	for ; head.size < minPosition; head = slot.Load() {
+		select {
+		case <-head.replaced:
+		case <-s.removed:
+			return nil, entry.Errorf(entry.CodeUnavailable, "this node stopped serving shard %s; use another replica", s.name)
+		case <-ctx.Done():
+			return nil, entry.Errorf(entry.CodePositionNotReached, "the %s head of shard %s is at position %d on this replica, below the requested %d", adjective, s.name, head.size, minPosition)
+		}
+	}
+	return head, nil
+}
+
+// readPage returns records from position from through at most to, where from <= to <= head.size.
+func (s *Shard) readPage(ctx context.Context, head *signedHead, from, to uint64, maxBytes int) (*api.Page, error) {
+	page := &api.Page{FirstPosition: from, Head: head.note, RegistryPosition: s.service.backend.GetRegistryPosition()}
+	read := func() (int, error) {
+		records, count, err := s.store.ReadRecords(from, to, maxBytes)
+		if err != nil {
+			return 0, err
+		}
+		page.Records, page.RecordCount = records, uint32(count)
+		if last := from + uint64(count) - 1; last < head.size {
+			hashes, err := s.store.ProveConsistency(last, head.size)
+			if err != nil {
+				return 0, err
+			}
+			page.ConsistencyProof = transport.EncodeHashes(hashes)
+		}
+		return len(records), nil
+	}
+	if head.size-from > maxLiveLag {
+		return page, s.convertError(s.service.RunBulk(ctx, read))
+	}
+	_, err := read()
+	return page, s.convertError(err)
+}
+
+// convertError reports a storage failure to the replica, and tells the caller to use another one.
+func (s *Shard) convertError(err error) error {
+	var coded *entry.Error
+	if err == nil || errors.As(err, &coded) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	if errors.Is(err, storage.ErrNotStored) {
+		return entry.Errorf(entry.CodeRangeUnavailable, "this replica of shard %s is still copying history below position %d; use another replica", s.name, s.store.GetFirstPosition())
+	}
+	s.replica.ReportError(err)
+	return entry.Errorf(entry.CodeUnavailable, "this replica cannot read shard %s: %v; use another replica", s.name, err)
+}
