@@ -53,6 +53,14 @@ func (m membership) hasMember(id uint64) bool {
 
 func (m membership) listMembers() []uint64 { return slices.Concat(m.voters, m.learners) }
 
+// listRecentVoters returns the voters of this membership and of the previous one.
+func (m membership) listRecentVoters() []uint64 {
+	if m.removedVoter == 0 {
+		return slices.Clone(m.voters)
+	}
+	return append(slices.Clone(m.voters), m.removedVoter)
+}
+
 // deriveNext returns the membership after one change to the member id.
 func (m membership) deriveNext(change raftpb.ConfChangeType, id uint64) membership {
 	next := m

@@ -6,7 +6,7 @@ import "slices"
 type NodeID = uint16
 
 // ReplicaSet is one of the registry's replica sets for a shard.
-type ReplicaSet struct {
+type ReplicaSet struct { //nolint:revive // The name matches the registry's; Set alone would read as a verb.
 	// Number increases with each set of the shard, from 1.
 	Number uint64
 	Nodes  []NodeID

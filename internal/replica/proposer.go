@@ -135,9 +135,16 @@ func (r *Replica) abandonProposal(proposal *Proposal) {
 	proposal.tags, proposal.checkpointTags = nil, nil
 }
 
+// mayAppend reports whether the leader may append: it is not handing over, and its log has no
+// membership change that it has not applied. Every later entry then carries the change's commit, so
+// a replica that acknowledges one as a voter knows that it is a voter.
+func (r *Replica) mayAppend() bool {
+	return r.hasCommittedInTerm() && r.leadership.transferee == raft.None && r.leadership.changeIndex <= r.pipeline.queuedIndex
+}
+
 func (r *Replica) canPropose() bool {
 	lastIndex := r.log.getLastIndex()
-	return r.leadership.transferee == raft.None &&
+	return r.mayAppend() &&
 		r.log.countBytes(r.applied.id.index, lastIndex) < maxUnappliedBytes &&
 		r.log.countBytes(r.pipeline.storedIndex, lastIndex) < maxUnstoredBytes
 }

@@ -47,8 +47,7 @@ func (r *Replica) findJoinableID(node NodeID) uint64 {
 // reconcileMembership makes the leader propose the next single change towards the newest replica
 // set and the Raft IDs that its nodes report.
 func (r *Replica) reconcileMembership() {
-	if !r.isLeader() || !r.hasCommittedInTerm() || r.leadership.transferee != raft.None || r.leadership.changeIndex > r.pipeline.queuedIndex ||
-		r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.isReplaced) {
+	if !r.isLeader() || !r.mayAppend() || r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.isReplaced) {
 		return
 	}
 	target := r.config.Placement.getTargetSet()
@@ -62,7 +61,8 @@ func (r *Replica) reconcileMembership() {
 	}
 	next := r.membership.deriveNext(changeType, id)
 	next.targetSet = max(next.targetSet, target.Number)
-	if next.targetSet == target.Number && next.hasOnlyVotersOf(target) {
+	// Activating a set lets the operator delete the old replica, so nobody may still need its answer.
+	if next.targetSet == target.Number && next.removedVoter == 0 && next.hasOnlyVotersOf(target) {
 		next.activeSet = target.Number
 	}
 	if changeType == raftpb.ConfChangeUpdateNode && r.membership.removedVoter == 0 && next.activeSet == r.membership.activeSet {

@@ -65,22 +65,23 @@ func (r *Replica) listGroupReports() []*report {
 	})
 }
 
+func (r *Replica) findNewestMembership() membership {
+	newest := r.membership
+	for _, p := range r.listGroupReports() {
+		if p.membership.version > newest.version {
+			newest = p.membership
+		}
+	}
+	return newest
+}
+
 // listRequiredVoters returns every Raft ID that can have led, or can still win an election, with a
 // vote or acknowledgement that this replica has forgotten. A mere intersection with every majority
 // is not enough: the forgotten message can complete a majority after the answers were sent.
 func (r *Replica) listRequiredVoters() []uint64 {
-	reports := r.listGroupReports()
-	var newest membership
-	for _, p := range reports {
-		if p.membership.version >= newest.version {
-			newest = p.membership
-		}
-	}
-	ids := slices.Clone(newest.voters)
-	if newest.removedVoter != 0 {
-		ids = append(ids, newest.removedVoter)
-	}
-	for _, p := range reports {
+	newest := r.findNewestMembership()
+	ids := newest.listRecentVoters()
+	for _, p := range r.listGroupReports() {
 		for _, pending := range p.pending {
 			if pending.version > newest.version {
 				ids = append(ids, pending.voters...)
@@ -98,10 +99,12 @@ func (r *Replica) listMissingVoters() []uint64 {
 	})
 }
 
-// findFloor returns the most recent log reported, or zero if this replica's log is as recent.
+// findFloor returns the most recent log that a voter reported, or zero if this replica's log is as
+// recent. A learner's log does not count: it commits nothing, and it could never win an election.
 func (r *Replica) findFloor() (floor entryID) {
+	voters := r.findNewestMembership().listRecentVoters()
 	for _, p := range r.listGroupReports() {
-		if floor.isBefore(p.last) && r.log.getLastID().isBefore(p.last) {
+		if slices.Contains(voters, p.id) && floor.isBefore(p.last) && r.log.getLastID().isBefore(p.last) {
 			floor = p.last
 		}
 	}
@@ -113,7 +116,7 @@ func (r *Replica) confirmDisk() {
 	if len(r.listMissingVoters()) > 0 {
 		return
 	}
-	if !slices.ContainsFunc(r.listRequiredVoters(), func(id uint64) bool { return id != r.state.id }) {
+	if slices.Equal(r.findNewestMembership().listRecentVoters(), []uint64{r.state.id}) {
 		r.confirmSoleVoter()
 		return
 	}

@@ -1,0 +1,283 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// progressTimeout is the virtual time that a cluster has to converge after the faults stop.
+const progressTimeout = 90 * time.Second
+
+// faultInjector applies any number of crashes, pauses and network faults, and loses or rolls back
+// the disks of at most a minority at a time.
+type faultInjector struct {
+	cluster *cluster
+	// faults lists the kinds that this run uses, so that runs differ in character.
+	faults []func(*node)
+	images map[*node][]disk
+	// damaged maps each node that lost data to the chain size that it must serve again.
+	damaged map[*node]uint64
+	// skewed is the one node whose clock may be wrong.
+	skewed                     *node
+	isActive, mayNeedRecovery  bool
+	damageCount, recoveryCount uint64
+}
+
+func newFaultInjector(c *cluster) *faultInjector {
+	f := &faultInjector{cluster: c, images: map[*node][]disk{}, damaged: map[*node]uint64{}, skewed: drawElement(c, c.nodes)}
+	all := []func(*node){
+		f.killProcess, f.rebootNode, f.rebootAllNodes, f.pauseProcess, f.stallDisk, f.isolateNode, f.breakLink, f.splitNetwork,
+		f.wipeDisk, f.restoreImage, f.restoreImage, f.restoreBehindPartition, f.corruptWAL, f.changeReplicaSet, f.skewClock, f.drainNode,
+	}
+	for len(f.faults) < 2 {
+		f.faults = slices.DeleteFunc(slices.Clone(all), func(func(*node)) bool { return c.drawChance(0.5) })
+	}
+	if c.drawChance(0.9) {
+		c.runUntil(progressTimeout, c.isConverged)
+	}
+	return f
+}
+
+func (f *faultInjector) injectFaults(duration time.Duration) {
+	c := f.cluster
+	f.isActive = true
+	c.network.chaos = drawElement(c, []float64{0, 0, 0.01, 0.1})
+	c.network.delay = drawElement(c, []time.Duration{500 * time.Microsecond, 5 * time.Millisecond, 40 * time.Millisecond})
+	for _, n := range c.nodes {
+		n.syncDelay = drawElement(c, []time.Duration{time.Millisecond, time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond})
+	}
+	maxGap := drawElement(c, []time.Duration{150 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second})
+	for deadline := c.now + duration; c.now < deadline; {
+		// Half of the faults come right after a change of leader, when the protocol is most exposed.
+		termCount, isWatching := len(c.checker.leaders), c.drawChance(0.5)
+		c.runUntil(c.drawDuration(0, maxGap), func() bool { return isWatching && len(c.checker.leaders) > termCount })
+		c.runFor(c.drawDuration(0, 4*c.network.delay))
+		n := drawElement(c, c.nodes)
+		f.images[n] = append(f.images[n], n.disk)
+		drawElement(c, c.nodes).requestRead()
+		target := drawElement(c, c.nodes)
+		if leader := c.findLeader(); leader != nil && c.drawChance(0.4) {
+			target = leader
+		}
+		if c.drawChance(0.05) {
+			target.requestCheckpoint()
+		}
+		drawElement(c, f.faults)(target)
+	}
+}
+
+// undoLater runs undo after a short or a long outage.
+func (f *faultInjector) undoLater(undo func()) {
+	c := f.cluster
+	c.schedule(f.drawOutage(), undo)
+}
+
+func (f *faultInjector) drawOutage() time.Duration {
+	c := f.cluster
+	return c.drawDuration(0, drawElement(c, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, 4 * time.Second}))
+}
+
+func (f *faultInjector) killProcess(n *node) {
+	n.kill()
+	f.undoLater(n.start)
+}
+
+func (f *faultInjector) rebootNode(n *node) {
+	n.cutPower()
+	f.undoLater(n.start)
+}
+
+func (f *faultInjector) rebootAllNodes(*node) {
+	for _, n := range f.cluster.nodes {
+		f.rebootNode(n)
+	}
+}
+
+func (f *faultInjector) pauseProcess(n *node) { n.pause(f.drawOutage()) }
+
+func (f *faultInjector) stallDisk(n *node) { n.stallDisk(f.drawOutage()) }
+
+func (f *faultInjector) isolateNode(n *node) {
+	w := &f.cluster.network
+	w.isolateNode(n)
+	f.undoLater(func() {
+		for _, other := range n.listOthers() {
+			w.connectPair(n, other)
+		}
+	})
+}
+
+// breakLink blocks or holds one direction of one link.
+func (f *faultInjector) breakLink(n *node) {
+	c, other := f.cluster, drawElement(f.cluster, f.cluster.nodes)
+	if other == n {
+		return
+	}
+	if c.drawChance(0.5) {
+		n, other = other, n
+	}
+	drawElement(c, []func(from, to *node){c.network.blockLink, c.network.holdLink})(n, other)
+	f.undoLater(func() { c.network.restoreLink(n, other) })
+}
+
+// splitNetwork cuts a random side off from the rest, in one direction or both.
+func (f *faultInjector) splitNetwork(*node) {
+	c := f.cluster
+	side, isOneWay := c.random.Uint64(), c.drawChance(0.3)
+	for _, from := range c.nodes {
+		for _, to := range c.nodes {
+			if fromSide, toSide := side>>from.id&1, side>>to.id&1; fromSide != toSide && (!isOneWay || fromSide == 0) {
+				c.network.blockLink(from, to)
+			}
+		}
+	}
+	f.undoLater(c.network.restoreAllLinks)
+}
+
+// countTolerated returns how many disks of the smallest open set may be damaged at once.
+func (f *faultInjector) countTolerated() int {
+	count := maxNodeCount
+	for _, set := range f.cluster.placement.Sets {
+		if set.EndPosition == 0 {
+			count = min(count, (len(set.Nodes)-1)/2)
+		}
+	}
+	return count
+}
+
+// forgetRepairedNodes removes from damaged the nodes that are current voters under a leader again.
+func (f *faultInjector) forgetRepairedNodes() {
+	c := f.cluster
+	for _, n := range c.nodes {
+		size, isDamaged := f.damaged[n]
+		if status := n.getStatus(); isDamaged && status.CanServe && status.AppliedPosition > size {
+			delete(f.damaged, n)
+		}
+	}
+}
+
+// damageDisk runs damage if that leaves the damaged nodes a minority.
+func (f *faultInjector) damageDisk(n *node, damage func()) {
+	f.forgetRepairedNodes()
+	if _, isDamaged := f.damaged[n]; !isDamaged && len(f.damaged) >= f.countTolerated() {
+		return
+	}
+	f.damaged[n], f.mayNeedRecovery = f.cluster.checker.getSize(), true
+	f.damageCount++
+	if f.cluster.drawChance(0.6) {
+		n.cutPower()
+	}
+	damage()
+	f.undoLater(n.start)
+}
+
+func (f *faultInjector) wipeDisk(n *node) { f.damageDisk(n, n.wipeDisk) }
+
+func (f *faultInjector) corruptWAL(n *node) { f.damageDisk(n, n.corruptWAL) }
+
+func (f *faultInjector) restoreImage(n *node) {
+	if images := f.images[n]; len(images) > 0 {
+		f.damageDisk(n, func() { n.replaceDisk(drawElement(f.cluster, images)) })
+	}
+}
+
+// restoreBehindPartition lets n take part in commits and votes that a lagging node misses, rolls n
+// back, and then favours the lagging node.
+func (f *faultInjector) restoreBehindPartition(n *node) {
+	c, image, lagging := f.cluster, n.disk, drawElement(f.cluster, f.cluster.nodes)
+	c.network.isolateNode(lagging)
+	c.schedule(c.drawDuration(0, time.Second), func() {
+		if f.isActive {
+			f.damageDisk(n, func() { n.replaceDisk(image) })
+			c.network.restoreAllLinks()
+			f.isolateNode(drawElement(c, c.nodes))
+		}
+	})
+}
+
+// changeReplicaSet adds n, removes it, or swaps it for another node.
+func (f *faultInjector) changeReplicaSet(n *node) {
+	c := f.cluster
+	if c.isChangingSets() || c.checker.getSize() == 0 {
+		return
+	}
+	nodes := slices.Clone(c.getTargetSet().Nodes)
+	if index := slices.Index(nodes, n.id); index >= 0 {
+		nodes = slices.Delete(nodes, index, index+1)
+	}
+	if added := drawElement(c, c.nodes).id; !slices.Contains(c.getTargetSet().Nodes, added) {
+		nodes = append(nodes, added)
+	}
+	f.forgetRepairedNodes()
+	if len(nodes) > 0 && len(nodes) <= 7 && len(f.damaged) <= (len(nodes)-1)/2 && (len(nodes) >= 3 || f.skewed.clockError <= 0) {
+		c.addReplicaSet(nodes...)
+	}
+}
+
+func (f *faultInjector) skewClock(*node) {
+	if c := f.cluster; f.countTolerated() > 0 {
+		f.skewed.clockError = drawElement(c, []time.Duration{10 * 365 * 24 * time.Hour, time.Minute, -time.Hour})
+		c.tracef("node %d's clock is wrong by %s", f.skewed.id, f.skewed.clockError)
+	}
+}
+
+func (f *faultInjector) drainNode(n *node) {
+	if p := n.process; p != nil {
+		f.cluster.tracef("node %d drains", n.id)
+		p.run(func() { p.monitor.SetDeclinesLeadership(true) })
+		f.undoLater(func() { p.run(func() { p.monitor.SetDeclinesLeadership(false) }) })
+	}
+}
+
+func (f *faultInjector) stopFaults() {
+	c := f.cluster
+	c.tracef("faults stop")
+	f.isActive, c.network.chaos = false, 0
+	c.network.restoreAllLinks()
+	for _, n := range c.nodes {
+		n.resume()
+		n.start()
+	}
+}
+
+// requireProgress requires new receipts for every writer, answers to all requests, and convergence.
+// The operator runs recover when status says so, which it may only after a disk was damaged.
+func (f *faultInjector) requireProgress() {
+	c := f.cluster
+	for _, w := range c.writers {
+		w.limit = min(w.savedCount+4, entriesPerStream)
+	}
+	isDone := func() bool {
+		return !slices.ContainsFunc(c.writers, func(w *writer) bool { return w.savedCount < w.limit }) &&
+			c.isConverged() && !c.checker.hasUnansweredRequests()
+	}
+	stoppedAt := c.now
+	for !isDone() {
+		if c.now-stoppedAt > progressTimeout {
+			c.failf("no progress: not converged %s after the faults stopped", progressTimeout)
+		}
+		c.runFor(250 * time.Millisecond)
+		if c.now-stoppedAt > 10*time.Second && (c.now-stoppedAt)%(5*time.Second) == 0 {
+			f.recoverIfAdvised()
+		}
+	}
+	clear(f.damaged)
+	f.mayNeedRecovery = false
+	for _, w := range c.writers {
+		w.limit = entriesPerStream
+		w.scheduleAttempt(0)
+	}
+}
+
+func (f *faultInjector) recoverIfAdvised() {
+	c := f.cluster
+	index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.getStatus().NeedsRecover })
+	if index < 0 {
+		return
+	}
+	if !f.mayNeedRecovery {
+		c.failf("no progress: node %d asks for recover, but no disk was damaged", index+1)
+	}
+	f.recoveryCount++
+	c.nodes[index].requestRecovery(nil)
+}

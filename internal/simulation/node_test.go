@@ -1,0 +1,149 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+)
+
+// disk is a node's data directory. Copying the value takes an image: its slices are never modified
+// in place.
+type disk struct {
+	// records is the synced part of the WAL, and sequence numbers its last record.
+	records  [][]byte
+	sequence uint64
+	epoch    uint64
+	// stored and applyState are what storage last synced.
+	stored     []replica.Record
+	applyState []byte
+	placement  replica.Placement
+	isNew      bool
+}
+
+// node is a machine. Its fields outlive its processes.
+type node struct {
+	cluster *cluster
+	id      replica.NodeID
+	process *process
+
+	disk disk
+	// pageCache holds WAL records that survive the process but may not survive a power loss.
+	pageCache [][]byte
+	// marker is the synced WAL sequence, kept outside the data directory. A reboot clears hasMarker.
+	marker    uint64
+	hasMarker bool
+
+	syncDelay                 time.Duration
+	stalledUntil, pausedUntil time.Duration
+	clockError                time.Duration
+}
+
+func (n *node) listOthers() []*node {
+	return slices.DeleteFunc(slices.Clone(n.cluster.nodes), func(other *node) bool { return other == n })
+}
+
+func (n *node) getStatus() replica.Status {
+	if n.process == nil || n.process.replica == nil {
+		return replica.Status{State: replica.StateStale, Problem: "not running"}
+	}
+	return n.process.replica.GetStatus()
+}
+
+func (n *node) isPaused() bool { return n.cluster.now < n.pausedUntil }
+
+// start runs a process unless one is running. It checks the marker as the real node does.
+func (n *node) start() {
+	if n.process != nil {
+		return
+	}
+	c := n.cluster
+	c.tracef("node %d starts", n.id)
+	n.flushPageCache(len(n.pageCache))
+	isRolledBack := n.hasMarker && n.disk.sequence < n.marker && !c.options.trustsDisks
+	if isRolledBack {
+		n.disk.records, n.disk.isNew = nil, false
+	}
+	if isRolledBack || !n.hasMarker || n.disk.epoch == 0 {
+		n.disk.epoch = c.random.Uint64() | 1
+	}
+	n.marker, n.hasMarker = n.disk.sequence, true
+	n.process = startProcess(n)
+	n.notifyOthers((*replica.Monitor).ReportLoss)
+}
+
+func (n *node) notifyOthers(notify func(*replica.Monitor, replica.NodeID)) {
+	c := n.cluster
+	for _, other := range n.listOthers() {
+		if p := other.process; p != nil && !c.network.links[n.id][other.id].isBlocked {
+			delay := max(c.network.links[n.id][other.id].lastArrivalAt-c.now, c.network.delay)
+			c.schedule(delay, func() { p.run(func() { notify(p.monitor, n.id) }) })
+		}
+	}
+}
+
+func (n *node) flushPageCache(count int) {
+	n.disk.records = append(slices.Clip(n.disk.records), n.pageCache[:count]...)
+	n.disk.sequence += uint64(count)
+	n.pageCache = n.pageCache[count:]
+}
+
+// stopProcess ends the process. Any prefix of the writes that it had queued reaches the page cache.
+func (n *node) stopProcess() {
+	if p := n.process; p != nil {
+		n.pageCache = append(n.pageCache, p.unsynced[:n.cluster.random.IntN(len(p.unsynced)+1)]...)
+		n.process, n.pausedUntil = nil, 0
+	}
+}
+
+// kill ends the process, and the kernel closes its connections.
+func (n *node) kill() {
+	if n.process != nil {
+		n.cluster.tracef("node %d is killed", n.id)
+		n.stopProcess()
+		n.notifyOthers((*replica.Monitor).ReportDisconnect)
+	}
+}
+
+// cutPower ends the process silently and clears the marker. Unsynced sectors survive in any order,
+// and the WAL drops everything from the first missing one, so a random prefix of records remains.
+func (n *node) cutPower() {
+	n.cluster.tracef("node %d loses power", n.id)
+	n.stopProcess()
+	n.flushPageCache(n.cluster.random.IntN(len(n.pageCache) + 1))
+	n.pageCache, n.hasMarker = nil, false
+}
+
+// replaceDisk kills the process and swaps the data directory for image. The marker stays.
+func (n *node) replaceDisk(image disk) {
+	n.kill()
+	n.cluster.tracef("node %d gets a disk with %d WAL records and %d positions", n.id, len(image.records), len(image.stored))
+	n.disk, n.pageCache = image, nil
+}
+
+func (n *node) wipeDisk() {
+	sets := n.cluster.placement.Sets
+	first := sets[0]
+	first.EndPosition = 0
+	n.replaceDisk(disk{placement: replica.Placement{Sets: []replica.ReplicaSet{first}}})
+}
+
+// corruptWAL makes the node discard its WAL at the next start. Its records in storage stay.
+func (n *node) corruptWAL() {
+	image := n.disk
+	image.records, image.epoch, image.isNew = nil, 0, false
+	n.replaceDisk(image)
+}
+
+func (n *node) pause(duration time.Duration) {
+	n.cluster.tracef("node %d pauses for %s", n.id, duration)
+	n.pausedUntil = max(n.pausedUntil, n.cluster.now+duration)
+}
+
+func (n *node) stallDisk(duration time.Duration) {
+	n.cluster.tracef("node %d's disk stalls for %s", n.id, duration)
+	n.stalledUntil = n.cluster.now + duration
+}
+
+// resume ends a pause and a disk stall.
+func (n *node) resume() { n.pausedUntil, n.stalledUntil = 0, 0 }
