@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"slices"
 
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"github.com/ridgeway-exchange/chainlog/internal/signature"
 )
 
@@ -40,7 +38,7 @@ func (s *Signer) GetPrivateKey() ed25519.PrivateKey { return s.privateKey }
 
 // Sign returns the deterministic RFC 8032 signature of message.
 func (s *Signer) Sign(message []byte) [64]byte {
-	return [64]byte(voi.Sign(voi.PrivateKey(s.privateKey), message))
+	return signature.Sign((*[64]byte)(s.privateKey), message)
 }
 
 // Verify reports whether value is k's signature of message under the ZIP-215 rule.

@@ -1,4 +1,4 @@
-// Package signature verifies Ed25519 signatures under the ZIP-215 rule.
+// Package signature makes Ed25519 signatures and verifies them under the ZIP-215 rule.
 //
 // ZIP-215 makes single and batch verification accept exactly the same signatures, so a verdict
 // never depends on the batch size. crypto/ed25519 accepts a different set and must not be used

@@ -30,11 +30,7 @@ type laneTables [laneCount]*tableEntry
 
 // getBaseTables returns the base point's table in every lane.
 var getBaseTables = sync.OnceValue(func() *laneTables {
-	const word = 0x6666666666666666
-	var encodings wordVectors
-	encodings.setLane(0, uint256{0x6666666666666658, word, word, word})
-	var base point
-	decodePoints(&base, &encodings)
+	base := decodeBasePoint()
 	table := make([]tableEntry, baseEntryCount)
 	buildTables([][]tableEntry{table}, &base, baseToothCount, baseSpacing, make([]point, baseEntryCount))
 	var tables laneTables

@@ -8,8 +8,8 @@
 // encodings and small-order components.
 //
 // Lanes are independent, so a bad signature does not slow down the others, and nothing is
-// randomized. Running time depends on the inputs, which must be public. journal/signatures.md has
-// the alternatives and their measurements.
+// randomized. Accept's running time depends on its inputs, which must be public; Sign's does not.
+// journal/signatures.md has the alternatives and their measurements.
 package ifma
 
 //go:generate go run -C generator . -out ../kernels_amd64.s

@@ -72,7 +72,12 @@ func prefetchTableEntries(tables *laneTables, digits *vector)
 //go:noescape
 func hashMessages(digests *[2]wordVectors, messages *[3]wordVectors)
 
-// selectAddend picks the multiple 2*digit - 15 from a table of odd multiples, in constant time.
+// selectAddend sets each lane to its multiple 2*digit - 15, in constant time.
 //
 //go:noescape
-func selectAddend(result *addend, table *[8]addend, digits *vector) //nolint:unused // for experiment_amd64_test.go
+func selectAddend(result *addend, table *oddMultiples, digits *vector)
+
+// permuteLanes sets lane i of result to lane sources[i] of p.
+//
+//go:noescape
+func permuteLanes(result, p *point, sources *vector)

@@ -50,6 +50,17 @@ func decodePoints(result *point, encodings *wordVectors) (isOnCurve [laneCount]b
 	return isOnCurve
 }
 
+// decodeBasePoint returns B, whose y is 4/5, in every lane.
+func decodeBasePoint() (base point) {
+	const word = 0x6666666666666666
+	var encodings wordVectors
+	for lane := range laneCount {
+		encodings.setLane(lane, uint256{0x6666666666666658, word, word, word})
+	}
+	decodePoints(&base, &encodings)
+	return base
+}
+
 // normalizePoints sets e and h of each point to its affine x and y, with one inversion for all of
 // them (Montgomery's trick). It overwrites f and g. No denominator of a curve point is zero.
 func normalizePoints(points []point) {
@@ -80,6 +91,13 @@ func encodePoints(encodings *wordVectors, p *point) {
 	for lane := range laneCount {
 		encodings[3][lane] |= x[0][lane] << 63
 	}
+}
+
+func (p *point) copyLane(lane int, source *point) {
+	p.e.copyLane(lane, &source.e)
+	p.f.copyLane(lane, &source.f)
+	p.g.copyLane(lane, &source.g)
+	p.h.copyLane(lane, &source.h)
 }
 
 func (p *point) negate() { subtractElements(&p.e, &zeroElement, &p.e) }

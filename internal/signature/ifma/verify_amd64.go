@@ -92,16 +92,16 @@ func hashChallenges(digests *[2]wordVectors, items []Item) {
 	hashMessages(digests, &messages)
 	for lane, item := range items {
 		if len(item.Message) != digestSize {
-			var digest [sha512.Size]byte
-			hash := sha512.New()
-			hash.Write(item.Signature[:32])
-			hash.Write(item.PublicKey[:])
-			hash.Write(item.Message)
-			hash.Sum(digest[:0])
+			digest := hashParts(item.Signature[:32], item.PublicKey[:], item.Message)
 			digests[0].setLane(lane, decodeUint256(digest[:32]))
 			digests[1].setLane(lane, decodeUint256(digest[32:]))
 		}
 	}
+}
+
+func hashParts(first, second, third []byte) [sha512.Size]byte {
+	var buffer [256]byte // keeps all but long messages off the heap
+	return sha512.Sum512(append(append(append(buffer[:0], first...), second...), third...))
 }
 
 // resolveTables sets tables[i] to the table of items[i], or to nil if its key is not on the curve.

@@ -23,7 +23,7 @@ func main() {
 	generatePointKernels()
 	generateCombKernels()
 	generateHashKernel()
-	generateExperimentKernels()
+	generateSigningKernels()
 	Generate()
 }
 
