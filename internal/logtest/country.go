@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // TB is the part of testing.TB and *rapid.T that the builders use.
@@ -89,6 +90,12 @@ func (c *Country) Configure(changes ...entry.Change) uint64 {
 
 // GetRegistry returns the registry's current state.
 func (c *Country) GetRegistry() *registry.State { return c.Registry.CopyVerifier().GetRegistry() }
+
+// GetRegistryLog returns the registry's records and its head.
+func (c *Country) GetRegistryLog() verifier.RegistryLog {
+	head := c.Registry.GetHead()
+	return verifier.RegistryLog{Records: c.Registry.ListRecords(1, head.Size), Head: head}
+}
 
 // NewLog returns the log of shard nl/rtm in a new country with three nodes.
 func NewLog(t TB) *Log {

@@ -1,0 +1,89 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// exportLockName marks a directory as an export, and keeps a second writer out.
+const exportLockName = ".lock"
+
+// Export audits source and writes what it verified to directory. Running it again resumes an
+// interrupted export, or extends a finished one to the newest head. It writes the manifest, which
+// completes the export, only if every position could be verified. It sets options.ProgressFile.
+func Export(ctx context.Context, source OnlineSource, directory string, options Options) (*Report, error) {
+	writer := &exportWriter{layout{directory}}
+	lock, err := writer.lockDirectory()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	options.ProgressFile = filepath.Join(directory, ".progress.json")
+	report, err := (&auditor{source: source, options: options, export: writer}).run(ctx)
+	if err != nil || !report.isComplete() {
+		return report, err
+	}
+	registryLog, err := source.GetRegistryLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	data, err := json.MarshalIndent(manifest{
+		FileHeader:    verifier.NewFileHeader(verifier.FormatExport, report.Shard, registryLog),
+		FirstPosition: report.FirstPosition, Head: report.Head,
+	}, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return report, fileutil.WriteFile(writer.getManifestPath(), append(data, '\n'), 0o600)
+}
+
+type exportWriter struct{ layout }
+
+func (w *exportWriter) lockDirectory() (*os.File, error) {
+	if err := fileutil.CreateDirectory(w.directory); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(w.directory)
+	if err != nil {
+		return nil, err
+	}
+	lockPath := filepath.Join(w.directory, exportLockName)
+	if _, err := os.Stat(lockPath); err != nil && len(files) > 0 {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "%s is neither empty nor an export: choose another directory", w.directory)
+	}
+	return fileutil.Lock(lockPath)
+}
+
+func (w *exportWriter) writeState(position uint64, state []byte) error {
+	return writeExportFile(w.getStatePath(position), state)
+}
+
+// writePage also removes the pages that start inside this one, which an interrupted run leaves if
+// it split the range differently.
+func (w *exportWriter) writePage(page Page) error {
+	stalePositions, err := w.listPages(page.FirstPosition+1, page.FirstPosition+uint64(len(page.ChainHashes))-1, listPageFiles)
+	if err != nil {
+		return err
+	}
+	for _, position := range stalePositions {
+		if err := os.Remove(w.getPagePath(position)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return writeExportFile(w.getPagePath(page.FirstPosition), encodePageFile(page))
+}
+
+func writeExportFile(path string, data []byte) error {
+	if err := fileutil.CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return fileutil.WriteFile(path, data, 0o600)
+}

@@ -1,0 +1,147 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// maxExportFileBytes is above the size of any page or verifier state that a replica serves.
+const maxExportFileBytes = 1 << 30
+
+// ExportSource is the Source for an export directory.
+type ExportSource struct {
+	layout
+	manifest manifest
+	registry *registry.State
+	// buckets caches directory listings, so that the whole audit sees one set of files.
+	buckets sync.Map
+}
+
+// OpenExport opens the export in directory and verifies its registry and head against trust.
+func OpenExport(directory string, trust verifier.Trust) (*ExportSource, error) {
+	source := &ExportSource{layout: layout{directory}}
+	data, err := os.ReadFile(source.getManifestPath())
+	if err != nil {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "%s is not a complete export: %v", directory, err)
+	}
+	if err := verifier.DecodeFile(data, &source.manifest); err != nil {
+		return nil, err
+	}
+	head := source.manifest.Head
+	if source.registry, err = source.manifest.VerifyHeader(verifier.FormatExport, trust, head); err != nil {
+		return nil, err
+	}
+	if first := source.manifest.FirstPosition; first == 0 || first > head.Size {
+		return nil, entry.Errorf(entry.CodeInvalidProof, "export's first position %d is not between 1 and its head's size %d", first, head.Size)
+	}
+	if _, err := trust.VerifyCosignatures(head, source.registry); err != nil {
+		return nil, err
+	}
+	return source, nil
+}
+
+// GetFirstPosition returns the position at which the export starts.
+func (s *ExportSource) GetFirstPosition() uint64 { return s.manifest.FirstPosition }
+
+// GetHead implements Source.
+func (s *ExportSource) GetHead(context.Context) (proof.Head, error) { return s.manifest.Head, nil }
+
+// VerifyHead implements Source.
+func (s *ExportSource) VerifyHead(_ context.Context, head proof.Head) error {
+	return s.registry.VerifyHead(s.manifest.Shard, head)
+}
+
+// ReadPage implements Source. It refuses overlapping page files, so GetRecord can only return a
+// record that the audit also verifies.
+func (s *ExportSource) ReadPage(_ context.Context, from, _ uint64, accept func(Page) error) error {
+	page, err := s.readPageFile(from)
+	if err != nil {
+		return err
+	}
+	if err := accept(page); err != nil {
+		return err
+	}
+	overlapping, err := s.listPages(from+1, from+uint64(len(page.ChainHashes))-1, s.listBucket)
+	if err == nil && len(overlapping) > 0 {
+		return newFailure(overlapping[0], entry.Errorf(entry.CodeChainMismatch, "%s overlaps the page before it", s.getPagePath(overlapping[0])))
+	}
+	return err
+}
+
+// GetRecord implements Source.
+func (s *ExportSource) GetRecord(_ context.Context, position uint64, _ proof.Head) (entry.Record, error) {
+	starts, err := s.listPages(position-min(position, bucketPositions), position, s.listBucket)
+	if err != nil {
+		return entry.Record{}, err
+	}
+	if len(starts) > 0 {
+		first := starts[len(starts)-1]
+		page, err := s.readPageFile(first)
+		if err != nil {
+			return entry.Record{}, err
+		}
+		if records, _ := entry.DecodeRecords(first, page.Records); position-first < uint64(len(records)) {
+			return records[position-first], nil
+		}
+	}
+	return entry.Record{}, entry.Errorf(entry.CodeTruncated, "export has no record at position %d", position)
+}
+
+// ListCheckpoints implements Source.
+func (s *ExportSource) ListCheckpoints(_ context.Context, from, to uint64) ([]uint64, error) {
+	positions, err := listPositionFiles(s.getStateDirectory(), stateExtension)
+	return slices.Clone(selectRange(positions, from, to)), err
+}
+
+// GetCheckpointState implements Source.
+func (s *ExportSource) GetCheckpointState(_ context.Context, position uint64) ([]byte, error) {
+	return readExportFile(s.getStatePath(position))
+}
+
+// ProveConsistency implements Source. An export holds no such proofs.
+func (s *ExportSource) ProveConsistency(_ context.Context, oldSize, _ uint64) ([]entry.Hash, error) {
+	return nil, entry.Errorf(entry.CodeInvalidArgument,
+		"a head of size %d is before the audited range, and an export cannot prove it: start earlier, or audit online", oldSize)
+}
+
+func (s *ExportSource) listBucket(directory string) ([]uint64, error) {
+	cached, found := s.buckets.Load(directory)
+	if !found {
+		positions, err := listPageFiles(directory)
+		if err != nil {
+			return nil, err
+		}
+		cached, _ = s.buckets.LoadOrStore(directory, positions)
+	}
+	return cached.([]uint64), nil
+}
+
+func (s *ExportSource) readPageFile(first uint64) (Page, error) {
+	data, err := readExportFile(s.getPagePath(first))
+	if err != nil {
+		return Page{}, err
+	}
+	return decodePageFile(data)
+}
+
+func readExportFile(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, entry.Errorf(entry.CodeTruncated, "%s is missing", path)
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular() || info.Size() > maxExportFileBytes:
+		return nil, entry.Errorf(entry.CodeCorruptData, "%s is not a regular file of at most %d bytes", path, maxExportFileBytes)
+	}
+	return os.ReadFile(path)
+}
