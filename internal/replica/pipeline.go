@@ -26,6 +26,8 @@ type applyPipeline struct {
 	storedIndex, emittedIndex, queuedIndex uint64
 	queue                                  []Batch
 	outstandingCount                       int
+	// recoveredIndex is the commit index that the WAL held at the start.
+	recoveredIndex uint64
 	// checkpointDueAt is the latest Progress.checkpointDueAt.
 	checkpointDueAt int64
 	// expiringIndex is released from memory at expiresAt.
@@ -123,6 +125,7 @@ func (r *Replica) compactLog() {
 	r.log.discardThrough(r.log.findIndexWithin(p.storedIndex, r.config.RetainedBytes))
 	if r.now.Monotonic >= p.expiresAt {
 		r.log.discardThrough(p.expiringIndex)
+		r.proposer.buffer = nil
 		p.expiringIndex, p.expiresAt = p.storedIndex, r.now.Monotonic+retentionPeriod
 	}
 }

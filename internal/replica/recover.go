@@ -142,6 +142,7 @@ func (p *report) getDataGeneration() uint64 {
 }
 
 // freeze makes a replica with a log unconfirmed, so it needs every voter's answer to resume.
+// The recovering replica gives none until it has finished.
 func (r *Replica) freeze() {
 	if r.hasLog() && r.state.diskEpoch != 0 {
 		r.stopRaft()
@@ -154,6 +155,7 @@ func (r *Replica) freeze() {
 func (r *Replica) receiveFreeze(query *report) {
 	if r.leader == 0 && r.recovery == nil {
 		r.freeze()
+		r.frozenBy = getNode(query.id)
 		r.restartSurvey()
 	}
 	isFrozen := (!r.hasLog() || r.isUnconfirmed()) && r.disk.termSequence <= r.disk.durableSequence

@@ -83,6 +83,8 @@ type Replica struct {
 	survey     survey
 	snapshot   *pendingSnapshot
 	recovery   *recoveryAttempt
+	// frozenBy is the node whose recovery made this replica unconfirmed, or 0.
+	frozenBy NodeID
 
 	effects     Effects
 	lastSummary statusSummary

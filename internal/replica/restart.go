@@ -26,6 +26,7 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 	r.resetLog(recovered.log, members)
 	r.disk.retained = []retainedWrite{{sequence: 0, lastIndex: r.log.getLastIndex()}}
 	r.queueCommitted(r.log.getRange(r.log.base.index, r.state.commit))
+	r.pipeline.recoveredIndex = r.state.commit
 	r.restartSurvey()
 	if r.config.TrustDisk && r.state.diskEpoch != 0 {
 		r.state.diskEpoch = r.config.DiskEpoch
@@ -41,6 +42,7 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 func (r *Replica) rejoin(reason string) {
 	r.stopRaft()
 	r.cancelSnapshot()
+	r.frozenBy = 0
 	r.resetLog(memoryLog{}, membership{})
 	r.state = durableState{id: generateRaftID(r.config.Node, r.random), diskEpoch: r.config.DiskEpoch, isNew: r.state.isNew}
 	r.config.Logger.Info("replica joins under a new Raft ID", "raft_id", r.state.id, "reason", reason)
@@ -113,9 +115,10 @@ func (r *Replica) findFloor() (floor entryID) {
 
 // confirmDisk makes an unconfirmed replica current once every required voter has answered.
 func (r *Replica) confirmDisk() {
-	if len(r.listMissingVoters()) > 0 {
+	if len(r.listMissingVoters()) > 0 || r.frozenBy != 0 && r.survey.answers[r.frozenBy] == nil {
 		return
 	}
+	r.frozenBy = 0
 	if slices.Equal(r.findNewestMembership().listRecentVoters(), []uint64{r.state.id}) {
 		r.confirmSoleVoter()
 		return
@@ -172,6 +175,9 @@ func (r *Replica) receiveLeaderReport(leader *report) {
 	}
 	if !r.isUnconfirmed() || leader.term < r.state.term || leader.membership.version < r.membership.version {
 		return
+	}
+	if leader.membership.removedVoter == r.state.id {
+		return // other replicas still need this Raft ID's answer
 	}
 	if !leader.membership.hasMember(r.state.id) {
 		r.rejoin("the leader has removed the unconfirmed Raft ID")

@@ -110,8 +110,11 @@ func (r *Replica) getState() State {
 	return StateCurrent
 }
 
+// canServe requires a current voter that has applied its own promotion and what it knew to be
+// committed when it started.
 func (r *Replica) canServe() bool {
-	return r.raft != nil && r.isVoter() && r.state.floor == entryID{} && r.applied.Position > 0
+	return r.raft != nil && r.isVoter() && r.state.floor == entryID{} && r.applied.Position > 0 &&
+		r.applied.membership.hasVoter(r.state.id) && r.applied.id.index >= r.pipeline.recoveredIndex
 }
 
 func (r *Replica) acceptsAppends() bool {

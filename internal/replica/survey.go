@@ -58,6 +58,9 @@ func (r *Replica) tickSurvey() {
 // listSurveyNodes returns the other nodes in the placement, the membership and the reported ones.
 func (r *Replica) listSurveyNodes() []NodeID {
 	ids := r.listRequiredVoters()
+	if r.frozenBy != 0 {
+		ids = append(ids, uint64(r.frozenBy))
+	}
 	for _, view := range r.peers {
 		if view.node != r.config.Node {
 			ids = append(ids, uint64(view.node))

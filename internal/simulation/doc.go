@@ -1,7 +1,7 @@
 // Package simulation tests package replica on a simulated network, clock and disk. It has only
 // tests. A seed determines a whole run, so a failure is reproduced by its seed:
 //
-//	go test ./internal/simulation -run TestRandomFaults -first-seed 17 -seed-count 1 -trace
+//	go test ./internal/simulation -run TestRandomFaults -first-seed 17 -seed-count 1 -print-trace
 //
 // The long run is:
 //

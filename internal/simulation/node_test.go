@@ -37,6 +37,8 @@ type node struct {
 	syncDelay                 time.Duration
 	stalledUntil, pausedUntil time.Duration
 	clockError                time.Duration
+	// isRegistryFrozen keeps the node from learning new replica sets.
+	isRegistryFrozen bool
 }
 
 func (n *node) listOthers() []*node {

@@ -116,7 +116,7 @@ func (p *process) ping() {
 // updatePlacement lets the node's registry catch up.
 func (p *process) updatePlacement() {
 	n := p.node
-	if known, current := n.disk.placement.Sets, n.cluster.placement.Sets; &known[0] == &current[0] {
+	if known, current := n.disk.placement.Sets, n.cluster.placement.Sets; &known[0] == &current[0] || n.isRegistryFrozen {
 		return
 	}
 	n.disk.placement = n.cluster.placement

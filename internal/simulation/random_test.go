@@ -20,7 +20,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
 	seedCount = flag.Uint64("seed-count", 60, "number of seeds that TestRandomFaults runs")
-	isTracing = flag.Bool("trace", false, "print faults and replica logs")
+	isTracing = flag.Bool("print-trace", false, "print faults and replica logs")
 )
 
 // summary counts what a run exercised.
