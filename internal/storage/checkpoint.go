@@ -16,6 +16,8 @@ type checkpointStore struct {
 	files     FileStore
 	directory string
 
+	writeMutex sync.Mutex // keeps two writers of one state from sharing its temporary file
+
 	mutex   sync.Mutex
 	pending map[uint64][]byte
 }
@@ -25,6 +27,8 @@ func (c *checkpointStore) getName(position uint64) string {
 }
 
 func (c *checkpointStore) write(position uint64, state []byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	return replaceEnvelope(c.files, c.getName(position), magicCheckpoint, state)
 }
 

@@ -135,14 +135,21 @@ func (l *recordLog) loadErasures(compactedPosition uint64) error {
 	return nil
 }
 
-// readTombstone returns the accepted tombstone at position, or one without targets if the record is something else.
-func (l *recordLog) readTombstone(position uint64) (*entry.Tombstone, error) {
-	tombstone := &entry.Tombstone{}
-	err := l.scanRecords(position, position, func(records []Record) error {
-		if record := &records[0]; !record.Rejected && record.Entry != nil && record.Entry.Tombstone != nil {
-			tombstone = record.Entry.Tombstone
-		}
-		return nil
+// decodeTombstone returns the accepted tombstone in stored, or one without targets if the record is something else.
+func (f *logFiles) decodeTombstone(stored *storedRecord) (*entry.Tombstone, error) {
+	if !stored.isIntact() {
+		return nil, f.newDamageError(stored)
+	}
+	if decoded, err := entry.Decode(stored.Data); err == nil && decoded.Tombstone != nil && !stored.isRejected {
+		return decoded.Tombstone, nil
+	}
+	return &entry.Tombstone{}, nil
+}
+
+func (l *recordLog) readTombstone(position uint64) (tombstone *entry.Tombstone, err error) {
+	err = l.scanBatches(position, position, func(batch *readBatch) error {
+		tombstone, err = l.decodeTombstone(&batch.records[0])
+		return err
 	})
 	return tombstone, err
 }

@@ -104,9 +104,13 @@ func openShard(store *Store, name entry.ShardName, shardID entry.Hash) (*Shard, 
 		return nil, err
 	}
 	if state.ShardID != shardID {
-		return nil, fmt.Errorf("the files in %s belong to shard ID %s, expected %s", s.directory, state.ShardID, shardID)
+		return nil, s.newWrongShardError(state.ShardID)
 	}
 	return s, s.openLogs(state)
+}
+
+func (s *Shard) newWrongShardError(storedID entry.Hash) error {
+	return fmt.Errorf("the files in %s belong to shard ID %s, expected %s", s.directory, storedID, s.id)
 }
 
 // openLogs opens the logs that state, which is in the state file, lists, and deletes all others.
@@ -189,7 +193,10 @@ func (s *Shard) GetApplyPoint() []byte { return s.state.Load().ApplyPoint }
 func (s *Shard) GetSyncedPosition() uint64 { return s.state.Load().Log.Position }
 
 // GetFirstPosition returns the first position that the shard serves: 1, except between StartAt and the end of Backfill.
-func (s *Shard) GetFirstPosition() uint64 { return s.state.Load().Log.Base + 1 }
+func (s *Shard) GetFirstPosition() uint64 {
+	log, _ := s.getLogs()
+	return log.base + 1
+}
 
 // GetPosition returns the last position appended.
 func (s *Shard) GetPosition() uint64 {
@@ -333,8 +340,7 @@ func (s *Shard) compactLog(ctx context.Context, log *recordLog, position uint64,
 
 // Close closes the shard and discards what was appended after the last Sync.
 func (s *Shard) Close() error {
-	log, _ := s.getLogs()
-	log.interrupt()
+	s.interruptLogs()
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.logMutex.Lock()
@@ -349,6 +355,14 @@ func (s *Shard) Close() error {
 	defer s.store.mutex.Unlock()
 	delete(s.store.shards, s.name)
 	return err
+}
+
+func (s *Shard) interruptLogs() {
+	log, prefix := s.getLogs()
+	log.interrupt()
+	if prefix != nil {
+		prefix.interrupt()
+	}
 }
 
 func (s *Shard) closeLogs() error {
