@@ -178,7 +178,9 @@ func SignHead(head Head, signer *entry.Signer) Signature {
 }
 
 // IsSignedBy reports whether the head has a valid replica signature by key.
-func (h *Head) IsSignedBy(key entry.PublicKey) bool { return h.countSigners([]entry.PublicKey{key}) == 1 }
+func (h *Head) IsSignedBy(key entry.PublicKey) bool {
+	return h.countSigners([]entry.PublicKey{key}) == 1
+}
 
 // countSigners returns the number of keys that signed the head, using one batch verification.
 func (h *Head) countSigners(keys []entry.PublicKey) int {
