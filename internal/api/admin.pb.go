@@ -171,7 +171,7 @@ type ShardStatus struct {
 	Replicas []*ReplicaStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The index, in the registry's list for this shard, of the set under which heads are published.
 	ActiveSetIndex uint32 `protobuf:"varint,9,opt,name=active_set_index,json=activeSetIndex,proto3" json:"active_set_index,omitempty"`
-	// This node holds no content that a tombstone at or before this position erases.
+	// This replica's segments hold no content that a tombstone at or before this position erases.
 	CompactedPosition uint64 `protobuf:"varint,10,opt,name=compacted_position,json=compactedPosition,proto3" json:"compacted_position,omitempty"`
 	// The first stored position; above 1 while a new replica backfills.
 	FirstPosition uint64     `protobuf:"varint,11,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
@@ -704,7 +704,7 @@ func (x *RecoverResponse) GetPreviousState() string {
 type TransferLeadershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The new leader's node; empty lets the leader choose the most recent follower.
+	// The new leader's node.
 	NodeName      string `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

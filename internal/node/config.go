@@ -16,12 +16,10 @@ const ConfigVersion = 1
 
 // Defaults of the optional Config fields.
 const (
-	DefaultMarkerDirectory          = "/dev/shm"
-	DefaultErasureDeadline          = time.Hour
-	DefaultElectionTimeout          = 300 * time.Millisecond
-	DefaultMaxPendingBytes          = 256 << 20
-	DefaultBackgroundBytesPerSecond = 32 << 20
-	DefaultScrubInterval            = 7 * 24 * time.Hour
+	DefaultErasureDeadline    = time.Hour
+	DefaultMaxPendingBytes    = 256 << 20
+	DefaultMaxReplayedRecords = 4 << 20
+	DefaultScrubInterval      = 7 * 24 * time.Hour
 )
 
 // Config is a node's configuration file. A zero optional field selects its default.
@@ -47,13 +45,13 @@ type Config struct {
 	// SeedAddresses lists nodes to read the registry from, in addition to those that the node's
 	// own copy names. A node needs them when every node of the genesis has been removed.
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
-	// MarkerDirectory is a tmpfs directory for the marker that shows, after a process restart,
-	// that DataDirectory is current.
+	// MarkerDirectory holds the marker that shows, after a process restart, that DataDirectory is
+	// current. A marker counts only during the boot that wrote it, so a tmpfs suits it best.
 	MarkerDirectory string `json:"marker_directory,omitempty"`
 	// TrustDiskAfterReboot lets replicas vote after a reboot without first hearing from their
 	// peers, so a shard resumes with a bare majority. It is off because a disk restored from an
 	// old image could then elect a leader that lacks acknowledged entries. Enable it only where
-	// disks are never restored in place. See journal/node-runtime.md.
+	// disks are never restored in place. See journal/restart-rule.md.
 	TrustDiskAfterReboot bool `json:"trust_disk_after_reboot,omitempty"`
 	// MonitoringAddress is the host:port of the plain HTTP listener for /metrics, /livez and
 	// /readyz. Empty disables the listener.
@@ -63,17 +61,25 @@ type Config struct {
 	EnableProfiling bool `json:"enable_profiling,omitempty"`
 	// ErasureDeadline is the longest time that erased content stays on this node.
 	ErasureDeadline Duration `json:"erasure_deadline,omitempty"`
-	// ElectionTimeout is how long a leader may be silent before its followers replace it.
-	ElectionTimeout Duration `json:"election_timeout,omitempty"`
 	// ScrubInterval is the time between two background checks of each shard's segments.
 	ScrubInterval Duration `json:"scrub_interval,omitempty"`
 	// MaxPendingBytes bounds the memory of appends that have no result yet.
 	MaxPendingBytes int64 `json:"max_pending_bytes,omitempty"`
-	// BackgroundBytesPerSecond limits the I/O of compaction, scrubbing and backfill.
+	// BackgroundBytesPerSecond limits the disk I/O of compaction, scrubbing and backfill. Zero
+	// selects the default of the storage package.
 	BackgroundBytesPerSecond int64 `json:"background_bytes_per_second,omitempty"`
 	// EgressBytesPerSecond is the budget for tail streams, above which new subscribers are
 	// redirected to relays. Zero selects the default of the relay package.
 	EgressBytesPerSecond int64 `json:"egress_bytes_per_second,omitempty"`
+	// BulkBytesPerSecond limits what the node sends of history and snapshots. Zero selects the
+	// default of the readservice package.
+	BulkBytesPerSecond int64 `json:"bulk_bytes_per_second,omitempty"`
+	// ReserveBytes is the free disk space below which appends are refused. Zero selects the default
+	// of the wal package.
+	ReserveBytes int64 `json:"reserve_bytes,omitempty"`
+	// MaxReplayedRecords is the lag above which a replica starts from a checkpoint and copies the
+	// earlier history in the background.
+	MaxReplayedRecords uint64 `json:"max_replayed_records,omitempty"`
 }
 
 // Duration is a time.Duration that JSON encodes as a string such as "1h30m".
@@ -139,15 +145,16 @@ func (c Config) validate() error {
 		value, minimum Duration
 	}{
 		{"erasure_deadline", c.ErasureDeadline, Duration(time.Second)},
-		{"election_timeout", c.ElectionTimeout, Duration(100 * time.Millisecond)},
 		{"scrub_interval", c.ScrubInterval, Duration(time.Second)},
 	} {
 		require(field.value >= field.minimum, "%s is %s; the minimum is %s",
 			field.name, time.Duration(field.value), time.Duration(field.minimum))
 	}
 	require(c.MaxPendingBytes >= 4<<20, "max_pending_bytes is %d; the minimum is %d", c.MaxPendingBytes, 4<<20)
-	require(c.BackgroundBytesPerSecond > 0, "background_bytes_per_second is %d; it must be positive", c.BackgroundBytesPerSecond)
+	require(c.BackgroundBytesPerSecond >= 0, "background_bytes_per_second is %d; it must not be negative", c.BackgroundBytesPerSecond)
 	require(c.EgressBytesPerSecond >= 0, "egress_bytes_per_second is %d; it must not be negative", c.EgressBytesPerSecond)
+	require(c.BulkBytesPerSecond >= 0, "bulk_bytes_per_second is %d; it must not be negative", c.BulkBytesPerSecond)
+	require(c.ReserveBytes >= 0, "reserve_bytes is %d; it must not be negative", c.ReserveBytes)
 	relativePath, err := filepath.Rel(c.DataDirectory, c.MarkerDirectory)
 	require(err != nil || !filepath.IsLocal(relativePath),
 		"marker_directory %s is inside data_directory %s; a restored image would restore the marker too", c.MarkerDirectory, c.DataDirectory)
@@ -158,9 +165,8 @@ func (c Config) validate() error {
 func (c Config) fillDefaults() Config {
 	c.MarkerDirectory = cmp.Or(c.MarkerDirectory, DefaultMarkerDirectory)
 	c.ErasureDeadline = cmp.Or(c.ErasureDeadline, Duration(DefaultErasureDeadline))
-	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, Duration(DefaultElectionTimeout))
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, Duration(DefaultScrubInterval))
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, DefaultMaxPendingBytes)
-	c.BackgroundBytesPerSecond = cmp.Or(c.BackgroundBytesPerSecond, DefaultBackgroundBytesPerSecond)
+	c.MaxReplayedRecords = cmp.Or(c.MaxReplayedRecords, DefaultMaxReplayedRecords)
 	return c
 }

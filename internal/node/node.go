@@ -1,32 +1,349 @@
-// Package node is the server process that hosts the replicas of many shards of one country.
+// Package node is the server process that hosts the replicas of many shards of one country. It
+// follows the registry, starts and stops replicas accordingly, and serves the API on one TLS port.
 package node
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
 	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/node/ingest"
+	"github.com/ridgeway-exchange/chainlog/internal/node/peer"
+	"github.com/ridgeway-exchange/chainlog/internal/node/raftlog"
+	"github.com/ridgeway-exchange/chainlog/internal/node/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
+	"github.com/ridgeway-exchange/chainlog/internal/readservice"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshotstore"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wal"
 )
 
+// The subdirectories of Config.DataDirectory.
+const (
+	walDirectory      = "wal"
+	storageDirectory  = "storage"
+	snapshotDirectory = "snapshots"
+)
+
+// handOverTimeout bounds how long a stopping node waits for other nodes to take its leaderships.
+const handOverTimeout = 2 * time.Second
+
+// Node is a running node.
+type Node struct {
+	config      Config
+	logger      *slog.Logger
+	credentials *credentials
+	registry    *registrycopy.Copy
+	env         shard.Environment
+	reads       *readservice.Service
+	snapshots   *snapshotstore.Store
+	health      health
+	metrics     *metrics
+
+	// shards is replaced, never changed. Only the goroutine that follows the registry replaces it.
+	shards atomic.Pointer[shardSet]
+	// placementMutex orders the changes of the shards' placements.
+	placementMutex sync.Mutex
+	// hasRegistryHead is signalled when the node's own replica of the registry has a new head.
+	hasRegistryHead wakeup.Signal
+	salvageRequests wakeup.Signal
+
+	// failure ends, with the cause, when the node cannot continue.
+	failure context.Context
+	fail    context.CancelCauseFunc
+	// cleanups stop what Start has started, last first.
+	cleanups []func() error
+	stopped  chan struct{}
+	err      error
+}
+
 // Bootstrap prepares config.DataDirectory for the first start of a node that the registry's
-// genesis lists. Call it once, when the country is created. A node that is added later, or whose
-// disk is replaced, starts without it and copies its shards from its peers.
+// genesis lists. Call it once, when the country is created; the directory may then be moved to
+// another machine. A node that is added later, or whose disk is replaced, starts without it and
+// copies its shards from its peers.
 func Bootstrap(config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	return os.MkdirAll(config.DataDirectory, 0o700)
+	// The marker is only read here, and a new log has none.
+	directory := filepath.Join(config.DataDirectory, walDirectory)
+	return raftlog.Create(directory, filepath.Join(directory, "absent.marker"))
 }
 
-// Node is a running node.
-type Node struct{}
-
-// Start opens the data directory and returns once the node listens. Shards become available as
-// they elect leaders. The node runs until ctx ends or it fails; call Wait in both cases.
+// Start opens the data directory and returns once the node listens. A node that its copy of the
+// registry does not list waits for `node add` first. Shards become available as they elect leaders.
+// The node runs until ctx ends or it fails; call Wait in both cases.
 func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, error) {
-	return nil, errors.ErrUnsupported
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	n := &Node{config: config.fillDefaults(), logger: logger, hasRegistryHead: wakeup.NewSignal(), salvageRequests: wakeup.NewSignal(), stopped: make(chan struct{})}
+	n.failure, n.fail = context.WithCancelCause(context.Background())
+	n.shards.Store(&shardSet{})
+	n.metrics = newMetrics(n)
+	for _, step := range []func(context.Context) error{n.openFiles, n.joinRegistry, n.startServing} {
+		if err := step(ctx); err != nil {
+			return nil, errors.Join(err, n.runCleanups())
+		}
+	}
+	go func() {
+		defer close(n.stopped)
+		select {
+		case <-ctx.Done():
+			n.handOverLeaderships()
+		case <-n.failure.Done():
+			n.logger.Error("stopping after a fatal error", "error", context.Cause(n.failure))
+		}
+		n.health.isStopping.Store(true)
+		cleanupError := n.runCleanups()
+		if n.err = context.Cause(n.failure); n.err == nil {
+			n.err = cleanupError
+		}
+	}()
+	return n, nil
 }
 
 // Wait blocks until the node has stopped and released its files. It returns nil after the context
 // of Start ended, and otherwise the failure that stopped the node.
-func (n *Node) Wait() error { return nil }
+func (n *Node) Wait() error {
+	<-n.stopped
+	return n.err
+}
+
+func (n *Node) addCleanup(cleanup func() error) { n.cleanups = append(n.cleanups, cleanup) }
+
+func (n *Node) runCleanups() (err error) {
+	for _, cleanup := range slices.Backward(n.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	return err
+}
+
+// startTask runs task until its turn among the cleanups. An error from it stops the node.
+func (n *Node) startTask(task func(context.Context) error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := task(ctx); err != nil && ctx.Err() == nil {
+			n.fail(err)
+		}
+	}()
+	n.addCleanup(func() error {
+		cancel()
+		<-done
+		return nil
+	})
+}
+
+func loadGenesis(config Config) (*registry.State, error) {
+	genesis, err := os.ReadFile(config.RegistryGenesisFile)
+	if err != nil {
+		return nil, fmt.Errorf("read registry_genesis_file: %w", err)
+	}
+	state, err := registrycopy.DecodeGenesis(genesis)
+	if err != nil {
+		return nil, fmt.Errorf("registry_genesis_file %s: %w", config.RegistryGenesisFile, err)
+	}
+	return state, nil
+}
+
+// getMarkerPath names the marker after the registry and the node, not the data directory, so that
+// it also exposes an old copy of the directory at another path. The boot ID is part of the name,
+// because a marker on a disk outlives a reboot with arbitrary content.
+func getMarkerPath(config Config, state *registry.State) (string, error) {
+	bootID, err := readBootID()
+	if err != nil {
+		return "", fmt.Errorf("read the boot ID: %w", err)
+	}
+	definition, _ := state.GetShard(state.GetName())
+	return filepath.Join(config.MarkerDirectory, fmt.Sprintf("chainlog-%x-%s-%s.marker", definition.ID[:8], url.PathEscape(config.Name), bootID)), nil
+}
+
+// openFiles opens the credentials, the storage, the write-ahead log and the copy of the registry.
+func (n *Node) openFiles(context.Context) error {
+	initial, err := loadGenesis(n.config)
+	if err != nil {
+		return err
+	}
+	if n.credentials, err = loadCredentials(n.config); err != nil {
+		return err
+	}
+	n.addCleanup(func() error {
+		n.credentials.closeClients()
+		return nil
+	})
+	// The storage comes first, because it locks the data directory.
+	n.env.Store, err = storage.Open(filepath.Join(n.config.DataDirectory, storageDirectory), storage.Options{
+		Logger: n.logger, MaintenanceBytesPerSecond: int(n.config.BackgroundBytesPerSecond),
+	})
+	if err != nil {
+		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
+	}
+	n.addCleanup(n.env.Store.Close)
+	if n.registry, err = registrycopy.Open(n.env.Store, initial, n.logger); err != nil {
+		return err
+	}
+	markerPath, err := getMarkerPath(n.config, initial)
+	if err != nil {
+		return err
+	}
+	n.env.Log, err = raftlog.Open(filepath.Join(n.config.DataDirectory, walDirectory), wal.Options{
+		MarkerPath: markerPath, ReserveBytes: n.config.ReserveBytes, OnFailure: n.fail,
+	}, n.logger)
+	if err != nil {
+		return fmt.Errorf("open the write-ahead log: %w", err)
+	}
+	n.addCleanup(n.env.Log.Close)
+	return nil
+}
+
+// joinRegistry follows the registry, and waits until it lists this node.
+func (n *Node) joinRegistry(ctx context.Context) error {
+	key := n.credentials.signer.GetPublicKey()
+	n.startTask(func(ctx context.Context) error {
+		return n.registry.Follow(ctx, registrycopy.Sources{
+			Self: key, SeedAddresses: n.config.SeedAddresses,
+			GetClient: func(target transport.Target) apiconnect.ReadServiceClient {
+				return apiconnect.NewReadServiceClient(n.credentials.getHTTPClient(target, false), target.GetURL(), transport.ClientOptions)
+			},
+		})
+	})
+	for {
+		version := n.registry.GetVersion()
+		if self, found := version.FindNodeByKey(key); found {
+			if self.Name != n.config.Name {
+				return fmt.Errorf("the registry lists key %s as node %s, but name is %s", key, self.Name, n.config.Name)
+			}
+			n.env.Self = self.Number
+			return nil
+		}
+		n.logger.Info("waiting until the registry lists this node; add it with `chainlog node add`", "public_key", key, "registry_position", version.Size)
+		select {
+		case <-version.Replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.failure.Done():
+			return context.Cause(n.failure)
+		}
+	}
+}
+
+// startServing opens the listeners and the replicas. The cleanups stop the replicas before the
+// server, so that every pending append is answered.
+func (n *Node) startServing(ctx context.Context) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	n.addCleanup(func() error {
+		listener.Close()
+		return nil
+	})
+	n.completeEnvironment()
+	n.addCleanup(func() error {
+		n.env.Network.Close()
+		return nil
+	})
+	if err := n.startMonitoring(ctx); err != nil {
+		return err
+	}
+	isOpen := make(chan struct{})
+	n.startTask(func(ctx context.Context) error {
+		// Clients that connect meanwhile wait in the backlog, and so are not told that a shard is missing.
+		select {
+		case <-isOpen:
+			return n.newServer().Serve(ctx, listener)
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	n.startTask(n.runLiveness)
+	n.addCleanup(n.stopShards)
+	follower := n.newRegistryFollower()
+	if err := follower.applyVersion(); err != nil {
+		return err
+	}
+	close(isOpen)
+	for _, task := range []func(context.Context) error{follower.run, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure} {
+		n.startTask(task)
+	}
+	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run} {
+		n.startTask(func(ctx context.Context) error {
+			run(ctx)
+			return nil
+		})
+	}
+	return nil
+}
+
+// completeEnvironment creates what the replicas share, beside the files and the node's number.
+func (n *Node) completeEnvironment() {
+	n.reads = readservice.New((*readBackend)(n), readservice.Options{
+		EgressBytesPerSecond: n.config.EgressBytesPerSecond, BulkBytesPerSecond: n.config.BulkBytesPerSecond,
+	})
+	n.snapshots = snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectory), n.reads)
+	env, origin := &n.env, time.Now()
+	env.Clock = func() replica.Time {
+		now := time.Now()
+		return replica.Time{Monotonic: now.Sub(origin), Wall: now.UnixMicro()}
+	}
+	env.Signer, env.Logger, env.Fail, env.RequestSalvage = n.credentials.signer, n.logger, n.fail, n.salvageRequests.Notify
+	env.Monitor = replica.NewMonitor(env.Self, env.Clock)
+	env.Network = peer.NewNetwork(env.Self, n.credentials.certificate.Load, (*peerHandler)(n), n.logger)
+	env.Budget = ingest.NewBudget(n.config.MaxPendingBytes)
+	env.TrustDisk, env.MaxReplayedRecords = n.config.TrustDiskAfterReboot, n.config.MaxReplayedRecords
+	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
+	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }
+	env.GetPeerClient = func(node entry.Node) apiconnect.PeerServiceClient {
+		target := getTarget(node)
+		return apiconnect.NewPeerServiceClient(n.credentials.getHTTPClient(target, true), target.GetURL(), transport.ClientOptions)
+	}
+	env.AuthenticateNode, env.CheckSpace, env.CompactCopies = n.authenticateNode, n.health.spaceError.Load, n.compactCopies
+	env.ObserveAppendLatency = func(latency time.Duration) { n.metrics.appendLatency.Observe(latency.Seconds()) }
+	n.checkDisk()
+}
+
+func (n *Node) newServer() *transport.Server {
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewAppendServiceHandler((*appendService)(n), transport.HandlerOptions))
+	mux.Handle(apiconnect.NewAdminServiceHandler((*adminService)(n), transport.HandlerOptions))
+	mux.Handle(apiconnect.NewPeerServiceHandler((*peerService)(n), transport.HandlerOptions))
+	n.reads.RegisterHandlers(mux)
+	n.snapshots.RegisterHandlers(mux)
+	return &transport.Server{
+		GetCertificate: n.credentials.certificate.Load, Handler: mux, Logger: n.logger,
+		Streams: map[transport.Protocol]transport.StreamHandler{
+			transport.ProtocolAppend: n.serveAppendStream,
+			transport.ProtocolTail:   n.reads.ServeTail,
+			transport.ProtocolPeer:   n.env.Network.ServeStream,
+		},
+	}
+}
+
+// handOverLeaderships lets other nodes take over before this one stops, so that no shard needs an election.
+func (n *Node) handOverLeaderships() {
+	n.health.isStopping.Store(true)
+	n.updateLeadershipPreference()
+	ctx, cancel := context.WithTimeout(n.failure, handOverTimeout)
+	defer cancel()
+	for _, hosted := range n.shards.Load().byName {
+		hosted.WaitUntilHandedOver(ctx)
+	}
+}

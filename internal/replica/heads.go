@@ -53,6 +53,8 @@ type HeadCollector struct {
 	// heads holds each node's signed heads in ascending size, from the last published size on.
 	heads         map[NodeID][]signedHead
 	publishedSize uint64
+	// signedSizes holds the size of each peer's latest signature.
+	signedSizes map[NodeID]uint64
 	// needsRepublish is true if the head at publishedSize should be signed by a new active set.
 	needsRepublish bool
 	// conflictSize is the last size at which a different root was logged; the next is twice as large.
@@ -64,7 +66,7 @@ func NewHeadCollector(config HeadConfig) *HeadCollector {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &HeadCollector{config: config, heads: make(map[NodeID][]signedHead)}
+	return &HeadCollector{config: config, heads: make(map[NodeID][]signedHead), signedSizes: make(map[NodeID]uint64)}
 }
 
 // SetPlacement sets the replica sets, the Status.ActiveSet and the keys of the sets' nodes.
@@ -118,6 +120,7 @@ func (c *HeadCollector) Receive(from NodeID, data []byte) (HeadEffects, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.signedSizes[from] = head.size
 	var effects HeadEffects
 	if needsReply {
 		effects.Messages = c.encodeLatest(false, from)
@@ -127,6 +130,13 @@ func (c *HeadCollector) Receive(from NodeID, data []byte) (HeadEffects, error) {
 		effects.Head = c.publishSize(head.size)
 	}
 	return effects, nil
+}
+
+// GetSignedSize returns the size of the latest head that peer has sent, or 0.
+func (c *HeadCollector) GetSignedSize(peer NodeID) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.signedSizes[peer]
 }
 
 func (c *HeadCollector) listPeers() []NodeID {

@@ -98,8 +98,12 @@ func (h *batchHeader) getEndOffset() int64 {
 
 func appendRecord(buffer []byte, record Record) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, record.Group)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(record.Data)))
-	return append(buffer, record.Data...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(record.countBytes()))
+	buffer = append(buffer, record.Data...)
+	for _, part := range record.Parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
 }
 
 func decodeRecord(payload []byte) (record Record, rest []byte, ok bool) {

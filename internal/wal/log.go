@@ -24,6 +24,16 @@ const maxUnsyncedBytes = 1 << 20
 type Record struct {
 	Group uint64
 	Data  []byte
+	// Parts continue Data in Append, which saves the caller a copy. A replayed record has none.
+	Parts [][]byte
+}
+
+func (r Record) countBytes() int64 {
+	byteCount := int64(len(r.Data))
+	for _, part := range r.Parts {
+		byteCount += int64(len(part))
+	}
+	return byteCount
 }
 
 // Status is a snapshot of a log's progress.
@@ -87,10 +97,11 @@ type batch struct {
 func (l *Log) Append(records []Record, needsSync bool, done func(error)) uint64 {
 	var size int64
 	for _, record := range records {
-		if uint64(len(record.Data)) > math.MaxUint32 {
-			panic(fmt.Sprintf("wal: record of %d bytes exceeds the limit of 4 GiB", len(record.Data)))
+		byteCount := record.countBytes()
+		if byteCount > math.MaxUint32 {
+			panic(fmt.Sprintf("wal: record of %d bytes exceeds the limit of 4 GiB", byteCount))
 		}
-		size += recordHeaderSize + int64(len(record.Data))
+		size += recordHeaderSize + byteCount
 	}
 	return l.enqueueRequest(done, func() {
 		b := l.getOpenBatch()

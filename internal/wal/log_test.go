@@ -87,7 +87,7 @@ func TestConcurrentAppendsAreReplayedFromRealFiles(t *testing.T) {
 	for group := range uint64(groupCount) {
 		writers.Go(func() {
 			for i := range uint64(recordCount) {
-				record := Record{group, bytes.Repeat([]byte{byte(i)}, int(i*i*10))}
+				record := Record{Group: group, Data: bytes.Repeat([]byte{byte(i)}, int(i*i*10))}
 				sequences[group][i] = l.Append([]Record{record}, i%3 == 0, func(error) { completed = append(completed, group*recordCount+i) })
 			}
 		})

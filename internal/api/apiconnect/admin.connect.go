@@ -52,7 +52,8 @@ type AdminServiceClient interface {
 	// GetStatus needs no permission: it holds only names, positions and hashes.
 	GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error)
 	// CreateCheckpoint appends a checkpoint entry. Call the leader. It needs `configure` in the
-	// registry, or `configure` or `attest` in the shard.
+	// registry, or `configure` or `attest` in the shard. Any other key that may read the shard gets
+	// a checkpoint that follows every entry acknowledged before the call; it may be an existing one.
 	CreateCheckpoint(context.Context, *connect.Request[api.CreateCheckpointRequest]) (*connect.Response[api.CreateCheckpointResponse], error)
 	// Compact returns once this node holds no content that a tombstone at or before min_position
 	// erases. Call every replica. It needs `configure` in the registry, or `configure` or `erase` in
@@ -61,8 +62,9 @@ type AdminServiceClient interface {
 	// Recover confirms this node's disk as current for an unconfirmed replica whose peers cannot
 	// answer. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
-	// TransferLeadership returns once another replica leads. Call the leader. It needs `configure`
-	// in the registry.
+	// TransferLeadership returns once the chosen replica leads. Call any replica. The choice
+	// overrides the even spread of leaders until the registry changes or a replica restarts. It needs
+	// `configure` in the registry.
 	TransferLeadership(context.Context, *connect.Request[api.TransferLeadershipRequest]) (*connect.Response[api.TransferLeadershipResponse], error)
 }
 
@@ -150,7 +152,8 @@ type AdminServiceHandler interface {
 	// GetStatus needs no permission: it holds only names, positions and hashes.
 	GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error)
 	// CreateCheckpoint appends a checkpoint entry. Call the leader. It needs `configure` in the
-	// registry, or `configure` or `attest` in the shard.
+	// registry, or `configure` or `attest` in the shard. Any other key that may read the shard gets
+	// a checkpoint that follows every entry acknowledged before the call; it may be an existing one.
 	CreateCheckpoint(context.Context, *connect.Request[api.CreateCheckpointRequest]) (*connect.Response[api.CreateCheckpointResponse], error)
 	// Compact returns once this node holds no content that a tombstone at or before min_position
 	// erases. Call every replica. It needs `configure` in the registry, or `configure` or `erase` in
@@ -159,8 +162,9 @@ type AdminServiceHandler interface {
 	// Recover confirms this node's disk as current for an unconfirmed replica whose peers cannot
 	// answer. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
-	// TransferLeadership returns once another replica leads. Call the leader. It needs `configure`
-	// in the registry.
+	// TransferLeadership returns once the chosen replica leads. Call any replica. The choice
+	// overrides the even spread of leaders until the registry changes or a replica restarts. It needs
+	// `configure` in the registry.
 	TransferLeadership(context.Context, *connect.Request[api.TransferLeadershipRequest]) (*connect.Response[api.TransferLeadershipResponse], error)
 }
 

@@ -1,0 +1,15 @@
+package node
+
+import (
+	"os"
+	"strings"
+)
+
+// DefaultMarkerDirectory is the default of Config.MarkerDirectory.
+const DefaultMarkerDirectory = "/dev/shm"
+
+// readBootID returns a value that changes at every boot.
+func readBootID() (string, error) {
+	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(content)), err
+}

@@ -1,0 +1,227 @@
+// Package ingest is the path of an append from a client's request to a shard's replica and back:
+// admission, fair queueing between writers, batched signature checks and the results.
+package ingest
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const (
+	// entryOverheadBytes is charged for each entry's decoded form and bookkeeping.
+	entryOverheadBytes = 768
+	// maxBatchBytes is the soft limit of one batch of signature checks.
+	maxBatchBytes = 2 << 20
+	// turnBytes is the soft limit of what one writer adds to a batch before the next has its turn.
+	turnBytes = 128 << 10
+	// maxSubmittedBytes bounds what the replica holds. The replica is first in, first out, so any
+	// longer backlog waits here, where a quiet writer passes a flooding one.
+	maxSubmittedBytes = 16 << 20
+	// maxQueueDelay is how long an entry may wait for its turn before it is refused.
+	maxQueueDelay = time.Second
+	// overloadRetryDelay is the retry hint of an `overloaded` refusal.
+	overloadRetryDelay = 50 * time.Millisecond
+)
+
+// Shard is the replica that a Queue feeds. Its methods are called concurrently.
+type Shard interface {
+	// CheckAppend returns the reason for which the replica takes no appends now, or nil.
+	CheckAppend() *entry.Error
+	// Submit hands entries to the replica without blocking. Each tag must come back exactly once
+	// through Queue.Complete.
+	Submit(submissions []replica.Submission)
+	// ResolveDuplicate turns a rejection into the original receipt if the same entry was saved
+	// before. It fails if it cannot tell.
+	ResolveDuplicate(result replica.Result) (replica.Result, error)
+	// GetLeaderHint returns the replica's belief about the leader.
+	GetLeaderHint() *api.LeaderHint
+}
+
+// Statistics counts a queue's results by outcome. Overloaded refusals are part of RefusedCount.
+type Statistics struct {
+	SavedCount, RefusedCount, UnknownCount, OverloadedCount atomic.Uint64
+}
+
+// Queue holds the pending appends of one shard.
+type Queue struct {
+	// Statistics is updated as results are sent.
+	Statistics Statistics
+
+	name    entry.ShardName
+	shardID entry.Hash
+	shard   Shard
+	budget  *Budget
+	// observeLatency receives the time from the arrival to the result of one entry per response.
+	observeLatency func(time.Duration)
+	// pendingBytes is the shard's part of the budget, and submittedBytes the replica's part of that.
+	pendingBytes, submittedBytes atomic.Int64
+	hasWork                      wakeup.Signal
+
+	mutex sync.Mutex
+	// active lists the writers with waiting entries, the next to be served first.
+	active   []*writer
+	isClosed bool
+}
+
+// NewQueue returns the queue of a shard. Call Run to process it.
+func NewQueue(name entry.ShardName, shardID entry.Hash, shard Shard, budget *Budget, observeLatency func(time.Duration)) *Queue {
+	return &Queue{name: name, shardID: shardID, shard: shard, budget: budget, observeLatency: observeLatency, hasWork: wakeup.NewSignal()}
+}
+
+// Run checks and submits the waiting entries until ctx ends, and then refuses the rest. A batch is
+// whatever arrived during the previous one, so no timer delays a lone append.
+func (q *Queue) Run(ctx context.Context) {
+	var batch []*attempt
+	for {
+		select {
+		case <-q.hasWork:
+		case <-ctx.Done():
+			q.close()
+			return
+		}
+		for ctx.Err() == nil && q.submittedBytes.Load() < maxSubmittedBytes {
+			if batch = q.takeBatch(batch[:0]); len(batch) == 0 {
+				break
+			}
+			q.submitBatch(batch)
+			clear(batch)
+		}
+	}
+}
+
+func (q *Queue) close() {
+	q.mutex.Lock()
+	q.isClosed = true
+	q.mutex.Unlock()
+	for batch := q.takeBatch(nil); len(batch) > 0; batch = q.takeBatch(nil) {
+		refuseAll(batch, q.newClosedError())
+	}
+}
+
+func (q *Queue) newClosedError() *entry.Error {
+	return entry.Errorf(entry.CodeNotLeader, "this node stopped its replica of shard %s; send the entry to the leader", q.name)
+}
+
+func (q *Queue) newOverloadedError() *entry.Error {
+	err := entry.Errorf(entry.CodeOverloaded, "shard %s has more pending appends than it can take; retry after %s", q.name, overloadRetryDelay)
+	err.RetryAfter = overloadRetryDelay
+	return err
+}
+
+// enqueue adds attempts of one writer in order.
+func (q *Queue) enqueue(source *writer, attempts []*attempt) {
+	q.mutex.Lock()
+	if q.isClosed {
+		q.mutex.Unlock()
+		refuseAll(attempts, q.newClosedError())
+		return
+	}
+	if len(source.waiting) == 0 {
+		q.active = append(q.active, source)
+		source.waiting = attempts
+	} else {
+		source.waiting = append(source.waiting, attempts...)
+	}
+	q.mutex.Unlock()
+	q.hasWork.Notify()
+}
+
+// takeBatch appends waiting attempts to batch, round-robin over the writers.
+func (q *Queue) takeBatch(batch []*attempt) []*attempt {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for batchBytes := int64(0); len(q.active) > 0 && batchBytes < maxBatchBytes; {
+		source := q.active[0]
+		q.active[0], q.active = nil, q.active[1:]
+		count := 0
+		for limit := batchBytes + turnBytes; count < len(source.waiting) && batchBytes < limit; count++ {
+			batchBytes += source.waiting[count].chargedBytes
+		}
+		batch = append(batch, source.waiting[:count]...)
+		if source.waiting = source.waiting[count:]; len(source.waiting) > 0 {
+			q.active = append(q.active, source)
+		} else {
+			source.waiting = nil
+		}
+	}
+	return batch
+}
+
+// submitBatch checks the hashes and signatures of batch, and submits the entries that pass.
+func (q *Queue) submitBatch(batch []*attempt) {
+	if err := q.shard.CheckAppend(); err != nil {
+		refuseAll(batch, err)
+		return
+	}
+	var expired []*attempt
+	live, data, now := batch[:0], make([][]byte, 0, len(batch)), time.Now()
+	for _, pending := range batch {
+		if now.Sub(pending.arrivedAt) > maxQueueDelay {
+			expired = append(expired, pending)
+		} else {
+			live, data = append(live, pending), append(data, pending.data)
+		}
+	}
+	if len(expired) > 0 {
+		refuseAll(expired, q.newOverloadedError())
+	}
+
+	prepared := verifier.Prepare(q.shardID, data)
+	submissions := make([]replica.Submission, 0, len(live))
+	var invalid []*attempt
+	var submittedBytes int64
+	for i, pending := range live {
+		if err := prepared[i].CheckSubmission(); err != nil {
+			pending.outcome, pending.result.Err = api.Outcome_OUTCOME_REFUSED, err
+			invalid = append(invalid, pending)
+			continue
+		}
+		submissions = append(submissions, replica.Submission{Prepared: &prepared[i], Tag: pending})
+		submittedBytes += pending.chargedBytes
+	}
+	finishAttempts(invalid)
+	if len(submissions) > 0 {
+		q.submittedBytes.Add(submittedBytes)
+		q.shard.Submit(submissions)
+	}
+}
+
+// Complete delivers the verdicts and failures of submitted entries, and ignores any other tags.
+// It does not block.
+func (q *Queue) Complete(results []replica.Result, failures []replica.Failure) {
+	finished := make([]*attempt, 0, len(results)+len(failures))
+	for _, result := range results {
+		if pending, ok := result.Tag.(*attempt); ok {
+			pending.result, pending.outcome = result, api.Outcome_OUTCOME_SAVED
+			if result.Err != nil {
+				pending.outcome = outcomeRejected
+			}
+			finished = append(finished, pending)
+		}
+	}
+	for _, failure := range failures {
+		if pending, ok := failure.Tag.(*attempt); ok {
+			pending.result.Err, pending.outcome = failure.Err, api.Outcome_OUTCOME_REFUSED
+			if failure.WasProposed {
+				pending.outcome = api.Outcome_OUTCOME_UNKNOWN
+			}
+			finished = append(finished, pending)
+		}
+	}
+	var finishedBytes int64
+	for _, pending := range finished {
+		finishedBytes += pending.chargedBytes
+	}
+	if remaining := q.submittedBytes.Add(-finishedBytes); remaining+finishedBytes >= maxSubmittedBytes {
+		q.hasWork.Notify()
+	}
+	finishAttempts(finished)
+}

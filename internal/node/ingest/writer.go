@@ -1,0 +1,206 @@
+package ingest
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// maxWriterBytes is the pending size at which a stream's next request is left unread, so that
+	// TCP slows a fast writer down before the budget refuses it.
+	maxWriterBytes = 6 << 20
+	// outcomeRejected marks a rejection that may yet turn out to be a duplicate of a saved entry.
+	outcomeRejected = api.Outcome_OUTCOME_UNSPECIFIED
+)
+
+// attempt is one entry of one request.
+type attempt struct {
+	writer    *writer
+	id        uint64
+	data      []byte
+	arrivedAt time.Time
+	// chargedBytes is the attempt's part of the budget.
+	chargedBytes int64
+	outcome      api.Outcome
+	result       replica.Result
+}
+
+// writer is the unit of fairness: an append stream, or one Connect request.
+type writer struct {
+	queue *Queue
+	// deliver sends results to the client. Its calls do not overlap.
+	deliver func([]*api.AppendResult)
+	// waiting belongs to Queue.mutex.
+	waiting []*attempt
+
+	mutex sync.Mutex
+	// hasDelivered is signalled when pendingBytes falls.
+	hasDelivered sync.Cond
+	// pendingBytes counts the attempts whose results have not been delivered.
+	pendingBytes int64
+	finished     []*attempt
+	isDelivering bool
+}
+
+func newWriter(queue *Queue, deliver func([]*api.AppendResult)) *writer {
+	created := &writer{queue: queue, deliver: deliver}
+	created.hasDelivered.L = &created.mutex
+	return created
+}
+
+// waitUntilBelow blocks while the writer has more than maxBytes pending.
+func (w *writer) waitUntilBelow(maxBytes int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.pendingBytes > maxBytes {
+		w.hasDelivered.Wait()
+	}
+}
+
+// admit queues a prefix of the request's entries and refuses the rest.
+func (w *writer) admit(request *api.AppendRequest) {
+	queue, now := w.queue, time.Now()
+	slab, attempts := make([]attempt, len(request.Entries)), make([]*attempt, len(request.Entries))
+	var requestBytes int64
+	for i, data := range request.Entries {
+		slab[i] = attempt{writer: w, id: request.FirstId + uint64(i), data: data, arrivedAt: now, chargedBytes: int64(len(data)) + entryOverheadBytes}
+		attempts[i] = &slab[i]
+		requestBytes += slab[i].chargedBytes
+	}
+	w.mutex.Lock()
+	writerBytes := w.pendingBytes
+	w.pendingBytes += requestBytes
+	w.mutex.Unlock()
+
+	admittedCount, refusal := 0, queue.shard.CheckAppend()
+	if refusal == nil {
+		allowance := queue.budget.computeAllowance(queue.pendingBytes.Load(), writerBytes)
+		for ; admittedCount < len(attempts) && allowance > 0; admittedCount++ {
+			allowance -= attempts[admittedCount].chargedBytes
+		}
+	}
+	// Refused attempts are charged too, until their results are encoded.
+	queue.charge(requestBytes)
+	if admittedCount > 0 {
+		queue.enqueue(w, attempts[:admittedCount:admittedCount])
+	}
+	if admittedCount < len(attempts) {
+		if refusal == nil {
+			refusal = queue.newOverloadedError()
+		}
+		refuseAll(attempts[admittedCount:], refusal)
+	}
+}
+
+func (q *Queue) charge(byteCount int64) {
+	q.pendingBytes.Add(byteCount)
+	q.budget.usedBytes.Add(byteCount)
+}
+
+// refuseAll finishes attempts that were never proposed.
+func refuseAll(attempts []*attempt, reason *entry.Error) {
+	for _, refused := range attempts {
+		refused.outcome, refused.result.Err = api.Outcome_OUTCOME_REFUSED, reason
+	}
+	finishAttempts(attempts)
+}
+
+// finishAttempts hands attempts, which have their outcomes, to their writers.
+func finishAttempts(attempts []*attempt) {
+	for len(attempts) > 0 {
+		target, count := attempts[0].writer, 1
+		for count < len(attempts) && attempts[count].writer == target {
+			count++
+		}
+		target.mutex.Lock()
+		target.finished = append(target.finished, attempts[:count]...)
+		// A goroutine exists only while there are results, so an idle connection costs none, and a
+		// client that does not read blocks only its own.
+		if !target.isDelivering {
+			target.isDelivering = true
+			go target.deliverFinished()
+		}
+		target.mutex.Unlock()
+		attempts = attempts[count:]
+	}
+}
+
+func (w *writer) deliverFinished() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.finished) > 0 {
+		attempts := w.finished
+		w.finished = nil
+		w.mutex.Unlock()
+		results, byteCount := w.queue.buildResults(attempts)
+		w.queue.charge(-byteCount)
+		w.deliver(results)
+		w.mutex.Lock()
+		w.pendingBytes -= byteCount
+		w.hasDelivered.Signal()
+	}
+	w.isDelivering = false
+}
+
+// buildResults returns the wire form of finished attempts, and the bytes that they were charged.
+func (q *Queue) buildResults(attempts []*attempt) ([]*api.AppendResult, int64) {
+	slab, results := make([]api.AppendResult, len(attempts)), make([]*api.AppendResult, len(attempts))
+	var byteCount int64
+	var savedCount uint64
+	for i, finished := range attempts {
+		if finished.outcome == outcomeRejected {
+			q.resolveRejection(finished)
+		}
+		result := &slab[i]
+		results[i] = result
+		byteCount += finished.chargedBytes
+		result.Id, result.Outcome = finished.id, finished.outcome
+		if finished.outcome == api.Outcome_OUTCOME_SAVED {
+			result.Position, result.ChainHash = finished.result.Position, finished.result.ChainHash[:]
+			savedCount++
+		} else {
+			q.describeFailure(result, finished.result.Err)
+		}
+	}
+	if savedCount > 0 {
+		q.Statistics.SavedCount.Add(savedCount)
+		q.observeLatency(time.Since(attempts[0].arrivedAt))
+	}
+	return results, byteCount
+}
+
+// resolveRejection decides the outcome of an attempt that the verifier rejected. It may read from
+// disk, so it runs on the writer's goroutine and not on the shard's.
+func (q *Queue) resolveRejection(rejected *attempt) {
+	resolved, err := q.shard.ResolveDuplicate(rejected.result)
+	switch {
+	case err != nil:
+		rejected.outcome = api.Outcome_OUTCOME_UNKNOWN
+		rejected.result.Err = entry.Errorf(entry.CodeOutcomeUnknown,
+			"this replica of shard %s cannot tell whether the entry was saved before: %v; send it again", q.name, err)
+	case resolved.Err != nil:
+		rejected.outcome, rejected.result = api.Outcome_OUTCOME_REFUSED, resolved
+	default:
+		rejected.outcome, rejected.result = api.Outcome_OUTCOME_SAVED, resolved
+	}
+}
+
+func (q *Queue) describeFailure(result *api.AppendResult, err *entry.Error) {
+	result.Error = transport.EncodeError(err)
+	if result.Outcome == api.Outcome_OUTCOME_UNKNOWN {
+		q.Statistics.UnknownCount.Add(1)
+	} else {
+		q.Statistics.RefusedCount.Add(1)
+	}
+	switch err.Code {
+	case entry.CodeOverloaded:
+		q.Statistics.OverloadedCount.Add(1)
+	case entry.CodeNotLeader, entry.CodeNotReady, entry.CodeOutcomeUnknown:
+		result.Leader = q.shard.GetLeaderHint()
+	}
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+)
+
+// startMonitoring serves the metrics and the probes, if they have an address.
+func (n *Node) startMonitoring(ctx context.Context) error {
+	if n.config.MonitoringAddress == "" {
+		return nil
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.config.MonitoringAddress)
+	if err != nil {
+		return fmt.Errorf("monitoring_address: %w", err)
+	}
+	gatherer := prometheus.NewRegistry()
+	gatherer.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		n.metrics, n.metrics.appendLatency, n.metrics.appendStreams, n.metrics.droppedMessages)
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
+	mux.Handle("GET /livez", newProbeHandler(n.checkLiveness))
+	mux.Handle("GET /readyz", newProbeHandler(n.checkReadiness))
+	if n.config.EnableProfiling {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+	n.startTask(func(ctx context.Context) error {
+		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+		return server.Serve(listener)
+	})
+	return nil
+}
+
+func newProbeHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+// metrics holds the few metrics that are updated as things happen. It collects all others from the
+// node's state at each scrape, so they cost nothing on the append path.
+type metrics struct {
+	node            *Node
+	appendLatency   prometheus.Histogram
+	appendStreams   prometheus.Gauge
+	droppedMessages prometheus.Counter
+}
+
+func newMetrics(node *Node) *metrics {
+	return &metrics{
+		node: node,
+		appendLatency: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "chainlog_append_duration_seconds", Help: "Time from the arrival of an append to its receipt; one sample per response.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}),
+		appendStreams: prometheus.NewGauge(prometheus.GaugeOpts{Name: "chainlog_append_streams", Help: "Open append streams."}),
+		droppedMessages: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "chainlog_peer_dropped_messages_total", Help: "Peer messages dropped because a queue was full.",
+		}),
+	}
+}
+
+// Describe implements prometheus.Collector. The set of series changes with the shards, so it
+// describes none.
+func (*metrics) Describe(chan<- *prometheus.Desc) {}
+
+// sampler emits the samples of one scrape. labels alternate between names and values.
+type sampler chan<- prometheus.Metric
+
+func (s sampler) emit(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
+	var names, values []string
+	for i := 0; i < len(labels); i += 2 {
+		names, values = append(names, labels[i]), append(values, labels[i+1])
+	}
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("chainlog_"+name, help, names, nil), valueType, value, values...)
+}
+
+func (s sampler) emitGauge(name, help string, value float64, labels ...string) {
+	s.emit(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (s sampler) emitCounter(name, help string, value float64, labels ...string) {
+	s.emit(prometheus.CounterValue, name, help, value, labels)
+}
+
+func (s sampler) emitFlag(name, help string, isSet bool, labels ...string) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	s.emitGauge(name, help, value, labels...)
+}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(samples chan<- prometheus.Metric) {
+	n, out := m.node, sampler(samples)
+	version, log, tails := n.registry.GetVersion(), n.env.Log.GetStatus(), n.reads.GetStatistics()
+	out.emitFlag("node_ready", "Whether /readyz succeeds.", n.checkReadiness() == nil)
+	for code := range remedies {
+		out.emitFlag("node_problem", "Whether the node has the problem.", n.health.hasProblem(code), "code", code)
+	}
+	out.emitGauge("registry_position", "Last position of the node's copy of the registry.", float64(version.Size))
+	out.emitGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(n.credentials.certificate.Load().Leaf.NotAfter.Unix()))
+	out.emitGauge("append_pending_bytes", "Memory of the appends that have no result yet.", float64(n.env.Budget.GetUsedBytes()))
+	out.emitGauge("wal_bytes", "Size of the write-ahead log.", float64(log.Bytes))
+	out.emitGauge("wal_stall_seconds", "Age of the oldest write that waits for a sync.", log.StallDuration.Seconds())
+	out.emitCounter("wal_syncs_total", "Syncs of the write-ahead log.", float64(log.SyncCount))
+	out.emitCounter("wal_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", log.SyncDuration.Seconds())
+	out.emitGauge("tail_subscribers", "Open tail streams.", float64(tails.SubscriberCount))
+	out.emitCounter("tail_sent_bytes_total", "Bytes sent on tail streams.", float64(tails.SentBytes))
+	out.emitCounter("tail_redirects_total", "Subscribers redirected to relays.", float64(tails.RedirectCount))
+	out.emitCounter("snapshot_sent_bytes_total", "Bytes of snapshot chunks sent.", float64(n.snapshots.GetSentBytes()))
+	for number := range n.env.Network.ListPeers() {
+		if node, found := version.GetNode(number); found {
+			out.emitFlag("peer_up", "Whether traffic flows to and from the peer.", n.env.Monitor.GetPeer(number).IsAlive, "peer", node.Name)
+		}
+	}
+	for _, hosted := range n.listShards() {
+		collectShard(out, hosted, hosted.GetStatus(), n.config.Name)
+	}
+}
+
+func collectShard(out sampler, hosted *hostedShard, status *api.ShardStatus, nodeName string) {
+	name, isLeader := status.Shard, status.Leader == nodeName
+	out.emitFlag("shard_ready", "Whether the replica serves and knows a leader.", hosted.IsReady(), "shard", name)
+	out.emitFlag("shard_is_leader", "Whether the replica leads the shard.", isLeader, "shard", name)
+	out.emitFlag("shard_has_leader", "Whether the replica knows a leader.", status.Leader != "", "shard", name)
+	out.emitGauge("shard_term", "Raft term.", float64(status.Term), "shard", name)
+	out.emitGauge("shard_position", "Last applied position.", float64(status.Position), "shard", name)
+	out.emitGauge("shard_head_position", "Size of the newest majority-signed head.", float64(status.HeadPosition), "shard", name)
+	out.emitGauge("shard_first_position", "First stored position; above 1 during a backfill.", float64(status.FirstPosition), "shard", name)
+	out.emitGauge("shard_compacted_position", "Position up to which tombstones are compacted.", float64(status.CompactedPosition), "shard", name)
+	out.emitGauge("shard_erasure_backlog_targets", "Tombstone targets that await compaction.", float64(hosted.GetStore().GetErasureBacklog().TargetCount), "shard", name)
+	for _, problem := range status.Problems {
+		out.emitFlag("shard_problem", "A problem of the replica; `chainlog status` describes it.", true, "shard", name, "code", problem.Code)
+	}
+	if isLeader {
+		for _, member := range status.Replicas {
+			out.emitGauge("shard_replica_lag", "Positions by which a replica trails the leader.", float64(member.Lag), "shard", name, "replica", member.Name)
+		}
+	}
+	counts := &hosted.GetQueue().Statistics
+	for outcome, count := range map[string]uint64{"saved": counts.SavedCount.Load(), "refused": counts.RefusedCount.Load(), "unknown": counts.UnknownCount.Load()} {
+		out.emitCounter("appends_total", "Results of append attempts.", float64(count), "shard", name, "outcome", outcome)
+	}
+	out.emitCounter("appends_overloaded_total", "Append attempts refused as overloaded.", float64(counts.OverloadedCount.Load()), "shard", name)
+}

@@ -1,0 +1,113 @@
+package peer
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// maxGroupBytes bounds what one group may queue for one peer. It exceeds the bytes that Raft
+	// keeps in flight, so a healthy link drops nothing.
+	maxGroupBytes = 48 << 20
+	// maxQueueBytes bounds all groups together. Past it, only a group with an empty queue may add
+	// a message, so that busy groups cannot exclude a quiet one.
+	maxQueueBytes = 128 << 20
+	// maxWriteBytes is the soft limit of one write to the connection.
+	maxWriteBytes = 256 << 10
+	// groupBytes is the size of the group number that starts each frame's payload.
+	groupBytes = 8
+)
+
+// Message is one frame for a peer. Its payload is the concatenation of Parts, which must not
+// change after Send.
+type Message struct {
+	Type  transport.FrameType
+	Group uint64
+	Parts [][]byte
+}
+
+func (m Message) countBytes() int {
+	byteCount := transport.FrameHeaderBytes + groupBytes
+	for _, part := range m.Parts {
+		byteCount += len(part)
+	}
+	return byteCount
+}
+
+func (m Message) appendFrame(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint64(transport.BeginFrame(buffer, m.Type), m.Group)
+	for _, part := range m.Parts {
+		buffer = append(buffer, part...)
+	}
+	return transport.EndFrame(buffer, start)
+}
+
+// groupQueue holds one group's messages in order.
+type groupQueue struct {
+	messages  []Message
+	byteCount int
+}
+
+// sendQueue holds the messages for one connection, and serves the groups round-robin.
+type sendQueue struct {
+	// hasMessages is signalled by every add.
+	hasMessages wakeup.Signal
+
+	mutex  sync.Mutex
+	groups map[uint64]*groupQueue
+	// active lists the groups that have messages, the next to be served first.
+	active    []*groupQueue
+	byteCount int
+}
+
+func newSendQueue() *sendQueue {
+	return &sendQueue{hasMessages: wakeup.NewSignal(), groups: map[uint64]*groupQueue{}}
+}
+
+// add queues message, or returns false if a limit is reached.
+func (q *sendQueue) add(message Message) bool {
+	byteCount := message.countBytes()
+	q.mutex.Lock()
+	group := q.groups[message.Group]
+	if group == nil {
+		group = &groupQueue{}
+		q.groups[message.Group] = group
+	}
+	if len(group.messages) == 0 {
+		q.active = append(q.active, group)
+	} else if group.byteCount+byteCount > maxGroupBytes || q.byteCount+byteCount > maxQueueBytes {
+		q.mutex.Unlock()
+		return false
+	}
+	group.messages = append(group.messages, message)
+	group.byteCount += byteCount
+	q.byteCount += byteCount
+	q.mutex.Unlock()
+	q.hasMessages.Notify()
+	return true
+}
+
+// take appends to messages one message of each group in turn, up to maxWriteBytes.
+func (q *sendQueue) take(messages []Message) []Message {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for takenBytes := 0; len(q.active) > 0 && takenBytes < maxWriteBytes; {
+		group := q.active[0]
+		q.active = q.active[1:]
+		message := group.messages[0]
+		group.messages[0] = Message{}
+		if group.messages = group.messages[1:]; len(group.messages) > 0 {
+			q.active = append(q.active, group)
+		}
+		byteCount := message.countBytes()
+		group.byteCount -= byteCount
+		q.byteCount -= byteCount
+		takenBytes += byteCount
+		messages = append(messages, message)
+	}
+	return messages
+}

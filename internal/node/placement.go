@@ -1,0 +1,289 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/node/peer"
+	"github.com/ridgeway-exchange/chainlog/internal/node/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/readservice"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+// recheckInterval is how often the node tries again to open a replica for which the disk had no
+// space, and asks whether a replaced replica may be deleted. It also bounds each such question.
+const recheckInterval = 500 * time.Millisecond
+
+// registryFollower makes the node's replicas and peers match the registry.
+type registryFollower struct {
+	*Node
+	// served is the copy of the registry in the read service.
+	served  *readservice.Shard
+	version *registrycopy.Version
+	// isIncomplete is set while a replica that should run is not open.
+	isIncomplete bool
+}
+
+func (n *Node) newRegistryFollower() *registryFollower {
+	return &registryFollower{Node: n, served: n.reads.AddShard(n.registry.GetVersion().GetName(), n.registry.GetStore(), (*registryReplica)(n))}
+}
+
+func (f *registryFollower) run(ctx context.Context) error {
+	for {
+		var err error
+		var recheck <-chan time.Time
+		retired := f.listRetiredShards()
+		if f.isIncomplete || len(retired) > 0 {
+			recheck = time.After(recheckInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-f.version.Replaced:
+		case <-f.salvageRequests:
+			err = f.salvageShards()
+		case <-recheck:
+			err = f.removeReplacedShards(ctx, retired)
+		}
+		if err == nil {
+			err = f.applyVersion()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// salvageShards empties the replicas whose stores are beyond repair. applyVersion opens them again.
+func (f *registryFollower) salvageShards() error {
+	for _, hosted := range f.listShards() {
+		if hosted.NeedsSalvage() {
+			f.logger.Warn("storage is beyond repair; the replica will rejoin from its peers", "shard", hosted.GetName())
+			f.updateShards(nil, []*hostedShard{hosted})
+			f.isIncomplete = true
+			if err := errors.Join(f.stopShard(hosted), hosted.Salvage()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// applyVersion applies the latest version of the registry. Clients see it only after its replicas run.
+func (f *registryFollower) applyVersion() error {
+	previous := f.version
+	f.version = f.registry.GetVersion()
+	hasChanged := previous == nil || previous.GetPosition() != f.version.GetPosition()
+	if hasChanged {
+		f.credentials.setAuthorities(f.version.State)
+		f.env.Network.SetPeers(listPeers(f.version.State, f.env.Self), f.credentials.authorities.Load())
+		f.updateLeadershipPreference()
+	}
+	if hasChanged || f.isIncomplete {
+		if err := f.placeShards(); err != nil {
+			return err
+		}
+	}
+	if f.version != previous && f.version.Size > 0 {
+		f.served.PublishHead(f.version.Size, f.version.Note)
+	}
+	return nil
+}
+
+// listPeers returns the nodes that hold or held a shard of node self. The relation is symmetric,
+// and includes a replaced replica that still serves a backfill.
+func listPeers(state *registry.State, self uint16) []peer.Node {
+	isPeer := map[uint16]bool{}
+	for _, definition := range state.ListShards() {
+		var numbers []uint16
+		for _, set := range definition.ReplicaSets {
+			numbers = append(numbers, set.Nodes...)
+		}
+		if slices.Contains(numbers, self) {
+			for _, number := range numbers {
+				isPeer[number] = number != self
+			}
+		}
+	}
+	var peers []peer.Node
+	for _, node := range state.ListNodes() {
+		if isPeer[node.Number] {
+			peers = append(peers, peer.Node{Number: node.Number, Name: node.Name, Address: node.Address, PublicKey: node.PublicKey})
+		}
+	}
+	return peers
+}
+
+// computePlacements returns the placement of each of version.Creations. Every node computes the same.
+func computePlacements(version *registrycopy.Version) []replica.Placement {
+	placements := make([]replica.Placement, len(version.Creations))
+	candidates := make([][]replica.NodeID, len(version.Creations))
+	for i, creation := range version.Creations {
+		definition, _ := version.GetShard(creation.Name)
+		for _, set := range definition.ReplicaSets {
+			placements[i].Sets = append(placements[i].Sets, replica.ReplicaSet{
+				Number: uint64(set.Index) + 1, Nodes: set.Nodes, StartPosition: set.StartPosition, EndPosition: set.EndPosition,
+			})
+		}
+		// A set that was ended before its predecessor is a change that the operator withdrew.
+		for sets := &placements[i].Sets; (*sets)[len(*sets)-1].EndPosition != 0; {
+			*sets = (*sets)[:len(*sets)-1]
+		}
+		for _, number := range placements[i].Sets[len(placements[i].Sets)-1].Nodes {
+			if node, _ := version.GetNode(number); !node.Draining {
+				candidates[i] = append(candidates[i], number)
+			}
+		}
+	}
+	for i, leader := range replica.AssignLeaders(candidates) {
+		placements[i].PreferredLeader = leader
+	}
+	return placements
+}
+
+// placeShards updates the running replicas, and opens those that the registry assigns to this
+// node or that its disk still holds.
+func (f *registryFollower) placeShards() error {
+	stored, err := f.env.Store.ListShards()
+	if err != nil {
+		return err
+	}
+	var openers errgroup.Group
+	openers.SetLimit(4 * runtime.GOMAXPROCS(0))
+	opened := make([]*hostedShard, len(f.version.Creations))
+	for i, placement := range computePlacements(f.version) {
+		creation := f.version.Creations[i]
+		definition, _ := f.version.GetShard(creation.Name)
+		if hosted := f.shards.Load().byName[creation.Name]; hosted != nil {
+			f.placementMutex.Lock()
+			hosted.placement = placement
+			hosted.SetPlacement(placement)
+			f.placementMutex.Unlock()
+		} else if definition.HasReplicaOn(f.env.Self) || slices.Contains(stored, creation.Name) || f.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
+			openers.Go(func() (err error) {
+				opened[i], err = f.openShard(definition, placement, f.env.Log.GetIdentity().CreatedAt < creation.Timestamp && len(definition.ReplicaSets) == 1)
+				return err
+			})
+		}
+	}
+	err = openers.Wait()
+	if opened = slices.DeleteFunc(opened, func(hosted *hostedShard) bool { return hosted == nil }); len(opened) > 0 {
+		f.updateShards(opened, nil)
+		for _, hosted := range opened {
+			f.startShard(hosted)
+		}
+		// The peers' messages for these shards were dropped until now.
+		for number := range f.env.Network.ListPeers() {
+			f.requestResend(number)
+		}
+	}
+	if f.isIncomplete = errors.Is(err, storage.ErrNoSpace); f.isIncomplete {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) openShard(definition registry.Shard, placement replica.Placement, isNew bool) (*hostedShard, error) {
+	opened, err := shard.Open(&n.env, definition, placement, isNew)
+	if err != nil {
+		return nil, err
+	}
+	hosted := &hostedShard{Shard: opened, placement: placement}
+	if !definition.Name.IsRegistry() {
+		hosted.reads = n.reads.AddShard(definition.Name, opened.GetStore(), opened)
+	}
+	return hosted, nil
+}
+
+// preferLeader overrides a shard's preferred leader until the registry changes.
+func (n *Node) preferLeader(hosted *hostedShard, leader replica.NodeID) {
+	n.placementMutex.Lock()
+	defer n.placementMutex.Unlock()
+	hosted.placement.PreferredLeader = leader
+	hosted.SetPlacement(hosted.placement)
+}
+
+// listRetiredShards returns the running replicas that are in no open replica set.
+func (f *registryFollower) listRetiredShards() []*hostedShard {
+	return slices.DeleteFunc(f.listShards(), func(hosted *hostedShard) bool {
+		definition, _ := f.version.GetShard(hosted.GetName())
+		return definition.HasReplicaOn(f.env.Self)
+	})
+}
+
+// removeReplacedShards deletes each retired replica whose records all its successors hold. Until
+// then it may have the only copy of the history that they backfill.
+func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*hostedShard) error {
+	statuses := map[uint16]*api.GetStatusResponse{}
+	for _, hosted := range retired {
+		isIncomplete := func(node entry.Node) bool {
+			if _, isAsked := statuses[node.Number]; !isAsked {
+				statuses[node.Number] = f.fetchStatus(ctx, node)
+			}
+			return !slices.ContainsFunc(statuses[node.Number].GetShards(), func(status *api.ShardStatus) bool {
+				return status.Shard == string(hosted.GetName()) && status.FirstPosition == 1 && status.HeadPosition >= max(1, hosted.GetApplied().Position)
+			})
+		}
+		if slices.ContainsFunc(f.version.ListReplicaNodes(hosted.GetName()), isIncomplete) {
+			continue
+		}
+		f.logger.Info("deleting a replica that has been replaced", "shard", hosted.GetName())
+		f.updateShards(nil, []*hostedShard{hosted})
+		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Remove()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchStatus returns another node's status, or nil if it does not answer.
+func (n *Node) fetchStatus(ctx context.Context, node entry.Node) *api.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, recheckInterval)
+	defer cancel()
+	target := getTarget(node)
+	client := apiconnect.NewAdminServiceClient(n.credentials.getHTTPClient(target, false), target.GetURL(), transport.ClientOptions)
+	response, err := client.GetStatus(ctx, connect.NewRequest(&api.GetStatusRequest{}))
+	if err != nil {
+		return nil
+	}
+	return response.Msg
+}
+
+// runRegistryCopying extends the copy of the registry from the node's own replica, which is faster
+// than from another node, and is the only source of a country with one node.
+func (n *Node) runRegistryCopying(ctx context.Context) error {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.hasRegistryHead:
+		case <-retry:
+		}
+		retry = nil
+		if hosted := n.findRegistryReplica(); hosted != nil {
+			size, note := hosted.GetHead()
+			err := n.registry.ExtendFrom(hosted.GetStore(), size, note)
+			if errors.Is(err, storage.ErrFailed) {
+				return err
+			}
+			if err != nil {
+				hosted.ReportError(err)
+				retry = time.After(recheckInterval)
+			}
+		}
+	}
+}

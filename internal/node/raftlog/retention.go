@@ -1,0 +1,120 @@
+package raftlog
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// retentionInterval is the time between two checks for files to drop.
+	retentionInterval = 500 * time.Millisecond
+	// retainedBytes is the size below which the log is left alone.
+	retainedBytes = 64 << 20
+	// maxPinnedRatio limits write amplification: a group is asked to rewrite its records only when
+	// they keep this many times their own size alive.
+	maxPinnedRatio = 4
+	// releasePollInterval is how often Erase checks whether the groups have released their records.
+	releasePollInterval = 20 * time.Millisecond
+)
+
+// Run drops the files that no group needs, until ctx ends.
+func (l *Log) Run(ctx context.Context) {
+	ticker := time.NewTicker(retentionInterval)
+	defer ticker.Stop()
+	var droppedBefore uint64
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		status := l.wal.GetStatus()
+		if status.Bytes <= retainedBytes {
+			continue
+		}
+		oldest := status.LastSequence + 1
+		for _, group := range l.listGroups() {
+			oldest = min(oldest, group.checkRetention(oldest))
+		}
+		if oldest > droppedBefore {
+			droppedBefore = oldest
+			// A failure is fatal to the log, which reports it through wal.Options.OnFailure.
+			_ = l.truncate(ctx, oldest, l.wal.Drop)
+		}
+	}
+}
+
+// Erase returns once no file holds a byte of any record that was appended before the call. The
+// groups rewrite what they still need, so content is gone only if its replica has stored it.
+func (l *Log) Erase(ctx context.Context) error {
+	boundary := l.wal.Rotate()
+	for _, group := range l.listGroups() {
+		group.releaseBefore(boundary)
+	}
+	ticker := time.NewTicker(releasePollInterval)
+	defer ticker.Stop()
+	for slices.ContainsFunc(l.listGroups(), func(group *Group) bool { return group.needsBefore(boundary) }) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+	}
+	return l.truncate(ctx, boundary, l.wal.Erase)
+}
+
+// truncate restates the identity, and then discards the records before a sequence number.
+func (l *Log) truncate(ctx context.Context, beforeSequence uint64, discard func(uint64, func(error))) error {
+	appendIdentity(l.wal, l.identity)
+	result := make(chan error, 1)
+	discard(beforeSequence, func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *Log) listGroups() []*Group {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Values(l.groups))
+}
+
+// checkRetention returns the group's oldest needed sequence number, or fallback if it needs none.
+// It asks a group that has stopped releasing records to do so, if that frees enough.
+func (g *Group) checkRetention(fallback uint64) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.spans) == 0 {
+		return fallback
+	}
+	var neededBytes int64
+	for _, needed := range g.spans {
+		neededBytes += needed.byteCount
+	}
+	pinnedBytes := g.log.appendedBytes.Load() - g.spans[0].offset
+	if g.idleCheckCount++; g.idleCheckCount > 1 && g.requestRelease != nil && pinnedBytes > retainedBytes+maxPinnedRatio*neededBytes {
+		g.requestRelease()
+	}
+	return g.spans[0].firstSequence
+}
+
+func (g *Group) needsBefore(sequence uint64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.spans) > 0 && g.spans[0].firstSequence < sequence
+}
+
+func (g *Group) releaseBefore(sequence uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.requestRelease == nil {
+		g.isReleaseRequested = true
+	} else if len(g.spans) > 0 && g.spans[0].firstSequence < sequence {
+		g.requestRelease()
+	}
+}

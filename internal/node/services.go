@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/node/ingest"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// maxLeaderWait bounds GetLeaderRequest.WaitMs.
+	maxLeaderWait = time.Minute
+	// fetchPageBytes is the soft limit of a FetchRecords response.
+	fetchPageBytes = 4 << 20
+)
+
+// respond wraps the result of a call for Connect.
+func respond[T any](message *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(message), nil
+}
+
+// appendService is a Node as an apiconnect.AppendServiceHandler.
+type appendService Node
+
+func (n *Node) serveAppendStream(_ context.Context, conn *transport.Conn) error {
+	n.metrics.appendStreams.Inc()
+	defer n.metrics.appendStreams.Dec()
+	return ingest.ServeStream(conn, func(name string) (*ingest.Queue, error) {
+		hosted, err := n.findShard(name)
+		if err != nil {
+			return nil, err
+		}
+		return hosted.GetQueue(), nil
+	})
+}
+
+// Append implements apiconnect.AppendServiceHandler.
+func (s *appendService) Append(ctx context.Context, request *connect.Request[api.AppendRequest]) (*connect.Response[api.AppendResponse], error) {
+	hosted, err := (*Node)(s).findShard(request.Msg.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return respond(hosted.GetQueue().Append(ctx, request.Msg))
+}
+
+// GetLeader implements apiconnect.AppendServiceHandler.
+func (s *appendService) GetLeader(ctx context.Context, request *connect.Request[api.GetLeaderRequest]) (*connect.Response[api.GetLeaderResponse], error) {
+	hosted, err := (*Node)(s).findShard(request.Msg.Shard)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(request.Msg.WaitMs)*time.Millisecond, maxLeaderWait))
+	defer cancel()
+	return respond(&api.GetLeaderResponse{Leader: hosted.WaitForLeader(ctx, request.Msg.AfterTerm)}, nil)
+}
+
+// GetWriterState implements apiconnect.AppendServiceHandler.
+func (s *appendService) GetWriterState(ctx context.Context, request *connect.Request[api.GetWriterStateRequest]) (*connect.Response[api.GetWriterStateResponse], error) {
+	hosted, err := (*Node)(s).findShard(request.Msg.Shard)
+	if err != nil {
+		return nil, err
+	}
+	caller := transport.GetPeer(ctx)
+	key := caller.PublicKey
+	switch len(request.Msg.PublicKey) {
+	case 0:
+		if key == (entry.PublicKey{}) {
+			return nil, entry.Errorf(entry.CodeUnauthenticated, "without public_key, the call needs a TLS client certificate with an Ed25519 key")
+		}
+	case len(key):
+		key = entry.PublicKey(request.Msg.PublicKey)
+	default:
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "public_key has %d bytes, expected %d", len(request.Msg.PublicKey), len(key))
+	}
+	return respond(hosted.GetWriterState(ctx, caller, key))
+}
+
+// peerService is a Node as an apiconnect.PeerServiceHandler. It answers even for a replica that
+// serves no client, because the caller verifies what it gets against a chain hash that it trusts.
+type peerService Node
+
+// findRange returns the replica for a node's request, and the end of the applied part of its range.
+func (s *peerService) findRange(ctx context.Context, name string, from, to uint64) (*hostedShard, uint64, error) {
+	if err := (*Node)(s).authenticateNode(transport.GetPeer(ctx)); err != nil {
+		return nil, 0, err
+	}
+	hosted, err := (*Node)(s).findShard(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	first, last := hosted.GetStore().GetFirstPosition(), hosted.GetApplied().Position
+	if to = min(to, last); from > to || to < first {
+		return nil, 0, entry.Errorf(entry.CodeRangeUnavailable, "this replica of shard %s holds positions %d to %d, not %d", hosted.GetName(), first, last, from)
+	}
+	return hosted, to, nil
+}
+
+// FetchRecords implements apiconnect.PeerServiceHandler.
+func (s *peerService) FetchRecords(ctx context.Context, request *connect.Request[api.FetchRecordsRequest]) (*connect.Response[api.FetchRecordsResponse], error) {
+	hosted, to, err := s.findRange(ctx, request.Msg.Shard, request.Msg.FromPosition, request.Msg.ToPosition)
+	if err != nil {
+		return nil, err
+	}
+	var response api.FetchRecordsResponse
+	err = s.reads.RunBulk(ctx, func() (_ int, err error) {
+		response.Records, _, err = hosted.GetStore().ReadRecords(request.Msg.FromPosition, to, fetchPageBytes)
+		return len(response.Records), err
+	})
+	hosted.ReportError(err)
+	return respond(&response, err)
+}
+
+// FetchCheckpoint implements apiconnect.PeerServiceHandler.
+func (s *peerService) FetchCheckpoint(ctx context.Context, request *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error) {
+	hosted, to, err := s.findRange(ctx, request.Msg.Shard, request.Msg.FromPosition, request.Msg.ToPosition)
+	if err != nil {
+		return nil, err
+	}
+	var response api.FetchCheckpointResponse
+	position, err := hosted.GetStore().FindCheckpoint(to)
+	if err == nil && position != 0 && position >= request.Msg.FromPosition {
+		response.State, err = hosted.GetStore().GetCheckpoint(position)
+	}
+	hosted.ReportError(err)
+	return respond(&response, err)
+}

@@ -1,0 +1,232 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+)
+
+// The values of api.ReplicaStatus.State beside those of replica.State.
+const (
+	stateLeader      = "leader"
+	stateFollower    = "follower"
+	stateCandidate   = "candidate"
+	stateLearner     = "learner"
+	stateCatchingUp  = "catching_up"
+	stateUnreachable = "unreachable"
+)
+
+// The codes of the problems that background tasks record.
+const (
+	problemSyncFailed       = "sync_failed"
+	problemCatchUpFailed    = "catch_up_failed"
+	problemCompactionFailed = "compaction_failed"
+	problemBackfillFailed   = "backfill_failed"
+	problemCorruptData      = "corrupt_data"
+)
+
+// remedies holds the advice for each problem that a background task records.
+var remedies = map[string]string{
+	problemSyncFailed:       "free disk space on this node; the replica retries by itself",
+	problemCatchUpFailed:    "check that the shard's other replicas are running and reachable; the replica retries by itself",
+	problemCompactionFailed: "free disk space on this node, then run `chainlog compact`",
+	problemBackfillFailed:   "keep the replica that this one replaces running; the replica retries by itself",
+	problemCorruptData:      "start the shard's other replicas so that this one can repair itself, and check this node's disk",
+}
+
+// status is an immutable replica.Status.
+type status struct {
+	replica.Status
+	// replaced is closed when a newer status is published.
+	replaced chan struct{}
+}
+
+// publishStatus runs on the raft goroutine.
+func (s *Shard) publishStatus() {
+	current := &status{Status: s.replica.GetStatus(), replaced: make(chan struct{})}
+	previous := s.status.Swap(current)
+	close(previous.replaced)
+	if current.ActiveSet != previous.ActiveSet {
+		s.heads.calls.post(s.updateHeadPlacement)
+	}
+	if current.Leader != previous.Leader && current.Leader != 0 {
+		s.logger.Info("new leader", "leader", s.getNodeName(current.Leader), "term", current.Term)
+	}
+}
+
+// waitForStatus returns the first status that satisfies condition, or the latest one and false.
+func (s *Shard) waitForStatus(ctx context.Context, condition func(*status) bool) (*status, bool) {
+	for {
+		current := s.status.Load()
+		if condition(current) {
+			return current, true
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return current, false
+		case <-s.ctx.Done():
+			return current, false
+		}
+	}
+}
+
+// WaitForLeader returns the leader once one of a term above afterTerm is known, or the present
+// belief when ctx ends.
+func (s *Shard) WaitForLeader(ctx context.Context, afterTerm uint64) *api.LeaderHint {
+	current, _ := s.waitForStatus(ctx, func(current *status) bool { return current.Leader != 0 && current.Term > afterTerm })
+	return s.buildLeaderHint(current)
+}
+
+// WaitUntilLedBy reports whether node leads the shard before ctx ends.
+func (s *Shard) WaitUntilLedBy(ctx context.Context, node replica.NodeID) bool {
+	_, isLed := s.waitForStatus(ctx, func(current *status) bool { return current.Leader == node })
+	return isLed
+}
+
+// WaitUntilHandedOver returns once this replica does not lead, no live voter could take over, or ctx ends.
+func (s *Shard) WaitUntilHandedOver(ctx context.Context) {
+	canTakeOver := func(node replica.NodeID) bool {
+		state := s.env.Monitor.GetPeer(node)
+		return state.IsAlive && !state.DeclinesLeadership
+	}
+	if current := s.status.Load(); current.IsLeader && slices.ContainsFunc(current.Voters, canTakeOver) {
+		// The successor needs this replica's vote if the third replica is down.
+		s.waitForStatus(ctx, func(current *status) bool { return !current.IsLeader && current.Leader != 0 })
+	}
+}
+
+func (s *Shard) buildLeaderHint(current *status) *api.LeaderHint {
+	node, _ := s.env.GetRegistry().GetNode(current.Leader)
+	return &api.LeaderHint{Node: node.Name, Address: node.Address, Term: current.Term}
+}
+
+func (s *Shard) getNodeName(number replica.NodeID) string {
+	if node, found := s.env.GetRegistry().GetNode(number); found {
+		return node.Name
+	}
+	return fmt.Sprintf("#%d", number)
+}
+
+// IsReady reports whether the replica serves reads and knows a leader.
+func (s *Shard) IsReady() bool {
+	current := s.status.Load()
+	headSize, _ := s.GetHead()
+	return current.CanServe && current.Leader != 0 && headSize > 0 && !s.isCatchingUp.Load() && !s.mayHaveMissedErasure()
+}
+
+// recordProblem keeps err for GetStatus, or clears the problem if err is nil.
+func (s *Shard) recordProblem(code string, err error) {
+	if err == nil {
+		s.problems.Delete(code)
+	} else if s.ctx.Err() == nil {
+		if _, isKnown := s.problems.Swap(code, err.Error()); !isKnown {
+			s.logger.Warn("background task failed", "problem", code, "error", err)
+		}
+	}
+}
+
+// GetStatus describes the replica and what it knows of the others. It never waits for the disk.
+func (s *Shard) GetStatus() *api.ShardStatus {
+	// The replica's description of a problem holds positions and timers, so it is refreshed.
+	current, refreshed := s.status.Load().Status, make(chan replica.Status, 1)
+	if s.raftCalls.post(func() { refreshed <- s.replica.GetStatus() }) {
+		current = <-refreshed
+	}
+	headSize, _ := s.GetHead()
+	applied := s.applied.Load()
+	result := &api.ShardStatus{
+		Shard: string(s.name), Term: current.Term, Position: applied.Position, ChainHash: applied.ChainHash[:], HeadPosition: headSize,
+		State: s.describeOwnState(current), ActiveSetIndex: uint32(current.ActiveSet - 1),
+		CompactedPosition: s.store.GetCompactedPosition(), FirstPosition: s.store.GetFirstPosition(),
+		Problems: s.listProblems(current),
+	}
+	if current.Leader != 0 {
+		result.Leader = s.getNodeName(current.Leader)
+	}
+	for _, node := range s.env.GetRegistry().ListReplicaNodes(s.name) {
+		member := &api.ReplicaStatus{Name: node.Name, State: result.State}
+		if node.Number != s.env.Self {
+			member.State = s.describePeerState(current, node.Number)
+			member.Lag = applied.Position - min(applied.Position, s.heads.collector.GetSignedSize(node.Number))
+		}
+		result.Replicas = append(result.Replicas, member)
+	}
+	return result
+}
+
+func (s *Shard) describeOwnState(current replica.Status) string {
+	switch {
+	case current.State == replica.StateUnconfirmed:
+		return current.State.String()
+	case s.isCatchingUp.Load():
+		return stateCatchingUp
+	case slices.Contains(current.Learners, s.env.Self) && current.State == replica.StateStale:
+		return stateLearner
+	case current.State == replica.StateStale:
+		return current.State.String()
+	case current.IsLeader:
+		return stateLeader
+	case current.Leader == 0:
+		return stateCandidate
+	case !current.CanServe:
+		return stateCatchingUp
+	}
+	return stateFollower
+}
+
+func (s *Shard) describePeerState(current replica.Status, node replica.NodeID) string {
+	switch {
+	case !s.env.Monitor.GetPeer(node).IsAlive:
+		return stateUnreachable
+	case node == current.Leader:
+		return stateLeader
+	case slices.Contains(current.Learners, node):
+		return stateLearner
+	case slices.Contains(current.Voters, node):
+		return stateFollower
+	}
+	return replica.StateStale.String()
+}
+
+func (s *Shard) listProblems(current replica.Status) []*api.Problem {
+	var problems []*api.Problem
+	if current.Problem != "" {
+		problem := &api.Problem{Code: "not_ready", Message: current.Problem}
+		switch {
+		case current.NeedsRecover:
+			problem.Code, problem.Remedy = "needs_recover", fmt.Sprintf("run `chainlog recover %s`", s.name)
+		case current.State == replica.StateUnconfirmed:
+			problem.Code = "unconfirmed"
+			problem.Remedy = fmt.Sprintf("start nodes %v; if one is gone for good, run `chainlog recover %s`", s.listNodeNames(current.WaitingFor), s.name)
+		case current.Leader == 0 || current.IsLeader:
+			problem.Code, problem.Remedy = "no_quorum", fmt.Sprintf("start or reconnect a majority of nodes %v", s.listNodeNames(current.Voters))
+		}
+		problems = append(problems, problem)
+	}
+	if s.mayHaveMissedErasure() {
+		problems = append(problems, &api.Problem{
+			Code:    "erasure_overdue",
+			Message: fmt.Sprintf("no majority was reached within the erasure deadline of %s, so this replica serves no records", s.env.ErasureDeadline),
+			Remedy:  "start or reconnect a majority of the shard's replicas",
+		})
+	}
+	for _, code := range slices.Sorted(maps.Keys(remedies)) {
+		if message, found := s.problems.Load(code); found {
+			problems = append(problems, &api.Problem{Code: code, Message: message.(string), Remedy: remedies[code]})
+		}
+	}
+	return problems
+}
+
+func (s *Shard) listNodeNames(numbers []replica.NodeID) []string {
+	names := make([]string, len(numbers))
+	for i, number := range numbers {
+		names[i] = s.getNodeName(number)
+	}
+	return names
+}

@@ -1,0 +1,158 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/readservice"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+// hostedShard is a replica on this node.
+type hostedShard struct {
+	*shard.Shard
+	// reads serves its records. It is nil for the registry, which is served from the copy.
+	reads *readservice.Shard
+	// placement belongs to Node.placementMutex.
+	placement replica.Placement
+}
+
+// shardSet is the node's replicas at one moment.
+type shardSet struct {
+	byName  map[entry.ShardName]*hostedShard
+	byGroup map[uint64]*hostedShard
+}
+
+// updateShards replaces the set of replicas by one with added and without removed.
+func (n *Node) updateShards(added, removed []*hostedShard) {
+	next := &shardSet{byName: map[entry.ShardName]*hostedShard{}, byGroup: map[uint64]*hostedShard{}}
+	for _, hosted := range slices.AppendSeq(slices.Clone(added), maps.Values(n.shards.Load().byName)) {
+		if !slices.Contains(removed, hosted) {
+			next.byName[hosted.GetName()], next.byGroup[hosted.GetGroup()] = hosted, hosted
+		}
+	}
+	n.shards.Store(next)
+}
+
+// listShards returns the node's replicas in the order of their names.
+func (n *Node) listShards() []*hostedShard {
+	return slices.SortedFunc(maps.Values(n.shards.Load().byName), func(a, b *hostedShard) int {
+		return strings.Compare(string(a.GetName()), string(b.GetName()))
+	})
+}
+
+// startShard serves and runs an open replica that is in the set.
+func (n *Node) startShard(hosted *hostedShard) {
+	if hosted.reads != nil {
+		hosted.Start(hosted.reads.PublishHead)
+		return
+	}
+	hosted.Start(func(uint64, []byte) { n.hasRegistryHead.Notify() })
+}
+
+func (n *Node) stopShard(hosted *hostedShard) error {
+	if hosted.reads != nil {
+		n.reads.RemoveShard(hosted.reads)
+	}
+	return hosted.Stop()
+}
+
+func (n *Node) stopShards() error {
+	shards := n.listShards()
+	failures := make([]error, len(shards))
+	var stoppers sync.WaitGroup
+	for i, hosted := range shards {
+		stoppers.Go(func() { failures[i] = n.stopShard(hosted) })
+	}
+	stoppers.Wait()
+	return errors.Join(failures...)
+}
+
+// findShard returns the replica of the shard with a name as a caller spelled it.
+func (n *Node) findShard(name string) (*hostedShard, error) {
+	parsed, err := entry.ParseShardName(name)
+	if err != nil {
+		return nil, err
+	}
+	if hosted := n.shards.Load().byName[parsed]; hosted != nil {
+		return hosted, nil
+	}
+	return nil, (*readBackend)(n).ExplainMissingShard(parsed)
+}
+
+// findRegistryReplica returns the node's replica of the registry, or nil.
+func (n *Node) findRegistryReplica() *hostedShard {
+	return n.shards.Load().byName[n.registry.GetVersion().GetName()]
+}
+
+// compactCopies is shard.Environment.CompactCopies.
+func (n *Node) compactCopies(ctx context.Context, name entry.ShardName, store *storage.Shard) error {
+	hosted := n.shards.Load().byName[name]
+	if hosted == nil || hosted.reads == nil {
+		return nil
+	}
+	hosted.reads.DropCachedPages()
+	return n.snapshots.Compact(ctx, name, store)
+}
+
+// readBackend is a Node as a readservice.Backend.
+type readBackend Node
+
+// GetRegistryPosition implements readservice.Backend.
+func (b *readBackend) GetRegistryPosition() uint64 { return b.registry.GetVersion().Size }
+
+// ExplainMissingShard implements readservice.Backend.
+func (b *readBackend) ExplainMissingShard(name entry.ShardName) error {
+	state := b.registry.GetVersion()
+	if name.GetCountry() != state.GetCountry() {
+		return entry.Errorf(entry.CodeWrongCountry, "node %s is in country %s and holds nothing of shard %s; use a node of country %s",
+			b.config.Name, state.GetCountry(), name, name.GetCountry())
+	}
+	if _, found := state.GetShard(name); !found {
+		return entry.Errorf(entry.CodeUnknownShard, "the registry at position %d has no shard %s; `chainlog status` lists the shards", state.Size, name)
+	}
+	var names []string
+	for _, node := range state.ListReplicaNodes(name) {
+		names = append(names, node.Name)
+	}
+	return entry.Errorf(entry.CodeUnavailable, "node %s runs no replica of shard %s; its replicas are on nodes %v", b.config.Name, name, names)
+}
+
+// registryReplica is the copy of the registry as a readservice.Replica.
+type registryReplica Node
+
+// CheckServing implements readservice.Replica. Every record of the copy is under a verified head.
+func (*registryReplica) CheckServing() error { return nil }
+
+// Authorize implements readservice.Replica.
+func (r *registryReplica) Authorize(caller transport.Peer, permission entry.Permissions) error {
+	if !r.registry.HasPermission(caller.PublicKey, permission) {
+		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in %s; issue one with `chainlog grant`",
+			caller.PublicKey, permission, r.registry.GetVersion().GetName())
+	}
+	return nil
+}
+
+// ConfirmPosition implements readservice.Replica. Only a replica of the registry can confirm.
+func (r *registryReplica) ConfirmPosition(ctx context.Context) (uint64, error) {
+	hosted, err := (*Node)(r).findShard(string(r.registry.GetVersion().GetName()))
+	if err != nil {
+		return 0, err
+	}
+	return hosted.ConfirmPosition(ctx)
+}
+
+// ReportError implements readservice.Replica. A restart replaces a damaged copy.
+func (r *registryReplica) ReportError(err error) {
+	if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt {
+		r.health.recordProblem(r.logger, problemRegistryCopyCorrupt, err)
+	}
+}
