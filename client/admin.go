@@ -1,0 +1,237 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// maxConcurrentShards and maxConcurrentLookups bound the fan-out of one administrative call.
+	maxConcurrentShards  = 16
+	maxConcurrentLookups = 32
+)
+
+// AppendEntries signs entries of any kind with the Client's key, and appends them in order. It
+// returns one result for each. A refused entry does not stop those after it.
+func (c *Client) AppendEntries(ctx context.Context, shard entry.ShardName, entries ...entry.Entry) []Result {
+	writer := c.NewWriter(shard, WriterOptions{})
+	results := make([]Result, len(entries))
+	for i := range entries {
+		if err := writer.AppendEntryAsync(ctx, entries[i], func(result Result) { results[i] = result }); err != nil {
+			results[i] = newFailedResult(entry.AsError(err), false)
+		}
+	}
+	if writer.Flush(ctx) != nil {
+		writer.cancel(getContextError(ctx))
+	}
+	writer.Close()
+	return results
+}
+
+func (c *Client) appendEntry(ctx context.Context, shard entry.ShardName, content entry.Entry) (Receipt, error) {
+	result := c.AppendEntries(ctx, shard, content)[0]
+	return result.Receipt, result.Err
+}
+
+// ListGrants returns the live grants that key holds in shard. For another key than the Client's,
+// it needs the read permission.
+func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
+	state, err := c.getWriterState(ctx, shard, key)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(state.grants, func(grant HeldGrant) bool { return grant.Position == entry.RootGrant }), nil
+}
+
+// Grant issues grants, and returns one result for each. A receipt's position identifies the grant.
+//
+// If the Client may read the shard, a key that already holds the same grant gets no second one:
+// the result is the original receipt. A repeated call therefore finishes an interrupted one.
+func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...entry.Grant) []Result {
+	results, err := c.findEqualGrants(ctx, shard, grants)
+	if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+		return slices.Repeat([]Result{newFailedResult(entry.AsError(err), false)}, len(grants))
+	}
+	var entries []entry.Entry
+	for i := range grants {
+		if results[i].Outcome == "" {
+			entries = append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: &grants[i]})
+		}
+	}
+	appended := c.AppendEntries(ctx, shard, entries...)
+	for i := range results {
+		if results[i].Outcome == "" {
+			results[i], appended = appended[0], appended[1:]
+		}
+	}
+	return results
+}
+
+// findEqualGrants returns the receipt of each grant that its key already holds, and a zero Result
+// for the others.
+func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, grants []entry.Grant) ([]Result, error) {
+	results := make([]Result, len(grants))
+	lookups, lookupCtx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxConcurrentLookups)
+	for i := range grants {
+		lookups.Go(func() error {
+			held, err := c.ListGrants(lookupCtx, shard, grants[i].PublicKey)
+			index := slices.IndexFunc(held, func(grant HeldGrant) bool { return isSameGrant(&grant.Grant, &grants[i], time.Now()) })
+			if index < 0 {
+				return err
+			}
+			record, err := c.GetRecord(lookupCtx, shard, held[index].Position)
+			if err == nil {
+				results[i] = Result{Outcome: Saved, Receipt: Receipt{Shard: shard, Position: record.Position, ChainHash: record.ChainHash}}
+			}
+			return err
+		})
+	}
+	return results, lookups.Wait()
+}
+
+// isSameGrant reports whether held makes requested redundant. An expiry is usually computed from
+// the present time, so one that is earlier by up to a hundredth of the lifetime counts as equal.
+func isSameGrant(held, requested *entry.Grant, now time.Time) bool {
+	tolerance := max(requested.ExpiresAt-now.UnixMicro(), 0) / 100
+	return held.Subject == requested.Subject && held.Permissions == requested.Permissions && held.Depth == requested.Depth &&
+		slices.Equal(held.TypePrefixes, requested.TypePrefixes) &&
+		held.ExpiresAt <= requested.ExpiresAt && held.ExpiresAt >= requested.ExpiresAt-tolerance
+}
+
+// PlanRevocation returns the entries that revoke every live grant of key, for AppendEntries or
+// Prepare. It returns none if the key holds none, so a repeated revocation finishes an interrupted
+// one. The latest grant is first, because revoking an ancestor would end it too.
+func (c *Client) PlanRevocation(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]entry.Entry, error) {
+	return c.planForGrants(ctx, shard, key, func(position uint64) entry.Entry {
+		return entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: position}}
+	})
+}
+
+// PlanRotation is PlanRevocation for the entries that move every live grant of oldKey to newKey.
+func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]entry.Entry, error) {
+	return c.planForGrants(ctx, shard, oldKey, func(position uint64) entry.Entry {
+		return entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: newKey}}
+	})
+}
+
+func (c *Client) planForGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey, newEntry func(position uint64) entry.Entry) ([]entry.Entry, error) {
+	grants, err := c.ListGrants(ctx, shard, key)
+	var entries []entry.Entry
+	for _, grant := range slices.Backward(grants) {
+		entries = append(entries, newEntry(grant.Position))
+	}
+	return entries, err
+}
+
+// PlanErasure returns the tombstones that erase every earlier event of keys, for AppendEntries or
+// Prepare. Tombstone i covers the entry.MaxTargets keys from index i*entry.MaxTargets.
+func (c *Client) PlanErasure(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]entry.Entry, error) {
+	shardID, err := c.GetShardID(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	var entries []entry.Entry
+	for chunk := range slices.Chunk(keys, entry.MaxTargets) {
+		targets := make([]entry.Target, len(chunk))
+		for i, key := range chunk {
+			targets[i].KeyHash = entry.HashKey(shardID, key)
+		}
+		entries = append(entries, entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets}})
+	}
+	return entries, nil
+}
+
+// PlanEventErasure returns the tombstone that erases the event at (position, index). It reads the
+// event's key hash, so it needs the read permission.
+func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, position uint64, index int) ([]entry.Entry, error) {
+	head, _, err := c.GetHead(ctx, shard, 0)
+	if err != nil {
+		return nil, err
+	}
+	if position == 0 || position > head.Size {
+		return nil, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, head.Size, position)
+	}
+	record, err := c.GetRecord(ctx, shard, position)
+	if err != nil {
+		return nil, err
+	}
+	if index < 0 || index >= len(record.Entry.Events) {
+		return nil, entry.Errorf(entry.CodeNotFound, "the %s entry at position %d has %d events, so there is no index %d",
+			record.Entry.Kind, position, len(record.Entry.Events), index)
+	}
+	target := entry.Target{KeyHash: record.Entry.Events[index].KeyHash, Position: position, Index: index}
+	return []entry.Entry{{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}}}, nil
+}
+
+// Revoke appends the entries of PlanRevocation. The error is that of the planning.
+func (c *Client) Revoke(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]Result, error) {
+	entries, err := c.PlanRevocation(ctx, shard, key)
+	return c.AppendEntries(ctx, shard, entries...), err
+}
+
+// Rotate appends the entries of PlanRotation. The error is that of the planning.
+func (c *Client) Rotate(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]Result, error) {
+	entries, err := c.PlanRotation(ctx, shard, oldKey, newKey)
+	return c.AppendEntries(ctx, shard, entries...), err
+}
+
+// Erase appends the entries of PlanErasure. The error is that of the planning.
+func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]Result, error) {
+	entries, err := c.PlanErasure(ctx, shard, keys...)
+	return c.AppendEntries(ctx, shard, entries...), err
+}
+
+// Attest appends the statement that the Client's key computed a snapshot.
+func (c *Client) Attest(ctx context.Context, shard entry.ShardName, attest entry.Attest) (Receipt, error) {
+	return c.appendEntry(ctx, shard, entry.Entry{Kind: entry.KindAttest, Attest: &attest})
+}
+
+// Configure applies changes to a country's registry, all or none. After it succeeds, the Client
+// routes by the changed registry.
+func (c *Client) Configure(ctx context.Context, country string, changes ...entry.Change) (Receipt, error) {
+	receipt, err := c.appendEntry(ctx, entry.GetRegistryName(country), entry.Entry{Kind: entry.KindConfigure, Configure: &entry.Configure{Changes: changes}})
+	if err == nil {
+		// The entry is saved whatever happens here, and the background update would fetch it too.
+		_, _ = c.cluster.getRegistry(ctx, country, receipt.Position)
+	}
+	return receipt, err
+}
+
+// CreateCheckpoint has the shard's leader append a checkpoint now.
+func (c *Client) CreateCheckpoint(ctx context.Context, shard entry.ShardName) (Receipt, error) {
+	return CallLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (Receipt, error) {
+		service := apiconnect.NewAdminServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
+		response, err := service.CreateCheckpoint(ctx, connect.NewRequest(&api.CreateCheckpointRequest{Shard: string(shard)}))
+		if err != nil {
+			return Receipt{}, err
+		}
+		chainHash, err := transport.DecodeHash("chain_hash", response.Msg.GetChainHash())
+		return Receipt{Shard: shard, Position: response.Msg.GetPosition(), ChainHash: chainHash}, err
+	})
+}
+
+// MapShards runs call for several shards at once, and returns its results in the order of shards.
+// With ResolveShards it applies a change to a whole country, where no shard waits for another.
+func MapShards[T any](shards []entry.ShardName, call func(entry.ShardName) T) []T {
+	results := make([]T, len(shards))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentShards)
+	for i, shard := range shards {
+		calls.Go(func() error {
+			results[i] = call(shard)
+			return nil
+		})
+	}
+	_ = calls.Wait() // No function of the group fails.
+	return results
+}

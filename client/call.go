@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// hedgeDelay is how long a call waits for one replica before it also asks the next.
+	hedgeDelay = 300 * time.Millisecond
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+)
+
+// node is a server and how to authenticate it.
+type node struct {
+	entry.Node
+	target transport.Target
+}
+
+// Endpoint is an authenticated HTTP connection to a node, for calls to its Connect API.
+type Endpoint struct {
+	Node       entry.Node
+	HTTPClient *http.Client
+	URL        string
+}
+
+func newEndpoint(certificate *tls.Certificate, server node) Endpoint {
+	return Endpoint{Node: server.Node, HTTPClient: transport.NewHTTPClient(certificate, server.target), URL: server.target.GetURL()}
+}
+
+func (e Endpoint) newReadService() apiconnect.ReadServiceClient {
+	return apiconnect.NewReadServiceClient(e.HTTPClient, e.URL, transport.ClientOptions)
+}
+
+func (e Endpoint) newAppendService() apiconnect.AppendServiceClient {
+	return apiconnect.NewAppendServiceClient(e.HTTPClient, e.URL, transport.ClientOptions)
+}
+
+// endpointPool holds one connection for each node.
+type endpointPool struct {
+	certificate *tls.Certificate
+
+	mutex     sync.Mutex
+	endpoints map[transport.Target]Endpoint
+	// preferredNodes holds the name of the node that last answered for each shard.
+	preferredNodes map[entry.ShardName]string
+}
+
+func (p *endpointPool) getEndpoint(server node) Endpoint {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	endpoint, found := p.endpoints[server.target]
+	if !found {
+		if p.endpoints == nil {
+			p.endpoints, p.preferredNodes = map[transport.Target]Endpoint{}, map[entry.ShardName]string{}
+		}
+		endpoint = newEndpoint(p.certificate, server)
+		p.endpoints[server.target] = endpoint
+	}
+	endpoint.Node = server.Node
+	return endpoint
+}
+
+func (p *endpointPool) setPreferredNode(shard entry.ShardName, name string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.preferredNodes[shard] = name
+}
+
+// sortByPreference moves the node that last answered for shard to the front.
+func (p *endpointPool) sortByPreference(shard entry.ShardName, nodes []node) []node {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.IndexFunc(nodes, func(server node) bool { return server.Name == p.preferredNodes[shard] }); index > 0 {
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
+	return nodes
+}
+
+func (p *endpointPool) closeConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, endpoint := range p.endpoints {
+		endpoint.HTTPClient.CloseIdleConnections()
+	}
+}
+
+// GetEndpoint returns the Client's connection to a registered node.
+func (c *Client) GetEndpoint(ctx context.Context, country, nodeName string) (Endpoint, error) {
+	snapshot, err := c.cluster.getRegistry(ctx, country, 0)
+	if err != nil {
+		return Endpoint{}, err
+	}
+	registered, found := snapshot.state.FindNodeByName(nodeName)
+	if !found {
+		return Endpoint{}, entry.Errorf(entry.CodeNotFound, "country %s has no node %q; 'chainlog status' lists the nodes", country, nodeName)
+	}
+	return c.endpoints.getEndpoint(snapshot.convertNode(registered)), nil
+}
+
+// ListEndpoints returns the Client's connections to a shard's replicas, the preferred one first.
+func (c *Client) ListEndpoints(ctx context.Context, shard entry.ShardName) ([]Endpoint, error) {
+	route, err := c.cluster.resolveShard(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	var endpoints []Endpoint
+	for _, replica := range c.endpoints.sortByPreference(shard, shuffleNodes(route.listReplicas())) {
+		endpoints = append(endpoints, c.endpoints.getEndpoint(replica))
+	}
+	return endpoints, nil
+}
+
+// CallReplicas returns the first successful result of call on a replica of shard. It adds the next
+// replica when one fails or is slow, so calls can overlap, and it retries transient errors. An
+// error with an integrity code excludes that replica; any other permanent error is returned once a
+// majority has given one.
+func CallReplicas[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (T, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	route, err := c.cluster.resolveShard(ctx, shard)
+	if err != nil {
+		var zero T
+		return zero, err
+	}
+	return callNodes(ctx, c, shard, shuffleNodes(route.listReplicas()), call)
+}
+
+type nodeAnswer[T any] struct {
+	node  string
+	value T
+	err   *entry.Error
+}
+
+func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, call func(context.Context, Endpoint) (T, error)) (zero T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes = c.endpoints.sortByPreference(shard, nodes)
+	answers := make(chan nodeAnswer[T])
+	hedgeTimer := time.NewTimer(hedgeDelay)
+	defer hedgeTimer.Stop()
+	var failure *entry.Error
+	for startedCount, finishedCount, refusalCount := 0, 0, 0; finishedCount < len(nodes) && refusalCount <= len(nodes)/2; {
+		if startedCount < len(nodes) {
+			go retryCall(ctx, c.endpoints.getEndpoint(nodes[startedCount]), call, answers)
+			startedCount++
+			hedgeTimer.Reset(hedgeDelay)
+		}
+		select {
+		case answer := <-answers:
+			if answer.err == nil {
+				c.endpoints.setPreferredNode(shard, answer.node)
+				return answer.value, nil
+			}
+			if failure == nil || rankFailure(answer.err) >= rankFailure(failure) {
+				failure = answer.err
+			}
+			if answer.err.Code.IsIntegrityFailure() {
+				c.cluster.logger.Warn("a node's answer does not verify", "shard", shard, "node", answer.node, "error", answer.err)
+				finishedCount++
+			} else if !isRetriable(answer.err.Code) {
+				finishedCount++
+				refusalCount++
+			}
+		case <-hedgeTimer.C:
+		case <-ctx.Done():
+			return zero, explainContextError(ctx, shard, failure)
+		}
+	}
+	return zero, failure
+}
+
+// retryCall sends every result of call to answers, until one is a success or a permanent error.
+func retryCall[T any](ctx context.Context, endpoint Endpoint, call func(context.Context, Endpoint) (T, error), answers chan<- nodeAnswer[T]) {
+	for delays := (backoff{}); ; {
+		answer := nodeAnswer[T]{node: endpoint.Node.Name}
+		var err error
+		if answer.value, err = call(ctx, endpoint); err != nil {
+			answer.err = convertError(err)
+		}
+		select {
+		case answers <- answer:
+		case <-ctx.Done():
+			return
+		}
+		if err == nil || !isRetriable(answer.err.Code) || !sleep(ctx, delays.getNextDelay(answer.err)) {
+			return
+		}
+	}
+}
+
+// rankFailure orders errors by how much they tell the caller.
+func rankFailure(err *entry.Error) int {
+	switch {
+	case err.Code.IsIntegrityFailure():
+		return 4
+	case !isRetriable(err.Code):
+		return 3
+	case err.Code == entry.CodeTimeout || err.Code == entry.CodeCanceled:
+		return 0
+	case err.Code == entry.CodeUnavailable:
+		return 1
+	}
+	return 2
+}
+
+// explainContextError returns the error of a call whose ctx ended after failure, which may be nil.
+func explainContextError(ctx context.Context, shard entry.ShardName, failure *entry.Error) *entry.Error {
+	cause := getContextError(ctx)
+	switch {
+	case cause.Code != entry.CodeTimeout:
+		return cause
+	case failure != nil && rankFailure(failure) > 0:
+		return failure
+	}
+	return newTimeoutError(shard)
+}
+
+func newTimeoutError(shard entry.ShardName) *entry.Error {
+	return entry.Errorf(entry.CodeTimeout, "shard %s did not answer before the deadline; check it with 'chainlog status'", shard)
+}
+
+// backoff yields exponentially growing delays with jitter. The zero value is ready to use.
+type backoff struct{ delay time.Duration }
+
+func (b *backoff) reset() { b.delay = 0 }
+
+// getNextDelay returns the delay before retrying after failure. A server's hint is a minimum.
+func (b *backoff) getNextDelay(failure *entry.Error) time.Duration {
+	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
+	delay := max(b.delay, failure.RetryAfter)
+	return delay + rand.N(delay/2)
+}
+
+// sleep waits for duration, and returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

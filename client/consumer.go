@@ -1,0 +1,255 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// ConsumerOptions configures a Consumer. The zero value reads from the genesis.
+type ConsumerOptions struct {
+	// From is the first position to return. Without Start, verification begins at the latest
+	// checkpoint before it.
+	From uint64
+	// Start is the verified state after which to continue, such as Checkpoint.Verifier. The
+	// Consumer modifies it in each call of Next.
+	Start *verifier.Verifier
+	// Node is the name of the only replica to read from. By default the Consumer prefers followers,
+	// accepts redirects to relays, and changes source when one fails, stalls, lags or lies.
+	Node string
+	// Relays are addresses of relays to try before the replicas.
+	Relays []string
+	// RelayOffer, if set, asks sources to redirect other subscribers to the caller.
+	RelayOffer *RelayOffer
+	// HeadFile is where the latest head is kept between runs, so that a fork or rollback during a
+	// restart is detected. Evidence of one is written to the same directory.
+	HeadFile string
+	// OnAlarm is called, possibly from several goroutines, for each alarm after it is logged.
+	OnAlarm func(Alarm)
+}
+
+// RelayOffer describes a relay that serves what its Consumer receives.
+type RelayOffer struct {
+	// Port is where the relay listens, on the IP address that it connects from.
+	Port uint16
+	// RetentionBytes is the size of the recent pages that it keeps.
+	RetentionBytes uint64
+	// ID is a random value that identifies the relay in upstream paths.
+	ID uint64
+	// OnUpstreamPath is called when the Consumer connects, and when the IDs of the relays between
+	// it and a replica change.
+	OnUpstreamPath func(path []uint64)
+}
+
+// Alarm reports data that failed verification.
+type Alarm struct {
+	Shard entry.ShardName
+	// Source names the node or relay that sent the data. It is empty if a majority signed the data.
+	Source string
+	// Err has entry.CodeRejectedEntry for an invalid entry under a signed head, and another
+	// integrity code for data that was discarded.
+	Err *entry.Error
+}
+
+// Batch is a run of consecutive verified records. It stays valid after the next call of Next.
+type Batch struct {
+	Records []Record
+	// Head is a majority-signed head that covers the records.
+	Head proof.Head
+	// Pages are the verified pages as received, for a relay to pass on.
+	Pages []*api.Page
+
+	prepared []verifier.Prepared
+}
+
+// Consumer returns a shard's entries in order. It verifies hashes, signatures and authority, and
+// returns nothing that a majority-signed head does not cover.
+//
+// Receiving, stateless verification and the caller's Next run concurrently. Only one goroutine at
+// a time may call Next; the other methods are safe for concurrent use.
+type Consumer struct {
+	client  *Client
+	shard   entry.ShardName
+	shardID entry.Hash
+	options ConsumerOptions
+	// startPosition is the last position of the state from which verification began.
+	startPosition uint64
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// batches holds records that match a head and await their verdicts.
+	batches      chan *Batch
+	heads        headKeeper
+	conflictOnce sync.Once
+	// stream is the current connection, or nil.
+	stream atomic.Pointer[tailStream]
+	// lastFailure is the error of the latest source, until a source delivers again.
+	lastFailure atomic.Pointer[entry.Error]
+
+	verifierMutex sync.Mutex
+	verifier      *verifier.Verifier
+}
+
+// NewConsumer starts reading shard in the background. ctx bounds only this call; Close stops it.
+func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options ConsumerOptions) (*Consumer, error) {
+	route, err := c.cluster.resolveShard(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	if options.Node != "" && !containsNode(route.listReplicas(), options.Node) {
+		return nil, entry.Errorf(entry.CodeNotFound, "node %q is not a replica of shard %s; 'chainlog status' lists the replicas", options.Node, shard)
+	}
+	state, err := c.getStartState(ctx, route, options)
+	if err != nil {
+		return nil, err
+	}
+	consumer := &Consumer{
+		client: c, shard: shard, shardID: route.shardID, options: options,
+		startPosition: state.GetPosition(), batches: make(chan *Batch, 1), verifier: state,
+	}
+	if err := consumer.heads.loadHead(options.HeadFile, route); err != nil {
+		return nil, err
+	}
+	consumer.ctx, consumer.cancel = context.WithCancelCause(c.ctx)
+	tail := &tailer{Consumer: consumer, chain: state.GetChain(), stubs: c.newStubChecker(shard)}
+	consumer.goroutines.Go(tail.run)
+	consumer.goroutines.Go(consumer.monitorHeads)
+	return consumer, nil
+}
+
+func (c *Client) getStartState(ctx context.Context, route route, options ConsumerOptions) (*verifier.Verifier, error) {
+	if start := options.Start; start != nil {
+		if start.GetShardID() != route.shardID || (options.From != 0 && options.From <= start.GetPosition()) {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "Start (position %d of shard %s) must belong to shard %s and precede From (%d)",
+				start.GetPosition(), start.GetShardID(), route.shardID, options.From)
+		}
+		return start, nil
+	}
+	if options.From <= entry.GenesisPosition+1 {
+		return verifier.New(route.shardID), nil
+	}
+	head, err := CallReplicas(ctx, c, route.shard, func(ctx context.Context, endpoint Endpoint) (proof.Head, error) {
+		head, _, err := c.fetchHead(ctx, endpoint, route.shard, entry.GenesisPosition, false)
+		return head, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.restoreVerifier(ctx, route.shard, min(options.From-1, head.Size))
+}
+
+// Next waits for the next records. If ctx ends first, Next may be called again; a deadline reports
+// the last source's failure, if any. Every other error is permanent: the Consumer is closed, the
+// key may not read the shard, or signed heads conflict (see ConflictError).
+func (c *Consumer) Next(ctx context.Context) (*Batch, error) {
+	for {
+		select {
+		case batch := <-c.batches:
+			if c.ctx.Err() != nil {
+				return nil, context.Cause(c.ctx)
+			}
+			if c.applyBatch(batch); len(batch.Records) > 0 {
+				return batch, nil
+			}
+		case <-c.ctx.Done():
+			return nil, context.Cause(c.ctx)
+		case <-ctx.Done():
+			return nil, explainContextError(ctx, c.shard, c.lastFailure.Load())
+		}
+	}
+}
+
+// ReadRecords yields the records of successive calls of Next, and ends with its first error.
+// Leaving the loop early discards the rest of the current batch.
+func (c *Consumer) ReadRecords(ctx context.Context) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for {
+			batch, err := c.Next(ctx)
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			for _, record := range batch.Records {
+				if !yield(record, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// applyBatch sets the verdicts, and removes the records before options.From.
+func (c *Consumer) applyBatch(batch *Batch) {
+	var rejected []*Record
+	c.verifierMutex.Lock()
+	for i := range batch.Records {
+		record := &batch.Records[i]
+		verdict := c.verifier.Apply(&batch.prepared[i], record.Timestamp)
+		record.Subject, record.Rejected, record.State = verdict.Subject, verdict.Err, verdict.State
+		if verdict.Err != nil {
+			rejected = append(rejected, record)
+		}
+	}
+	c.verifierMutex.Unlock()
+	for _, record := range rejected {
+		if record.Entry.Kind == entry.KindTombstone {
+			c.client.cluster.getShard(c.shard).rejectedTombstones.Store(record.Position, true)
+		}
+		c.raiseAlarm("", entry.Errorf(entry.CodeRejectedEntry, "a majority of the replicas signed the invalid entry at position %d: %v", record.Position, record.Rejected))
+	}
+	batch.Records = c.skipRecords(batch.Records)
+}
+
+// skipRecords removes the records before options.From.
+func (c *Consumer) skipRecords(records []Record) []Record {
+	if first := records[0].Position; first < c.options.From {
+		return records[min(c.options.From-first, uint64(len(records))):]
+	}
+	return records
+}
+
+// InspectVerifier calls inspect with the state after the last record that Next has returned.
+// inspect delays Next, and must neither modify nor keep the state.
+func (c *Consumer) InspectVerifier(inspect func(*verifier.Verifier)) {
+	c.verifierMutex.Lock()
+	defer c.verifierMutex.Unlock()
+	inspect(c.verifier)
+}
+
+// CanRead reports whether key has the read permission after the last record that Next has returned.
+func (c *Consumer) CanRead(key entry.PublicKey) bool {
+	c.verifierMutex.Lock()
+	defer c.verifierMutex.Unlock()
+	return c.verifier.HasPermission(key, entry.PermissionRead, time.Now().UnixMicro())
+}
+
+// GetSource returns the name of the node, or the address of the relay, that the Consumer reads
+// from. It is empty while there is no connection.
+func (c *Consumer) GetSource() string {
+	if stream := c.stream.Load(); stream != nil {
+		return stream.source.Name
+	}
+	return ""
+}
+
+// Close stops the Consumer and saves its latest head.
+func (c *Consumer) Close() {
+	c.cancel(entry.Errorf(entry.CodeClosed, "the consumer of shard %s is closed", c.shard))
+	c.goroutines.Wait()
+	c.saveHead()
+}
+
+func (c *Consumer) raiseAlarm(source string, err *entry.Error) {
+	c.client.cluster.logger.Error("verification failed", "shard", c.shard, "source", source, "code", err.Code, "error", err.Message)
+	if c.options.OnAlarm != nil {
+		c.options.OnAlarm(Alarm{Shard: c.shard, Source: source, Err: err})
+	}
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+const (
+	// confirmTimeout is how long GetHead tries to reach a majority. It outlasts several elections.
+	confirmTimeout = 3 * time.Second
+	// registryCatchUpTimeout bounds the registry update that a source asks for with a head.
+	registryCatchUpTimeout = 2 * time.Second
+)
+
+// GetHead returns a majority-signed head of shard whose size is at least minPosition. If
+// isConfirmed, the head covers every entry that was acknowledged before the call. Otherwise no
+// majority answered, and it is the latest head of a reachable replica.
+func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition uint64) (head proof.Head, isConfirmed bool, err error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	if _, err := c.cluster.resolveShard(ctx, shard); err != nil {
+		return proof.Head{}, false, err
+	}
+	deadline, _ := ctx.Deadline()
+	confirmCtx, cancelConfirm := context.WithTimeout(ctx, min(confirmTimeout, time.Until(deadline)/2))
+	defer cancelConfirm()
+	var mutex sync.Mutex
+	var latestSize uint64
+	getHead := func(ctx context.Context, minPosition uint64, confirm bool) (proof.Head, error) {
+		return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (proof.Head, error) {
+			head, isConfirmed, err := c.fetchHead(ctx, endpoint, shard, minPosition, confirm)
+			if err != nil || isConfirmed || !confirm {
+				return head, err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			latestSize = max(latestSize, head.Size)
+			return head, entry.Errorf(entry.CodeNoQuorum, "node %s reaches no majority of shard %s", endpoint.Node.Name, shard)
+		})
+	}
+	head, err = getHead(confirmCtx, 0, true)
+	isConfirmed = err == nil
+	if (isConfirmed && head.Size >= minPosition) || (err != nil && !isRetriable(entry.GetCode(err))) {
+		return head, isConfirmed, err
+	}
+	mutex.Lock()
+	minSize := max(minPosition, latestSize)
+	mutex.Unlock()
+	if head, err = getHead(ctx, minSize, false); minPosition > 0 && entry.GetCode(err) == entry.CodeTimeout {
+		err = entry.Errorf(entry.CodePositionNotReached, "shard %s did not reach position %d before the deadline", shard, minPosition)
+	}
+	return head, isConfirmed && err == nil, err
+}
+
+func (c *Client) fetchHead(ctx context.Context, endpoint Endpoint, shard entry.ShardName, minPosition uint64, confirm bool) (proof.Head, bool, error) {
+	response, err := endpoint.newReadService().GetHead(ctx, connect.NewRequest(&api.GetHeadRequest{Shard: string(shard), MinPosition: minPosition, Confirm: confirm}))
+	if err != nil {
+		return proof.Head{}, false, err
+	}
+	head, err := c.VerifyHead(ctx, shard, response.Msg.GetHead(), response.Msg.GetRegistryPosition())
+	if err == nil {
+		err = checkHeadSize(head, minPosition)
+	}
+	return head, response.Msg.GetConfirmed(), err
+}
+
+func checkHeadSize(head proof.Head, minPosition uint64) error {
+	if head.Size < minPosition {
+		return entry.Errorf(entry.CodePositionNotReached, "the head has size %d, expected at least %d", head.Size, minPosition)
+	}
+	return nil
+}
+
+// VerifyHead parses a signed note, and checks that a majority of shard's replicas signed it.
+// registryPosition is the size of the registry at the note's source; the Client's own copy is
+// brought up to it first.
+func (c *Client) VerifyHead(ctx context.Context, shard entry.ShardName, note []byte, registryPosition uint64) (proof.Head, error) {
+	head, err := proof.ParseHead(note)
+	if err != nil {
+		return proof.Head{}, err
+	}
+	snapshot, err := c.cluster.getRegistryForHead(ctx, shard, registryPosition)
+	if err == nil {
+		err = snapshot.state.VerifyHead(shard, head)
+	}
+	if err != nil {
+		return proof.Head{}, err
+	}
+	return head, nil
+}
+
+// getRegistryForHead returns the registry by which to judge a head whose source has registryPosition.
+func (c *cluster) getRegistryForHead(ctx context.Context, shard entry.ShardName, registryPosition uint64) (*registrySnapshot, error) {
+	snapshot, err := c.getRegistry(ctx, shard.GetCountry(), 0)
+	if err != nil || snapshot.reaches(registryPosition) {
+		return snapshot, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, registryCatchUpTimeout)
+	defer cancel()
+	return c.getRegistry(ctx, shard.GetCountry(), registryPosition)
+}
+
+// CompareHeads checks that two verified heads of shard belong to one history. It returns evidence
+// if they do not, nil if they do, and an error if no replica supplies a proof either way.
+func (c *Client) CompareHeads(ctx context.Context, shard entry.ShardName, a, b proof.Head) (*proof.ForkEvidence, error) {
+	if a.Size == b.Size {
+		return proof.CompareHeads(a, b, nil)
+	}
+	if a.Size > b.Size {
+		a, b = b, a
+	}
+	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*proof.ForkEvidence, error) {
+		path, err := fetchConsistencyPath(ctx, endpoint, shard, a.Size, b.Size)
+		if err != nil {
+			return nil, err
+		}
+		evidence, err := proof.CompareHeads(a, b, path)
+		if err == nil || a.Size&(a.Size-1) != 0 {
+			return evidence, err
+		}
+		// For a power of two the path omits the prefix's root, which evidence needs.
+		prefixRoot, rootErr := fetchPrefixRoot(ctx, endpoint, shard, a.Size)
+		if rootErr != nil {
+			return nil, err
+		}
+		return proof.CompareHeads(a, b, append([]entry.Hash{prefixRoot}, path...))
+	})
+}
+
+// fetchPrefixRoot returns the unverified root of endpoint's tree at size, which is a power of two.
+func fetchPrefixRoot(ctx context.Context, endpoint Endpoint, shard entry.ShardName, size uint64) (entry.Hash, error) {
+	// In the inclusion path of position size+1, that root is the only sibling on the left. It is
+	// followed by one sibling for each doubling of the tree beyond 2*size.
+	response, err := endpoint.newReadService().GetRecords(ctx, connect.NewRequest(&api.GetRecordsRequest{Shard: string(shard), Positions: []uint64{size + 1}}))
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	if head, err := proof.ParseHead(response.Msg.GetHead()); err == nil && head.Size > size && len(response.Msg.GetRecords()) == 1 {
+		path := response.Msg.GetRecords()[0].GetInclusionProof()
+		if index := len(path) - 1 - (bits.Len64(head.Size-1) - bits.Len64(size)); index >= 0 {
+			return transport.DecodeHash("inclusion_proof", path[index])
+		}
+	}
+	return entry.Hash{}, entry.Errorf(entry.CodeInvalidProof, "node %s sent no inclusion proof of position %d", endpoint.Node.Name, size+1)
+}
+
+func fetchConsistencyPath(ctx context.Context, endpoint Endpoint, shard entry.ShardName, oldSize, newSize uint64) ([]entry.Hash, error) {
+	response, err := endpoint.newReadService().GetConsistencyProof(ctx, connect.NewRequest(&api.GetConsistencyProofRequest{
+		Shard: string(shard), OldSize: oldSize, NewSize: newSize,
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return decodePath("hashes", response.Msg.GetHashes())
+}
+
+func decodePath(fieldName string, encoded [][]byte) ([]entry.Hash, error) {
+	path, err := transport.DecodeHashes(fieldName, encoded)
+	if err != nil {
+		return nil, entry.Errorf(entry.CodeInvalidProof, "%s", entry.AsError(err).Message)
+	}
+	return path, nil
+}

@@ -1,0 +1,273 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const (
+	// lagTimeout is how long a source may take to deliver a head that another replica already has.
+	lagTimeout = 500 * time.Millisecond
+	// monitorInterval is the pause between two comparisons with a second source.
+	monitorInterval = 500 * time.Millisecond
+	// headPollTimeout bounds one long poll for a newer head, so an idle shard costs one call in
+	// this period.
+	headPollTimeout = 5 * time.Second
+	// compareTimeout bounds the search for a proof that relates two heads.
+	compareTimeout = 2 * time.Second
+	// headSaveInterval is the least time between two writes of the head file.
+	headSaveInterval = 5 * time.Second
+)
+
+// ConflictError stops a Consumer that has seen two majority-signed heads which cannot both be
+// current. It wraps an *entry.Error with entry.CodeForkDetected or entry.CodeTruncated.
+type ConflictError struct {
+	Err *entry.Error
+	// Known is a head that the Consumer had verified, and Observed contradicts it.
+	Known, Observed proof.Head
+	// Fork proves the conflict to anyone. It is nil for a rollback, in which a majority confirmed
+	// Observed as its latest head although Known is larger.
+	Fork *proof.ForkEvidence
+	// EvidenceFile holds both heads. It is empty if it could not be written.
+	EvidenceFile string
+}
+
+// Error implements error.
+func (e *ConflictError) Error() string { return e.Err.Error() }
+
+// Unwrap returns Err.
+func (e *ConflictError) Unwrap() error { return e.Err }
+
+// rollbackFile is the evidence of a rollback.
+type rollbackFile struct {
+	fileHeader
+	Shard         entry.ShardName `json:"shard"`
+	KnownHead     proof.Head      `json:"known_head"`
+	ConfirmedHead proof.Head      `json:"confirmed_head"`
+	ObservedAt    time.Time       `json:"observed_at"`
+}
+
+// headKeeper holds a Consumer's largest verified head, and keeps it in a file.
+type headKeeper struct {
+	mutex  sync.Mutex
+	latest proof.Head
+	// receivedSize is the size of the largest head that came with a page.
+	receivedSize uint64
+	// isUnchecked reports that latest is from the file and not yet related to any page.
+	isUnchecked bool
+
+	fileMutex sync.Mutex
+	savedSize uint64
+}
+
+func (k *headKeeper) loadHead(path string, route route) error {
+	if path == "" {
+		return nil
+	}
+	note, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = fileutil.CreateDirectory(filepath.Dir(path)); err == nil {
+			return nil
+		}
+	}
+	if err != nil {
+		return entry.Errorf(entry.CodeInvalidConfiguration, "head file: %v", err)
+	}
+	if k.latest, err = proof.ParseHead(note); err == nil {
+		err = route.state.VerifyHead(route.shard, k.latest)
+	}
+	if err != nil {
+		return entry.Errorf(entry.CodeInvalidHead, "head file %s does not hold a signed head of shard %s (%v); if the cluster was recreated on purpose, delete the file",
+			path, route.shard, err)
+	}
+	k.isUnchecked, k.savedSize = true, k.latest.Size
+	return nil
+}
+
+func (k *headKeeper) advance(head proof.Head) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.receivedSize = max(k.receivedSize, head.Size)
+	if head.Size > k.latest.Size {
+		k.latest = head
+	}
+}
+
+func (k *headKeeper) getLatestHead() proof.Head {
+	head, _ := k.getUncheckedHead()
+	return head
+}
+
+func (k *headKeeper) getUncheckedHead() (proof.Head, bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.latest, k.isUnchecked
+}
+
+func (k *headKeeper) markChecked() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isUnchecked = false
+}
+
+func (k *headKeeper) getReceivedSize() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.receivedSize
+}
+
+// saveHead writes the head file if the head has grown. The file only adds a check, so a failure is
+// logged and reading continues.
+func (c *Consumer) saveHead() {
+	c.heads.fileMutex.Lock()
+	defer c.heads.fileMutex.Unlock()
+	head := c.heads.getLatestHead()
+	if c.options.HeadFile == "" || head.Size <= c.heads.savedSize {
+		return
+	}
+	if err := fileutil.WriteFile(c.options.HeadFile, head.Encode(), 0o644); err != nil {
+		c.client.cluster.logger.Warn("cannot save the latest head", "shard", c.shard, "error", err)
+		return
+	}
+	c.heads.savedSize = head.Size
+}
+
+// monitorHeads compares the Consumer's history with replicas other than its source, in rotation.
+func (c *Consumer) monitorHeads() {
+	var saveTime time.Time
+	for turn := rand.N(entry.MaxReplicas * entry.MaxReplicas); sleep(c.ctx, monitorInterval); turn++ {
+		if time.Since(saveTime) >= headSaveInterval {
+			c.saveHead()
+			saveTime = time.Now()
+		}
+		route, err := c.client.cluster.resolveShard(c.ctx, c.shard)
+		if err != nil {
+			continue
+		}
+		replicas, sourceName := route.listReplicas(), c.GetSource()
+		others := slices.DeleteFunc(slices.Clone(replicas), func(replica node) bool { return replica.Name == sourceName && len(replicas) > 1 })
+		c.compareWithReplica(c.client.endpoints.getEndpoint(others[turn%len(others)]), replicas)
+	}
+}
+
+// compareWithReplica checks endpoint's present head. If it is the Consumer's own, it waits for the
+// next one, to see whether the source delivers that too.
+func (c *Consumer) compareWithReplica(endpoint Endpoint, replicas []node) {
+	fetchHead := func(minPosition uint64, timeout time.Duration) (proof.Head, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+		defer cancel()
+		head, _, err := c.client.fetchHead(ctx, endpoint, c.shard, minPosition, false)
+		return head, err
+	}
+	known := c.heads.getLatestHead()
+	observed, err := fetchHead(0, lagTimeout)
+	if err == nil && observed.Size == known.Size && observed.Root == known.Root {
+		c.saveHead()
+		observed, err = fetchHead(known.Size+1, headPollTimeout)
+	}
+	if err != nil {
+		return
+	}
+	if observed.Size < known.Size {
+		c.detectRollback(known, replicas)
+	}
+	if known.Size > 0 && c.compareHeads(known, observed) != nil {
+		return
+	}
+	c.checkLag(observed, endpoint.Node.Name)
+}
+
+// checkLag ends the stream if its source, and not the Consumer's own backlog, keeps it from
+// receiving a head as large as observed.
+func (c *Consumer) checkLag(observed proof.Head, nodeName string) {
+	stream := c.stream.Load()
+	if stream == nil || c.options.Node != "" || c.heads.getReceivedSize() >= observed.Size {
+		return
+	}
+	startCount, _ := stream.getBackpressure()
+	if !sleep(c.ctx, lagTimeout) {
+		return
+	}
+	endCount, isBusy := stream.getBackpressure()
+	if size := max(c.heads.getReceivedSize(), c.startPosition); size < observed.Size && endCount == startCount && !isBusy && len(c.batches) == 0 {
+		stream.fail(entry.Errorf(entry.CodeUnavailable, "source %s is at position %d, %s after node %s had position %d",
+			stream.source.Name, size, lagTimeout, nodeName, observed.Size))
+	}
+}
+
+// compareHeads returns nil if the heads are consistent. If they fork, it stops the Consumer.
+func (c *Consumer) compareHeads(known, observed proof.Head) error {
+	ctx, cancel := context.WithTimeout(c.ctx, compareTimeout)
+	defer cancel()
+	evidence, err := c.client.CompareHeads(ctx, c.shard, known, observed)
+	if evidence == nil {
+		return err
+	}
+	registryLog, err := c.client.GetRegistryLog(ctx, c.shard.GetCountry())
+	if err != nil {
+		return err
+	}
+	conflict := &ConflictError{Known: known, Observed: observed, Fork: evidence, Err: entry.Errorf(entry.CodeForkDetected,
+		"majorities of shard %s signed conflicting heads of sizes %d and %d", c.shard, known.Size, observed.Size)}
+	c.stopWithEvidence(conflict, verifier.NewForkFile(c.shard, registryLog, *evidence))
+	return conflict
+}
+
+// detectRollback stops the Consumer if a majority of replicas each confirm a head below known. A
+// confirmed head covers all that was committed before the call, so lag cannot explain that.
+func (c *Consumer) detectRollback(known proof.Head, replicas []node) {
+	ctx, cancel := context.WithTimeout(c.ctx, compareTimeout)
+	defer cancel()
+	var largest proof.Head
+	staleCount := 0
+	for _, replica := range replicas {
+		replicaCtx, cancel := context.WithTimeout(ctx, compareTimeout/time.Duration(len(replicas)))
+		head, isConfirmed, err := c.client.fetchHead(replicaCtx, c.client.endpoints.getEndpoint(replica), c.shard, 0, true)
+		cancel()
+		if err == nil && head.Size >= known.Size {
+			return
+		}
+		if err == nil && isConfirmed {
+			if staleCount++; head.Size >= largest.Size {
+				largest = head
+			}
+		}
+	}
+	if staleCount > len(replicas)/2 {
+		c.stopWithEvidence(&ConflictError{Known: known, Observed: largest, Err: entry.Errorf(entry.CodeTruncated,
+			"shard %s was rolled back: a majority confirms a head of size %d after signing one of size %d", c.shard, largest.Size, known.Size),
+		}, rollbackFile{fileHeader{fileVersion}, c.shard, known, largest, time.Now().UTC()})
+	}
+}
+
+// stopWithEvidence writes evidence beside the head file, or else to the temporary directory.
+func (c *Consumer) stopWithEvidence(conflict *ConflictError, evidence any) {
+	c.conflictOnce.Do(func() {
+		directory := os.TempDir()
+		if c.options.HeadFile != "" {
+			directory = filepath.Dir(c.options.HeadFile)
+		}
+		path := filepath.Join(directory, fmt.Sprintf("chainlog-%s-%.16s-%.16s.json", conflict.Err.Code, conflict.Known.Root, conflict.Observed.Root))
+		if err := writeJSONFile(path, evidence, 0o644); err != nil {
+			conflict.Err.Message += fmt.Sprintf("; the evidence was not saved (%v), and the heads are %q and %q", err, conflict.Known.Encode(), conflict.Observed.Encode())
+		} else {
+			conflict.EvidenceFile = path
+			conflict.Err.Message += "; give the evidence in " + path + " to the country's operator and auditor"
+		}
+		c.cancel(conflict)
+		c.raiseAlarm("", conflict.Err)
+	})
+}

@@ -1,0 +1,285 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// initialWindow is the number of entries in flight after a failure. The window grows by one for
+// each saved entry, so the work that a failure wastes is proportional to the progress before it.
+const initialWindow = 16
+
+// pendingEntry is an entry between AppendAsync and its callback.
+type pendingEntry struct {
+	// content has no header and no signature. Only the sender goroutine accesses it.
+	content   entry.Entry
+	sizeBytes int
+	deadline  time.Time
+	callback  func(Result)
+	// isProbe marks the request of Writer.Connect, which completes in place of being sent.
+	isProbe bool
+
+	// result is set once the caller's outcome is decided. An entry that then still holds an
+	// unused sequence number is sent as a filler: an empty entry that keeps its successors valid.
+	result Result
+
+	isInFlight bool
+	// isAmbiguous reports that an attempt went unanswered or had an unknown outcome.
+	isAmbiguous bool
+	// isSequenceUsed reports that the shard has an entry at this sequence number.
+	isSequenceUsed bool
+	// failure is the error of the latest attempt.
+	failure *entry.Error
+}
+
+func (e *pendingEntry) hasResult() bool { return e.result.Outcome != "" }
+
+// pipeline is a Writer's state machine. It performs no I/O and has no lock.
+//
+// Invariants:
+//  1. An entry keeps its sequence number until the shard shows that no copy can be saved under it.
+//  2. An entry is reported as refused only if no copy of it can be saved.
+//  3. After a failed attempt, nothing is sent until every attempt in flight has ended and
+//     recoverFromFailure has run.
+type pipeline struct {
+	// session is nil until a grant and stream are chosen, and after they become unusable.
+	session *session
+	// undelivered holds the entries whose callbacks have not run, in call order.
+	undelivered []*pendingEntry
+	// waiting holds the entries without a sequence number.
+	waiting []*pendingEntry
+	// numbered[i] has sequence number firstSequence+i. Those below sendIndex have been sent.
+	numbered      []*pendingEntry
+	firstSequence uint64
+	sendIndex     int
+
+	inFlightCount int
+	window        int
+	hasFailed     bool
+	// lastFailure is the latest error since the last saved entry.
+	lastFailure *entry.Error
+}
+
+// action is what the sender must do next.
+type action int
+
+const (
+	actionWait action = iota
+	actionRecover
+	actionOpenSession
+	actionSend
+)
+
+func (p *pipeline) push(pending *pendingEntry) {
+	p.undelivered = append(p.undelivered, pending)
+	if !pending.hasResult() {
+		p.waiting = append(p.waiting, pending)
+	}
+}
+
+func (p *pipeline) getNextAction() action {
+	p.waiting = dropWhile(p.waiting, (*pendingEntry).hasResult)
+	switch {
+	case len(p.undelivered) == 0 || (p.hasFailed && p.inFlightCount > 0):
+		return actionWait
+	case p.hasFailed:
+		return actionRecover
+	case p.inFlightCount >= p.window:
+		return actionWait
+	case p.sendIndex < len(p.numbered):
+		return actionSend
+	case len(p.waiting) == 0:
+		return actionWait
+	case p.session.allows(p.waiting[0]):
+		return actionSend
+	case len(p.numbered) == 0:
+		return actionOpenSession
+	}
+	// The next entry needs another grant, and must not overtake the numbered entries.
+	return actionWait
+}
+
+// startSession replaces the session. There must be no numbered entries.
+func (p *pipeline) startSession(next *session) {
+	p.session, p.firstSequence = next, next.firstSequence
+}
+
+// takeBatch marks the next entries as in flight, and appends them to batch with their headers.
+// Their sequence numbers are consecutive.
+func (p *pipeline) takeBatch(batch []entry.Entry, maxCount, maxBytes int) []entry.Entry {
+	for !p.hasFailed && len(batch) < maxCount && maxBytes > 0 && p.inFlightCount < p.window {
+		if p.sendIndex == len(p.numbered) && !p.numberNextEntry() {
+			break
+		}
+		pending := p.numbered[p.sendIndex]
+		if pending.hasResult() && !pending.isSequenceUsed {
+			pending.content = entry.Entry{Kind: entry.KindEvents}
+		}
+		batch = append(batch, p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)))
+		pending.isInFlight = true
+		maxBytes -= pending.sizeBytes
+		p.sendIndex++
+		p.inFlightCount++
+	}
+	return batch
+}
+
+// numberNextEntry gives the first waiting entry the next sequence number, if the session allows it.
+func (p *pipeline) numberNextEntry() bool {
+	for len(p.waiting) > 0 {
+		pending := p.waiting[0]
+		if !pending.hasResult() && !p.session.allows(pending) {
+			return false
+		}
+		p.waiting[0], p.waiting = nil, p.waiting[1:]
+		if pending.isProbe && !pending.hasResult() {
+			pending.result = Result{Outcome: Saved}
+		}
+		if !pending.hasResult() {
+			p.numbered = append(p.numbered, pending)
+			return true
+		}
+	}
+	return false
+}
+
+// handleResult records the answer to the attempt with the given sequence number. It returns false
+// if no such attempt is in flight.
+func (p *pipeline) handleResult(sequence uint64, result Result) bool {
+	index := sequence - p.firstSequence
+	if index >= uint64(len(p.numbered)) || !p.numbered[index].isInFlight {
+		return false
+	}
+	pending := p.numbered[index]
+	pending.isInFlight = false
+	p.inFlightCount--
+	if result.Outcome != Saved {
+		pending.failure = entry.AsError(result.Err)
+		pending.isAmbiguous = pending.isAmbiguous || result.Outcome == Unknown
+		p.hasFailed = true
+		if pending.failure.Code != entry.CodeSequenceGap || p.lastFailure == nil {
+			p.lastFailure = pending.failure
+		}
+		return true
+	}
+	if !pending.hasResult() {
+		pending.result = result
+	}
+	pending.isSequenceUsed, p.lastFailure = true, nil
+	p.window++
+	p.dropUsedSequences()
+	return true
+}
+
+func (p *pipeline) dropUsedSequences() {
+	count := len(p.numbered)
+	p.numbered = dropWhile(p.numbered, func(e *pendingEntry) bool { return e.isSequenceUsed && !e.isInFlight })
+	count -= len(p.numbered)
+	p.firstSequence += uint64(count)
+	p.sendIndex = max(p.sendIndex-count, 0)
+}
+
+// handleDisconnect ends every attempt in flight with an unknown outcome.
+func (p *pipeline) handleDisconnect(cause *entry.Error) {
+	for _, pending := range p.numbered {
+		if pending.isInFlight {
+			pending.isInFlight, pending.isAmbiguous, pending.failure = false, true, cause
+			p.hasFailed, p.lastFailure = true, cause
+		}
+	}
+	p.inFlightCount = 0
+	p.dropUsedSequences()
+}
+
+// recoverFromFailure acts on the failure of the first numbered entry, the only one that the shard
+// judged with all its predecessors in place, and rewinds to resend. It returns that failure if
+// it is transient, so that the sender backs off.
+func (p *pipeline) recoverFromFailure() *entry.Error {
+	p.hasFailed, p.sendIndex, p.window = false, 0, initialWindow
+	if len(p.numbered) == 0 || p.numbered[0].failure == nil {
+		return nil
+	}
+	first := p.numbered[0]
+	failure, class := first.failure, classifyRefusal(first.failure.Code)
+	switch {
+	case class == refusalSequenceTaken && first.hasResult() && failure.Code == entry.CodeSequenceConflict:
+		// The entry that this filler stands for may have won the number. If another session did,
+		// the next entry fails too.
+		first.isSequenceUsed = true
+		p.dropUsedSequences()
+	case class == refusalSequenceTaken || class == refusalGrantEnded:
+		p.endSession()
+	case class != refusalTransient && !first.hasResult():
+		first.result = newFailedResult(failure, first.isAmbiguous && class == refusalInvalidNow)
+		p.lastFailure = nil
+	default:
+		p.releaseTrailingSequences()
+		return failure
+	}
+	p.releaseTrailingSequences()
+	return nil
+}
+
+// endSession returns the numbered entries to the waiting queue, to be signed again. The first of
+// them can never be saved, so neither can the others, which continue its session.
+func (p *pipeline) endSession() {
+	for _, pending := range p.numbered {
+		pending.isAmbiguous, pending.failure = false, nil
+	}
+	p.waiting = slices.Concat(p.numbered, p.waiting)
+	p.session, p.numbered = nil, nil
+}
+
+// releaseTrailingSequences frees the last numbers for reuse if their entries were refused and have
+// no copy in flight, so that they need no filler.
+func (p *pipeline) releaseTrailingSequences() {
+	for last := len(p.numbered) - 1; last >= 0 && p.numbered[last].hasResult() &&
+		!p.numbered[last].isAmbiguous && !p.numbered[last].isSequenceUsed; last-- {
+		p.numbered[last], p.numbered = nil, p.numbered[:last]
+	}
+}
+
+// abandon decides the outcome of an entry whose caller waits no longer.
+func (p *pipeline) abandon(pending *pendingEntry, cause *entry.Error) {
+	if pending.hasResult() {
+		return
+	}
+	if cause.Code == entry.CodeTimeout && p.lastFailure != nil {
+		cause = p.lastFailure
+	}
+	pending.result = newFailedResult(cause, pending.isAmbiguous || pending.isInFlight)
+}
+
+// abandonExpired abandons the leading entries whose deadlines have passed. It returns the deadline
+// of the first entry without a result, or the zero time.
+func (p *pipeline) abandonExpired(now time.Time, cause *entry.Error) time.Time {
+	defer func() { p.waiting = dropWhile(p.waiting, (*pendingEntry).hasResult) }()
+	for _, pending := range p.undelivered {
+		if !pending.hasResult() && pending.deadline.After(now) {
+			return pending.deadline
+		}
+		p.abandon(pending, cause)
+	}
+	return time.Time{}
+}
+
+// takeCompleted removes and returns the leading entries that have a result.
+func (p *pipeline) takeCompleted() []*pendingEntry {
+	count := 0
+	for count < len(p.undelivered) && p.undelivered[count].hasResult() {
+		count++
+	}
+	completed := p.undelivered[:count:count]
+	p.undelivered = p.undelivered[count:]
+	return completed
+}
+
+// dropWhile removes the leading elements that match, and clears them for the garbage collector.
+func dropWhile(queue []*pendingEntry, isDropped func(*pendingEntry) bool) []*pendingEntry {
+	for len(queue) > 0 && isDropped(queue[0]) {
+		queue[0], queue = nil, queue[1:]
+	}
+	return queue
+}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Proposal is a list of entries on their way to the root keys. Prepare creates it online, each
+// key's holder adds signatures with Sign and needs no network, and SubmitProposal appends it.
+type Proposal struct {
+	Entries []ProposedEntry
+}
+
+// ProposedEntry is an entry with its header and the signatures collected so far.
+type ProposedEntry struct {
+	Shard   entry.ShardName
+	ShardID entry.Hash
+	Entry   entry.Entry
+}
+
+type proposalFile struct {
+	fileHeader
+	Entries []proposalFileEntry `json:"entries"`
+}
+
+type proposalFileEntry struct {
+	Shard   entry.ShardName `json:"shard"`
+	ShardID entry.Hash      `json:"shard_id"`
+	// Entry is the canonical encoding, which needs a signature: an unsigned entry has a zero one.
+	Entry []byte `json:"entry"`
+}
+
+// Prepare numbers entries for the root keys of shard, and returns them for a Proposal.
+func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...entry.Entry) ([]ProposedEntry, error) {
+	state, err := c.getWriterState(ctx, shard, c.signer.GetPublicKey())
+	if err != nil {
+		return nil, err
+	}
+	rootSession := newSession(state.shardID, state.getRootGrant())
+	proposed := make([]ProposedEntry, len(entries))
+	for i, content := range entries {
+		if content.Signatures = nil; content.ValidateFields() != nil {
+			return nil, content.ValidateFields()
+		}
+		proposed[i] = ProposedEntry{Shard: shard, ShardID: state.shardID, Entry: rootSession.addHeader(content, rootSession.firstSequence+uint64(i))}
+	}
+	return proposed, nil
+}
+
+// Sign adds signer's signature to every entry.
+func (p *Proposal) Sign(signer *entry.Signer) {
+	for i := range p.Entries {
+		p.Entries[i].Entry.Sign(p.Entries[i].ShardID, signer)
+	}
+}
+
+// SaveProposal atomically replaces the file at path.
+func SaveProposal(path string, proposal *Proposal) error {
+	file := proposalFile{fileHeader: fileHeader{fileVersion}}
+	for _, proposed := range proposal.Entries {
+		if len(proposed.Entry.Signatures) == 0 {
+			proposed.Entry.Signatures = make([]entry.Signature, 1)
+		}
+		file.Entries = append(file.Entries, proposalFileEntry{Shard: proposed.Shard, ShardID: proposed.ShardID, Entry: proposed.Entry.Encode()})
+	}
+	return writeJSONFile(path, file, 0o644)
+}
+
+// LoadProposal reads the file of SaveProposal.
+func LoadProposal(path string) (*Proposal, error) {
+	var file proposalFile
+	if err := readJSONFile("proposal", path, &file); err != nil {
+		return nil, err
+	}
+	var proposal Proposal
+	for i, saved := range file.Entries {
+		decoded, err := entry.Decode(saved.Entry)
+		if err != nil {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "entry %d of proposal file %s: %v", i, path, err)
+		}
+		decoded.Signatures = slices.DeleteFunc(decoded.Signatures, func(signature entry.Signature) bool { return signature == entry.Signature{} })
+		proposal.Entries = append(proposal.Entries, ProposedEntry{Shard: saved.Shard, ShardID: saved.ShardID, Entry: *decoded})
+	}
+	return &proposal, nil
+}
+
+// SubmitProposal submits each shard's entries in order, and returns one result for each entry.
+// Submitting again is safe, and finishes what an earlier call left undone.
+func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Result {
+	results := make([]Result, len(proposal.Entries))
+	indexes := map[entry.ShardName][]int{}
+	for i, proposed := range proposal.Entries {
+		if len(proposed.Entry.Signatures) == 0 {
+			results[i] = newFailedResult(entry.Errorf(entry.CodeThresholdNotMet, "entry %d has no signature; add them with 'chainlog sign'", i), false)
+		} else {
+			indexes[proposed.Shard] = append(indexes[proposed.Shard], i)
+		}
+	}
+	MapShards(slices.Collect(maps.Keys(indexes)), func(shard entry.ShardName) struct{} {
+		var encoded [][]byte
+		for _, index := range indexes[shard] {
+			encoded = append(encoded, proposal.Entries[index].Entry.Encode())
+		}
+		for i, result := range c.Submit(ctx, shard, encoded...) {
+			results[indexes[shard][i]] = result
+		}
+		return struct{}{}
+	})
+	return results
+}

@@ -1,0 +1,311 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// maxRequestPositions is the server's limit on one GetRecords call.
+const maxRequestPositions = 1000
+
+// Record is an entry that a majority-signed head covers.
+type Record struct {
+	entry.Record
+	ChainHash entry.Hash
+	// Entry is the decoded Data, with its events' key hashes and commitments. Its Kind is 0 if Data
+	// does not decode. Each stub in it has been checked against its tombstone.
+	Entry *entry.Entry
+	// Subject is that of the authorizing grant. Only a Consumer sets it.
+	Subject string
+	// Rejected is the reason why the entry is invalid and must not be applied, or nil. Outside a
+	// Consumer it covers the encoding and the signatures, but not the signer's authority.
+	Rejected *entry.Error
+	// State is the encoded verifier state before a checkpoint entry. Only a Consumer and
+	// GetCheckpoint set it.
+	State []byte
+}
+
+// Query selects records by key or by kind.
+type Query struct {
+	// Key selects the entries with an event of this key, and the tombstones that name it.
+	Key []byte
+	// Kind selects the entries of a kind other than entry.KindEvents, if Key is empty.
+	Kind entry.Kind
+	// From and To are inclusive bounds on the position. If To is 0, the search ends at the head
+	// that GetHead returns; otherwise it waits for a head that covers To.
+	From, To uint64
+}
+
+// GetRecord returns the record at position, proved into a signed head. It waits for the position.
+func (c *Client) GetRecord(ctx context.Context, shard entry.ShardName, position uint64) (Record, error) {
+	records, err := c.GetRecords(ctx, shard, position)
+	if err != nil {
+		return Record{}, err
+	}
+	return records[0], nil
+}
+
+// GetRecords is GetRecord for any number of positions. The result is in their order.
+func (c *Client) GetRecords(ctx context.Context, shard entry.ShardName, positions ...uint64) ([]Record, error) {
+	return c.getRecords(ctx, shard, positions, true)
+}
+
+// getRecords checks the records' stubs only if checkStubs is set.
+func (c *Client) getRecords(ctx context.Context, shard entry.ShardName, positions []uint64, checkStubs bool) ([]Record, error) {
+	records := make([]Record, 0, len(positions))
+	for len(records) < len(positions) {
+		remaining := positions[len(records):]
+		request := &api.GetRecordsRequest{Shard: string(shard), Positions: remaining[:min(len(remaining), maxRequestPositions)]}
+		part, err := CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) ([]Record, error) {
+			response, err := endpoint.newReadService().GetRecords(ctx, connect.NewRequest(request))
+			if err != nil {
+				return nil, err
+			}
+			part, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
+			if err != nil {
+				return nil, err
+			}
+			if len(part) == 0 || !slices.EqualFunc(part, request.Positions[:min(len(part), len(request.Positions))],
+				func(record Record, position uint64) bool { return record.Position == position }) {
+				return nil, entry.Errorf(entry.CodeInvalidProof, "node %s answered with other positions than those requested", endpoint.Node.Name)
+			}
+			if checkStubs {
+				err = c.newStubChecker(shard).checkRecords(ctx, part, head.Size)
+			}
+			return part, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, part...)
+	}
+	return records, nil
+}
+
+// FindRecords yields the accepted records that match query in order of position, each proved into
+// a signed head. An error ends the sequence. Proofs cannot show that a replica omitted nothing:
+// only a Consumer, which reads every entry, can.
+func (c *Client) FindRecords(ctx context.Context, shard entry.ShardName, query Query) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		shardID, err := c.GetShardID(ctx, shard)
+		if query := query; err == nil {
+			if query.From = max(query.From, 1); query.To == 0 {
+				var head proof.Head
+				head, _, err = c.GetHead(ctx, shard, 0)
+				query.To = head.Size
+			}
+			for err == nil && query.From != 0 && query.From <= query.To {
+				var found foundRecords
+				found, err = c.findNextRecords(ctx, shard, shardID, query)
+				for _, record := range found.records {
+					if !yield(record, nil) {
+						return
+					}
+				}
+				query.From = found.nextPosition
+			}
+		}
+		if err != nil {
+			yield(Record{}, err)
+		}
+	}
+}
+
+// GetHistory returns all records that FindRecords yields for key.
+func (c *Client) GetHistory(ctx context.Context, shard entry.ShardName, key []byte) ([]Record, error) {
+	return collectRecords(c.FindRecords(ctx, shard, Query{Key: key}))
+}
+
+// ListCheckpoints returns the shard's checkpoint entries in order of position, without their states.
+func (c *Client) ListCheckpoints(ctx context.Context, shard entry.ShardName) ([]Record, error) {
+	return collectRecords(c.FindRecords(ctx, shard, Query{Kind: entry.KindCheckpoint}))
+}
+
+func collectRecords(sequence iter.Seq2[Record, error]) ([]Record, error) {
+	var records []Record
+	for record, err := range sequence {
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+type foundRecords struct {
+	records      []Record
+	nextPosition uint64
+}
+
+func (c *Client) findNextRecords(ctx context.Context, shard entry.ShardName, shardID entry.Hash, query Query) (foundRecords, error) {
+	request := &api.FindRecordsRequest{Shard: string(shard), FromPosition: query.From, ToPosition: query.To}
+	request.Selector = &api.FindRecordsRequest_Kind{Kind: uint32(query.Kind)}
+	isMatch := func(e *entry.Entry) bool { return e.Kind == query.Kind }
+	if len(query.Key) > 0 {
+		keyHash := entry.HashKey(shardID, query.Key)
+		request.Selector = &api.FindRecordsRequest_KeyHash{KeyHash: keyHash[:]}
+		isMatch = func(e *entry.Entry) bool {
+			return slices.ContainsFunc(e.Events, func(event entry.Event) bool { return event.KeyHash == keyHash }) ||
+				(e.Tombstone != nil && slices.ContainsFunc(e.Tombstone.Targets, func(target entry.Target) bool { return target.KeyHash == keyHash }))
+		}
+	}
+	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (foundRecords, error) {
+		response, err := endpoint.newReadService().FindRecords(ctx, connect.NewRequest(request))
+		if err != nil {
+			return foundRecords{}, err
+		}
+		records, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
+		if err == nil {
+			err = checkHeadSize(head, query.To)
+		}
+		if err != nil {
+			return foundRecords{}, err
+		}
+		minPosition := query.From
+		for _, record := range records {
+			if record.Position < minPosition || record.Position > query.To || record.Rejected != nil || !isMatch(record.Entry) {
+				return foundRecords{}, entry.Errorf(entry.CodeInvalidProof, "the record at position %d is out of order, invalid or not a match", record.Position)
+			}
+			minPosition = record.Position + 1
+		}
+		if next := response.Msg.GetNextPosition(); next != 0 && next < max(minPosition, query.From+1) {
+			return foundRecords{}, entry.Errorf(entry.CodeInvalidProof, "next_position %d does not advance the search", next)
+		}
+		return foundRecords{records, response.Msg.GetNextPosition()}, c.newStubChecker(shard).checkRecords(ctx, records, head.Size)
+	})
+}
+
+// Checkpoint is a verified starting point.
+type Checkpoint struct {
+	// Record is the checkpoint entry, with its State.
+	Record
+	// Verifier is the shard's state after that entry, for ConsumerOptions.Start.
+	Verifier *verifier.Verifier
+}
+
+// GetCheckpoint returns the latest checkpoint at or below maxPosition, or the latest of all if
+// maxPosition is 0. If there is none, the error has entry.CodeNotFound.
+func (c *Client) GetCheckpoint(ctx context.Context, shard entry.ShardName, maxPosition uint64) (*Checkpoint, error) {
+	shardID, err := c.GetShardID(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*Checkpoint, error) {
+		response, err := endpoint.newReadService().GetCheckpoint(ctx, connect.NewRequest(&api.GetCheckpointRequest{Shard: string(shard), MaxPosition: maxPosition}))
+		if err != nil {
+			return nil, err
+		}
+		if response.Msg.GetRecord() == nil {
+			return nil, entry.Errorf(entry.CodeNotFound, "shard %s has no such checkpoint; 'chainlog checkpoints' lists them", shard)
+		}
+		records, _, err := c.verifyRecords(ctx, shard, response.Msg, []*api.ProvedRecord{response.Msg.GetRecord()})
+		if err != nil {
+			return nil, err
+		}
+		checkpoint := &Checkpoint{Record: records[0]}
+		checkpoint.State = response.Msg.GetState()
+		if checkpoint.Verifier, err = verifier.RestoreAtCheckpoint(shardID, checkpoint.State, checkpoint.Record.Record); err != nil {
+			return nil, entry.Errorf(entry.CodeInvalidState, "checkpoint from node %s: %v", endpoint.Node.Name, err)
+		}
+		if checkpoint.Verifier.GetChainHash() != checkpoint.ChainHash || (maxPosition != 0 && checkpoint.Position > maxPosition) {
+			return nil, entry.Errorf(entry.CodeInvalidState, "checkpoint at position %d is above position %d, or its state has another chain hash", checkpoint.Position, maxPosition)
+		}
+		return checkpoint, nil
+	})
+}
+
+// GetVerifier returns the shard's verifier state, with all its grants, at or after the head that
+// GetHead returns. It verifies the entries since the latest checkpoint.
+func (c *Client) GetVerifier(ctx context.Context, shard entry.ShardName) (*verifier.Verifier, error) {
+	head, _, err := c.GetHead(ctx, shard, 0)
+	if err != nil {
+		return nil, err
+	}
+	state, err := c.restoreVerifier(ctx, shard, head.Size)
+	if err != nil || state.GetPosition() >= head.Size {
+		return state, err
+	}
+	consumer, err := c.NewConsumer(ctx, shard, ConsumerOptions{Start: state})
+	if err != nil {
+		return nil, err
+	}
+	defer consumer.Close()
+	for state.GetPosition() < head.Size {
+		nextCtx, cancel := c.withTimeout(ctx)
+		_, err := consumer.Next(nextCtx)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// restoreVerifier returns the state at the latest checkpoint up to maxPosition, which must not be
+// 0, or the state before the genesis.
+func (c *Client) restoreVerifier(ctx context.Context, shard entry.ShardName, maxPosition uint64) (*verifier.Verifier, error) {
+	checkpoint, err := c.GetCheckpoint(ctx, shard, maxPosition)
+	if err == nil {
+		return checkpoint.Verifier, nil
+	}
+	if entry.GetCode(err) != entry.CodeNotFound {
+		return nil, err
+	}
+	shardID, err := c.GetShardID(ctx, shard)
+	return verifier.New(shardID), err
+}
+
+// headMessage is a response that carries a head.
+type headMessage interface {
+	GetHead() []byte
+	GetRegistryPosition() uint64
+}
+
+// verifyRecords checks the head of response, and that each message is proved into it.
+func (c *Client) verifyRecords(ctx context.Context, shard entry.ShardName, response headMessage, messages []*api.ProvedRecord) ([]Record, proof.Head, error) {
+	head, err := c.VerifyHead(ctx, shard, response.GetHead(), response.GetRegistryPosition())
+	if err != nil {
+		return nil, head, err
+	}
+	shardID, err := c.GetShardID(ctx, shard)
+	if err != nil {
+		return nil, head, err
+	}
+	data := make([][]byte, len(messages))
+	for i, message := range messages {
+		data[i] = message.GetEntry()
+	}
+	prepared := verifier.Prepare(shardID, data)
+	records := make([]Record, len(messages))
+	for i, message := range messages {
+		proved, err := DecodeProvedRecord(message)
+		if err != nil {
+			return nil, head, err
+		}
+		records[i] = Record{Record: proved.Record, Entry: &prepared[i].Entry, Rejected: prepared[i].Err}
+		if records[i].ChainHash, err = proved.CheckInclusion(&prepared[i], head); err != nil {
+			return nil, head, err
+		}
+	}
+	return records, head, nil
+}
+
+// DecodeProvedRecord converts a record from its wire form, without verifying it.
+func DecodeProvedRecord(message *api.ProvedRecord) (verifier.ProvedRecord, error) {
+	hashes, err := decodePath("previous_chain_hash and inclusion_proof", append([][]byte{message.GetPreviousChainHash()}, message.GetInclusionProof()...))
+	if err != nil {
+		return verifier.ProvedRecord{}, err
+	}
+	return verifier.ProvedRecord{
+		Record:            entry.Record{Position: message.GetPosition(), Timestamp: message.GetTimestamp(), Data: message.GetEntry()},
+		PreviousChainHash: hashes[0], InclusionPath: hashes[1:],
+	}, nil
+}

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+)
+
+// HeldGrant is a live grant of a key, as the shard's leader reports it.
+type HeldGrant struct {
+	// Position identifies the grant. It is entry.RootGrant for a root key that may sign alone.
+	Position uint64
+	entry.Grant
+
+	streams []*api.StreamState
+}
+
+// writerState is what a key needs to sign entries for one shard.
+type writerState struct {
+	shard       entry.ShardName
+	shardID     entry.Hash
+	publicKey   entry.PublicKey
+	grants      []HeldGrant
+	rootStreams []*api.StreamState
+	fetchTime   time.Time
+}
+
+// session is a run of consecutive sequence numbers that one writer uses on one stream.
+type session struct {
+	shardID       entry.Hash
+	grant         HeldGrant
+	stream        uint8
+	id            uint32
+	firstSequence uint64
+}
+
+// newSession picks a random stream, so that processes that share a key rarely collide.
+func newSession(shardID entry.Hash, grant HeldGrant) *session {
+	s := &session{shardID: shardID, grant: grant, stream: uint8(rand.Uint32()), id: rand.Uint32(), firstSequence: 1}
+	for _, stream := range grant.streams {
+		if stream.GetStream() == uint32(s.stream) {
+			s.firstSequence = stream.GetNextSequence()
+		}
+	}
+	return s
+}
+
+func (s *session) addHeader(content entry.Entry, sequence uint64) entry.Entry {
+	content.Grant, content.Stream, content.Sequence = s.grant.Position, s.stream, sequence
+	content.Session, content.Continues = s.id, sequence != s.firstSequence
+	return content
+}
+
+// allows reports whether pending can be signed in this session, which may be nil.
+func (s *session) allows(pending *pendingEntry) bool {
+	return s != nil && s.grant.checkContent(&pending.content) == nil
+}
+
+var requiredPermissions = map[entry.Kind]entry.Permissions{
+	entry.KindGrant:     entry.PermissionGrant,
+	entry.KindTombstone: entry.PermissionErase,
+	entry.KindAttest:    entry.PermissionAttest,
+	entry.KindConfigure: entry.PermissionConfigure,
+}
+
+// checkContent returns the reason why the shard would refuse content under g, as far as the grant
+// alone shows it. It only selects a grant and saves a round trip: the shard decides.
+func (g *HeldGrant) checkContent(content *entry.Entry) *entry.Error {
+	required := entry.PermissionAppend
+	if len(content.Events) == 0 {
+		required = requiredPermissions[content.Kind]
+	}
+	if !g.Permissions.Contains(required) {
+		return entry.Errorf(entry.CodePermissionDenied, "grant %d allows %s, and the entry needs %s", g.Position, g.Permissions, required)
+	}
+	for i := range content.Events {
+		if eventType := content.Events[i].Type; !g.AllowsType(eventType) {
+			return entry.Errorf(entry.CodeTypeNotAllowed, "event type %q matches none of the prefixes %q of grant %d", eventType, g.TypePrefixes, g.Position)
+		}
+	}
+	switch content.Kind {
+	case entry.KindGrant:
+		if g.Depth == 0 {
+			return entry.Errorf(entry.CodeGrantTooWide, "grant %d has depth 0 and cannot issue grants", g.Position)
+		}
+		limit := g.Grant
+		limit.Depth--
+		return content.NewGrant.CheckWithin(&limit)
+	case entry.KindRevoke:
+		return g.checkTarget(content.Revoke.Grant)
+	case entry.KindRotate:
+		return g.checkTarget(content.Rotate.Grant)
+	}
+	return nil
+}
+
+// checkTarget fails unless g is the grant at target, or could be its ancestor.
+func (g *HeldGrant) checkTarget(target uint64) *entry.Error {
+	if g.Position == target || (g.Position < target && g.CanDelegate()) {
+		return nil
+	}
+	return entry.Errorf(entry.CodePermissionDenied, "grant %d is neither grant %d nor one of its ancestors", g.Position, target)
+}
+
+// selectGrant returns the oldest grant that allows content and passes isUsable. A renewed grant
+// therefore takes over when its predecessor ends, and a root key is the last choice.
+func (s *writerState) selectGrant(content *entry.Entry, isUsable func(position uint64) bool) (HeldGrant, *entry.Error) {
+	var refusal *entry.Error
+	for _, grant := range s.grants {
+		if isUsable(grant.Position) {
+			err := grant.checkContent(content)
+			if err == nil {
+				return grant, nil
+			}
+			refusal = cmp.Or(refusal, err)
+		}
+	}
+	return HeldGrant{}, cmp.Or(refusal, entry.Errorf(entry.CodeUnknownGrant,
+		"key %s has no usable grant in shard %s: it was never granted, or its grant is revoked or expired; ask for one with 'chainlog grant'",
+		s.publicKey, s.shard))
+}
+
+// fetchWriterState asks endpoint for the grants and streams of publicKey.
+func (c *Client) fetchWriterState(ctx context.Context, endpoint Endpoint, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
+	route, err := c.cluster.resolveShard(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	response, err := endpoint.newAppendService().GetWriterState(ctx, connect.NewRequest(&api.GetWriterStateRequest{Shard: string(shard), PublicKey: publicKey[:]}))
+	if err != nil {
+		return nil, err
+	}
+	state := &writerState{shard: shard, shardID: route.shardID, publicKey: publicKey, rootStreams: response.Msg.GetRootStreams(), fetchTime: time.Now()}
+	for _, grant := range response.Msg.GetGrants() {
+		state.grants = append(state.grants, HeldGrant{Position: grant.GetPosition(), streams: grant.GetStreams(), Grant: entry.Grant{
+			PublicKey: publicKey, Subject: grant.GetSubject(), Permissions: entry.Permissions(grant.GetPermissions()),
+			TypePrefixes: grant.GetTypePrefixes(), ExpiresAt: grant.GetExpiry(), Depth: uint8(grant.GetDepth()),
+		}})
+	}
+	if roots := route.roots; roots.Threshold == 1 && slices.Contains(roots.Keys, publicKey) {
+		state.grants = append(state.grants, state.getRootGrant())
+	}
+	return state, nil
+}
+
+func (s *writerState) getRootGrant() HeldGrant {
+	return HeldGrant{Position: entry.RootGrant, Grant: entry.NewRootState(entry.Roots{}).Grant, streams: s.rootStreams}
+}
+
+// getWriterState fetches the state of publicKey from the shard's leader, with retries.
+func (c *Client) getWriterState(ctx context.Context, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
+	return CallLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
+		return c.fetchWriterState(ctx, endpoint, shard, publicKey)
+	})
+}

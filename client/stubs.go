@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// maxCachedTargets bounds a stubChecker's cache between pages, to about 16 MB.
+const maxCachedTargets = 1 << 19
+
+// stubChecker checks that stubs cite tombstones that cover them. It is not safe for concurrent use.
+type stubChecker struct {
+	client *Client
+	shard  entry.ShardName
+	// tombstones holds, by position, tombstones that were proved into a signed head.
+	tombstones  map[uint64]*entry.Tombstone
+	targetCount int
+}
+
+func (c *Client) newStubChecker(shard entry.ShardName) *stubChecker {
+	return &stubChecker{client: c, shard: shard}
+}
+
+// CheckStubs checks that each stub in records cites a tombstone that covers it and that a signed
+// head proves. If one does not, their source has withheld content, and the error has
+// entry.CodeInvalidStub. The records that this package returns are already checked.
+func (c *Client) CheckStubs(ctx context.Context, shard entry.ShardName, records []Record) error {
+	return c.newStubChecker(shard).checkRecords(ctx, records, 0)
+}
+
+// checkRecords is CheckStubs. headSize is the size of any verified head, or 0.
+func (s *stubChecker) checkRecords(ctx context.Context, records []Record, headSize uint64) error {
+	if !slices.ContainsFunc(records, func(record Record) bool { return record.Entry.HasStubs() }) {
+		return nil
+	}
+	if s.tombstones == nil || s.targetCount > maxCachedTargets {
+		s.tombstones, s.targetCount = map[uint64]*entry.Tombstone{}, 0
+	}
+	missing := map[uint64]bool{}
+	for i := range records {
+		for j := range records[i].Entry.Events {
+			if position := records[i].Entry.Events[j].ErasedBy; position != 0 && s.tombstones[position] == nil {
+				missing[position] = true
+			}
+		}
+	}
+	if err := s.fetchTombstones(ctx, slices.Sorted(maps.Keys(missing)), headSize); err != nil {
+		return err
+	}
+	rejected := &s.client.cluster.getShard(s.shard).rejectedTombstones
+	for i := range records {
+		for index := range records[i].Entry.Events {
+			event := &records[i].Entry.Events[index]
+			if !event.IsStub() {
+				continue
+			}
+			_, isRejected := rejected.Load(event.ErasedBy)
+			if isRejected || !s.tombstones[event.ErasedBy].Covers(event.ErasedBy, records[i].Position, index, event.KeyHash) {
+				return entry.Errorf(entry.CodeInvalidStub, "event %d at position %d is a stub, but the tombstone at position %d is invalid or does not cover it",
+					index, records[i].Position, event.ErasedBy)
+			}
+		}
+	}
+	return nil
+}
+
+// fetchTombstones caches the tombstones at positions, which are in ascending order.
+func (s *stubChecker) fetchTombstones(ctx context.Context, positions []uint64, headSize uint64) error {
+	if len(positions) == 0 {
+		return nil
+	}
+	// A replica may cite a tombstone that it has applied before a head covers it. A confirmed head
+	// settles whether the position exists, so that nothing waits for one that never comes.
+	if last := positions[len(positions)-1]; last > headSize {
+		head, isConfirmed, err := s.client.GetHead(ctx, s.shard, 0)
+		switch {
+		case err != nil:
+			return err
+		case last > head.Size && isConfirmed:
+			return entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, but shard %s ends at position %d", last, s.shard, head.Size)
+		case last > head.Size:
+			return entry.Errorf(entry.CodeNoQuorum, "a stub cites position %d, which no signed head of shard %s covers yet", last, s.shard)
+		}
+	}
+	records, err := s.client.getRecords(ctx, s.shard, positions, false)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if record.Rejected != nil || record.Entry.Kind != entry.KindTombstone {
+			return entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, which is not a validly signed tombstone", record.Position)
+		}
+		s.tombstones[record.Position] = record.Entry.Tombstone
+		s.targetCount += len(record.Entry.Tombstone.Targets)
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Defaults of WriterOptions.
+const (
+	DefaultMaxPendingEntries = 4096
+	DefaultMaxPendingBytes   = 16 << 20
+)
+
+const (
+	// stallTimeout is the time without a response after which a Writer asks the other replicas
+	// for a new leader. It is below the shortest election timeout.
+	stallTimeout = 100 * time.Millisecond
+	// silenceTimeout is the time without a response after which a Writer reconnects to a leader
+	// that has no successor.
+	silenceTimeout = 4 * time.Second
+	// eventOverheadBytes approximates the memory of an event beyond its type, key and payload.
+	eventOverheadBytes = 160
+)
+
+// WriterOptions configures a Writer. The zero value selects the defaults.
+type WriterOptions struct {
+	// Timeout bounds all attempts of one entry together. The default is the Client's timeout.
+	Timeout time.Duration
+	// Grant is the position of the only grant to sign under. By default the Writer uses the key's
+	// oldest live grant that allows the entry, and continues under the next one when that ends.
+	Grant uint64
+	// MaxPendingEntries and MaxPendingBytes bound the entries that have no result yet. At either
+	// limit, appends block.
+	MaxPendingEntries int
+	MaxPendingBytes   int
+}
+
+// Writer appends entries to one shard over its own connection, in call order and at most once
+// each. It follows the leader and retries until an entry's deadline. It is safe for concurrent use.
+type Writer struct {
+	client  *Client
+	shard   entry.ShardName
+	options WriterOptions
+	leaders *leaderTracker
+	// timeoutError is the cause of an expired entry if no failure explains the delay.
+	timeoutError *entry.Error
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	wakeSender chan struct{}
+	goroutines sync.WaitGroup
+
+	mutex      sync.Mutex // guards the fields below
+	pipeline   pipeline
+	connection *appendConnection
+	// timer runs handleTimer while there are undelivered entries.
+	timer *time.Timer
+	// progressTime is the time of the last response, or at which the Writer stopped being idle.
+	progressTime time.Time
+	// acceptedCount-deliveredCount entries of pendingBytes in total occupy the buffer.
+	acceptedCount  uint64
+	deliveredCount uint64
+	pendingBytes   int
+	isDelivering   bool
+	// delivered, if not nil, is closed after the next callbacks have returned.
+	delivered chan struct{}
+}
+
+// NewWriter returns a Writer for shard. It connects on first use; Close releases it.
+func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer {
+	options.Timeout = cmp.Or(options.Timeout, c.cluster.timeout)
+	options.MaxPendingEntries = cmp.Or(options.MaxPendingEntries, DefaultMaxPendingEntries)
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	w := &Writer{
+		client: c, shard: shard, options: options, leaders: &c.cluster.getShard(shard).leaders,
+		timeoutError: newTimeoutError(shard),
+		wakeSender:   make(chan struct{}, 1),
+		pipeline:     pipeline{window: options.MaxPendingEntries},
+	}
+	w.ctx, w.cancel = context.WithCancelCause(c.ctx)
+	w.goroutines.Go((&sender{Writer: w}).run)
+	return w
+}
+
+// Connect finds the leader and a live grant and opens the connection, so that the first append
+// does not wait for them. Calling it is optional.
+func (w *Writer) Connect(ctx context.Context) error {
+	return w.appendAndWait(ctx, &pendingEntry{isProbe: true}).Err
+}
+
+// Append saves events atomically as one entry, and returns its receipt. If it fails,
+// GetOutcome(err) is Refused or Unknown. It copies the events and gives each a random salt.
+func (w *Writer) Append(ctx context.Context, events ...entry.Event) (Receipt, error) {
+	result := w.appendAndWait(ctx, newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: events}))
+	return result.Receipt, result.Err
+}
+
+// AppendAsync is Append without the wait: it queues the entry and later passes its result to
+// callback. Callbacks run one at a time, in call order. They delay further results while they run,
+// and must not call Append, Flush or Close, or fill the buffer of this Writer.
+//
+// AppendAsync blocks while the buffer is full. It returns an error, and never calls callback, only
+// if ctx ends or the Writer is closed before the entry is queued. After that, the deadline of ctx
+// still applies, but its cancellation does not.
+func (w *Writer) AppendAsync(ctx context.Context, events []entry.Event, callback func(Result)) error {
+	return w.AppendEntryAsync(ctx, entry.Entry{Kind: entry.KindEvents, Events: events}, callback)
+}
+
+// AppendEntryAsync is AppendAsync for an entry of any kind. The Writer sets the header and the
+// signature. The caller must not modify what content points to, other than its events.
+func (w *Writer) AppendEntryAsync(ctx context.Context, content entry.Entry, callback func(Result)) error {
+	pending := newPendingEntry(content)
+	pending.callback = callback
+	return w.enqueue(ctx, pending)
+}
+
+// Flush waits until the callbacks of all earlier appends have returned, or ctx ends.
+func (w *Writer) Flush(ctx context.Context) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for targetCount := w.acceptedCount; w.deliveredCount < targetCount; {
+		if err := w.waitForDelivery(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close reports the entries that are still pending as refused or unknown, waits for their
+// callbacks and releases the connection. Call Flush first to let them finish.
+func (w *Writer) Close() {
+	w.cancel(entry.Errorf(entry.CodeClosed, "the writer for shard %s is closed", w.shard))
+	w.goroutines.Wait()
+	_ = w.Flush(context.Background()) // It fails only when its context ends.
+}
+
+// newPendingEntry copies content's events, with new salts. Invalid content is refused at once.
+func newPendingEntry(content entry.Entry) *pendingEntry {
+	content.Signatures = nil
+	err := content.ValidateFields()
+	if err == nil && (content.HasStubs() || content.Kind == entry.KindGenesis || content.Kind == entry.KindCheckpoint) {
+		err = entry.Errorf(entry.CodeNotSubmittable, "a stub, a genesis or a checkpoint cannot be appended")
+	}
+	if err != nil {
+		return &pendingEntry{result: newFailedResult(entry.AsError(err), false)}
+	}
+	pending := &pendingEntry{content: content}
+	if content.Kind != entry.KindEvents {
+		pending.sizeBytes = len(content.Encode())
+		return pending
+	}
+	pending.content.Events = slices.Clone(content.Events)
+	for i := range pending.content.Events {
+		event := &pending.content.Events[i]
+		body := slices.Concat(event.Key, event.Payload)
+		event.Key, event.Payload = body[:len(event.Key)], body[len(event.Key):]
+		rand.Read(event.Salt[:])
+		pending.sizeBytes += len(event.Type) + len(body) + eventOverheadBytes
+	}
+	return pending
+}
+
+func (w *Writer) appendAndWait(ctx context.Context, pending *pendingEntry) Result {
+	done := make(chan struct{})
+	pending.callback = func(Result) { close(done) }
+	if err := w.enqueue(ctx, pending); err != nil {
+		return newFailedResult(convertError(err), false)
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+		w.mutex.Lock()
+		w.pipeline.abandon(pending, getContextError(ctx))
+		w.deliverAndUnlock()
+	}
+	return pending.result
+}
+
+func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
+	w.mutex.Lock()
+	if err := w.waitForSpace(ctx); err != nil {
+		w.mutex.Unlock()
+		return err
+	}
+	now := time.Now()
+	pending.deadline = now.Add(w.options.Timeout)
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(pending.deadline) {
+		pending.deadline = deadline
+	}
+	if len(w.pipeline.undelivered) == 0 {
+		w.progressTime = now
+		w.armTimer(now, pending.deadline)
+	}
+	w.pipeline.push(pending)
+	w.acceptedCount++
+	w.pendingBytes += pending.sizeBytes
+	if pending.hasResult() {
+		w.deliverAndUnlock()
+		return nil
+	}
+	w.mutex.Unlock()
+	w.notifySender()
+	return nil
+}
+
+// waitForSpace returns once the buffer is below its limits. The caller holds the mutex.
+func (w *Writer) waitForSpace(ctx context.Context) error {
+	for {
+		switch {
+		case w.ctx.Err() != nil:
+			return getContextError(w.ctx)
+		case ctx.Err() != nil:
+			return getContextError(ctx)
+		case int(w.acceptedCount-w.deliveredCount) < w.options.MaxPendingEntries && w.pendingBytes < w.options.MaxPendingBytes:
+			return nil
+		}
+		if err := w.waitForDelivery(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForDelivery releases the mutex until more callbacks have returned or ctx ends.
+func (w *Writer) waitForDelivery(ctx context.Context) error {
+	if w.delivered == nil {
+		w.delivered = make(chan struct{})
+	}
+	delivered := w.delivered
+	w.mutex.Unlock()
+	defer w.mutex.Lock()
+	select {
+	case <-delivered:
+		return nil
+	case <-ctx.Done():
+		return getContextError(ctx)
+	}
+}
+
+// deliverAndUnlock runs the callbacks that are due and releases the mutex. If another goroutine is
+// running callbacks, that one also runs these, which keeps them in order.
+func (w *Writer) deliverAndUnlock() {
+	defer w.mutex.Unlock()
+	for !w.isDelivering {
+		completed := w.pipeline.takeCompleted()
+		if len(completed) == 0 {
+			break
+		}
+		w.isDelivering = true
+		w.mutex.Unlock()
+		freedBytes := 0
+		for _, pending := range completed {
+			pending.callback(pending.result)
+			freedBytes += pending.sizeBytes
+		}
+		w.mutex.Lock()
+		clear(completed)
+		w.isDelivering = false
+		w.deliveredCount += uint64(len(completed))
+		w.pendingBytes -= freedBytes
+		if w.delivered != nil {
+			close(w.delivered)
+			w.delivered = nil
+		}
+	}
+	if len(w.pipeline.undelivered) == 0 && w.timer != nil {
+		w.timer.Stop()
+	}
+}
+
+func (w *Writer) notifySender() {
+	select {
+	case w.wakeSender <- struct{}{}:
+	default:
+	}
+}
+
+func (w *Writer) armTimer(now, deadline time.Time) {
+	delay := min(stallTimeout, deadline.Sub(now))
+	if w.timer == nil {
+		w.timer = time.AfterFunc(delay, w.handleTimer)
+	} else {
+		w.timer.Reset(delay)
+	}
+}
+
+// handleTimer expires entries, and reacts to a leader that does not answer.
+func (w *Writer) handleTimer() {
+	w.mutex.Lock()
+	now := time.Now()
+	if deadline := w.pipeline.abandonExpired(now, w.timeoutError); !deadline.IsZero() {
+		w.armTimer(now, deadline)
+		if now.Sub(w.progressTime) >= stallTimeout {
+			w.leaders.startWatching()
+		}
+		if connection := w.connection; connection != nil && w.pipeline.inFlightCount > 0 && now.Sub(connection.activityTime) >= silenceTimeout {
+			connection.Close()
+		}
+	}
+	w.deliverAndUnlock()
+	w.notifySender()
+}
