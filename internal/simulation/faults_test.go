@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
 )
 
 // progressTimeout is the virtual time that a cluster has to converge after the faults stop.
@@ -19,7 +21,7 @@ type faultInjector struct {
 	damaged map[*node]uint64
 	// skewed is the one node whose clock may be wrong.
 	skewed                     *node
-	isActive, mayNeedRecovery  bool
+	mayNeedRecovery            bool
 	damageCount, recoveryCount uint64
 }
 
@@ -40,7 +42,6 @@ func newFaultInjector(c *cluster) *faultInjector {
 
 func (f *faultInjector) injectFaults(duration time.Duration) {
 	c := f.cluster
-	f.isActive = true
 	c.network.chaos = drawElement(c, []float64{0, 0, 0.01, 0.1})
 	c.network.delay = drawElement(c, []time.Duration{500 * time.Microsecond, 5 * time.Millisecond, 40 * time.Millisecond})
 	for _, n := range c.nodes {
@@ -68,8 +69,7 @@ func (f *faultInjector) injectFaults(duration time.Duration) {
 
 // undoLater runs undo after a short or a long outage.
 func (f *faultInjector) undoLater(undo func()) {
-	c := f.cluster
-	c.schedule(f.drawOutage(), undo)
+	f.cluster.schedule(f.drawOutage(), undo)
 }
 
 func (f *faultInjector) drawOutage() time.Duration {
@@ -181,18 +181,33 @@ func (f *faultInjector) restoreImage(n *node) {
 	}
 }
 
-// restoreBehindPartition lets n take part in commits and votes that a lagging node misses, rolls n
-// back, and then favours the lagging node.
+// restoreBehindPartition lets n take part in commits and votes that a minority misses, and rolls n
+// back. It cuts n off from the others at once or right after its confirmation, which leaves n and
+// the lagging minority as a majority.
 func (f *faultInjector) restoreBehindPartition(n *node) {
-	c, image, lagging := f.cluster, n.disk, drawElement(f.cluster, f.cluster.nodes)
-	c.network.isolateNode(lagging)
-	c.schedule(c.drawDuration(0, time.Second), func() {
-		if f.isActive {
-			f.damageDisk(n, func() { n.replaceDisk(image) })
-			c.network.restoreAllLinks()
-			f.isolateNode(drawElement(c, c.nodes))
+	c, image, others := f.cluster, n.disk, n.listOthers()
+	c.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	lagging, holders := others[:f.countTolerated()], others[f.countTolerated():]
+	for _, laggard := range lagging {
+		c.network.isolateNode(laggard)
+	}
+	c.runFor(c.drawDuration(0, time.Second))
+	f.damageDisk(n, func() { n.replaceDisk(image) })
+	side := append(slices.Clone(lagging), n)
+	for _, a := range side {
+		for _, b := range side {
+			c.network.restoreLink(a, b)
 		}
-	})
+	}
+	n.start()
+	if c.drawChance(0.5) {
+		c.runUntil(time.Second, func() bool { return n.getStatus().State == replica.StateCurrent })
+	}
+	for _, holder := range holders {
+		c.network.disconnectPair(n, holder)
+	}
+	c.runFor(c.drawDuration(0, 2*time.Second))
+	f.undoLater(c.network.restoreAllLinks)
 }
 
 // changeReplicaSet adds n, removes it, or swaps it for another node.
@@ -232,7 +247,7 @@ func (f *faultInjector) drainNode(n *node) {
 func (f *faultInjector) stopFaults() {
 	c := f.cluster
 	c.tracef("faults stop")
-	f.isActive, c.network.chaos = false, 0
+	c.network.chaos = 0
 	c.network.restoreAllLinks()
 	for _, n := range c.nodes {
 		n.resume()

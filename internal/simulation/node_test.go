@@ -10,10 +10,10 @@ import (
 // disk is a node's data directory. Copying the value takes an image: its slices are never modified
 // in place.
 type disk struct {
-	// records is the synced part of the WAL, and sequence numbers its last record.
-	records  [][]byte
-	sequence uint64
-	epoch    uint64
+	// records is the synced part of the WAL, and token is the random name of its last sync.
+	records [][]byte
+	token   uint64
+	epoch   uint64
 	// stored and applyState are what storage last synced.
 	stored     []replica.Record
 	applyState []byte
@@ -30,9 +30,8 @@ type node struct {
 	disk disk
 	// pageCache holds WAL records that survive the process but may not survive a power loss.
 	pageCache [][]byte
-	// marker is the synced WAL sequence, kept outside the data directory. A reboot clears hasMarker.
-	marker    uint64
-	hasMarker bool
+	// marker is the last token, kept outside the data directory. A reboot sets it to 0.
+	marker uint64
 
 	syncDelay                 time.Duration
 	stalledUntil, pausedUntil time.Duration
@@ -62,16 +61,21 @@ func (n *node) start() {
 	c := n.cluster
 	c.tracef("node %d starts", n.id)
 	n.flushPageCache(len(n.pageCache))
-	isRolledBack := n.hasMarker && n.disk.sequence < n.marker && !c.options.trustsDisks
+	isRolledBack := n.marker != 0 && n.disk.token != n.marker && !c.options.trustsDisks
 	if isRolledBack {
 		n.disk.records, n.disk.isNew = nil, false
 	}
-	if isRolledBack || !n.hasMarker || n.disk.epoch == 0 {
+	if isRolledBack || n.marker == 0 || n.disk.epoch == 0 {
 		n.disk.epoch = c.random.Uint64() | 1
 	}
-	n.marker, n.hasMarker = n.disk.sequence, true
+	n.updateMarker()
 	n.process = startProcess(n)
 	n.notifyOthers((*replica.Monitor).ReportLoss)
+}
+
+func (n *node) updateMarker() {
+	n.disk.token = n.cluster.random.Uint64() | 1
+	n.marker = n.disk.token
 }
 
 func (n *node) notifyOthers(notify func(*replica.Monitor, replica.NodeID)) {
@@ -86,7 +90,6 @@ func (n *node) notifyOthers(notify func(*replica.Monitor, replica.NodeID)) {
 
 func (n *node) flushPageCache(count int) {
 	n.disk.records = append(slices.Clip(n.disk.records), n.pageCache[:count]...)
-	n.disk.sequence += uint64(count)
 	n.pageCache = n.pageCache[count:]
 }
 
@@ -113,7 +116,7 @@ func (n *node) cutPower() {
 	n.cluster.tracef("node %d loses power", n.id)
 	n.stopProcess()
 	n.flushPageCache(n.cluster.random.IntN(len(n.pageCache) + 1))
-	n.pageCache, n.hasMarker = nil, false
+	n.pageCache, n.marker = nil, 0
 }
 
 // replaceDisk kills the process and swaps the data directory for image. The marker stays.

@@ -35,7 +35,7 @@ func (p *process) syncWAL() {
 		if !n.cluster.options.skipsFsync {
 			n.flushPageCache(len(n.pageCache))
 		}
-		n.marker = n.disk.sequence
+		n.updateMarker()
 		p.isSyncing = false
 		p.syncedSequence += uint64(count)
 		p.replica.ReportDurable(p.syncedSequence)
