@@ -73,7 +73,7 @@ func NewHeadCollector(config HeadConfig) *HeadCollector {
 func (c *HeadCollector) SetPlacement(placement Placement, activeSet uint64, keys map[NodeID]entry.PublicKey) HeadEffects {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasChanged := activeSet > c.activeSet || !slices.Equal(placement.listNodes(), c.placement.listNodes())
+	hasChanged := activeSet > c.activeSet || len(placement.Sets) != len(c.placement.Sets) || !slices.Equal(placement.listNodes(), c.placement.listNodes())
 	c.placement, c.activeSet, c.keys = placement, max(c.activeSet, activeSet), keys
 	if !hasChanged {
 		return HeadEffects{}
@@ -183,9 +183,10 @@ func (c *HeadCollector) publishNewest() *proof.Head {
 }
 
 // selectSet returns the set that should sign size: the active one, or for a replica that has not
-// reached its start, the newest older one that covers size.
+// reached its start, the newest older one that covers size. There is none while the registry lacks
+// the active set, because the sets that it does list may have ended.
 func (c *HeadCollector) selectSet(size uint64) (ReplicaSet, bool) {
-	if len(c.placement.Sets) > 0 {
+	if len(c.placement.Sets) > 0 && c.placement.getTargetSet().Number >= c.activeSet {
 		active := c.placement.getActiveSet(c.activeSet)
 		for _, set := range slices.Backward(c.placement.Sets) {
 			if set.Number <= active.Number && set.coversSize(size) {

@@ -153,3 +153,13 @@ func TestUnpublishedHeadsAreBounded(t *testing.T) {
 		t.Errorf("node 2 keeps %d heads of node 1, expected %d", count, maxSignedHeads)
 	}
 }
+
+func TestNoHeadIsPublishedWhileTheRegistryLacksTheActiveSet(t *testing.T) {
+	g := newHeadGroup(t)
+	g.execute(1, g.collectors[1].SetPlacement(g.placement, 2, g.keys))
+	g.applyHead(5, 5, 1, 2, 3)
+	g.requirePublished(1, 0)
+	g.placement.Sets = append(g.placement.Sets, ReplicaSet{Number: 2, Nodes: []NodeID{1, 2}, StartPosition: 1})
+	g.execute(1, g.collectors[1].SetPlacement(g.placement, 2, g.keys))
+	g.requirePublished(1, 5, 1, 2)
+}

@@ -83,6 +83,8 @@ type Replica struct {
 	survey     survey
 	snapshot   *pendingSnapshot
 	recovery   *recoveryAttempt
+	// isAheadOfLeader is true if the last snapshot ended before the applied records.
+	isAheadOfLeader bool
 	// frozenBy is the node whose recovery made this replica unconfirmed, or 0.
 	frozenBy NodeID
 

@@ -67,12 +67,20 @@ func (r *Replica) listGroupReports() []*report {
 	})
 }
 
+// findNewestMembership returns the newest membership that a report has applied. Its removedVoter is
+// cleared if every voter holds the next change, because none of them can vote for it then.
 func (r *Replica) findNewestMembership() membership {
-	newest := r.membership
-	for _, p := range r.listGroupReports() {
+	newest, reports := r.membership, r.listGroupReports()
+	for _, p := range reports {
 		if p.membership.version > newest.version {
 			newest = p.membership
 		}
+	}
+	holders := slices.DeleteFunc(reports, func(p *report) bool {
+		return !newest.hasVoter(p.id) || !slices.ContainsFunc(p.pending, func(m membership) bool { return m.version > newest.version })
+	})
+	if len(holders) == len(newest.voters) {
+		newest.removedVoter = 0
 	}
 	return newest
 }

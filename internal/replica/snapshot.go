@@ -52,7 +52,7 @@ func (r *Replica) emitSnapshot() {
 	if r.snapshot == nil || r.snapshot.isEmitted || r.pipeline.outstandingCount > 0 {
 		return
 	}
-	if r.snapshot.point.Position < r.applied.Position {
+	if r.isAheadOfLeader = r.snapshot.point.Position < r.applied.Position; r.isAheadOfLeader {
 		// Records are never taken back. The leader offers a later snapshot once it has applied more.
 		r.snapshot = nil
 		return

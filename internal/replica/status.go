@@ -39,7 +39,8 @@ type Status struct {
 	// CanServe must be true for the node to serve this replica's records and heads.
 	CanServe         bool
 	Voters, Learners []NodeID
-	// ActiveSet is the number of the replica set under which heads are published.
+	// ActiveSet is the number of the replica set under which heads are published. It may be newer than
+	// the Placement.
 	ActiveSet uint64
 	// WaitingFor lists the nodes whose answers an unconfirmed replica lacks.
 	WaitingFor []NodeID
@@ -64,7 +65,7 @@ func (r *Replica) summarizeStatus() statusSummary {
 		term:              r.state.term,
 		leader:            r.leader,
 		membershipVersion: r.membership.version,
-		activeSet:         r.config.Placement.getActiveSet(r.membership.activeSet).Number,
+		activeSet:         max(r.membership.activeSet, r.config.Placement.getActiveSet(0).Number),
 		state:             r.getState(),
 		acceptsAppends:    r.acceptsAppends(),
 		canServe:          r.canServe(),
@@ -155,6 +156,9 @@ func (r *Replica) describeProblem(status Status) string {
 		return fmt.Sprintf("the disk is unconfirmed until nodes %v answer; start them, or run `chainlog recover` if they are gone for good", status.WaitingFor)
 	case status.Leader == 0:
 		return fmt.Sprintf("no leader; a majority of nodes %v must be running and connected", r.config.Placement.listNodes())
+	case !r.hasLog() && r.isAheadOfLeader:
+		return fmt.Sprintf("this replica holds records up to position %d, which leader %d has not reached; if the shard was recovered without them, save this disk and replace it",
+			r.applied.Position, status.Leader)
 	case status.State == StateStale || !status.CanServe:
 		return fmt.Sprintf("catching up from node %d, at position %d", status.Leader, r.applied.Position)
 	case status.IsLeader && !status.AcceptsAppends:

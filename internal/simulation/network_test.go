@@ -54,21 +54,20 @@ func (w *network) sendFrame(sender *process, to replica.NodeID, kind frameKind, 
 		}
 	}
 	delay := c.drawDuration(w.delay/2, w.delay)
-	switch {
+	switch draw := c.random.Float64(); {
 	case l.isBlocked:
 		return
 	case l.isHolding:
 		l.held = append(l.held, deliver)
 		return
-	case w.chaos == 0:
-	case c.drawChance(w.chaos):
+	case draw < w.chaos:
 		if kind != framePing {
 			c.schedule(c.drawDuration(0, time.Second), func() { sender.run(func() { sender.monitor.ReportLoss(to) }) })
 		}
 		return
-	case c.drawChance(w.chaos):
+	case draw < 2*w.chaos:
 		c.schedule(c.drawDuration(0, 3*time.Second), deliver)
-	case c.drawChance(w.chaos):
+	case draw < 3*w.chaos:
 		c.schedule(c.drawDuration(0, drawElement(c, []time.Duration{10 * time.Millisecond, 3 * time.Second})), deliver)
 		return
 	}
