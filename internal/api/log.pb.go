@@ -1776,7 +1776,9 @@ type CheckReadPermissionRequest struct {
 	Shard     string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The IP address that the key's holder connects from, for the network allowlist.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Judge by a state at or after this position.
+	MinPosition   uint64 `protobuf:"varint,4,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1830,6 +1832,13 @@ func (x *CheckReadPermissionRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *CheckReadPermissionRequest) GetMinPosition() uint64 {
+	if x != nil {
+		return x.MinPosition
+	}
+	return 0
 }
 
 type CheckReadPermissionResponse struct {
@@ -2302,12 +2311,13 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x121\n" +
 	"\x06record\x18\x03 \x01(\v2\x19.chainlog.v1.ProvedRecordR\x06record\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"k\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\x8e\x01\n" +
 	"\x1aCheckReadPermissionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x1d\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
+	"\fmin_position\x18\x04 \x01(\x04R\vminPosition\"\x1d\n" +
 	"\x1bCheckReadPermissionResponse\"Y\n" +
 	"\n" +
 	"RelayOffer\x12\x12\n" +

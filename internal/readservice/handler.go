@@ -88,7 +88,7 @@ func (h readHandler) Read(ctx context.Context, request *connect.Request[api.Read
 }
 
 func (h readHandler) CheckReadPermission(ctx context.Context, request *connect.Request[api.CheckReadPermissionRequest]) (*connect.Response[api.CheckReadPermissionResponse], error) {
-	shard, err := h.AuthorizeCaller(ctx, request.Msg.Shard, entry.PermissionRead)
+	shard, _, err := h.beginRead(ctx, request.Msg.Shard, request.Msg.MinPosition)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const (
+	// approvalLifetime is how long a replica's approval admits a reader's new calls.
+	approvalLifetime = time.Second
+	maxApprovalCount = 1024
+)
+
+type reader struct {
+	key     entry.PublicKey
+	address netip.Addr
+}
+
+// approval is a replica's answer that a reader may read.
+type approval struct {
+	askedAt time.Time
+	// position is the relay's own when it asked, so the answer reflects every entry up to it.
+	position uint64
+}
+
+// readerCheck enforces the read permission on a relay, whose own state may trail
+// both a reader's grant and its revocation. A replica judges each new call, the
+// network allowlist included; the relay's state then ends streams at a revocation.
+type readerCheck struct {
+	client    *client.Client
+	shard     entry.ShardName
+	consumer  atomic.Pointer[client.Consumer]
+	approvals *lru.Cache[reader, approval]
+}
+
+func newReaderCheck(logClient *client.Client, shard entry.ShardName) *readerCheck {
+	// New fails only for a size below 1.
+	approvals, _ := lru.New[reader, approval](maxApprovalCount)
+	return &readerCheck{client: logClient, shard: shard, approvals: approvals}
+}
+
+// getLocalState returns the relay's position, and whether key may read there.
+func (c *readerCheck) getLocalState(key entry.PublicKey) (position uint64, canRead bool) {
+	consumer := c.consumer.Load()
+	if consumer == nil {
+		return 0, false
+	}
+	if consumer.CanRead(key) {
+		return 0, true
+	}
+	consumer.InspectVerifier(func(state *verifier.Verifier) { position = state.GetPosition() })
+	return position, false
+}
+
+// checkStream passes a reader whom the relay's own state permits, and asks about any other.
+func (c *readerCheck) checkStream(ctx context.Context, peer transport.Peer) error {
+	if position, canRead := c.getLocalState(peer.PublicKey); !canRead {
+		return c.checkApproval(ctx, peer, position)
+	}
+	return nil
+}
+
+// askReplica judges a new call.
+func (c *readerCheck) askReplica(ctx context.Context, peer transport.Peer) error {
+	position, _ := c.getLocalState(peer.PublicKey)
+	return c.checkApproval(ctx, peer, position)
+}
+
+// checkApproval needs a recent approval that reflects the entries up to position.
+func (c *readerCheck) checkApproval(ctx context.Context, peer transport.Peer, position uint64) error {
+	key := reader{peer.PublicKey, peer.Address}
+	if known, found := c.approvals.Get(key); found && known.position >= position && time.Since(known.askedAt) < approvalLifetime {
+		return nil
+	}
+	asked := approval{askedAt: time.Now(), position: position}
+	request := &api.CheckReadPermissionRequest{Shard: string(c.shard), PublicKey: peer.PublicKey[:], Address: peer.Address.String(), MinPosition: position}
+	_, err := client.CallReplicas(ctx, c.client, c.shard, func(ctx context.Context, endpoint client.Endpoint) (any, error) {
+		return apiconnect.NewReadServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions).CheckReadPermission(ctx, connect.NewRequest(request))
+	})
+	if err == nil {
+		c.approvals.Add(key, asked)
+	}
+	return err
+}
