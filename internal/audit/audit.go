@@ -21,6 +21,9 @@ type Options struct {
 	KeptHeads []proof.Head
 	// WorkerCount is the number of ranges that are verified at once.
 	WorkerCount int
+	// MinRangeEntries skips the checkpoints that would end a shorter range, whose verification
+	// would cost less than loading the next one's state.
+	MinRangeEntries uint64
 	// ProgressFile, if set, is updated after each range, and an audit resumes from it.
 	ProgressFile string
 	// Filter selects the entries that OnMatch receives, in ascending order of position.
@@ -182,8 +185,14 @@ func (a *auditor) auditRanges(ctx context.Context, last uint64) error {
 	if err != nil {
 		return err
 	}
-	starts := slices.Concat([]uint64{first}, checkpoints, []uint64{last + 1})
-	rangeCount := len(starts) - 1
+	starts := []uint64{first}
+	for _, position := range checkpoints {
+		if position-starts[len(starts)-1] >= a.options.MinRangeEntries {
+			starts = append(starts, position)
+		}
+	}
+	rangeCount := len(starts)
+	starts = append(starts, last+1)
 	running := []*rangeTask{a.startRange(ctx, first, starts[1]-1, a.state)}
 	defer func() {
 		for _, task := range running {

@@ -94,7 +94,7 @@ func (b *proofBuilder) planEntry(ctx context.Context, planned *verifier.EntryPro
 	if decoded.Kind == entry.KindGenesis || decoded.Kind == entry.KindCheckpoint {
 		return decoded, nil
 	}
-	checkpointPosition, err := b.source.EnsureCheckpoint(ctx, position)
+	checkpointPosition, err := b.source.EnsureCheckpoint(ctx, position, b.head)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sort"
 
@@ -106,10 +105,7 @@ func (t *rangeTask) loadState(ctx context.Context) (err error) {
 
 // abandonRange records that the positions from position on could not be verified.
 func (t *rangeTask) abandonRange(position uint64, cause error) {
-	failure, hasPosition := errors.AsType[*Failure](cause)
-	if !hasPosition {
-		failure = newFailure(position, cause)
-	}
+	failure := newFailure(position, cause)
 	t.findings.addFailure(failure)
 	remainingCount := t.last + 1 - position
 	if failure.Code.IsIntegrityFailure() && failure.Code != entry.CodeTruncated {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -46,7 +47,11 @@ func (f *Failure) Error() string {
 	return fmt.Sprintf("position %d: %s: %s", f.Position, f.Code, f.Message)
 }
 
+// newFailure returns cause as a Failure, at position unless it already has one.
 func newFailure(position uint64, cause error) *Failure {
+	if failure, hasPosition := errors.AsType[*Failure](cause); hasPosition {
+		return failure
+	}
 	coded := entry.AsError(cause)
 	return &Failure{Position: position, Code: coded.Code, Message: coded.Message}
 }

@@ -49,7 +49,7 @@ type OnlineSource interface {
 	GetRegistryLog(ctx context.Context) (verifier.RegistryLog, error)
 	// ProveRecords returns the records at positions, each verified to be in head.
 	ProveRecords(ctx context.Context, positions []uint64, head proof.Head) ([]verifier.ProvedRecord, error)
-	// EnsureCheckpoint returns the position of the first checkpoint after position. If there is
-	// none, it has the leader write one.
-	EnsureCheckpoint(ctx context.Context, position uint64) (uint64, error)
+	// EnsureCheckpoint returns the position of the first checkpoint after position. If head
+	// covers none, it has the leader write one.
+	EnsureCheckpoint(ctx context.Context, position uint64, head proof.Head) (uint64, error)
 }

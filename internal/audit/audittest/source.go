@@ -107,7 +107,7 @@ func (s *Source) ProveRecords(_ context.Context, positions []uint64, head proof.
 }
 
 // EnsureCheckpoint implements audit.OnlineSource.
-func (s *Source) EnsureCheckpoint(ctx context.Context, position uint64) (uint64, error) {
+func (s *Source) EnsureCheckpoint(ctx context.Context, position uint64, _ proof.Head) (uint64, error) {
 	if positions, _ := s.ListCheckpoints(ctx, position+1, s.log.GetPosition()); len(positions) > 0 {
 		return positions[0], nil
 	}
