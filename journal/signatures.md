@@ -1,0 +1,132 @@
+# Signature verification
+
+## Problem
+
+Three replicas and up to 200 views check each event's Ed25519 signature, which is the system's largest
+cost. Batches are 4 to 16 when tailing and thousands when catching up, from 2,000 to 20,000 keys that
+repeat. Verdicts must be exactly those of curve25519-voi under ZIP-215. The goal was 3 µs a signature
+from batches of 64.
+
+All figures are from one core of a virtual AMD EPYC (Zen 5, about 3.1 GHz) shared with other work. The
+same code's speed varied by a factor of 1.5, so a comparison uses runs from the same minute. "Best" is
+the fastest 1% of calls, and the median follows it after a slash.
+
+## Options
+
+Each uses the same eight-lane AVX-512 IFMA kernels, and includes SHA-512 and scalar arithmetic.
+Commit 485a8d1 has the two uncached ones. µs a signature with 2,000 keys, best / median, from the
+middle of three runs:
+
+| Batch | Library's batch | Per-lane, no cache | Batch equation, no cache | Per-lane, cached comb tables |
+|---|---|---|---|---|
+| 8 | 23.6 / 31.1 | 5.3 / 6.4 | 6.9 / 8.6 | 2.2 / 2.7 |
+| 16 | 22.2 / 29.1 | 5.1 / 6.1 | 5.4 / 7.0 | 1.9 / 2.7 |
+| 64 | 21.7 / 29.7 | 5.0 / 6.6 | 4.8 / 6.2 | 1.9 / 2.5 |
+| 1,024 | 19.3 / 20.8 | 5.9 / 7.1 | 5.9 / 7.5 | 1.9 / 2.5 |
+
+- **Per-lane without a cache** decodes the key and spends 252 doublings on each group of eight.
+- **The batch equation** (Straus, 4-bit windows, one equation a lane) shares the doublings, but must
+  decode R, build two tables and do 96 additions a group. Its tables outgrow the L2 cache at 1,024, and
+  one bad signature voids its whole lane. Pippenger's method was not built: it pays only for batches
+  far larger than live ones.
+- **Cached comb tables** need 42 doublings and 65 additions. R is never decoded: the result is encoded
+  and compared, with one inversion for up to 256 signatures. This is the one in use.
+
+A key without a table costs 6.8 µs best, table included, when eight tables are built together. That is
+close enough to the uncached verifiers that a second code path for misses is not worth having.
+
+## Table size
+
+µs a signature in batches of 64, best, from the middle of three runs:
+
+| Teeth | Bytes a key | 2,000 keys | 20,000 keys | New key |
+|---|---|---|---|---|
+| 4 | 768 | 2.22 | 2.14 | 5.7 |
+| 5 | 1,536 | 1.91 | 1.96 | 6.1 |
+| **6** | 3,072 | 1.82 | 1.75 | 6.8 |
+| 7 | 6,144 | 1.66 | 1.73 | 7.9 |
+| 8 | 12,288 | 1.35 | 1.60 | 10.6 |
+
+Beyond six teeth, doubling the memory buys under 10% with 20,000 keys. A table takes 3,200 bytes of heap:
+6.4 MB for 2,000 keys, 64 MB for 20,000, and at most 100 MiB (32,768 keys), shared by the whole process.
+The base point's table adds 192 KiB.
+
+## Roofline
+
+The core issues two 512-bit multiplications a cycle (0.16 ns each), and four vector operations in all.
+
+| Work for eight lanes | Multiplier operations | Limit | Measured, best |
+|---|---|---|---|
+| Doubling: 3 products, 4 squares | 316 | 51 ns | 72 to 83 ns |
+| Table addition: 7 products | 392 | 63 ns | 97 to 106 ns |
+| 42 doublings and 65 additions | 38,752 | 6.2 µs | 10.1 to 11.3 µs |
+
+So the limit for this method is 0.8 µs a signature, the point kernels take 1.3 to 1.4, and hashing,
+lookups, the inversion and memory stalls bring it to 1.8. About 40% of the kernels' vector operations
+are not multiplications. If they compete evenly for all four pipes, a doubling needs about 70 ns, which
+fits the measurement and the failures below.
+
+## Each change by itself
+
+| Change | Effect |
+|---|---|
+| Prefetch table entries three columns ahead | 3.05 to 1.82 µs a signature. Distances 1 to 8 are equal; 16 is 10% worse |
+| Order partial products by row instead of by column | 42 doublings and 65 additions: 11.8 to 10.1 µs in one comparison |
+| Scalar reduction in registers (a struct, not an array) | 85 to 22 ns. With byte swaps in the hash kernel and overlapped cache lookups, 2.00 to 1.84 µs |
+| Separate accumulators for chains of squares | Inversion 3.55 to 3.15 µs |
+| A list scheduler over the generated instructions, three settings | None; removed |
+| Doubling by shift, to stay off the multiplier pipes | None |
+| Masking by two shifts | Doubling 7% slower |
+| Multiplying by 19 with shifts and additions | 10% slower |
+| No VZEROUPPER after each kernel | None |
+
+The first estimate was 0.9 µs. It assumed a faster clock, and that the other vector operations were free.
+
+## Result
+
+`go test -run '^$' -bench . -benchtime 300ms ./internal/signature/...`, with about 20 of 32 cores busy.
+These are means, in µs a signature: the median of three runs, with the worst in parentheses.
+
+| Batch | 1 | 4 | 8 | 16 | 64 | 1,024 |
+|---|---|---|---|---|---|---|
+| 1 key | 19.7 (19.7) | 5.3 (5.5) | 2.6 (2.7) | 2.3 (2.4) | 2.2 (2.2) | 2.1 (2.3) |
+| 2,000 keys | 21.3 (21.3) | 5.9 (5.9) | 3.2 (3.2) | 3.0 (3.1) | 2.6 (2.7) | 2.8 (2.9) |
+| 20,000 keys | 21.8 (23.2) | 5.8 (6.2) | 3.6 (3.8) | 3.6 (3.6) | 3.1 (3.5) | 3.0 (3.3) |
+| 100,000 keys, at least two thirds missing | 48 (64) | 16 (18) | 10.0 (10.0) | 7.7 (8.4) | 7.1 (7.3) | 6.5 (6.8) |
+| Every key new | 71 (71) | | 12.0 (12.1) | | 10.1 (10.5) | |
+| Library (`CHAINLOG_DISABLE_AVX512=1`) | 48 (49) | 38 (41) | | 31 (31) | 31 (31) | |
+
+- The goal is met with 2,000 keys and just missed with 20,000 on a busy machine. The 0.9 µs over one key
+  is memory access. Prefetching earlier does not hide it; huge pages for the tables were not tried.
+- A call costs the same for 1 to 8 signatures, so callers should put all that they have in one batch.
+- A bad signature adds one library verification and does not affect the others. A batch of 64 with 0, 1,
+  4 and 64 bad ones takes 2.2, 2.9, 5.1 and 51 µs a signature. Without the accelerator, any bad signature
+  makes the library check the whole batch again one by one: 72 µs instead of 31.
+- Only this processor was measured.
+
+## Why verdicts cannot differ
+
+The accelerator accepts only if s is canonical and R is exactly the encoding of [s]B - [h]A, which
+implies ZIP-215's cofactored equation. The library decides everything else. An arithmetic error would
+mostly be hidden by that fallback, so the differential test also requires the accelerator to accept every
+honest signature. Its cases have small-order, mixed-order, non-canonical and off-curve keys and
+commitments, negated commitments, edge and non-canonical scalars, and bit flips. Separate tests compare
+the kernels with big integers at the limbs' bounds, which random signatures never reach.
+
+`go test ./internal/signature -run TestVerdictsEqual -cases 100000000 -seed 1000 -timeout 0` found no
+differing verdict in 43.0 million honest, 27.8 million unusual but valid, and 29.2 million invalid cases
+(11 minutes on 12 cores). The fuzz target found none in 248,000 batches.
+
+Two of six deliberately broken builds passed the differential test. One ignored that an item was
+malformed, which lets a forger match the fixed point that an unused lane computes; the other kept tables
+for keys that are not on the curve. Both now have their own test.
+
+## Signing
+
+A load generator signs every event. A constant-time signer that spreads one nonce's 64 windows over the
+lanes took 8.0 µs for one signature, and 3.8 µs each for eight that share the inversion, against the
+library's 17.0 (best; commit 485a8d1). Writers that send one event at a time cannot batch, so only the
+single form was kept: 9.8 µs against 18.4 (means on a busy machine). The inversion is about 40% of it.
+
+It is off unless a process calls `signature.EnableAcceleratedSigning`. Unlike verification, it handles
+secrets and has no second opinion, and it has had no side-channel review.
