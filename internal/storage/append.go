@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,8 +50,8 @@ func (l *recordLog) append(records []Record) error {
 		if l.lifetime.Err() != nil {
 			return ErrClosed
 		}
-		if errors.Is(l.writeErr, ErrFailed) {
-			return l.writeErr
+		if err := l.store.files.getFailure(); err != nil {
+			return err
 		}
 		if l.bufferedBytes < maxBufferedBytes {
 			break
@@ -115,42 +116,37 @@ func (l *recordLog) startWriter() {
 func (l *recordLog) shouldWriterContinue() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isWriterRunning = l.frozenCount > 0 && l.lifetime.Err() == nil && !errors.Is(l.writeErr, ErrFailed)
+	l.isWriterRunning = l.frozenCount > 0 && l.lifetime.Err() == nil && l.store.files.getFailure() == nil
+	l.bufferDrained.Broadcast()
 	return l.isWriterRunning
 }
 
-// setWriteError records the result of a write and returns it. Every error other
-// than a full disk is permanent.
+// setWriteError records the result of writing chunks and returns it. Every error
+// other than a full disk is a failure of the store.
 func (l *recordLog) setWriteError(err error) error {
-	if !errors.Is(err, ErrNoSpace) {
-		err = markFailed(err)
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !errors.Is(l.writeErr, ErrFailed) {
-		l.writeErr = err
-	}
-	if l.writeErr != nil && l.frozenCount > 0 {
-		l.startWriter()
-	}
 	l.bufferDrained.Broadcast()
-	return l.writeErr
+	if !errors.Is(err, ErrNoSpace) {
+		l.spaceErr = nil
+		return l.store.files.setFailure(err)
+	}
+	l.spaceErr = err
+	l.startWriter()
+	return err
 }
 
 func (l *recordLog) getWriteError() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.writeErr
+	return cmp.Or(l.store.files.getFailure(), l.spaceErr)
 }
 
 // writeFrozenChunks writes the chunks that are frozen when it is called. The caller holds l.writeMutex.
 func (l *recordLog) writeFrozenChunks() error {
 	l.mutex.Lock()
-	frozen, err := slices.Clone(l.chunks[:l.frozenCount]), l.writeErr
+	frozen := slices.Clone(l.chunks[:l.frozenCount])
 	l.mutex.Unlock()
-	if errors.Is(err, ErrFailed) {
-		return err
-	}
 	for _, written := range frozen {
 		if err := l.writeChunk(written); err != nil {
 			return l.setWriteError(err)
@@ -194,7 +190,7 @@ func (l *recordLog) writeChunk(source *chunk) (err error) {
 	if len(source.slots) < chunkBytes {
 		return nil // An fsync follows.
 	}
-	return markFailed(l.tail.records.StartWriteback(l.tailSize))
+	return l.tail.records.StartWriteback(l.tailSize)
 }
 
 func (f *logFiles) dropSegmentCache(source segment) {
@@ -212,10 +208,7 @@ func (l *recordLog) syncTail() error {
 	err := l.tail.sync()
 	l.tail.close()
 	l.tail = nil
-	if err != nil {
-		return l.setWriteError(err)
-	}
-	return nil
+	return err
 }
 
 // writeBuffer moves every appended record into the files and, with shouldSync, makes it durable.

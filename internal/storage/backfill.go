@@ -42,7 +42,7 @@ func (s *Shard) StartAt(start Start, applyPoint []byte) error {
 		switch {
 		case isCorruption(err): // Backfill fetches everything.
 		case err != nil:
-			return s.setSyncError(err)
+			return s.setSpaceError(err)
 		case keptState.Position < start.Position:
 			state.Prefix = &keptState
 		case keptState.ChainHash == start.ChainHash:
@@ -59,9 +59,9 @@ func (s *Shard) StartAt(start Start, applyPoint []byte) error {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
 	if err := s.closeLogs(); err != nil {
-		return s.setSyncError(markFailed(err))
+		return s.store.files.setFailure(err)
 	}
-	return s.setSyncError(markFailed(s.openLogs(state)))
+	return s.store.files.setFailure(s.openLogs(state))
 }
 
 // Backfill fetches and verifies the records below GetFirstPosition, with their

@@ -95,7 +95,7 @@ func writeEnvelope(files FileStore, name, magic string, payload []byte) error {
 	if _, err := file.WriteAt(encodeEnvelope(magic, payload), 0); err != nil {
 		return err
 	}
-	return markFailed(file.Sync())
+	return file.Sync()
 }
 
 // replaceEnvelope atomically and durably replaces a whole file.
@@ -110,7 +110,7 @@ func replaceEnvelope(files FileStore, name, magic string, payload []byte) error 
 }
 
 func syncParent(files FileStore, name string) error {
-	return markFailed(files.SyncDirectory(path.Dir(name)))
+	return files.SyncDirectory(path.Dir(name))
 }
 
 func createDirectory(files FileStore, directory string) error {

@@ -104,19 +104,40 @@ func (s *erasureSet) findAfter(target entry.Target, position uint64) uint64 {
 }
 
 // eraseEvents returns record's data with a stub for each event that a tombstone
-// at or below maxTombstone covers, citing the earliest, and whether there was any.
+// at or below maxTombstone covers, and whether that changed it. A stub that cites a
+// later tombstone is changed too: during a backfill, later tombstones arrive first.
 func (s *erasureSet) eraseEvents(shardID entry.Hash, record *entry.Record, maxTombstone uint64) ([]byte, bool) {
-	return entry.EraseEvents(shardID, record.Data, func(eventIndex int, keyHash entry.KeyHash) uint64 {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
-		tombstone := min(
-			s.findAfter(entry.Target{KeyHash: keyHash}, record.Position),
-			s.findAfter(entry.Target{KeyHash: keyHash, Position: record.Position, Index: eventIndex}, record.Position))
-		if tombstone > maxTombstone {
-			return 0
+	decoded, isChanged := entryPool.Get().(*entry.Entry), false
+	defer entryPool.Put(decoded)
+	if entry.DecodeInto(decoded, record.Data) != nil {
+		return record.Data, false
+	}
+	for i := range decoded.Events {
+		event := &decoded.Events[i]
+		if !event.IsStub() {
+			event.KeyHash = entry.HashKey(shardID, event.Key)
 		}
-		return tombstone
-	})
+		tombstone := s.findTombstone(record.Position, i, event.KeyHash)
+		if tombstone <= maxTombstone && (!event.IsStub() || tombstone < event.ErasedBy) {
+			event.DeriveHashes(shardID)
+			event.ErasedBy, isChanged = tombstone, true
+		}
+	}
+	if !isChanged {
+		return record.Data, false
+	}
+	return decoded.Encode(), true
+}
+
+var entryPool = sync.Pool{New: func() any { return new(entry.Entry) }}
+
+// findTombstone returns the earliest tombstone that covers an event, or math.MaxUint64.
+func (s *erasureSet) findTombstone(position uint64, eventIndex int, keyHash entry.KeyHash) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return min(
+		s.findAfter(entry.Target{KeyHash: keyHash}, position),
+		s.findAfter(entry.Target{KeyHash: keyHash, Position: position, Index: eventIndex}, position))
 }
 
 // loadErasures reads the tombstones after compactedPosition into l.erasures.

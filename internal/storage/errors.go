@@ -16,7 +16,7 @@ var (
 	// can be repeated when there is space.
 	ErrNoSpace error = syscall.ENOSPC
 	// ErrFailed means that a write or fsync failed, so the content of the files is
-	// unknown. The shard accepts no more writes; the process must restart and recover.
+	// unknown. The store accepts no more writes; the process must restart and recover.
 	ErrFailed = index.ErrFailed
 	// ErrClosed means that the shard was closed, or replaced its files during the call.
 	ErrClosed = errors.New("the shard's storage is closed")
@@ -46,13 +46,4 @@ func (e *CorruptionError) Error() string {
 func isCorruption(err error) bool {
 	var corruption *CorruptionError
 	return errors.As(err, &corruption)
-}
-
-// markFailed wraps ErrFailed around err and hides its cause from errors.Is, so
-// that an fsync that failed with ENOSPC is not taken for ErrNoSpace and retried.
-func markFailed(err error) error {
-	if err == nil || errors.Is(err, ErrFailed) {
-		return err
-	}
-	return fmt.Errorf("%w: %s", ErrFailed, err.Error())
 }

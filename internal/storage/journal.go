@@ -48,7 +48,7 @@ func (l *recordLog) commitJournal(change journal) error {
 	err := writeEnvelope(l.files, name, magicJournal, encoded.Bytes())
 	if errors.Is(err, ErrNoSpace) {
 		if err := removeDurably(l.files, name); err != nil {
-			return l.setWriteError(markFailed(err))
+			return l.store.files.setFailure(err)
 		}
 		return err
 	}
@@ -60,7 +60,7 @@ func (l *recordLog) commitJournal(change journal) error {
 	}
 	if err != nil {
 		// The segment may be partly changed. The next open finishes the change.
-		return l.setWriteError(markFailed(err))
+		return l.store.files.setFailure(err)
 	}
 	return nil
 }
@@ -88,7 +88,7 @@ func (l *recordLog) replayJournal() error {
 	}
 	defer file.Close()
 	if err := errors.Join(file.Sync(), syncParent(l.files, name)); err != nil {
-		return markFailed(err)
+		return err
 	}
 	return l.applyJournal(change)
 }

@@ -103,7 +103,7 @@ type recordLog struct {
 	frozenCount     int      // the number of leading chunks that take no more records
 	bufferedBytes   int
 	isWriterRunning bool
-	writeErr        error // ErrNoSpace until a write succeeds, or ErrFailed for good
+	spaceErr        error // ErrNoSpace until a write succeeds
 }
 
 // openLog recovers the files of a log to state, or creates them.
@@ -179,7 +179,7 @@ func (l *recordLog) truncateFile(name string, size int64) error {
 	if err := l.files.Truncate(name, size); err != nil {
 		return err
 	}
-	return markFailed(file.Sync())
+	return file.Sync()
 }
 
 // removeSegmentsFrom removes the segment that starts at first and all later

@@ -43,7 +43,7 @@ func (l *recordLog) rewriteSegment(ctx context.Context, source segment, rewrite 
 	isTail := writer.position < source.last
 	if isTail {
 		if err := writer.sync(); err != nil {
-			return 0, l.setWriteError(err)
+			return 0, err
 		}
 		l.writeMutex.Lock()
 		defer l.writeMutex.Unlock()
@@ -56,7 +56,7 @@ func (l *recordLog) rewriteSegment(ctx context.Context, source segment, rewrite 
 	}
 	// The new files must be durable under their temporary names before the journal that renames them.
 	if err := errors.Join(writer.sync(), syncParent(l.files, source.name)); err != nil {
-		return 0, l.setWriteError(err)
+		return 0, err
 	}
 	if err := l.commitJournal(journal{Position: source.first}); err != nil {
 		return 0, err
@@ -88,7 +88,7 @@ func (l *recordLog) copyRecords(writer *segmentWriter, rewrite slotRewriter, thr
 			return err
 		}
 		if err := writer.records.StartWriteback(writer.size); err != nil {
-			return l.setWriteError(markFailed(err))
+			return err
 		}
 		if err := throttle(len(batch.slots) + len(output.slots)); err != nil {
 			return err

@@ -220,7 +220,7 @@ func (w *segmentWriter) writeChunk(source *chunk) error {
 }
 
 func (w *segmentWriter) sync() error {
-	return markFailed(errors.Join(w.records.Sync(), w.table.Sync()))
+	return errors.Join(w.records.Sync(), w.table.Sync())
 }
 
 func (w *segmentWriter) close() {

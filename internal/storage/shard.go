@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -63,7 +64,7 @@ type Shard struct {
 
 	backfillMutex sync.Mutex
 	syncMutex     sync.Mutex // held to write the state file, and to replace log or prefix
-	syncErr       atomic.Pointer[error]
+	spaceErr      atomic.Pointer[error]
 	state         atomic.Pointer[shardState] // as in the state file
 
 	logMutex sync.RWMutex // held for writing to replace log or prefix
@@ -140,31 +141,23 @@ func (s *Shard) openLogs(state shardState) error {
 
 // writeState replaces the state file. The caller holds s.syncMutex.
 func (s *Shard) writeState(state shardState) error {
-	if err := s.getSyncError(); errors.Is(err, ErrFailed) {
-		return err
-	}
 	payload, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}
 	if err := replaceEnvelope(s.store.files, s.directory+"/"+stateName, magicState, payload); err != nil {
-		return s.setSyncError(err)
+		return s.setSpaceError(err)
 	}
 	s.state.Store(&state)
-	return s.setSyncError(nil)
+	return s.setSpaceError(nil)
 }
 
-func (s *Shard) getSyncError() error {
-	if err := s.syncErr.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-// setSyncError records a full disk, a failure or a success, and returns err. The caller holds s.syncMutex.
-func (s *Shard) setSyncError(err error) error {
-	if (err == nil || errors.Is(err, ErrNoSpace) || errors.Is(err, ErrFailed)) && !errors.Is(s.getSyncError(), ErrFailed) {
-		s.syncErr.Store(&err)
+// setSpaceError records whether err is a full disk, and returns it.
+func (s *Shard) setSpaceError(err error) error {
+	if errors.Is(err, ErrNoSpace) {
+		s.spaceErr.Store(&err)
+	} else {
+		s.spaceErr.Store(nil)
 	}
 	return err
 }
@@ -220,7 +213,11 @@ func (s *Shard) Append(records []Record) error {
 // records by itself, and the caller retries Sync. Meanwhile it should take no new entries.
 func (s *Shard) CheckWritable() error {
 	log, _ := s.getLogs()
-	return errors.Join(s.store.indexes.GetFailure(), log.getWriteError(), s.getSyncError(), s.store.indexes.CheckSpace())
+	err := cmp.Or(s.store.indexes.GetFailure(), log.getWriteError(), s.store.indexes.CheckSpace())
+	if spaceErr := s.spaceErr.Load(); err == nil && spaceErr != nil {
+		return *spaceErr
+	}
+	return err
 }
 
 // Sync makes the records and checkpoint states up to position durable, and then
@@ -234,7 +231,7 @@ func (s *Shard) Sync(position uint64, applyPoint []byte) error {
 		return fmt.Errorf("sync shard %s at position %d: position %d is already synced", s.name, position, state.Log.Position)
 	}
 	if err := errors.Join(s.log.sync(&state.Log, position), s.checkpoints.writePending()); err != nil {
-		return s.setSyncError(err)
+		return s.setSpaceError(err)
 	}
 	state.ApplyPoint = append([]byte(nil), applyPoint...)
 	if s.prefix == nil || s.log.base > 0 || position == 0 {

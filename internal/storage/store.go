@@ -54,7 +54,7 @@ type Options struct {
 // Store is the storage of one node. It is safe for concurrent use.
 type Store struct {
 	options            Options
-	files              FileStore
+	files              *failingFileStore
 	indexes            *index.Database
 	lock               io.Closer
 	maintenanceLimiter *rate.Limiter
@@ -87,7 +87,7 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", directory, err)
 	}
 	s := &Store{
-		options: options, files: options.Files, lock: lock, shards: map[entry.ShardName]*Shard{},
+		options: options, files: &failingFileStore{FileStore: options.Files}, lock: lock, shards: map[entry.ShardName]*Shard{},
 		maintenanceLimiter: rate.NewLimiter(rate.Limit(options.MaintenanceBytesPerSecond), maintenanceBurstBytes),
 	}
 	if err = createDirectory(s.files, shardsDirectory); err == nil {

@@ -208,7 +208,7 @@ func (x *Index) flush(options *pebble.WriteOptions) error {
 		return err
 	}
 	for table := range tableCount {
-		if err := writer.writePostings(table, sortPostings(postings[table])); err != nil {
+		if err := errors.Join(writer.writePostings(table, sortPostings(postings[table])), writer.finishTable(table)); err != nil {
 			return err
 		}
 	}

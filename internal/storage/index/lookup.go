@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -133,7 +134,8 @@ func (x *Index) AddNodes(oldSize, newSize uint64, nodes map[Node][32]byte) {
 	x.treeSize = newSize
 }
 
-// GetNode returns the hash of node, if it was added.
+// GetNode returns the hash of node, which must end after the index's base and have
+// a height that AddNodes receives. found is false if the tree has not reached it.
 func (x *Index) GetNode(node Node) (hash [32]byte, found bool, err error) {
 	err = x.database.use(func() error {
 		x.mutex.Lock()
@@ -145,7 +147,7 @@ func (x *Index) GetNode(node Node) (hash [32]byte, found bool, err error) {
 		}
 		value, closer, err := x.database.pebble.Get(node.makeKey(x.id))
 		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
+			return fmt.Errorf("%w: tree node %+v is missing", errCorrupt, node)
 		}
 		if err != nil {
 			return err

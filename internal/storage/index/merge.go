@@ -113,5 +113,5 @@ func (x *Index) mergeTable(writer *runWriter, inputs []run, table Table) error {
 			merged = merged[:0]
 		}
 	}
-	return nil
+	return writer.finishTable(table)
 }

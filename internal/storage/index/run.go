@@ -2,7 +2,10 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +14,10 @@ import (
 const (
 	pagePostingCount = 128
 	maxBatchBytes    = 256 << 10
+	postingKeyBytes  = 24
 )
+
+var errMissingPage = fmt.Errorf("%w: a page of postings is missing", errCorrupt)
 
 // Every Pebble key is an index's ID, one of these bytes, and a suffix.
 const (
@@ -56,24 +62,41 @@ type runWriter struct {
 	id       uint64
 	run      run
 	page     []byte
+	previous Posting // the key of the table's last page
 }
 
 // writePostings stores sorted postings that follow those already written to table.
 func (w *runWriter) writePostings(table Table, postings []Posting) error {
-	prefix := append(w.run.makePrefix(w.id), byte(table))
 	for pagePostings := range slices.Chunk(postings, pagePostingCount) {
 		w.run.TableMask |= 1 << table
-		w.page = appendPage(w.page[:0], pagePostings)
-		if err := w.batch.Set(appendPostingKey(prefix, pagePostings[len(pagePostings)-1]), w.page, nil); err != nil {
+		if err := w.writePage(table, pagePostings[len(pagePostings)-1], pagePostings); err != nil {
 			return err
-		}
-		if w.batch.Len() >= maxBatchBytes {
-			if err := w.commitPages(); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+// finishTable ends a table that has postings with an empty page under the highest key.
+func (w *runWriter) finishTable(table Table) error {
+	defer func() { w.previous = Posting{} }()
+	if !w.run.hasTable(table) {
+		return nil
+	}
+	return w.writePage(table, Posting{Term{math.MaxUint64, math.MaxUint64}, math.MaxUint64}, nil)
+}
+
+// writePage stores postings under the key last. The value begins with the
+// previous page's key, which lets a cursor notice a missing page: Pebble loses
+// whole tables silently if its own manifest is truncated.
+func (w *runWriter) writePage(table Table, last Posting, postings []Posting) error {
+	w.page, w.previous = appendPage(appendPostingKey(w.page[:0], w.previous), postings), last
+	if err := w.batch.Set(appendPostingKey(append(w.run.makePrefix(w.id), byte(table)), last), w.page, nil); err != nil {
+		return err
+	}
+	if w.batch.Len() < maxBatchBytes {
+		return nil
+	}
+	return w.commitPages()
 }
 
 func (w *runWriter) commitPages() error {
@@ -97,14 +120,19 @@ func newCursor(iterator *pebble.Iterator, id uint64, source run, table Table) *c
 // loadPage decodes the first page that has a posting at or after target.
 func (c *cursor) loadPage(target Posting) error {
 	c.remaining = nil
-	if !c.iterator.SeekGE(appendPostingKey(c.prefix, target)) || !bytes.HasPrefix(c.iterator.Key(), c.prefix) {
-		return c.iterator.Error()
+	target.Position = max(target.Position, 1) // The first page follows the zero posting.
+	key := appendPostingKey(c.prefix, target)
+	if !c.iterator.SeekGE(key) || !bytes.HasPrefix(c.iterator.Key(), c.prefix) {
+		return cmp.Or(c.iterator.Error(), errMissingPage)
 	}
 	value, err := c.iterator.ValueAndErr()
 	if err != nil {
 		return err
 	}
-	c.page, err = decodePage(c.page[:0], value)
+	if len(value) < postingKeyBytes || bytes.Compare(value[:postingKeyBytes], key[len(c.prefix):]) >= 0 {
+		return errMissingPage
+	}
+	c.page, err = decodePage(c.page[:0], value[postingKeyBytes:])
 	c.remaining = c.page
 	return err
 }

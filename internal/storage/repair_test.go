@@ -1,0 +1,194 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// buildCompactedFiles returns the files of a closed store that holds all of h, compacted.
+func buildCompactedFiles(t *testing.T, h *history) *vfs.MemFS {
+	fileSystem := vfs.NewCrashableMem()
+	for _, position := range []uint64{h.GetPosition() / 2, h.GetPosition()} { // Reopening makes Pebble write a table.
+		store := openTestStore(t, newTestOptions(fileSystem))
+		shard := h.openShard(t, store)
+		requireNoError(t, h.syncTo(shard, position))
+		must(shard.Compact(t.Context()))
+		requireNoError(t, store.Close())
+	}
+	return fileSystem
+}
+
+var damagers = map[string]func(fileSystem vfs.FS, name string, content []byte){
+	"flip": func(fileSystem vfs.FS, name string, content []byte) {
+		content = slices.Clone(content)
+		for offset := 7; offset < len(content); offset += len(content)/5 + 1 {
+			content[offset] ^= 1
+		}
+		writeFile(fileSystem, name, content)
+	},
+	"truncate": func(fileSystem vfs.FS, name string, content []byte) {
+		writeFile(fileSystem, name, content[:len(content)/2])
+	},
+	"remove": func(fileSystem vfs.FS, name string, _ []byte) { _ = fileSystem.Remove(name) },
+}
+
+// The peer has erased nothing, so this also shows that repair brings no erased content back.
+func TestDamageToAnyFileIsFoundAndRepaired(t *testing.T) {
+	h := newHistory(t, 7).extend(220)
+	intact := buildCompactedFiles(t, h)
+	for name, content := range readAllFiles(intact, testDirectory) {
+		for method, damageFile := range damagers {
+			t.Run(method+name, func(t *testing.T) {
+				t.Parallel()
+				fileSystem := intact.CrashClone(vfs.CrashCloneCfg{})
+				damageFile(fileSystem, name, content)
+				before := readAllFiles(fileSystem, testDirectory+"/"+shardsDirectory)
+				report := must(Check(t.Context(), testDirectory, newTestOptions(fileSystem), func(int) {}))[0]
+				if report.IsIntact() == strings.Contains(name, shardsDirectory) {
+					t.Fatalf("Check reported %+v", report)
+				}
+				if !maps.EqualFunc(before, readAllFiles(fileSystem, testDirectory+"/"+shardsDirectory), bytes.Equal) {
+					t.Fatal("Check changed a file")
+				}
+				store := openTestStore(t, newTestOptions(fileSystem))
+				shard, err := store.OpenShard(h.Name, h.ID)
+				if isCorruption(err) {
+					shard = must(store.SalvageShard(h.Name, h.ID))
+					requireNoError(t, shard.StartAt(h.getStart(h.GetPosition()), nil))
+					err = shard.Backfill(t.Context(), h.fetch)
+				}
+				requireNoError(t, err)
+				requireNoError(t, shard.Repair(t.Context(), must(shard.Scrub(t.Context(), allPositions)), h.fetch))
+				if shard.GetFirstPosition() != 1 || shard.GetPosition() != h.GetPosition() {
+					t.Fatalf("the shard holds positions %d to %d", shard.GetFirstPosition(), shard.GetPosition())
+				}
+				h.checkShard(t, shard)
+				must(shard.Compact(t.Context()))
+				h.checkMarkers(t, fileSystem, h.GetPosition())
+			})
+		}
+	}
+}
+
+// alterFetch returns a Fetch of h in which alter has changed each entry with events.
+func alterFetch(h *history, alter func(*entry.Event)) Fetch {
+	return func(ctx context.Context, from, to uint64) ([]entry.Record, error) {
+		records := slices.Clone(must(h.fetch(ctx, from, to)))
+		for i := range records {
+			if _, decoded := (&chainHasher{shardID: h.ID}).hashRecord(entry.Hash{}, &records[i]); decoded != nil && len(decoded.Events) > 0 {
+				alter(&decoded.Events[0])
+				records[i].Data = decoded.Encode()
+			}
+		}
+		return records, nil
+	}
+}
+
+func TestRepairAndBackfillRefuseAlteredAndWithheldContent(t *testing.T) {
+	h := newHistory(t, 8).extend(220)
+	for code, fetch := range map[entry.Code]Fetch{
+		entry.CodeChainMismatch: alterFetch(h, func(event *entry.Event) { event.Payload = []byte("altered") }),
+		entry.CodeInvalidStub:   alterFetch(h, func(event *entry.Event) { event.ErasedBy = 1 << 60 }),
+	} {
+		fileSystem := buildCompactedFiles(t, h)
+		store := openTestStore(t, newTestOptions(fileSystem))
+		shard := h.openShard(t, store)
+		for _, position := range []uint64{65, 129} {
+			requireNoError(t, store.files.RemoveAll(shard.log.getSegment(position).name+tableSuffix))
+		}
+		if _, err := shard.GetRecord(70); !isCorruption(err) {
+			t.Fatalf("reading a lost record returned %v", err)
+		}
+		damage := must(shard.Scrub(t.Context(), allPositions))
+		if err := shard.Repair(t.Context(), damage, fetch); entry.GetCode(err) != code {
+			t.Fatalf("Repair returned %v, expected %s", err, code)
+		}
+		requireNoError(t, shard.Repair(t.Context(), damage, h.fetch))
+		h.checkShard(t, shard)
+		h.checkMarkers(t, fileSystem, h.GetPosition())
+
+		requireNoError(t, store.RemoveShard(h.Name))
+		shard = h.openShard(t, store)
+		requireNoError(t, shard.StartAt(h.getStart(200), nil))
+		requireNoError(t, h.syncTo(shard, 220))
+		if err := shard.Backfill(t.Context(), fetch); entry.GetCode(err) != code || shard.GetFirstPosition() != 201 {
+			t.Fatalf("Backfill returned %v, expected %s", err, code)
+		}
+		requireNoError(t, shard.Backfill(t.Context(), h.fetch))
+		h.checkShard(t, shard)
+	}
+}
+
+func TestShardServesFromItsStartUntilBackfillFetchesTheGap(t *testing.T) {
+	h, fileSystem := newHistory(t, 9).extend(800), vfs.NewMem()
+	shard := h.openShard(t, openTestStore(t, newTestOptions(fileSystem)))
+	requireNoError(t, h.syncTo(shard, 100))
+	requireNoError(t, shard.StartAt(h.getStart(301), nil))
+	requireNoError(t, h.syncTo(shard, 600))
+	h.checkShard(t, shard)
+	_, recordErr := shard.GetRecord(100)
+	_, keyErr := shard.FindKey(entry.KeyHash{}, 1, math.MaxUint64, 1)
+	_, sequenceErr := shard.FindSequence(h.writers[0].Grant, 0, 1)
+	_, proofErr := shard.ProveInclusion(5, 600)
+	for i, err := range []error{recordErr, keyErr, sequenceErr, proofErr} {
+		if !errors.Is(err, ErrNotStored) {
+			t.Errorf("call %d returned %v, expected ErrNotStored", i, err)
+		}
+	}
+	if must(shard.Compact(t.Context())); shard.GetCompactedPosition() > 100 {
+		t.Errorf("compacted position is %d, although the tombstones after position 100 are unknown", shard.GetCompactedPosition())
+	}
+
+	appendResult := make(chan error)
+	go func() { appendResult <- h.syncTo(shard, 800) }()
+	requireNoError(t, shard.Backfill(t.Context(), func(ctx context.Context, from, to uint64) ([]entry.Record, error) {
+		if from <= 100 || to > 301 {
+			t.Errorf("fetched positions %d to %d, which the shard had", from, to)
+		}
+		return h.fetch(ctx, from, to)
+	}))
+	requireNoError(t, <-appendResult)
+	must(shard.Compact(t.Context()))
+	h.checkShard(t, shard)
+	h.checkMarkers(t, fileSystem, 800)
+}
+
+func TestSalvagedRecordsAreReusedOnlyOnTheSameChain(t *testing.T) {
+	h := newHistory(t, 10).extend(150)
+	fork := &history{Log: h.Fork(50), random: h.random}
+	fork.writers = append(fork.writers, fork.Admin)
+	fork.extend(200)
+	for _, startPosition := range []uint64{100, 200} {
+		shard := must(openTestStore(t, newTestOptions(buildCompactedFiles(t, h))).SalvageShard(h.Name, h.ID))
+		requireNoError(t, shard.StartAt(fork.getStart(startPosition), nil))
+		if err := shard.Backfill(t.Context(), fork.fetch); err != nil {
+			requireNoError(t, shard.Backfill(t.Context(), fork.fetch))
+		}
+		requireNoError(t, fork.syncTo(shard, 200))
+		fork.checkShard(t, shard)
+	}
+
+	shard := must(openTestStore(t, newTestOptions(buildCompactedFiles(t, h))).SalvageShard(h.Name, h.ID))
+	requireNoError(t, shard.StartAt(h.getStart(100), nil))
+	if shard.GetFirstPosition() != 1 {
+		t.Fatal("the salvaged records were not reused")
+	}
+	requireNoError(t, h.syncTo(shard, 150))
+	h.checkShard(t, shard)
+
+	fileSystem := buildCompactedFiles(t, h)
+	shard = must(openTestStore(t, newTestOptions(fileSystem)).SalvageShard(h.Name, h.ID))
+	requireNoError(t, h.syncTo(shard, 20))
+	must(shard.Compact(t.Context()))
+	h.checkMarkers(t, fileSystem, 20)
+}
