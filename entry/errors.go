@@ -48,6 +48,7 @@ const (
 	CodeWrongCountry       Code = "wrong_country"        // the shard or peer belongs to another country
 	CodeNotFound           Code = "not_found"            // the requested object does not exist
 	CodeAlreadyExists      Code = "already_exists"       // the object to create exists
+	CodeUnsafeChange       Code = "unsafe_change"        // the change would break a majority or a placement rule
 	CodeNotLeader          Code = "not_leader"           // this replica is not the leader
 	CodeNoQuorum           Code = "no_quorum"            // the shard cannot reach a majority
 	CodeNotReady           Code = "not_ready"            // the replica or view is still catching up
