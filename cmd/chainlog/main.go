@@ -19,7 +19,8 @@ func main() {
 
 // runCommandLine executes one command and returns its exit code.
 func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	app := &application{stdin: stdin, stdout: bufio.NewWriterSize(stdout, outputBufferBytes), stderr: stderr}
+	app := &application{stdin: stdin, stdout: bufio.NewWriterSize(stdout, outputBufferBytes), stderr: stderr, isOutputTerminal: isTerminal(stdout)}
+	defer app.closeClient()
 
 	root := newRootCommand(app)
 	root.SetArgs(arguments)

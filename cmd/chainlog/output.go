@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -93,13 +94,28 @@ func (app *application) printNotice(format string, arguments ...any) {
 // newProgressBar returns a bar on standard error that counts to total, or a spinner if total is
 // -1. It is invisible with --json and when standard error is not a terminal. Call Finish at the end.
 func (app *application) newProgressBar(total int64, description string) *progressbar.ProgressBar {
-	file, isFile := app.stderr.(*os.File)
 	return progressbar.NewOptions64(total,
-		progressbar.OptionSetVisibility(!app.isJSON && isFile && term.IsTerminal(int(file.Fd()))),
+		progressbar.OptionSetVisibility(app.isProgressVisible()),
 		progressbar.OptionSetWriter(app.stderr),
 		progressbar.OptionSetDescription(description),
 		progressbar.OptionThrottle(100*time.Millisecond),
 		progressbar.OptionShowCount(),
 		progressbar.OptionClearOnFinish(),
 	)
+}
+
+// newResultProgressBar is newProgressBar for a command that prints results as it goes. When those
+// go to the terminal they show the progress themselves, and the bar is invisible.
+func (app *application) newResultProgressBar(total int64, description string) *progressbar.ProgressBar {
+	if app.isOutputTerminal {
+		return progressbar.DefaultSilent(total)
+	}
+	return app.newProgressBar(total, description)
+}
+
+func (app *application) isProgressVisible() bool { return !app.isJSON && isTerminal(app.stderr) }
+
+func isTerminal(stream io.Writer) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
 }

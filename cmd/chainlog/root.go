@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/client"
 )
 
 const (
@@ -44,6 +46,10 @@ type application struct {
 	stderr      io.Writer
 	outputMutex sync.Mutex // guards stdout
 	stdout      *bufio.Writer
+	// isOutputTerminal reports that a person sees each result as it is printed.
+	isOutputTerminal bool
+
+	logClient *client.Client // set by openClient
 }
 
 type commandRegistration struct {
@@ -120,6 +126,13 @@ func (app *application) wrapCommand(command *cobra.Command) {
 			return newUsageError("--timeout is %s; it must be positive, such as 10s", app.timeout)
 		}
 		return run(command, arguments)
+	}
+}
+
+// requireFlags makes cobra refuse a command line without the named flags.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 }
 

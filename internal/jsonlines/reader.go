@@ -28,38 +28,45 @@ const (
 // LineScanner yields the lines of a text file that are not blank. It accepts a byte order mark,
 // CRLF line endings and a missing final newline.
 type LineScanner struct {
-	scanner    *bufio.Scanner
+	reader     *bufio.Reader
 	lineNumber int
+	// isInLongLine reports that the rest of a refused line has yet to be skipped.
+	isInLongLine bool
+	hasEnded     bool
 }
 
 // NewLineScanner returns a scanner that reads from source.
 func NewLineScanner(source io.Reader) *LineScanner {
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(source, readBufferBytes), unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(make([]byte, readBufferBytes), MaxLineBytes)
-	return &LineScanner{scanner: scanner}
+	text := transform.NewReader(bufio.NewReaderSize(source, readBufferBytes), unicode.BOMOverride(transform.Nop))
+	return &LineScanner{reader: bufio.NewReaderSize(text, MaxLineBytes)}
 }
 
 // ReadLine returns the next line without surrounding white space, or io.EOF. The line is valid
-// until the next call. The scanner is unusable after an error.
+// until the next call. After a line that is too long, the next call continues with the following
+// line; after a read error it returns io.EOF.
 func (s *LineScanner) ReadLine() ([]byte, error) {
-	for s.lineNumber++; s.scanner.Scan(); s.lineNumber++ {
-		if s.scanner.Err() != nil {
-			break // After a read error, the scanner yields the partial line before it.
+	for !s.hasEnded {
+		line, err := s.reader.ReadSlice('\n')
+		isRemainder := s.isInLongLine
+		if !isRemainder {
+			s.lineNumber++
+		}
+		s.isInLongLine = errors.Is(err, bufio.ErrBufferFull)
+		s.hasEnded = err != nil && !s.isInLongLine
+		switch {
+		case s.hasEnded && !errors.Is(err, io.EOF):
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "read line %d: %v", s.lineNumber, err)
+		case isRemainder:
+			continue
+		case s.isInLongLine:
+			return nil, entry.Errorf(entry.CodeEntryTooLarge, "line %d exceeds %d bytes; an entry holds at most %d", s.lineNumber, MaxLineBytes, entry.MaxEntryBytes)
 		}
 		// Concatenated files have a byte order mark after the first line too.
-		line := bytes.Trim(bytes.TrimPrefix(s.scanner.Bytes(), []byte("\uFEFF")), " \t\r")
-		if len(line) > 0 {
+		if line = bytes.Trim(bytes.TrimPrefix(line, []byte("\uFEFF")), " \t\r\n"); len(line) > 0 {
 			return line, nil
 		}
 	}
-	switch err := s.scanner.Err(); {
-	case err == nil:
-		return nil, io.EOF
-	case errors.Is(err, bufio.ErrTooLong):
-		return nil, entry.Errorf(entry.CodeEntryTooLarge, "line %d exceeds %d bytes; an entry holds at most %d", s.lineNumber, MaxLineBytes, entry.MaxEntryBytes)
-	default:
-		return nil, entry.Errorf(entry.CodeInvalidArgument, "read line %d: %v", s.lineNumber, err)
-	}
+	return nil, io.EOF
 }
 
 // GetLineNumber returns the number, from 1, of the line that the last call returned or refused.
@@ -75,15 +82,19 @@ type Reader struct {
 // NewReader returns a reader of the events in source.
 func NewReader(source io.Reader) *Reader {
 	reader := &Reader{LineScanner: NewLineScanner(source)}
-	reader.decoder = json.NewDecoder(&reader.line)
-	// An unknown member would be neither signed nor stored.
-	reader.decoder.DisallowUnknownFields()
+	reader.resetDecoder()
 	return reader
 }
 
-// ReadEvent returns the next event, salted and within the limits of an entry, or io.EOF. The
+func (r *Reader) resetDecoder() {
+	r.decoder = json.NewDecoder(&r.line)
+	// An unknown member would be neither signed nor stored.
+	r.decoder.DisallowUnknownFields()
+}
+
+// ReadEvent returns the next event, which is within the limits of an entry, or io.EOF. The
 // payload is the bytes of the line's value as written, or null if the line has none. Any other
-// error is an *entry.Error that names the line, after which the reader is unusable.
+// error is an *entry.Error that names the line, and the next call continues after that line.
 func (r *Reader) ReadEvent() (entry.Event, error) {
 	line, err := r.ReadLine()
 	if err != nil {
@@ -91,6 +102,7 @@ func (r *Reader) ReadEvent() (entry.Event, error) {
 	}
 	event, err := r.parseEvent(line)
 	if err != nil {
+		r.resetDecoder()
 		return entry.Event{}, entry.Errorf(entry.CodeInvalidArgument, "line %d: %v", r.lineNumber, err)
 	}
 	if err := (&entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{event}}).ValidateFields(); err != nil {
@@ -147,7 +159,7 @@ func (r *Reader) parseEvent(line []byte) (entry.Event, error) {
 	if err != nil {
 		return entry.Event{}, err
 	}
-	return entry.NewEvent(eventType, []byte(key), members.Payload.data), nil
+	return entry.Event{Type: eventType, Key: []byte(key), Payload: members.Payload.data}, nil
 }
 
 // decodeText returns the value of a member that must appear once, as a string that is not empty.

@@ -19,14 +19,15 @@ const (
 	secondLine = `{ "payload" : [1e2, null] , "type":"gate\u002din", "key":"Malmö 7" }`
 )
 
-func readAll(source io.Reader) (events []string, err error) {
+func readAll(source io.Reader) (events []string, errs error) {
 	reader := NewReader(source)
 	for {
 		event, err := reader.ReadEvent()
 		if errors.Is(err, io.EOF) {
-			return events, nil
+			return events, errs
 		} else if err != nil {
-			return events, err
+			errs = errors.Join(errs, err)
+			continue
 		}
 		events = append(events, fmt.Sprintf("%s|%s|%s", event.Key, event.Type, event.Payload))
 	}
@@ -59,7 +60,7 @@ func TestMissingPayloadIsNull(t *testing.T) {
 	}
 }
 
-func TestBadLineIsReportedByNumberAndCause(t *testing.T) {
+func TestBadLineIsReportedByNumberAndSkipped(t *testing.T) {
 	for _, testCase := range []struct {
 		line, cause string
 		code        entry.Code
@@ -79,11 +80,11 @@ func TestBadLineIsReportedByNumberAndCause(t *testing.T) {
 		{"{\"key\":\"Malm\xf6\",\"type\":\"t\"}", "UTF-8", entry.CodeInvalidArgument},
 		{`{"key":"` + strings.Repeat("k", entry.MaxKeyBytes+1) + `","type":"t"}`, "1025 bytes", entry.CodeEntryTooLarge},
 		{`{"key":"k","type":"t","payload":"` + strings.Repeat("p", entry.MaxEntryBytes) + `"}`, "limit is", entry.CodeEntryTooLarge},
-		{strings.Repeat("x", MaxLineBytes+1), "exceeds", entry.CodeEntryTooLarge},
+		{strings.Repeat("x", 2*MaxLineBytes+1), "exceeds", entry.CodeEntryTooLarge},
 	} {
 		events, err := readAll(strings.NewReader(firstLine + "\n\n" + testCase.line + "\n" + secondLine))
-		if len(events) != 1 || entry.GetCode(err) != testCase.code || !strings.Contains(err.Error(), "line 3") || !strings.Contains(err.Error(), testCase.cause) {
-			t.Errorf("%.60s: got %d events and %v; expected 1 and %s at line 3 with %q", testCase.line, len(events), err, testCase.code, testCase.cause)
+		if len(events) != 2 || entry.GetCode(err) != testCase.code || !strings.Contains(err.Error(), "line 3") || !strings.Contains(err.Error(), testCase.cause) {
+			t.Errorf("%.60s: got %d events and %v; expected 2 and %s at line 3 with %q", testCase.line, len(events), err, testCase.code, testCase.cause)
 		}
 	}
 }

@@ -1,0 +1,199 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// resultLine is the JSON form of the result of one entry.
+type resultLine struct {
+	Outcome   client.Outcome  `json:"outcome"`
+	Shard     entry.ShardName `json:"shard"`
+	Position  uint64          `json:"position,omitempty"`
+	ChainHash entry.Hash      `json:"chain_hash,omitzero"`
+	Code      entry.Code      `json:"code,omitempty"`
+	Message   string          `json:"message,omitempty"`
+}
+
+func newResultLine(shard entry.ShardName, result client.Result) resultLine {
+	if result.Err == nil {
+		return resultLine{Outcome: client.Saved, Shard: result.Receipt.Shard, Position: result.Receipt.Position, ChainHash: result.Receipt.ChainHash}
+	}
+	cause := describeError(result.Err)
+	return resultLine{Outcome: result.Outcome, Shard: shard, Code: cause.Code, Message: cause.Message}
+}
+
+// String returns the form for people.
+func (line resultLine) String() string {
+	if line.Outcome == client.Saved {
+		return fmt.Sprintf("saved in %s at position %d, chain hash %s", line.Shard, line.Position, line.ChainHash)
+	}
+	return fmt.Sprintf("%s in %s: %s: %s", line.Outcome, line.Shard, line.Code, line.Message)
+}
+
+// resultTally counts the results of a command that appends several entries, and derives its exit code.
+type resultTally struct {
+	counts   map[client.Outcome]int
+	exitCode int
+	// cause is the first failure with exitCode.
+	cause error
+}
+
+// exitSeverity orders the exit codes of results: an unknown outcome needs the most attention.
+var exitSeverity = map[int]int{exitRefused: 1, exitUsage: 2, exitUnknown: 3, exitIntegrity: 4}
+
+func (t *resultTally) add(result client.Result) {
+	if t.counts == nil {
+		t.counts = make(map[client.Outcome]int)
+	}
+	t.counts[result.Outcome]++
+	if result.Err == nil {
+		return
+	}
+	exitCode := exitRefused
+	switch code := entry.GetCode(result.Err); {
+	case result.Outcome == client.Unknown:
+		exitCode = exitUnknown
+	case code == entry.CodeInvalidArgument:
+		exitCode = exitUsage
+	case code.IsIntegrityFailure():
+		exitCode = exitIntegrity
+	}
+	if exitSeverity[exitCode] > exitSeverity[t.exitCode] {
+		t.exitCode, t.cause = exitCode, result.Err
+	}
+}
+
+// getError returns nil if every entry was saved. advice follows the counts in its message.
+func (t *resultTally) getError(advice string) error {
+	if t.cause == nil {
+		return nil
+	}
+	return markReported(fmt.Errorf("%w\n%d saved, %d refused, %d unknown. %s",
+		t.cause, t.counts[client.Saved], t.counts[client.Refused], t.counts[client.Unknown], advice), t.exitCode)
+}
+
+// maxListedNumbers limits the line numbers in append's final message.
+const maxListedNumbers = 10
+
+// appendReport prints the results of append.
+type appendReport struct {
+	app   *application
+	shard entry.ShardName
+	// unit is what the input's numbers count: "line" or "event".
+	unit string
+	// atomicNumbers, if set, are the numbers of the parts of the only entry.
+	atomicNumbers []int
+	bar           *progressbar.ProgressBar
+
+	tally         resultTally
+	failedNumbers []string // the first maxListedNumbers
+	lastNumber    int
+	// isInputUnfinished reports that append stopped before the end of its input.
+	isInputUnfinished bool
+}
+
+func (r *appendReport) printResult(number int, result client.Result) {
+	numbers := r.atomicNumbers
+	if numbers == nil {
+		numbers = []int{number}
+	}
+	for _, number := range numbers {
+		line := struct {
+			resultLine
+			Line  int `json:"line,omitempty"`
+			Event int `json:"event,omitempty"`
+		}{resultLine: newResultLine(r.shard, result)}
+		if r.unit == "line" {
+			line.Line = number
+		} else {
+			line.Event = number
+		}
+		r.app.printResult(&line, "%s %d: %s", r.unit, number, &line.resultLine)
+		r.tally.add(result)
+		if result.Err != nil && len(r.failedNumbers) < maxListedNumbers {
+			r.failedNumbers = append(r.failedNumbers, fmt.Sprint(number))
+		}
+		r.lastNumber = number
+	}
+	_ = r.bar.Add(1) // A bar that cannot be drawn does not affect the result.
+}
+
+// printQueue prints results in order until queue is closed, or until sending has stopped and the
+// rest of the input does not end in time. It stops sending when the shard is unavailable.
+func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending context.CancelCauseFunc, queue <-chan *pendingResult) error {
+	drainCtx, stopDraining := context.WithCancel(ctx)
+	defer stopDraining()
+	context.AfterFunc(sendCtx, func() { time.AfterFunc(drainTimeout, stopDraining) })
+
+	var outputErr error
+	// Output is flushed only before a wait, so a lone result appears at once and a stream is batched.
+	flushOutput := func() {
+		if outputErr = r.app.flushOutput(); outputErr != nil {
+			stopSending(outputErr)
+		}
+	}
+	printPending := func(pending *pendingResult) {
+		select {
+		case <-pending.done:
+		default:
+			flushOutput()
+			<-pending.done
+		}
+		r.printResult(pending.number, pending.result)
+		if isAvailabilityFailure(pending.result) {
+			stopSending(entry.Errorf(entry.CodeUnavailable, "not sent, because %s did not save %s %d in time", r.shard, r.unit, pending.number))
+		}
+	}
+	for drainCtx.Err() == nil {
+		if len(queue) == 0 {
+			flushOutput()
+		}
+		select {
+		case pending, isOpen := <-queue:
+			if !isOpen {
+				return outputErr
+			}
+			printPending(pending)
+		case <-drainCtx.Done():
+		}
+	}
+	for range len(queue) {
+		printPending(<-queue)
+	}
+	r.isInputUnfinished = true
+	if r.tally.cause == nil {
+		return fmt.Errorf("%w; the input after %s %d was not sent", context.Cause(sendCtx), r.unit, r.lastNumber)
+	}
+	return outputErr
+}
+
+// isAvailabilityFailure reports whether later entries would probably fail in the same way, each
+// after its own timeout.
+func isAvailabilityFailure(result client.Result) bool {
+	switch entry.GetCode(result.Err) {
+	case entry.CodeOutcomeUnknown, entry.CodeNoQuorum, entry.CodeNotLeader, entry.CodeUnavailable, entry.CodeTimeout:
+		return true
+	}
+	return false
+}
+
+// finish returns the command's error, which says what was and was not saved.
+func (r *appendReport) finish() error {
+	_ = r.bar.Finish() // A bar that cannot be drawn does not affect the result.
+	advice := fmt.Sprintf("Not confirmed as saved: %s %s", r.unit, strings.Join(r.failedNumbers, ", "))
+	if len(r.failedNumbers) < r.tally.counts[client.Refused]+r.tally.counts[client.Unknown] {
+		advice += " and more"
+	}
+	if r.isInputUnfinished {
+		advice += fmt.Sprintf(". The input after %s %d was not sent", r.unit, r.lastNumber)
+	}
+	return r.tally.getError(advice + ".")
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// describeEntry says in one line what an entry does. A root key's holder decides from it whether
+// to sign, so it omits nothing that gives authority.
+func describeEntry(content *entry.Entry) string {
+	switch content.Kind {
+	case entry.KindEvents:
+		return fmt.Sprintf("%d events", len(content.Events))
+	case entry.KindGenesis:
+		genesis := content.Genesis
+		return fmt.Sprintf("genesis of %s, with %s, and a grant to %s", genesis.Name, describeRoots(genesis.Roots), describeGrant(&genesis.Creator))
+	case entry.KindGrant:
+		return "grant to " + describeGrant(content.NewGrant)
+	case entry.KindRevoke:
+		return fmt.Sprintf("revoke grant %d and its descendants", content.Revoke.Grant)
+	case entry.KindRotate:
+		if content.Rotate.Grant == entry.RootGrant {
+			return "rotate to " + describeRoots(content.Rotate.Roots)
+		}
+		return fmt.Sprintf("rotate grant %d to key %s", content.Rotate.Grant, content.Rotate.PublicKey)
+	case entry.KindTombstone:
+		return fmt.Sprintf("tombstone with %d targets", len(content.Tombstone.Targets))
+	case entry.KindConfigure:
+		return "configure: " + strings.Join(describeChanges(content.Configure.Changes), "; ")
+	}
+	return content.Kind.String()
+}
+
+func describeRoots(roots entry.Roots) string {
+	return fmt.Sprintf("%d of the root keys %v", roots.Threshold, roots.Keys)
+}
+
+func describeGrant(grant *entry.Grant) string {
+	description := fmt.Sprintf("%q, key %s: %s", grant.Subject, grant.PublicKey, grant.Permissions)
+	if len(grant.TypePrefixes) > 0 {
+		description += fmt.Sprintf(", types %q", grant.TypePrefixes)
+	}
+	if grant.Depth > 0 {
+		description += fmt.Sprintf(", depth %d", grant.Depth)
+	}
+	if grant.ExpiresAt == 0 {
+		return description + ", no expiry"
+	}
+	return description + ", until " + entry.FormatTimestamp(grant.ExpiresAt)
+}
+
+func describeChanges(changes []entry.Change) []string {
+	descriptions := make([]string, len(changes))
+	for index, change := range changes {
+		descriptions[index] = describeChange(change)
+	}
+	return descriptions
+}
+
+func describeChange(change entry.Change) string {
+	switch change := change.(type) {
+	case entry.PutNode:
+		return fmt.Sprintf("put node %d: name %s, address %q, failure domain %q, key %s, draining %t",
+			change.Number, change.Name, change.Address, change.FailureDomain, change.PublicKey, change.Draining)
+	case entry.RemoveNode:
+		return fmt.Sprintf("remove node %d", change.Number)
+	case entry.AddCA:
+		return fmt.Sprintf("add the CA with SHA-256 fingerprint %x", sha256.Sum256(change.Certificate))
+	case entry.RemoveCA:
+		return fmt.Sprintf("remove the CA with SHA-256 fingerprint %x", sha256.Sum256(change.Certificate))
+	case entry.PutWitness:
+		return fmt.Sprintf("put witness %s: URL %q, key %s", change.Name, change.URL, change.PublicKey)
+	case entry.RemoveWitness:
+		return "remove witness " + change.Name
+	case entry.SetNetworks:
+		if len(change.Networks) == 0 {
+			return "serve records to every network"
+		}
+		return fmt.Sprintf("serve records only to %v", change.Networks)
+	case entry.CreateShard:
+		genesis, err := entry.Decode(change.Genesis)
+		if err != nil || genesis.Kind != entry.KindGenesis {
+			return "create a shard from an invalid genesis"
+		}
+		return fmt.Sprintf("create a shard on nodes %v from the %s", change.Nodes, describeEntry(genesis))
+	case entry.AddReplicaSet:
+		return fmt.Sprintf("replicate %s on nodes %v from position %d", change.Shard, change.Nodes, change.StartPosition)
+	case entry.EndReplicaSet:
+		return fmt.Sprintf("end replica set %d of %s at position %d", change.Index, change.Shard, change.EndPosition)
+	}
+	return fmt.Sprintf("%T%+v", change, change)
+}

@@ -1,0 +1,202 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	day = 24 * time.Hour
+	// maxDayCount keeps a number of days within a time.Duration.
+	maxDayCount = 100 * 365
+)
+
+func init() { registerCommand(groupAuthority, newGrantCommand) }
+
+// grantSpec is one grant as a user writes it: in flags, or as a line of --from-file.
+type grantSpec struct {
+	PublicKey string    `json:"public_key"`
+	Subject   string    `json:"subject"`
+	Allow     commaList `json:"allow"`
+	Types     commaList `json:"types"`
+	Expires   string    `json:"expires"`
+	Depth     int       `json:"depth"` // negative selects the default
+}
+
+// commaList decodes from a JSON array of strings, or from one string with commas.
+type commaList []string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (list *commaList) UnmarshalJSON(data []byte) error {
+	var text string
+	if *list = nil; !bytes.HasPrefix(data, []byte(`"`)) || json.Unmarshal(data, &text) != nil {
+		return json.Unmarshal(data, (*[]string)(list))
+	}
+	*list = strings.Split(text, ",")
+	return nil
+}
+
+func newGrantCommand(app *application) *cobra.Command {
+	var spec grantSpec
+	var inputPath, preparePath string
+	command := &cobra.Command{
+		Use:   "grant SHARD --public-key KEY --subject NAME --allow PERMISSION,...",
+		Short: "Delegate authority to a key",
+		Long: `Grants a key part of the signing key's authority, and prints a receipt for each shard. Its position
+identifies the grant. Without --expires or --types, the grant has the issuer's. If the key already
+holds the same grant, its receipt is printed, so a command that failed in some shards can be run again.
+
+--from-file reads JSON lines with public_key, subject, allow, types, expires and depth. The flags
+give the values that a line omits.`,
+		Example: `  chainlog grant 'nl/*' --public-key $KEY --subject "Maas Brokers" --allow append,read,grant --expires 365d
+  chainlog grant nl/rtm --from-file scanners.jsonl --allow append --types gate_,loaded --key-file broker.key
+  chainlog grant nl/_registry --public-key $KEY --subject operator --allow configure --prepare grant.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			grants, err := app.readGrants(spec, inputPath)
+			if err != nil {
+				return err
+			}
+			shards, err := app.resolveShards(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			return app.runShardChange(command.Context(), newGrantChange(shards, grants, preparePath))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&spec.PublicKey, "public-key", "", "the holder's public `KEY`, in hex")
+	flags.StringVar(&spec.Subject, "subject", "", "the holder's `NAME`, which views and auditors see")
+	flags.StringSliceVar((*[]string)(&spec.Allow), "allow", nil, "`PERMISSIONS`: "+entry.AllPermissions.String())
+	flags.StringSliceVar((*[]string)(&spec.Types), "types", nil, "allow only event types with these `PREFIXES`")
+	flags.StringVar(&spec.Expires, "expires", "", "expiry `TIME`: a duration such as 30d or 12h, a date, or an RFC 3339 time")
+	flags.IntVar(&spec.Depth, "depth", -1, "number `N` of further delegation levels (default 1 with the grant permission, else 0)")
+	flags.Lookup("depth").DefValue = "0" // Help omits a zero default.
+	flags.StringVar(&inputPath, "from-file", "", "issue a grant for each line of `FILE`")
+	addPrepareFlag(command, &preparePath)
+	return command
+}
+
+// readGrants returns the grant that defaults describes, or one for each line of the file at path.
+func (app *application) readGrants(defaults grantSpec, path string) ([]entry.Grant, error) {
+	now := time.Now()
+	if path == "" {
+		grant, err := defaults.parse(now)
+		return []entry.Grant{grant}, asUsageError(err)
+	}
+	var grants []entry.Grant
+	err := app.forEachLine(path, func(line []byte) error {
+		spec := defaults
+		decoder := json.NewDecoder(bytes.NewReader(line))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&spec); err != nil {
+			return err
+		}
+		if decoder.InputOffset() != int64(len(line)) {
+			return errors.New("text follows the JSON object; write one grant a line")
+		}
+		grant, err := spec.parse(now)
+		grants = append(grants, grant)
+		return err
+	})
+	return grants, err
+}
+
+func (spec grantSpec) parse(now time.Time) (grant entry.Grant, err error) {
+	if spec.PublicKey == "" || spec.Subject == "" || len(spec.Allow) == 0 {
+		return grant, newUsageError("a grant needs --public-key, --subject and --allow")
+	}
+	if grant.PublicKey, err = entry.ParsePublicKey(spec.PublicKey); err != nil {
+		return grant, err
+	}
+	if grant.Permissions, err = entry.ParsePermissions(strings.Join(spec.Allow, ",")); err != nil {
+		return grant, err
+	}
+	if grant.ExpiresAt, err = parseExpiry(spec.Expires, now); err != nil {
+		return grant, err
+	}
+	switch {
+	case spec.Depth > entry.MaxDepth || spec.Depth < -1:
+		return grant, newUsageError("depth is %d; expected 0 to %d", spec.Depth, entry.MaxDepth)
+	case spec.Depth >= 0:
+		grant.Depth = uint8(spec.Depth)
+	case grant.Permissions.Contains(entry.PermissionGrant):
+		grant.Depth = 1
+	}
+	grant.Subject = spec.Subject
+	for _, prefix := range spec.Types {
+		grant.TypePrefixes = append(grant.TypePrefixes, strings.TrimSpace(prefix))
+	}
+	return grant, (&entry.Entry{Kind: entry.KindGrant, NewGrant: &grant}).ValidateFields()
+}
+
+// parseExpiry returns Unix microseconds, or 0 for an empty text. A date means its start in UTC.
+func parseExpiry(text string, now time.Time) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	var expiry time.Time
+	if dayCount, err := strconv.Atoi(strings.TrimSuffix(text, "d")); err == nil && strings.HasSuffix(text, "d") && dayCount >= 0 && dayCount <= maxDayCount {
+		expiry = now.Add(time.Duration(dayCount) * day)
+	} else if duration, err := time.ParseDuration(text); err == nil {
+		expiry = now.Add(duration)
+	} else if expiry, err = time.Parse(time.RFC3339, text); err != nil {
+		if expiry, err = time.Parse(time.DateOnly, text); err != nil {
+			return 0, newUsageError("expiry %q is not a duration such as 30d or 12h, a date such as 2031-01-31, or an RFC 3339 time", text)
+		}
+	}
+	if !expiry.After(now) {
+		return 0, newUsageError("expiry %q is not in the future", text)
+	}
+	return expiry.UnixMicro(), nil
+}
+
+// newGrantChange returns the change that issues grants in each shard, unless their keys hold them.
+func newGrantChange(shards []entry.ShardName, grants []entry.Grant, preparePath string) shardChange {
+	return shardChange{
+		shards: shards, preparePath: preparePath,
+		planEntries: func(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entries []entry.Entry, err error) {
+			var issuers []client.HeldGrant
+			if preparePath == "" {
+				issuers, err = logClient.ListGrants(ctx, shard, logClient.GetSigner().GetPublicKey())
+			}
+			for _, grant := range grants {
+				entries = append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: new(inheritLimits(grant, issuers))})
+			}
+			return entries, err
+		},
+		appendEntries: func(ctx context.Context, logClient *client.Client, shard entry.ShardName, entries []entry.Entry) []client.Result {
+			narrowed := make([]entry.Grant, len(entries))
+			for index := range entries {
+				narrowed[index] = *entries[index].NewGrant
+			}
+			return logClient.Grant(ctx, shard, narrowed...)
+		},
+	}
+}
+
+// inheritLimits gives grant, where it has none, the expiry and types of the first issuer that can issue it.
+func inheritLimits(grant entry.Grant, issuers []client.HeldGrant) entry.Grant {
+	for _, issuer := range issuers {
+		narrowed := grant
+		narrowed.ExpiresAt = cmp.Or(grant.ExpiresAt, issuer.ExpiresAt)
+		if len(grant.TypePrefixes) == 0 && grant.Permissions.Contains(entry.PermissionAppend) {
+			narrowed.TypePrefixes = issuer.TypePrefixes
+		}
+		if issuer.CanDelegate() && narrowed.Depth < issuer.Depth && narrowed.CheckWithin(&issuer.Grant) == nil {
+			return narrowed
+		}
+	}
+	return grant
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+func init() { registerCommand(groupAuthority, newGrantsCommand) }
+
+// grantLine is a line of `grants --json`.
+type grantLine struct {
+	Shard    entry.ShardName `json:"shard"`
+	Position uint64          `json:"position"`
+	// Parent is null for the root keys.
+	Parent    *uint64         `json:"parent"`
+	Subject   string          `json:"subject"`
+	PublicKey entry.PublicKey `json:"public_key,omitzero"`
+	Roots     entry.Roots     `json:"roots,omitzero"`
+	Allow     []string        `json:"allow"`
+	Types     []string        `json:"types,omitempty"`
+	Expires   string          `json:"expires,omitempty"`
+	Depth     uint8           `json:"depth"`
+	// State is "live", "revoked" or "expired".
+	State     string `json:"state"`
+	RevokedAt uint64 `json:"revoked_at,omitempty"`
+}
+
+func newGrantsCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "grants SHARD",
+		Short: "Print the delegation tree",
+		Long: `Prints a shard's grants, each below its issuer. A revoked or expired grant is listed until the next
+checkpoint; 'chainlog read' shows the whole history.`,
+		Example: "  chainlog grants nl/rtm",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx := command.Context()
+			shards, err := app.resolveShards(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			for _, shard := range shards {
+				state, err := app.logClient.GetVerifier(ctx, shard)
+				if err != nil {
+					return err
+				}
+				app.printText("%s at position %d", shard, state.GetPosition())
+				app.printGrantTree(state)
+			}
+			return nil
+		},
+	}
+}
+
+func (app *application) printGrantTree(state *verifier.Verifier) {
+	grants := state.ListGrants()
+	children := make(map[uint64][]*verifier.Grant)
+	for index := 1; index < len(grants); index++ {
+		children[grants[index].Parent] = append(children[grants[index].Parent], &grants[index])
+	}
+	now := max(state.GetTimestamp(), time.Now().UnixMicro())
+	var printSubtree func(grant *verifier.Grant, level int)
+	printSubtree = func(grant *verifier.Grant, level int) {
+		line := grantLine{
+			Shard: state.GetShardName(), Position: grant.Position, Subject: grant.Subject, PublicKey: grant.PublicKey, Roots: grant.Roots,
+			Allow: grant.Permissions.ListNames(), Types: grant.TypePrefixes, Depth: grant.Depth, State: "live", RevokedAt: grant.RevokedAt,
+		}
+		text := describeRoots(grant.Roots)
+		if grant.Position != entry.RootGrant {
+			line.Parent, text = &grant.Parent, fmt.Sprintf("%d: %s", grant.Position, describeGrant(&grant.Grant))
+		}
+		if grant.ExpiresAt != 0 {
+			line.Expires = entry.FormatTimestamp(grant.ExpiresAt)
+		}
+		if grant.RevokedAt != 0 {
+			line.State, text = "revoked", fmt.Sprintf("%s [revoked at position %d]", text, grant.RevokedAt)
+		} else if grant.IsExpired(now) {
+			line.State, text = "expired", text+" [expired]"
+		}
+		app.printResult(line, "%s%s", strings.Repeat("  ", level), text)
+		for _, child := range children[grant.Position] {
+			printSubtree(child, level+1)
+		}
+	}
+	printSubtree(&grants[0], 0)
+}

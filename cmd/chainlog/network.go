@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/operator"
+)
+
+func init() { registerCommand(groupOperate, newNetworkCommand) }
+
+func newNetworkCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "network", Short: "Show or change the networks to which a country serves records"}
+	command.AddCommand(&cobra.Command{
+		Use:     "show COUNTRY",
+		Short:   "Print the allowlist",
+		Example: "  chainlog network show nl",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
+			state, err := countryOperator.Client.GetRegistry(ctx, countryOperator.Country)
+			if err == nil {
+				app.printNetworks(state.ListNetworks())
+			}
+			return err
+		}),
+	}, &cobra.Command{
+		Use:     "set COUNTRY CIDR...",
+		Short:   "Replace the allowlist",
+		Long:    "Serves records only to clients in these networks. The registry, heads and hashes stay public.",
+		Example: "  chainlog network set nl 10.0.0.0/16 2001:db8:31::/48",
+		Args:    cobra.MinimumNArgs(2),
+		RunE:    app.newCountryRunner(app.setNetworks),
+	}, &cobra.Command{
+		Use:     "clear COUNTRY",
+		Short:   "Serve records to every network",
+		Example: "  chainlog network clear nl",
+		Args:    cobra.ExactArgs(1),
+		RunE:    app.newCountryRunner(app.setNetworks),
+	})
+	return command
+}
+
+func (app *application) setNetworks(ctx context.Context, countryOperator *operator.Operator, arguments []string) error {
+	var networks []netip.Prefix
+	for _, text := range arguments {
+		network, err := netip.ParsePrefix(text)
+		if err != nil {
+			return newUsageError("%q is not a network in CIDR notation, such as 10.0.0.0/16", text)
+		}
+		networks = append(networks, network.Masked())
+	}
+	if _, err := countryOperator.Client.Configure(ctx, countryOperator.Country, entry.SetNetworks{Networks: networks}); err != nil {
+		return err
+	}
+	app.printNetworks(networks)
+	return nil
+}
+
+func (app *application) printNetworks(networks []netip.Prefix) {
+	app.printResult(map[string]any{"networks": append([]netip.Prefix{}, networks...)}, "%s", describeChange(entry.SetNetworks{Networks: networks}))
+}

@@ -1,0 +1,202 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/operator"
+)
+
+// The values of --delegated-grants.
+const (
+	delegatedGrantsFlatten = "flatten"
+	delegatedGrantsSkip    = "skip"
+)
+
+func init() { registerCommand(groupOperate, newShardCommand) }
+
+func newShardCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "shard", Short: "Create, move and rebalance shards"}
+	command.AddCommand(newShardCreateCommand(app), newShardCopyGrantsCommand(app), newShardMoveCommand(app), newShardRebalanceCommand(app))
+	return command
+}
+
+// grantSource selects the grants that a shard receives from another.
+type grantSource struct {
+	shard           string
+	delegatedGrants string
+}
+
+func (source *grantSource) addFlags(command *cobra.Command, name, usage string) {
+	command.Flags().StringVar(&source.shard, name, "", usage)
+	command.Flags().StringVar(&source.delegatedGrants, "delegated-grants", "",
+		"`MODE` for grants that others delegated: flatten issues them directly, skip leaves them to 'shard copy-grants' with their issuer's key")
+}
+
+func (app *application) selectGrants(ctx context.Context, source grantSource, destination entry.ShardName) ([]entry.Grant, error) {
+	if !slices.Contains([]string{"", delegatedGrantsFlatten, delegatedGrantsSkip}, source.delegatedGrants) {
+		return nil, newUsageError("--delegated-grants is %q; expected %s or %s", source.delegatedGrants, delegatedGrantsFlatten, delegatedGrantsSkip)
+	}
+	shard, err := app.resolveShard(ctx, source.shard)
+	if err != nil {
+		return nil, err
+	}
+	if shard.GetCountry() != destination.GetCountry() {
+		return nil, entry.Errorf(entry.CodeWrongCountry, "grants of %s cannot be copied to %s, in another country", shard, destination)
+	}
+	selection, err := operator.SelectGrants(ctx, app.logClient, shard)
+	switch {
+	case err != nil || len(selection.Delegated) == 0 || source.delegatedGrants == delegatedGrantsSkip:
+		return selection.Own, err
+	case source.delegatedGrants == delegatedGrantsFlatten:
+		return slices.Concat(selection.Own, selection.Delegated), nil
+	}
+	return nil, newUsageError("%d grants of %s, such as that of %q, were delegated by other keys. With '--delegated-grants flatten' they work at once, "+
+		"but their issuers cannot revoke them in %s. With '--delegated-grants skip' they work once each issuer has run 'chainlog shard copy-grants'",
+		len(selection.Delegated), shard, selection.Delegated[0].Subject, destination)
+}
+
+func newShardCreateCommand(app *application) *cobra.Command {
+	var options operator.ShardOptions
+	var source grantSource
+	command := &cobra.Command{
+		Use:   "create SHARD",
+		Short: "Open a shard for a port, and carry grants over",
+		Long: `Creates a shard on the least loaded nodes in distinct failure domains. A port without a shard writes
+to its country's, so by default the live grants of that shard are issued in the new one too. If the
+command is interrupted, run it again.`,
+		Example: `  chainlog shard create NLAMS
+  chainlog shard create nl/vli --nodes nl-1,nl-2,nl-4 --grants-from nl/rtm`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.newShardRunner(&options.Name, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
+			if source.shard == "" && string(options.Name) != countryOperator.Country {
+				if _, err := app.logClient.GetShardID(ctx, entry.ShardName(countryOperator.Country)); err == nil {
+					source.shard = countryOperator.Country
+				}
+			}
+			return app.createShard(ctx, countryOperator, options, source)
+		}),
+	}
+	command.Flags().StringSliceVar(&options.NodeNames, "nodes", nil, "put the replicas on these `NODES`")
+	command.Flags().IntVar(&options.ReplicaCount, "replica-count", 0, "number `N` of replicas (default: as many as the registry has)")
+	source.addFlags(command, "grants-from", "copy the live grants of `SHARD`, or none (default: the country's shard, if it exists)")
+	command.MarkFlagsMutuallyExclusive("nodes", "replica-count")
+	return command
+}
+
+func (app *application) createShard(ctx context.Context, countryOperator *operator.Operator, options operator.ShardOptions, source grantSource) (err error) {
+	var grants []entry.Grant
+	if source.shard != "" && source.shard != "none" {
+		if grants, err = app.selectGrants(ctx, source, options.Name); err != nil {
+			return err
+		}
+	}
+	status, err := countryOperator.CreateShard(ctx, options)
+	if err != nil {
+		return err
+	}
+	for index, result := range app.logClient.Grant(ctx, options.Name, grants...) {
+		if result.Err != nil {
+			return fmt.Errorf("%s exists, but copying the grant of %q failed: %w; run the command again", options.Name, grants[index].Subject, result.Err)
+		}
+	}
+	var nodeNames []string
+	for _, replica := range status.Replicas {
+		nodeNames = append(nodeNames, replica.Name)
+	}
+	app.printResult(map[string]any{"shard": status.Shard, "nodes": nodeNames, "copied_grant_count": len(grants)},
+		"%s is open on %v, with %d grants carried over", status.Shard, nodeNames, len(grants))
+	return nil
+}
+
+func newShardCopyGrantsCommand(app *application) *cobra.Command {
+	var source grantSource
+	command := &cobra.Command{
+		Use:     "copy-grants SHARD --from SHARD",
+		Short:   "Issue the grants that the signing key issued in one shard in another too",
+		Example: "  chainlog shard copy-grants nl/ams --from nl --key-file broker.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			shards, err := app.resolveShards(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			grants, err := app.selectGrants(command.Context(), source, shards[0])
+			if err != nil {
+				return err
+			}
+			change := newGrantChange(shards, grants, "")
+			change.emptyErr = entry.Errorf(entry.CodeNotFound, "the signing key has issued no live grant in %s", source.shard)
+			return app.runShardChange(command.Context(), change)
+		},
+	}
+	source.addFlags(command, "from", "the `SHARD` to copy from")
+	requireFlags(command, "from")
+	return command
+}
+
+func newShardMoveCommand(app *application) *cobra.Command {
+	var move operator.Move
+	var isCanceled bool
+	command := &cobra.Command{
+		Use:   "move SHARD [--from NODE [--to NODE]]",
+		Short: "Move one replica to another node",
+		Long: `Copies a shard to another node while it takes appends, and drops the old replica once the new one
+votes and holds the whole history. It refuses a move that would break a majority or a failure
+domain's limit. Without flags it finishes a move that was interrupted.`,
+		Example: `  chainlog shard move nl/rtm --from nl-1 --to nl-4
+  chainlog shard move nl/rtm --cancel`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.newShardRunner(&move.Shard, func(ctx context.Context, countryOperator *operator.Operator, _ []string) (err error) {
+			switch {
+			case move.To != "" && move.From == "":
+				return newUsageError("--to needs --from, the node that gives up its replica")
+			case isCanceled:
+				err = countryOperator.CancelMove(ctx, move.Shard)
+			default:
+				err = countryOperator.MoveReplica(ctx, move)
+			}
+			if err == nil {
+				app.printText("%s has no move in progress", move.Shard)
+			}
+			return err
+		}),
+	}
+	command.Flags().StringVar(&move.From, "from", "", "the `NODE` that gives up its replica")
+	command.Flags().StringVar(&move.To, "to", "", "the `NODE` that receives it (default: the least loaded one that is safe)")
+	command.Flags().BoolVar(&isCanceled, "cancel", false, "abandon a move whose new replica does not vote")
+	command.MarkFlagsMutuallyExclusive("cancel", "from")
+	return command
+}
+
+func newShardRebalanceCommand(app *application) *cobra.Command {
+	var isDryRun bool
+	command := &cobra.Command{
+		Use:     "rebalance COUNTRY",
+		Short:   "Move replicas until the nodes hold equally many",
+		Example: "  chainlog shard rebalance nl --dry-run",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
+			moves, err := countryOperator.PlanRebalance(ctx)
+			if err != nil {
+				return err
+			}
+			if len(moves) == 0 {
+				app.printText("%s is as balanced as its failure domains allow", countryOperator.Country)
+			}
+			if !isDryRun {
+				return countryOperator.RunMoves(ctx, moves)
+			}
+			for _, move := range moves {
+				app.printResult(move, "would move %s from %s to %s", move.Shard, move.From, move.To)
+			}
+			return nil
+		}),
+	}
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the moves, and change nothing")
+	return command
+}

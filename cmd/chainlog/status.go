@@ -1,0 +1,117 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/operator"
+)
+
+// statusTimeout bounds status without --timeout, so that a country that is down delays it little.
+const statusTimeout = 6 * time.Second
+
+func init() { registerCommand(groupOperate, newStatusCommand) }
+
+func newStatusCommand(app *application) *cobra.Command {
+	var isCheck bool
+	command := &cobra.Command{
+		Use:   "status [SHARD]",
+		Short: "Show each shard's leader, position and replicas, and what is wrong",
+		Long: `Asks every node for its state, and prints each shard's leader, position, chain hash and replicas, then
+each problem with what to do about it. The figures are the nodes' own, and are not verified.`,
+		Example: `  chainlog status
+  chainlog status 'nl/*' --check`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx, cancel := app.withLongTimeout(command.Context(), statusTimeout)
+			defer cancel()
+			statuses, err := app.getStatuses(ctx, arguments)
+			if err != nil {
+				return err
+			}
+			if problemCount := app.printStatuses(statuses); isCheck && problemCount > 0 {
+				return markReported(entry.Errorf(entry.CodeNotReady, "status found %d problems", problemCount), exitFailure)
+			}
+			return nil
+		},
+	}
+	command.Flags().BoolVar(&isCheck, "check", false, "exit with 1 if there is a problem")
+	return command
+}
+
+func (app *application) getStatuses(ctx context.Context, arguments []string) ([]operator.ShardStatus, error) {
+	logClient, err := app.openClient()
+	if err != nil {
+		return nil, err
+	}
+	if len(arguments) == 1 {
+		if country, isWildcard := parseWildcard(arguments[0]); isWildcard {
+			return operator.GetCountryStatus(ctx, logClient, country)
+		}
+		shard, err := entry.ParseShardName(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		status, err := operator.GetShardStatus(ctx, logClient, shard)
+		return []operator.ShardStatus{status}, err
+	}
+	countries := logClient.ListCountries()
+	statuses, errs := make([][]operator.ShardStatus, len(countries)), make([]error, len(countries))
+	var group sync.WaitGroup
+	for index, country := range countries {
+		group.Go(func() {
+			if statuses[index], errs[index] = operator.GetCountryStatus(ctx, logClient, country); errs[index] != nil {
+				statuses[index] = []operator.ShardStatus{newUnavailableStatus(country, errs[index])}
+			}
+		})
+	}
+	group.Wait()
+	if len(errs) > 0 && !slices.Contains(errs, nil) {
+		return nil, errs[0]
+	}
+	return slices.Concat(statuses...), nil
+}
+
+// newUnavailableStatus stands for all shards of a country whose registry cannot be read.
+func newUnavailableStatus(country string, err error) operator.ShardStatus {
+	cause := describeError(err)
+	return operator.ShardStatus{Shard: entry.GetRegistryName(country), Replicas: []operator.ReplicaStatus{}, Problems: []operator.Problem{{
+		Code: string(cause.Code), Message: cause.Message, Remedy: fmt.Sprintf("start the nodes of %s, or correct its seeds in the configuration", country),
+	}}}
+}
+
+// printStatuses returns the number of distinct problems.
+func (app *application) printStatuses(statuses []operator.ShardStatus) int {
+	rows := [][]string{{"SHARD", "LEADER", "POSITION", "CHAIN HASH", "REPLICAS"}}
+	var problems []operator.Problem
+	for _, status := range statuses {
+		app.printJSON(status)
+		var replicas []string
+		for _, replica := range status.Replicas {
+			text := replica.Name + " " + replica.State
+			if replica.Lag > 0 {
+				text += fmt.Sprintf(" (lag %d)", replica.Lag)
+			}
+			replicas = append(replicas, text)
+		}
+		rows = append(rows, []string{string(status.Shard), cmp.Or(status.Leader, "-"), fmt.Sprint(status.Position), status.ChainHash.String()[:16], strings.Join(replicas, ", ")})
+		for _, problem := range status.Problems {
+			if !slices.Contains(problems, problem) {
+				problems = append(problems, problem)
+			}
+		}
+	}
+	app.printTable(rows)
+	for _, problem := range problems {
+		app.printText("\n%s: %s\n  What to do: %s", problem.Code, problem.Message, problem.Remedy)
+	}
+	return len(problems)
+}

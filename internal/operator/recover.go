@@ -1,0 +1,44 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+)
+
+// RecoverShard makes a shard that cannot elect a leader continue from the most recent log on the
+// nodes that answer, and returns the node that holds it. It returns "" if the shard has a leader.
+// Entries that only the other replicas hold are lost.
+func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName) (nodeName string, err error) {
+	status, err := GetShardStatus(ctx, o.Client, name)
+	if err != nil || status.Leader != "" {
+		return "", err
+	}
+	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
+	for _, replica := range status.Replicas {
+		if replica.report == nil {
+			continue
+		}
+		// Every replica but the one with the most recent log answers that it is not the leader.
+		if err = o.recoverReplica(ctx, name, replica.Name); entry.GetCode(err) != entry.CodeNotLeader {
+			nodeName = replica.Name
+			break
+		}
+	}
+	if err != nil {
+		return "", fmt.Errorf("recover %s: %w", name, err)
+	}
+	return nodeName, nil
+}
+
+func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string) error {
+	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
+	if err == nil {
+		_, err = service.Recover(ctx, connect.NewRequest(&api.RecoverRequest{Shard: string(shard)}))
+	}
+	return err
+}

@@ -1,0 +1,286 @@
+// Package operator reports on a running country and changes it: it adds, drains and removes nodes,
+// and creates and moves shards. Every step is an entry of the registry, so an operation that was
+// interrupted continues when it is run again.
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+// probeTimeout is how long a node may take to report its status before it counts as unreachable.
+const probeTimeout = 2 * time.Second
+
+// The replica states that this package acts on. Nodes report others too.
+const (
+	StateLeader      = "leader"
+	StateFollower    = "follower"
+	StateUnreachable = "unreachable"
+	// stateStarting is that of a replica which its node has not opened yet.
+	stateStarting = "starting"
+)
+
+// Problem is a condition that an operator should know about, and what to do about it.
+type Problem struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Remedy  string `json:"remedy"`
+}
+
+// ReplicaStatus is the state of one replica, as its own node reports it.
+type ReplicaStatus struct {
+	Name  string `json:"name"`
+	State string `json:"state"`
+	// Lag is the number of positions by which the replica trails the shard.
+	Lag uint64 `json:"lag"`
+
+	node   entry.Node
+	report *api.ShardStatus // nil if the node is unreachable or has not opened the replica
+}
+
+func (r ReplicaStatus) isVoting() bool { return r.State == StateLeader || r.State == StateFollower }
+
+// ShardStatus combines the reports of a shard's replicas. They are not signed, so it suits
+// monitoring and proves nothing.
+type ShardStatus struct {
+	Shard entry.ShardName `json:"shard"`
+	// Leader is the name of the leader's node, or empty.
+	Leader    string          `json:"leader"`
+	Position  uint64          `json:"position"`
+	ChainHash entry.Hash      `json:"chain_hash"`
+	Replicas  []ReplicaStatus `json:"replicas"`
+	// Problems includes those of the replicas' nodes.
+	Problems []Problem `json:"problems"`
+}
+
+// survey is a country's registry, and the answers of some of its nodes.
+type survey struct {
+	registry *registry.State
+	reports  map[uint16]*api.GetStatusResponse // by node number; unreachable nodes are absent
+	errs     map[uint16]error
+}
+
+// surveyNodes asks nodes concurrently about shards, or about all their shards if there are none.
+func surveyNodes(ctx context.Context, logClient *client.Client, state *registry.State, nodes []entry.Node, shards ...string) *survey {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	result := &survey{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error)}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() {
+			var response *connect.Response[api.GetStatusResponse]
+			service, err := getAdminService(ctx, logClient, state.GetCountry(), node.Name)
+			if err == nil {
+				response, err = service.GetStatus(ctx, connect.NewRequest(&api.GetStatusRequest{Shards: shards}))
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				result.errs[node.Number] = err
+			} else {
+				result.reports[node.Number] = response.Msg
+			}
+		})
+	}
+	group.Wait()
+	return result
+}
+
+func getAdminService(ctx context.Context, logClient *client.Client, country, nodeName string) (apiconnect.AdminServiceClient, error) {
+	endpoint, err := logClient.GetEndpoint(ctx, country, nodeName)
+	if err != nil {
+		return nil, err
+	}
+	return apiconnect.NewAdminServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions), nil
+}
+
+// getRegistry is Client.GetRegistry, but waits only briefly for a registry without a majority.
+func getRegistry(ctx context.Context, logClient *client.Client, country string) (*registry.State, error) {
+	if _, err := logClient.GetCachedRegistry(ctx, country); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return logClient.GetRegistry(ctx, country)
+}
+
+func surveyCountry(ctx context.Context, logClient *client.Client, country string) (*survey, error) {
+	state, err := getRegistry(ctx, logClient, country)
+	if err != nil {
+		return nil, err
+	}
+	return surveyNodes(ctx, logClient, state, state.ListNodes()), nil
+}
+
+// GetCountryStatus returns the status of every shard of a country, its registry included.
+func GetCountryStatus(ctx context.Context, logClient *client.Client, country string) ([]ShardStatus, error) {
+	survey, err := surveyCountry(ctx, logClient, country)
+	if err != nil {
+		return nil, err
+	}
+	var statuses []ShardStatus
+	for _, shard := range survey.registry.ListShards() {
+		statuses = append(statuses, survey.getShardStatus(shard))
+	}
+	return statuses, nil
+}
+
+// GetShardStatus returns the status of one shard.
+func GetShardStatus(ctx context.Context, logClient *client.Client, name entry.ShardName) (ShardStatus, error) {
+	survey, shard, err := surveyShard(ctx, logClient, name)
+	if err != nil {
+		return ShardStatus{}, err
+	}
+	return survey.getShardStatus(shard), nil
+}
+
+// surveyShard asks the shard's replicas about the shard.
+func surveyShard(ctx context.Context, logClient *client.Client, name entry.ShardName) (*survey, registry.Shard, error) {
+	state, err := getRegistry(ctx, logClient, name.GetCountry())
+	if err != nil {
+		return nil, registry.Shard{}, err
+	}
+	shard, err := findShard(state, name)
+	if err != nil {
+		return nil, shard, err
+	}
+	return surveyNodes(ctx, logClient, state, state.ListReplicaNodes(name), string(name)), shard, nil
+}
+
+func findShard(state *registry.State, name entry.ShardName) (registry.Shard, error) {
+	shard, found := state.GetShard(name)
+	if !found {
+		return shard, entry.Errorf(entry.CodeUnknownShard, "the registry has no shard %s; 'chainlog status' lists the shards", name)
+	}
+	return shard, nil
+}
+
+func (s *survey) getShardStatus(shard registry.Shard) ShardStatus {
+	status := ShardStatus{Shard: shard.Name, Problems: []Problem{}}
+	var highestTerm uint64
+	for _, node := range s.registry.ListReplicaNodes(shard.Name) {
+		replica := ReplicaStatus{Name: node.Name, State: StateUnreachable, node: node}
+		if nodeReport, isReachable := s.reports[node.Number]; isReachable {
+			replica.State = stateStarting
+			if index := slices.IndexFunc(nodeReport.Shards, func(report *api.ShardStatus) bool { return report.Shard == string(shard.Name) }); index >= 0 {
+				replica.report = nodeReport.Shards[index]
+				replica.State = replica.report.State
+			}
+		}
+		if replica.report.GetPosition() > status.Position {
+			status.Position = replica.report.Position
+			copy(status.ChainHash[:], replica.report.ChainHash)
+		}
+		if replica.isVoting() {
+			highestTerm = max(highestTerm, replica.report.Term)
+		}
+		status.Replicas = append(status.Replicas, replica)
+	}
+	// A leader that is cut off keeps its claim for a moment, so the claim alone does not count.
+	var leaderReport *api.ShardStatus
+	for _, replica := range status.Replicas {
+		if replica.State == StateLeader && replica.report.Term == highestTerm && status.hasVotingMajority(shard) {
+			status.Leader, leaderReport = replica.Name, replica.report
+		}
+	}
+	for index := range status.Replicas {
+		status.Replicas[index].setLag(status.Position, leaderReport)
+	}
+	s.addProblems(&status, shard)
+	return status
+}
+
+// setLag prefers the leader's figure, which compares positions at one moment.
+func (r *ReplicaStatus) setLag(position uint64, leaderReport *api.ShardStatus) {
+	r.Lag = position - r.report.GetPosition()
+	for _, member := range leaderReport.GetReplicas() {
+		if member.Name == r.Name {
+			r.Lag = min(r.Lag, member.Lag)
+		}
+	}
+}
+
+func (s *ShardStatus) countVoting(nodes []uint16) int {
+	count := 0
+	for _, replica := range s.Replicas {
+		if replica.isVoting() && slices.Contains(nodes, replica.node.Number) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *ShardStatus) hasVotingMajority(shard registry.Shard) bool {
+	return slices.ContainsFunc(shard.ListOpenSets(), func(set registry.ReplicaSet) bool { return s.countVoting(set.Nodes) > len(set.Nodes)/2 })
+}
+
+func (s *survey) addProblems(status *ShardStatus, shard registry.Shard) {
+	add := func(code, message, remedy string) {
+		status.Problems = append(status.Problems, Problem{code, message, remedy})
+	}
+	if status.Leader == "" {
+		add(string(entry.CodeNoQuorum), fmt.Sprintf("%s has no leader with a majority, and refuses appends", shard.Name),
+			"start its missing nodes; an election then takes about a second")
+	}
+	if len(shard.ListOpenSets()) > 1 {
+		add("move_in_progress", fmt.Sprintf("a replica of %s is being moved", shard.Name),
+			fmt.Sprintf("if no command is moving it, run 'chainlog shard move %s' to finish, or add --cancel", shard.Name))
+	}
+	for _, replica := range status.Replicas {
+		if replica.State == StateUnreachable {
+			add("node_unreachable", fmt.Sprintf("node %s at %s does not answer: %v", replica.Name, replica.node.Address, s.errs[replica.node.Number]),
+				fmt.Sprintf("start it, or if it is lost run 'chainlog node replace %s %s --with NEW_NODE'", s.registry.GetCountry(), replica.Name))
+		}
+		for _, problem := range slices.Concat(s.reports[replica.node.Number].GetProblems(), replica.report.GetProblems()) {
+			add(problem.Code, fmt.Sprintf("node %s: %s", replica.Name, problem.Message), problem.Remedy)
+		}
+	}
+}
+
+// NodeStatus is a node's entry in the registry, with its state.
+type NodeStatus struct {
+	entry.Node
+	// State is "ready", "not_ready" or "unreachable".
+	State        string `json:"state"`
+	ReplicaCount int    `json:"replica_count"`
+	LeaderCount  int    `json:"leader_count"`
+}
+
+// ListNodeStatuses returns the status of every node of a country.
+func ListNodeStatuses(ctx context.Context, logClient *client.Client, country string) ([]NodeStatus, error) {
+	survey, err := surveyCountry(ctx, logClient, country)
+	if err != nil {
+		return nil, err
+	}
+	var statuses []NodeStatus
+	replicaCounts := newPlacer(survey.registry).ReplicaCounts
+	for _, node := range survey.registry.ListNodes() {
+		status := NodeStatus{Node: node, State: StateUnreachable, ReplicaCount: replicaCounts[node.Number]}
+		if report, isReachable := survey.reports[node.Number]; isReachable {
+			status.State = "not_ready"
+			if report.IsReady {
+				status.State = "ready"
+			}
+			for _, shard := range report.Shards {
+				if shard.State == StateLeader {
+					status.LeaderCount++
+				}
+			}
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses, nil
+}
