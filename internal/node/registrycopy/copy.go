@@ -57,9 +57,14 @@ type Copy struct {
 	extendMutex sync.Mutex
 }
 
-// GetStorageName returns the name under which the copy of a registry is stored, beside the node's
-// replica of it.
-func GetStorageName(name entry.ShardName) entry.ShardName { return name + "-copy" }
+// getStorageName returns the name under which the copy of a registry is stored. A node holds no
+// shard of another country, so a name with an unassigned country code cannot be taken.
+func getStorageName(name entry.ShardName) entry.ShardName {
+	if name.GetCountry() == "zz" {
+		return "aa/registry-copy"
+	}
+	return "zz/registry-copy"
+}
 
 // DecodeGenesis verifies a registry's encoded genesis entry and returns the state that it defines.
 func DecodeGenesis(genesis []byte) (*registry.State, error) {
@@ -86,7 +91,7 @@ func Open(store *storage.Store, initial *registry.State, logger *slog.Logger) (*
 	err := c.load(store, first)
 	if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt || entry.GetCode(err).IsIntegrityFailure() {
 		logger.Warn("the copy of the registry is damaged; reading it again from other nodes", "error", err)
-		if err = store.RemoveShard(GetStorageName(c.name)); err == nil {
+		if err = store.RemoveShard(getStorageName(c.name)); err == nil {
 			err = c.load(store, first)
 		}
 	}
@@ -99,7 +104,7 @@ func Open(store *storage.Store, initial *registry.State, logger *slog.Logger) (*
 func (c *Copy) load(store *storage.Store, first *Version) (err error) {
 	c.version.Store(first)
 	c.verifier.Store(verifier.New(c.id))
-	if c.store, err = store.OpenShard(GetStorageName(c.name), c.id); err != nil || c.store.GetPosition() == 0 {
+	if c.store, err = store.OpenShard(getStorageName(c.name), c.id); err != nil || c.store.GetPosition() == 0 {
 		return err
 	}
 	records, err := readRecords(c.store, 1, c.store.GetPosition())
