@@ -1,0 +1,95 @@
+# Prometheus alert rules. Scrape each node's monitoring_address as job "chainlog-node", and each
+# view as job "chainlog-view". Every runbook is a section of docs/operations.md.
+groups:
+  - name: chainlog-nodes
+    rules:
+      - alert: ChainlogShardHasNoLeader
+        expr: max by (shard) (chainlog_shard_is_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader and refuses appends."
+          runbook: docs/operations.md#a-shard-refuses-appends
+      - alert: ChainlogProcessDown
+        expr: up{job=~"chainlog-.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} of job {{ $labels.job }} does not answer."
+          runbook: docs/operations.md#a-node-is-down
+      - alert: ChainlogPeerUnreachable
+        expr: chainlog_peer_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach node {{ $labels.peer }}."
+          runbook: docs/operations.md#a-node-is-down
+      - alert: ChainlogReplicaLags
+        expr: chainlog_shard_replica_lag > 100000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} of {{ $labels.shard }} is {{ $value }} positions behind."
+          runbook: docs/operations.md#appends-are-slow
+      - alert: ChainlogAppendsAreSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(chainlog_append_duration_seconds_bucket[5m]))) > 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of appends on {{ $labels.instance }} take {{ $value | humanizeDuration }}."
+          runbook: docs/operations.md#appends-are-slow
+      - alert: ChainlogNodeOverloaded
+        expr: sum by (instance) (rate(chainlog_appends_overloaded_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses appends as overloaded."
+          runbook: docs/operations.md#appends-are-slow
+      - alert: ChainlogDiskFull
+        expr: chainlog_node_problem{code="disk_full"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full."
+          runbook: docs/operations.md#a-disk-is-full
+      - alert: ChainlogCorruptData
+        expr: chainlog_shard_problem{code="corrupt_data"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not repaired damaged data of {{ $labels.shard }}."
+          runbook: docs/operations.md#a-disk-is-lost-or-corrupt
+      - alert: ChainlogProblem
+        expr: chainlog_node_problem{code!="disk_full"} == 1 or chainlog_shard_problem{code!="corrupt_data"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'chainlog status' says what to do."
+          runbook: docs/operations.md#check-the-country
+      - alert: ChainlogErasureIsLate
+        expr: chainlog_shard_erasure_backlog_targets > 0 and changes(chainlog_shard_compacted_position[1h]) == 0
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has held erased content of {{ $labels.shard }} for over an hour."
+          runbook: docs/operations.md#erasure-is-late
+      - alert: ChainlogCertificateExpires
+        expr: chainlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/operations.md#renew-a-certificate
+  - name: chainlog-views
+    rules:
+      - alert: ChainlogIntegrityAlarm
+        expr: increase(chainlog_view_alarms_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "View {{ $labels.instance }} received data of {{ $labels.shard }} that does not verify."
+          runbook: docs/operations.md#a-view-raises-an-alarm
+      - alert: ChainlogViewIsStale
+        expr: chainlog_view_position < on (shard) group_left max by (shard) (chainlog_shard_head_position offset 2m)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "View {{ $labels.instance }} is more than 2 minutes behind {{ $labels.shard }}."
+          runbook: docs/operations.md#a-view-is-behind

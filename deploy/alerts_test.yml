@@ -1,0 +1,48 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: a failover is silent, and a shard without a leader is not
+    interval: 30s
+    input_series:
+      - {series: 'chainlog_shard_is_leader{instance="a", shard="nl/rtm"}', values: 1 1 0 0 0 0 0 0 0}
+      - {series: 'chainlog_shard_is_leader{instance="b", shard="nl/rtm"}', values: 0 0 0 1 1 1 0 0 0}
+    alert_rule_test:
+      - {eval_time: 90s, alertname: ChainlogShardHasNoLeader, exp_alerts: []}
+      - eval_time: 4m
+        alertname: ChainlogShardHasNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: nl/rtm}
+            exp_annotations:
+              summary: Shard nl/rtm has no leader and refuses appends.
+              runbook: docs/operations.md#a-shard-refuses-appends
+  - name: only the view that has stopped is stale
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_shard_head_position{instance="a", shard="nl/rtm"}', values: 0+1000x12}
+      - {series: 'chainlog_view_position{instance="current", shard="nl/rtm"}', values: 0+990x12}
+      - {series: 'chainlog_view_position{instance="stopped", shard="nl/rtm"}', values: 500+0x12}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: ChainlogViewIsStale
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: stopped, shard: nl/rtm}
+            exp_annotations:
+              summary: View stopped is more than 2 minutes behind nl/rtm.
+              runbook: docs/operations.md#a-view-is-behind
+  - name: a backlog is late only if compaction makes no progress
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_shard_erasure_backlog_targets{instance="busy", shard="nl/rtm"}', values: 5+0x90}
+      - {series: 'chainlog_shard_compacted_position{instance="busy", shard="nl/rtm"}', values: 0+10x90}
+      - {series: 'chainlog_shard_erasure_backlog_targets{instance="stuck", shard="nl/rtm"}', values: 5+0x90}
+      - {series: 'chainlog_shard_compacted_position{instance="stuck", shard="nl/rtm"}', values: 7+0x90}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: ChainlogErasureIsLate, exp_alerts: []}
+      - eval_time: 70m
+        alertname: ChainlogErasureIsLate
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: stuck, shard: nl/rtm}
+            exp_annotations:
+              summary: stuck has held erased content of nl/rtm for over an hour.
+              runbook: docs/operations.md#erasure-is-late
