@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
@@ -226,7 +227,7 @@ func TestAuditResumesAfterUnavailableRecords(t *testing.T) {
 		t.Fatalf("resumed report is %+v", report)
 	}
 	requireFailureAt(t, "log shorter than the saved progress", runAudit(t, audittest.NewSource(log.Fork(15)), options), 16)
-	options.Filter.Key = []byte("key-1")
+	options.Filter.Keys = [][]byte{[]byte("key-1")}
 	if _, err := audit.Run(t.Context(), source, options); entry.GetCode(err) != entry.CodeInvalidArgument {
 		t.Fatalf("resuming with another filter returned %v", err)
 	}
@@ -238,10 +239,10 @@ func TestFiltersListTheCompleteTrailInOrder(t *testing.T) {
 		filter   audit.Filter
 		expected []uint64
 	}{
-		{audit.Filter{Key: []byte("key-1")}, []uint64{6, 11, 13, 16}},
+		{audit.Filter{Keys: [][]byte{[]byte("key-1")}}, []uint64{6, 11, 13, 16}},
 		{audit.Filter{Grant: new(uint64(3))}, []uint64{5, 8, 11}},
 		{audit.Filter{Grant: new(uint64(2))}, []uint64{3, 4, 5, 8, 10, 11, 16}},
-		{audit.Filter{Grant: new(uint64(2)), Key: []byte("key-1")}, []uint64{11, 16}},
+		{audit.Filter{Grant: new(uint64(2)), Keys: [][]byte{[]byte("key-1")}}, []uint64{11, 16}},
 	} {
 		var positions []uint64
 		runAudit(t, audittest.NewSource(log), audit.Options{Filter: test.filter, OnMatch: func(match audit.Match) error {
@@ -262,5 +263,23 @@ func TestProofWritesACheckpointOnlyIfNoneFollows(t *testing.T) {
 		if log.GetPosition() != test[1] || bytes.Contains(file.Entry.Record.Data, []byte("payload")) {
 			t.Errorf("proof of %d left the log at %d, expected %d, or holds omitted content", test[0], log.GetPosition(), test[1])
 		}
+	}
+}
+
+func TestReceiptsMustBeInTheSignedHistoryOfTheTrustedRegistry(t *testing.T) {
+	log := buildLog(t)
+	erased := client.Receipt{Shard: log.Name, Position: 6, ChainHash: log.GetChainHash(6)}
+	for expected, receipt := range map[entry.Code]client.Receipt{
+		"":                      erased,
+		entry.CodeChainMismatch: {Shard: log.Name, Position: 5, ChainHash: erased.ChainHash},
+		entry.CodeTruncated:     {Shard: log.Name, Position: 21},
+	} {
+		if _, err := audit.VerifyReceipts(t.Context(), audittest.NewSource(log), audittest.NewTrust(log), []client.Receipt{erased, receipt}); entry.GetCode(err) != expected {
+			t.Errorf("receipt %+v returned %v, expected %q", receipt, err, expected)
+		}
+	}
+	otherTrust := verifier.Trust{RegistryIDs: map[string]entry.Hash{"nl": {1}}}
+	if _, err := audit.VerifyReceipts(t.Context(), audittest.NewSource(log), otherTrust, []client.Receipt{erased}); entry.GetCode(err) != entry.CodeInvalidProof {
+		t.Errorf("another trust file returned %v", err)
 	}
 }

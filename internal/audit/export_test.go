@@ -29,7 +29,9 @@ func auditExport(t *testing.T, log *logtest.Log, directory string, keptHeads ...
 	if err != nil {
 		return nil, err
 	}
-	return audit.Run(t.Context(), source, audit.Options{FirstPosition: source.GetFirstPosition(), KeptHeads: keptHeads})
+	first, err := source.SelectRange(0, 0)
+	requireNoError(t, err)
+	return audit.Run(t.Context(), source, audit.Options{FirstPosition: first, KeptHeads: keptHeads})
 }
 
 func getPagePath(directory string, first uint64) string {

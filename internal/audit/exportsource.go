@@ -49,8 +49,20 @@ func OpenExport(directory string, trust verifier.Trust) (*ExportSource, error) {
 	return source, nil
 }
 
-// GetFirstPosition returns the position at which the export starts.
-func (s *ExportSource) GetFirstPosition() uint64 { return s.manifest.FirstPosition }
+// SelectRange returns Options.FirstPosition for an audit from checkpoint, or from the export's start
+// if checkpoint is 0. It fails if the export has no such checkpoint or ends before minPosition.
+func (s *ExportSource) SelectRange(checkpoint, minPosition uint64) (uint64, error) {
+	if size := s.manifest.Head.Size; size < minPosition {
+		return 0, entry.Errorf(entry.CodePositionNotReached, "export ends at position %d, before %d", size, minPosition)
+	}
+	if checkpoint == 0 || checkpoint == s.manifest.FirstPosition {
+		return s.manifest.FirstPosition, nil
+	}
+	if _, err := os.Stat(s.getStatePath(checkpoint)); err != nil {
+		return 0, entry.Errorf(entry.CodeNotFound, "export has no checkpoint at position %d: %s lists those that it has", checkpoint, s.getStateDirectory())
+	}
+	return checkpoint, nil
+}
 
 // GetHead implements Source.
 func (s *ExportSource) GetHead(context.Context) (proof.Head, error) { return s.manifest.Head, nil }

@@ -11,8 +11,8 @@ import (
 // Filter selects entries during an audit. The zero value selects none, and an entry must satisfy
 // every field that is set.
 type Filter struct {
-	// Key selects the entries with an event of this key, and the tombstones that name it.
-	Key []byte `json:"key,omitempty"`
+	// Keys selects the entries with an event of one of these keys, and the tombstones that name one.
+	Keys [][]byte `json:"keys,omitempty"`
 	// Grant selects the entries under this grant, or under a grant delegated from it.
 	Grant *uint64 `json:"grant,omitempty"`
 }
@@ -20,46 +20,60 @@ type Filter struct {
 // Match is a verified entry that the filter selected.
 type Match struct {
 	verifier.Verdict
-	ShardID   entry.Hash
+	Shard     entry.ShardName
 	Timestamp int64
 	Entry     *entry.Entry
+	// EventIndexes are those of the entry's events that have one of the filter's keys.
+	EventIndexes []int
 }
 
 // newMatch copies the entry, so that a queued match does not keep its whole page in memory.
-func newMatch(shardID entry.Hash, record entry.Record, verdict verifier.Verdict) Match {
+func (m *matcher) newMatch(state *verifier.Verifier, record entry.Record, verdict verifier.Verdict) Match {
 	copied := new(entry.Entry)
 	_ = entry.DecodeInto(copied, bytes.Clone(record.Data)) // Only entries that decode can match.
-	copied.ComputeDigest(shardID)
-	return Match{Verdict: verdict, ShardID: shardID, Timestamp: record.Timestamp, Entry: copied}
+	copied.ComputeDigest(state.GetShardID())
+	match := Match{Verdict: verdict, Shard: state.GetShardName(), Timestamp: record.Timestamp, Entry: copied}
+	for index := range copied.Events {
+		if slices.Contains(m.keyHashes, copied.Events[index].KeyHash) {
+			match.EventIndexes = append(match.EventIndexes, index)
+		}
+	}
+	return match
 }
 
 // matcher applies a Filter within one range.
 type matcher struct {
-	filter  Filter
-	keyHash entry.KeyHash
+	filter    Filter
+	keyHashes []entry.KeyHash
 	// isDescendant caches, for known grants, whether they are filter.Grant or delegated from it.
 	isDescendant map[uint64]bool
 }
 
 func newMatcher(filter Filter, shardID entry.Hash) *matcher {
-	return &matcher{filter: filter, keyHash: entry.HashKey(shardID, filter.Key), isDescendant: map[uint64]bool{}}
+	m := &matcher{filter: filter, isDescendant: map[uint64]bool{}}
+	for _, key := range filter.Keys {
+		m.keyHashes = append(m.keyHashes, entry.HashKey(shardID, key))
+	}
+	return m
 }
 
 // isMatch judges e against the state before it.
 func (m *matcher) isMatch(e *entry.Entry, state *verifier.Verifier) bool {
-	if (m.filter.Key == nil && m.filter.Grant == nil) || e.Sequence == 0 {
+	if (m.filter.Keys == nil && m.filter.Grant == nil) || e.Sequence == 0 {
 		return false
 	}
-	return (m.filter.Key == nil || m.hasKey(e)) && (m.filter.Grant == nil || m.isUnderGrant(e.Grant, state))
+	return (m.filter.Keys == nil || m.hasKey(e)) && (m.filter.Grant == nil || m.isUnderGrant(e.Grant, state))
 }
 
 func (m *matcher) hasKey(e *entry.Entry) bool {
 	for i := range e.Events {
-		if e.Events[i].KeyHash == m.keyHash {
+		if slices.Contains(m.keyHashes, e.Events[i].KeyHash) {
 			return true
 		}
 	}
-	return e.Tombstone != nil && slices.ContainsFunc(e.Tombstone.Targets, func(target entry.Target) bool { return target.KeyHash == m.keyHash })
+	return e.Tombstone != nil && slices.ContainsFunc(e.Tombstone.Targets, func(target entry.Target) bool {
+		return slices.Contains(m.keyHashes, target.KeyHash)
+	})
 }
 
 func (m *matcher) isUnderGrant(position uint64, state *verifier.Verifier) bool {

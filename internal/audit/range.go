@@ -206,7 +206,7 @@ func (t *rangeTask) applyPage(ctx context.Context, page *checkedPage, matcher *m
 		}
 		if isMatch {
 			select {
-			case t.matches <- newMatch(t.shardID, record, verdict):
+			case t.matches <- matcher.newMatch(t.state, record, verdict):
 			case <-ctx.Done():
 				return
 			}

@@ -94,13 +94,21 @@ type Report struct {
 	Head proof.Head `json:"head"`
 }
 
-// GetError returns nil if the audit passed. Otherwise it names the first integrity failure, or the
-// first unavailable position if there is none.
-func (r *Report) GetError() error {
+// GetFirstFailure returns nil if the audit passed. Otherwise it returns the first integrity failure,
+// or the first unavailable position if there is none.
+func (r *Report) GetFirstFailure() *Failure {
 	if len(r.Failures) == 0 {
 		return nil
 	}
 	index := slices.IndexFunc(r.Failures, func(failure Failure) bool { return failure.Code.IsIntegrityFailure() })
-	failure := r.Failures[max(index, 0)]
+	return &r.Failures[max(index, 0)]
+}
+
+// GetError returns GetFirstFailure as a coded error.
+func (r *Report) GetError() error {
+	failure := r.GetFirstFailure()
+	if failure == nil {
+		return nil
+	}
 	return entry.Errorf(failure.Code, "audit of %s failed at position %d: %s", r.Shard, failure.Position, failure.Message)
 }
