@@ -8,8 +8,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
 
-// MaxManifestSize is the largest encoded manifest, in bytes: about 800,000 chunks.
-const MaxManifestSize = 32 << 20
+// MaxManifestSize is the largest encoded manifest, in bytes: about 390,000 chunks.
+const MaxManifestSize = 15 << 20
 
 // Manifest describes the state of one view version in one shard, after the
 // checkpoint entry at Checkpoint. Attesters sign its hash.

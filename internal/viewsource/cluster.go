@@ -1,0 +1,154 @@
+package viewsource
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// maxCachedTargets bounds the tombstones that a Cluster keeps, to about 16 MB.
+const maxCachedTargets = 1 << 19
+
+// Cluster is a Source on a shard's replicas. Set the exported fields before its first use.
+type Cluster struct {
+	Client  *client.Client
+	Shard   entry.ShardName
+	ShardID entry.Hash
+	// HeadFile is ConsumerOptions.HeadFile.
+	HeadFile string
+	// OnAlarm receives evidence of misbehavior. isLogged tells whether the Client has logged it.
+	OnAlarm func(alarm *entry.Error, isLogged bool)
+	Logger  *slog.Logger
+
+	mutex sync.Mutex
+	// headPosition is the highest size of a head seen so far.
+	headPosition      uint64
+	tombstones        map[uint64]*entry.Tombstone
+	cachedTargetCount int
+	// subjects maps the position of a grant to its subject.
+	subjects sync.Map
+}
+
+// GetShardID implements Source.
+func (c *Cluster) GetShardID() entry.Hash { return c.ShardID }
+
+// GetPublicKey implements Source.
+func (c *Cluster) GetPublicKey() entry.PublicKey { return c.Client.GetSigner().GetPublicKey() }
+
+// GetHeadPosition implements Source. Without a majority it returns the latest head
+// that it can reach, and never one below an earlier result.
+func (c *Cluster) GetHeadPosition(ctx context.Context) (uint64, error) {
+	head, _, err := c.Client.GetHead(ctx, c.Shard, 0)
+	return c.raiseHeadPosition(head.Size), err
+}
+
+func (c *Cluster) raiseHeadPosition(position uint64) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.headPosition = max(c.headPosition, position)
+	return c.headPosition
+}
+
+// FindLatestCheckpoint implements Source.
+func (c *Cluster) FindLatestCheckpoint(ctx context.Context) (uint64, error) {
+	checkpoint, err := c.Client.GetCheckpoint(ctx, c.Shard, 0)
+	if entry.GetCode(err) == entry.CodeNotFound {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return checkpoint.Position, nil
+}
+
+// ListOwnGrants implements Source.
+func (c *Cluster) ListOwnGrants(ctx context.Context) ([]entry.Grant, error) {
+	held, err := c.Client.ListGrants(ctx, c.Shard, c.GetPublicKey())
+	grants := make([]entry.Grant, len(held))
+	for index := range held {
+		grants[index] = held[index].Grant
+	}
+	return grants, err
+}
+
+// GetRecords implements Source.
+func (c *Cluster) GetRecords(ctx context.Context, positions []uint64) ([]entry.Record, error) {
+	proved, err := c.Client.GetRecords(ctx, c.Shard, positions...)
+	records := make([]entry.Record, len(proved))
+	for index := range proved {
+		records[index] = proved[index].Record
+	}
+	return records, err
+}
+
+// GetTombstone implements Source.
+func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
+	c.mutex.Lock()
+	tombstone, headPosition := c.tombstones[position], c.headPosition
+	c.mutex.Unlock()
+	if tombstone != nil {
+		return tombstone, nil
+	}
+	if position > headPosition {
+		// Asking for a position beyond the head would wait for one that may never come.
+		if headPosition, err := c.GetHeadPosition(ctx); err != nil {
+			return nil, err
+		} else if position > headPosition {
+			return nil, entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, but the head is at %d", position, headPosition)
+		}
+	}
+	record, err := c.Client.GetRecord(ctx, c.Shard, position)
+	if err != nil {
+		return nil, err
+	}
+	if record.Rejected != nil || record.Entry.Kind != entry.KindTombstone {
+		return nil, entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, which is not a validly signed tombstone", position)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.tombstones == nil || c.cachedTargetCount > maxCachedTargets {
+		c.tombstones, c.cachedTargetCount = map[uint64]*entry.Tombstone{}, 0
+	}
+	c.tombstones[position] = record.Entry.Tombstone
+	c.cachedTargetCount += len(record.Entry.Tombstone.Targets)
+	return record.Entry.Tombstone, nil
+}
+
+// OpenStream implements Source.
+func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream, error) {
+	consumerOptions := client.ConsumerOptions{HeadFile: c.HeadFile, OnAlarm: func(alarm client.Alarm) { c.OnAlarm(alarm.Err, true) }}
+	if options.Checkpoint != 0 {
+		checkpoint, err := c.Client.GetCheckpoint(ctx, c.Shard, options.Checkpoint)
+		if err != nil {
+			return nil, entry.Errorf(entry.CodeUnavailable, "fetch the checkpoint at position %d: %v", options.Checkpoint, err)
+		}
+		if checkpoint.Position != options.Checkpoint {
+			return nil, entry.Errorf(entry.CodeUnavailable, "a replica sent the checkpoint at position %d instead of %d", checkpoint.Position, options.Checkpoint)
+		}
+		if actual := checkpoint.Entry.Checkpoint.StateHash; actual != options.StateHash {
+			return nil, entry.Errorf(entry.CodeInvalidState, "the checkpoint has state hash %s, and the manifest %s", actual, options.StateHash)
+		}
+		consumerOptions.Start = checkpoint.Verifier
+	}
+	consumer, err := c.Client.NewConsumer(ctx, c.Shard, consumerOptions)
+	if err != nil {
+		return nil, err
+	}
+	return &clusterStream{Consumer: consumer, cluster: c}, nil
+}
+
+type clusterStream struct {
+	*client.Consumer
+	cluster *Cluster
+}
+
+func (s *clusterStream) ReadRecords(ctx context.Context) ([]client.Record, error) {
+	batch, err := s.Next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.cluster.raiseHeadPosition(batch.Head.Size)
+	return batch.Records, nil
+}

@@ -1,0 +1,188 @@
+// Package memorysource implements viewsource.Source over a signed log in memory, for tests.
+package memorysource
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Shard stands in for the honest replicas of one shard. It is a Source whose key cannot attest.
+type Shard struct {
+	Log *logtest.Log
+
+	mutex sync.Mutex
+	// published is closed and replaced by Publish.
+	published chan struct{}
+	// blobs holds manifests and chunks by hash.
+	blobs map[entry.Hash][]byte
+}
+
+// NewShard serves log. Call Publish after appending to it.
+func NewShard(log *logtest.Log) *Shard {
+	return &Shard{Log: log, published: make(chan struct{}), blobs: map[entry.Hash][]byte{}}
+}
+
+// Publish wakes the streams that wait for new records.
+func (s *Shard) Publish() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(s.published)
+	s.published = make(chan struct{})
+}
+
+// Compact stubs the erased events of the log and the erased rows of all snapshots.
+func (s *Shard) Compact() {
+	s.Log.Compact()
+	var erasures snapshot.Erasures
+	for _, record := range s.findRecords(entry.KindTombstone, 1, s.Log.GetPosition()) {
+		erasures.AddTombstone(record.Position, record.Entry.Tombstone)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for hash, data := range s.blobs {
+		if stubbed, _, err := snapshot.StubChunk(data, &erasures); err == nil {
+			s.blobs[hash] = stubbed
+		}
+	}
+}
+
+// findRecords returns the accepted records of a kind from one position to another, inclusive.
+func (s *Shard) findRecords(kind entry.Kind, from, to uint64) []client.Record {
+	var found []client.Record
+	for _, record := range s.Log.ListRecords(from, to) {
+		verdict := s.Log.GetVerdict(record.Position)
+		if decoded, err := entry.Decode(record.Data); err == nil && verdict.Err == nil && decoded.Kind == kind {
+			decoded.ComputeDigest(s.Log.ID)
+			found = append(found, client.Record{Record: record, Entry: decoded, Subject: verdict.Subject})
+		}
+	}
+	return found
+}
+
+// GetShardID implements viewsource.Source.
+func (s *Shard) GetShardID() entry.Hash { return s.Log.ID }
+
+// GetHeadPosition implements viewsource.Source.
+func (s *Shard) GetHeadPosition(context.Context) (uint64, error) { return s.Log.GetPosition(), nil }
+
+// FindLatestCheckpoint implements viewsource.Source.
+func (s *Shard) FindLatestCheckpoint(context.Context) (uint64, error) {
+	return s.Log.CopyVerifier().GetLastCheckpointPosition(), nil
+}
+
+// GetRecords implements viewsource.Source.
+func (s *Shard) GetRecords(_ context.Context, positions []uint64) ([]entry.Record, error) {
+	records := make([]entry.Record, len(positions))
+	for index, position := range positions {
+		records[index] = s.Log.GetRecord(position)
+	}
+	return records, nil
+}
+
+// GetTombstone implements viewsource.Source. Like a proof, it does not show the verdict.
+func (s *Shard) GetTombstone(_ context.Context, position uint64) (*entry.Tombstone, error) {
+	if position <= s.Log.GetPosition() {
+		if decoded, err := entry.Decode(s.Log.GetRecord(position).Data); err == nil && decoded.Kind == entry.KindTombstone {
+			return decoded.Tombstone, nil
+		}
+	}
+	return nil, entry.Errorf(entry.CodeInvalidStub, "position %d holds no tombstone", position)
+}
+
+// ReadHistory implements viewsource.Source.
+func (s *Shard) ReadHistory(_ context.Context, keyHash entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	return consume(NewHistory(s.ListHistory(keyHash, from, to)))
+}
+
+// ListHistory returns the records of a viewsource.History.
+func (s *Shard) ListHistory(keyHash entry.KeyHash, from, to uint64) []client.Record {
+	events := slices.DeleteFunc(s.findRecords(entry.KindEvents, from, to), func(record client.Record) bool {
+		return !slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return event.KeyHash == keyHash })
+	})
+	records := append(events, s.findRecords(entry.KindTombstone, from, to)...)
+	slices.SortFunc(records, func(a, b client.Record) int { return int(a.Position) - int(b.Position) })
+	return records
+}
+
+// NewHistory returns a history that yields records.
+func NewHistory(records []client.Record) viewsource.History {
+	return func(yield func(*client.Record, error) bool) {
+		for index := range records {
+			if !yield(&records[index], nil) {
+				return
+			}
+		}
+	}
+}
+
+// OpenStream implements viewsource.Source. The stream verifies every record again.
+func (s *Shard) OpenStream(_ context.Context, options viewsource.StreamOptions) (viewsource.Stream, error) {
+	if options.Checkpoint == 0 {
+		return s.NewStream(verifier.New(s.Log.ID)), nil
+	}
+	state := s.Log.GetVerdict(options.Checkpoint).State
+	if entry.ComputeStateHash(state) != options.StateHash {
+		return nil, entry.Errorf(entry.CodeInvalidState, "position %d is no checkpoint with state hash %s", options.Checkpoint, options.StateHash)
+	}
+	start, err := verifier.RestoreAtCheckpoint(s.Log.ID, state, s.Log.GetRecord(options.Checkpoint))
+	if err != nil {
+		return nil, err
+	}
+	return s.NewStream(start), nil
+}
+
+// NewStream returns a stream of the records after the position of start.
+func (s *Shard) NewStream(start *verifier.Verifier) viewsource.Stream {
+	return &stream{shard: s, verifier: start}
+}
+
+type stream struct {
+	shard    *Shard
+	mutex    sync.Mutex
+	verifier *verifier.Verifier
+}
+
+func (s *stream) ReadRecords(ctx context.Context) ([]client.Record, error) {
+	log := s.shard.Log
+	for {
+		s.shard.mutex.Lock()
+		published := s.shard.published
+		s.shard.mutex.Unlock()
+		if next, last := s.verifier.GetPosition()+1, log.GetPosition(); next <= last {
+			return s.applyRecords(log.ListRecords(next, last)), nil
+		}
+		select {
+		case <-published:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *stream) applyRecords(records []entry.Record) []client.Record {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	prepared := verifier.PrepareRecords(s.shard.Log.ID, records)
+	verified := make([]client.Record, len(records))
+	for index, record := range records {
+		verdict := s.verifier.Apply(&prepared[index], record.Timestamp)
+		verified[index] = client.Record{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[index].Entry, Subject: verdict.Subject, Rejected: verdict.Err}
+	}
+	return verified
+}
+
+func (s *stream) InspectVerifier(inspect func(*verifier.Verifier)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	inspect(s.verifier)
+}
+
+func (s *stream) Close() {}

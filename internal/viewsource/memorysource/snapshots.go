@@ -1,0 +1,107 @@
+package memorysource
+
+import (
+	"context"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+)
+
+// PutBlob stores a manifest or a chunk under any hash. Nil data removes it.
+func (s *Shard) PutBlob(hash entry.Hash, data []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blobs[hash] = data
+}
+
+// GetBlob returns the manifest or chunk stored under hash.
+func (s *Shard) GetBlob(hash entry.Hash) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.blobs[hash] == nil {
+		return nil, entry.Errorf(entry.CodeNotFound, "no manifest or chunk has hash %s", hash)
+	}
+	return s.blobs[hash], nil
+}
+
+// FindAttestations implements viewsource.Source.
+func (s *Shard) FindAttestations(_ context.Context, from, to uint64) ([]client.Record, error) {
+	return s.findRecords(entry.KindAttest, from, to), nil
+}
+
+// GetManifest implements viewsource.Source.
+func (s *Shard) GetManifest(_ context.Context, hash entry.Hash) (*snapshot.Manifest, error) {
+	data, err := s.GetBlob(hash)
+	if err != nil {
+		return nil, err
+	}
+	return viewsource.DecodeManifest(data, hash)
+}
+
+// OpenDownload implements viewsource.Source.
+func (s *Shard) OpenDownload(entry.Hash) viewsource.Download { return s }
+
+// FetchChunk implements viewsource.Download.
+func (s *Shard) FetchChunk(_ context.Context, hash entry.Hash, check func([]byte) error) ([]byte, error) {
+	data, err := s.GetBlob(hash)
+	if err != nil {
+		return nil, err
+	}
+	return data, check(data)
+}
+
+// GetPublicKey implements viewsource.Source.
+func (s *Shard) GetPublicKey() entry.PublicKey { return entry.PublicKey{} }
+
+// ListOwnGrants implements viewsource.Source.
+func (s *Shard) ListOwnGrants(context.Context) ([]entry.Grant, error) { return nil, nil }
+
+// PublishSnapshot implements viewsource.Source. It stores the snapshot and attests nothing.
+func (s *Shard) PublishSnapshot(_ context.Context, _ uint64, manifest *snapshot.Manifest, encodeChunks viewsource.ChunkEncoder) error {
+	missing := map[entry.Hash]bool{}
+	for _, reference := range manifest.Chunks {
+		if _, err := s.GetBlob(reference.Hash); err != nil {
+			missing[reference.Hash] = true
+		}
+	}
+	for data, err := range encodeChunks(missing) {
+		if err != nil {
+			return err
+		}
+		chunk, err := snapshot.DecodeChunk(data)
+		if err != nil {
+			return err
+		}
+		s.PutBlob(chunk.Hash, data)
+	}
+	s.PutBlob(snapshot.HashManifest(manifest.Encode()), manifest.Encode())
+	return nil
+}
+
+// Attester is a Shard seen with a key that attests.
+type Attester struct {
+	*Shard
+	Writer *logtest.Writer
+}
+
+// GetPublicKey implements viewsource.Source.
+func (a *Attester) GetPublicKey() entry.PublicKey { return a.Writer.Signers[0].GetPublicKey() }
+
+// ListOwnGrants implements viewsource.Source.
+func (a *Attester) ListOwnGrants(context.Context) ([]entry.Grant, error) {
+	grant, _ := a.Log.CopyVerifier().GetGrant(a.Writer.Grant)
+	return []entry.Grant{grant.Grant}, nil
+}
+
+// PublishSnapshot implements viewsource.Source.
+func (a *Attester) PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks viewsource.ChunkEncoder) error {
+	if err := a.Shard.PublishSnapshot(ctx, grant, manifest, encodeChunks); err != nil {
+		return err
+	}
+	a.Writer.Append(viewsource.NewAttestation(manifest))
+	a.Publish()
+	return nil
+}

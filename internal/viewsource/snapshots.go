@@ -1,0 +1,176 @@
+package viewsource
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// maxConcurrentUploads bounds the chunks in flight to one replica.
+	maxConcurrentUploads = 4
+	// maxUploadRounds bounds how often one replica may report missing chunks.
+	maxUploadRounds = 3
+)
+
+func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClient {
+	return apiconnect.NewSnapshotServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
+}
+
+// FindAttestations implements Source.
+func (c *Cluster) FindAttestations(ctx context.Context, from, to uint64) ([]client.Record, error) {
+	var records []client.Record
+	for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: entry.KindAttest, From: from, To: to}) {
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+// GetManifest implements Source.
+func (c *Cluster) GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.Manifest, error) {
+	return client.CallReplicas(ctx, c.Client, c.Shard, func(ctx context.Context, endpoint client.Endpoint) (*snapshot.Manifest, error) {
+		response, err := newSnapshotService(endpoint).GetManifest(ctx, connect.NewRequest(&api.GetManifestRequest{Shard: string(c.Shard), ManifestHash: hash[:]}))
+		if err != nil {
+			return nil, err
+		}
+		return DecodeManifest(response.Msg.GetManifest(), hash)
+	})
+}
+
+// OpenDownload implements Source.
+func (c *Cluster) OpenDownload(manifestHash entry.Hash) Download {
+	return replicaDownload{cluster: c, manifestHash: manifestHash}
+}
+
+type replicaDownload struct {
+	cluster      *Cluster
+	manifestHash entry.Hash
+}
+
+func (d replicaDownload) FetchChunk(ctx context.Context, hash entry.Hash, check func([]byte) error) ([]byte, error) {
+	var mutex sync.Mutex
+	var accepted []byte
+	request := &api.GetChunkRequest{Shard: string(d.cluster.Shard), ManifestHash: d.manifestHash[:], ChunkHash: hash[:]}
+	return client.CallReplicas(ctx, d.cluster.Client, d.cluster.Shard, func(ctx context.Context, endpoint client.Endpoint) ([]byte, error) {
+		response, err := newSnapshotService(endpoint).GetChunk(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if accepted == nil {
+			if err := check(response.Msg.GetChunk()); err != nil {
+				return nil, err
+			}
+			accepted = response.Msg.GetChunk()
+		}
+		return accepted, nil
+	})
+}
+
+// PublishSnapshot implements Source. It returns once every upload has ended, so
+// that a slow replica delays no attestation and still gets its copy.
+func (c *Cluster) PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks ChunkEncoder) error {
+	encoded := manifest.Encode()
+	if len(encoded) > snapshot.MaxManifestSize {
+		return entry.Errorf(entry.CodeLimitExceeded, "the manifest has %d chunks and %d bytes, the maximum is %d; let rows expire", len(manifest.Chunks), len(encoded), snapshot.MaxManifestSize)
+	}
+	endpoints, err := c.Client.ListEndpoints(ctx, c.Shard)
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	results := make(chan error, len(endpoints))
+	for _, endpoint := range endpoints {
+		group.Go(func() {
+			err := c.uploadSnapshot(ctx, newSnapshotService(endpoint), encoded, encodeChunks)
+			if err != nil {
+				err = fmt.Errorf("upload to node %s: %w", endpoint.Node.Name, err)
+			}
+			results <- err
+		})
+	}
+	var failures error
+	storedCount := 0
+	for range endpoints {
+		if err := <-results; err != nil {
+			failures = errors.Join(failures, err)
+		} else if storedCount++; storedCount > len(endpoints)/2 {
+			return c.appendAttestation(ctx, grant, manifest)
+		}
+	}
+	return failures
+}
+
+func (c *Cluster) uploadSnapshot(ctx context.Context, service apiconnect.SnapshotServiceClient, manifest []byte, encodeChunks ChunkEncoder) error {
+	manifestHash := snapshot.HashManifest(manifest)
+	for range maxUploadRounds {
+		missing, err := c.putManifest(ctx, service, manifest)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentUploads)
+		for chunk, err := range encodeChunks(missing) {
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return errors.Join(group.Wait(), err)
+			}
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+				defer cancel()
+				_, err := service.PutChunk(ctx, connect.NewRequest(&api.PutChunkRequest{Shard: string(c.Shard), ManifestHash: manifestHash[:], Chunk: chunk}))
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("chunks are still missing after %d rounds", maxUploadRounds)
+}
+
+// putManifest returns the chunks that the replica lacks.
+func (c *Cluster) putManifest(ctx context.Context, service apiconnect.SnapshotServiceClient, manifest []byte) (map[entry.Hash]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+	defer cancel()
+	response, err := service.PutManifest(ctx, connect.NewRequest(&api.PutManifestRequest{Shard: string(c.Shard), Manifest: manifest}))
+	if err != nil {
+		return nil, err
+	}
+	hashes, err := transport.DecodeHashes("missing_chunk_hashes", response.Msg.GetMissingChunkHashes())
+	missing := make(map[entry.Hash]bool, len(hashes))
+	for _, hash := range hashes {
+		missing[hash] = true
+	}
+	return missing, err
+}
+
+func (c *Cluster) appendAttestation(ctx context.Context, grant uint64, manifest *snapshot.Manifest) error {
+	writer := c.Client.NewWriter(c.Shard, client.WriterOptions{Grant: grant})
+	defer writer.Close()
+	results := make(chan error, 1)
+	if err := writer.AppendEntryAsync(ctx, NewAttestation(manifest), func(result client.Result) { results <- result.Err }); err != nil {
+		return err
+	}
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,104 @@
+// Package viewsource connects a view to one shard: in a cluster, or in memory for tests.
+//
+// A Source authenticates what signed heads and hashes can authenticate. Whether a
+// key history or a snapshot is acceptable is the view's decision, so those calls
+// take a check, and move to the next copy when it fails.
+package viewsource
+
+import (
+	"context"
+	"iter"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Source is one shard. It is safe for concurrent use.
+type Source interface {
+	// GetShardID returns the shard's ID.
+	GetShardID() entry.Hash
+	// GetHeadPosition returns the size of a current signed head.
+	GetHeadPosition(ctx context.Context) (uint64, error)
+	// FindLatestCheckpoint returns the position of the latest checkpoint, or 0.
+	FindLatestCheckpoint(ctx context.Context) (uint64, error)
+	// OpenStream starts to verify the log.
+	OpenStream(ctx context.Context, options StreamOptions) (Stream, error)
+	// GetRecords returns the records at positions, each proved into a signed head.
+	GetRecords(ctx context.Context, positions []uint64) ([]entry.Record, error)
+	// GetTombstone returns the tombstone at position. If a current head has none
+	// there, the error has CodeInvalidStub.
+	GetTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error)
+	// ReadHistory calls consume with one replica's history of a key, from one
+	// position to another, inclusive, and with further ones until consume succeeds.
+	ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(History) error) error
+
+	// FindAttestations returns the attest entries from one position to another,
+	// inclusive. Their signatures are valid; their authority is not checked.
+	FindAttestations(ctx context.Context, from, to uint64) ([]client.Record, error)
+	// GetManifest returns the manifest that has the given hash.
+	GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.Manifest, error)
+	// OpenDownload prepares to fetch the chunks of a manifest.
+	OpenDownload(manifestHash entry.Hash) Download
+	// GetPublicKey returns the key with which the view reads and attests.
+	GetPublicKey() entry.PublicKey
+	// ListOwnGrants returns that key's live grants, as a replica reports them.
+	ListOwnGrants(ctx context.Context) ([]entry.Grant, error)
+	// PublishSnapshot uploads a snapshot, and attests it under grant once a majority stores it.
+	PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks ChunkEncoder) error
+}
+
+// StreamOptions selects where a Stream starts.
+type StreamOptions struct {
+	// Checkpoint is the position of the checkpoint after which the stream starts,
+	// or 0 to start with the genesis.
+	Checkpoint uint64
+	// StateHash is the hash that the checkpoint must hold.
+	StateHash entry.Hash
+}
+
+// Stream yields a shard's verified records in order. Each stub in them is covered
+// by the tombstone that it cites, whose own verdict comes later in the stream. If
+// that is a rejection, later streams of the Source accept no stub that cites it.
+type Stream interface {
+	// ReadRecords waits for the next records, which are valid until the next call.
+	// It retries failed sources itself, so an error is final.
+	ReadRecords(ctx context.Context) ([]client.Record, error)
+	// InspectVerifier calls inspect with the verifier after at least the records
+	// returned so far. It is safe for concurrent use.
+	InspectVerifier(inspect func(*verifier.Verifier))
+	// Close ends the stream.
+	Close()
+}
+
+// History yields, in order of position, the entries that a replica claims to hold
+// events of a key, and the tombstones that name it. Key hashes and commitments
+// match the bodies; nothing else is verified. Each iteration reads it anew.
+type History = iter.Seq2[*client.Record, error]
+
+// Download fetches the chunks of one manifest. It is safe for concurrent use.
+type Download interface {
+	// FetchChunk returns the first copy of a chunk that check accepts. The calls of
+	// check do not overlap, and none follows the one that accepts.
+	FetchChunk(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) ([]byte, error)
+}
+
+// ChunkEncoder yields the encoded chunks that have the given hashes. It is safe for concurrent use.
+type ChunkEncoder func(hashes map[entry.Hash]bool) iter.Seq2[[]byte, error]
+
+// DecodeManifest decodes a manifest that must have the given hash.
+func DecodeManifest(data []byte, hash entry.Hash) (*snapshot.Manifest, error) {
+	if actual := snapshot.HashManifest(data); actual != hash {
+		return nil, entry.Errorf(entry.CodeInvalidSnapshot, "a copy of manifest %s has hash %s", hash, actual)
+	}
+	return snapshot.DecodeManifest(data)
+}
+
+// NewAttestation returns the unsigned attest entry for manifest.
+func NewAttestation(manifest *snapshot.Manifest) entry.Entry {
+	return entry.Entry{Kind: entry.KindAttest, Attest: &entry.Attest{
+		Checkpoint: manifest.Checkpoint, ViewName: manifest.ViewName, ViewVersion: manifest.ViewVersion,
+		ManifestHash: snapshot.HashManifest(manifest.Encode()),
+	}}
+}

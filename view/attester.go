@@ -1,0 +1,193 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// comparedCheckpointCount is the number of latest checkpoints whose attestations an attester compares.
+const comparedCheckpointCount = 8
+
+// attester publishes the snapshots of one start of a shard, beside the tail. A nil *attester does nothing.
+type attester struct {
+	shard  *shardView
+	stream viewsource.Stream
+	// firstCheckpoint was the latest one at the start. Earlier ones are not worth a snapshot.
+	firstCheckpoint uint64
+	// firstAttestations maps recent checkpoints to the first attestation of this view
+	// version, or to nil after an alarm. It belongs to the shard's goroutine.
+	firstAttestations map[uint64]*entry.Attest
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+	// queued is signaled when queue grows.
+	queued chan struct{}
+	mutex  sync.Mutex
+	queue  []*pendingSnapshot
+}
+
+func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stream) (*attester, error) {
+	checkpoint, err := shard.source.FindLatestCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a := &attester{shard: shard, stream: stream, firstCheckpoint: checkpoint, firstAttestations: map[uint64]*entry.Attest{}, queued: make(chan struct{}, 1)}
+	a.ctx, a.cancel = context.WithCancel(ctx)
+	return a, nil
+}
+
+// allowPublishing is called once the state that the view started from is verified.
+func (a *attester) allowPublishing() {
+	if a != nil {
+		a.group.Go(a.publishQueued)
+	}
+}
+
+func (a *attester) stopAttester() {
+	a.cancel()
+	a.group.Wait()
+	for _, pending := range a.queue {
+		pending.capture.Close()
+	}
+}
+
+// captureCheckpoint queues a snapshot of the table, which has just applied record.
+func (a *attester) captureCheckpoint(record *client.Record) {
+	if a == nil || record.Position < a.firstCheckpoint || !a.shard.table.isExact() {
+		return
+	}
+	pending := a.shard.captureSnapshot(record)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// Attesters that cannot keep up must still choose common checkpoints. Besides
+	// the latest, each keeps the waiting one with the lowest chain hash.
+	if len(a.queue) == 2 {
+		dropped := 0
+		if slices.Compare(a.queue[0].chainHash[:], a.queue[1].chainHash[:]) < 0 {
+			dropped = 1
+		}
+		a.queue[dropped].capture.Close()
+		a.queue = slices.Delete(a.queue, dropped, dropped+1)
+	}
+	a.queue = append(a.queue, pending)
+	select {
+	case a.queued <- struct{}{}:
+	default:
+	}
+}
+
+func (a *attester) getQueueLength() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.queue)
+}
+
+func (a *attester) publishQueued() {
+	for a.ctx.Err() == nil {
+		if a.getQueueLength() == 0 {
+			select {
+			case <-a.queued:
+			case <-a.ctx.Done():
+			}
+			continue
+		}
+		a.mutex.Lock()
+		pending := a.queue[0]
+		a.queue = slices.Delete(a.queue, 0, 1)
+		a.mutex.Unlock()
+		// A failed snapshot is retried until a later checkpoint replaces it.
+		for delay := viewsource.MinRetryDelay; ; delay = viewsource.WaitToRetry(a.ctx, delay) {
+			err := a.publishSnapshot(pending)
+			if err == nil || a.ctx.Err() != nil {
+				break
+			}
+			a.shard.logger.Warn("snapshot not published", "checkpoint", pending.manifest.Checkpoint, "error", err)
+			if a.getQueueLength() != 0 {
+				break
+			}
+		}
+		pending.capture.Close()
+	}
+}
+
+func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
+	shard, manifest := a.shard, &pending.manifest
+	grant := findAttesterGrant(a.stream, shard.source.GetPublicKey())
+	if grant == 0 {
+		return nil
+	}
+	if err := pending.completeManifest(a.ctx, &shard.pageHasher); err != nil {
+		return err
+	}
+	if err := shard.source.PublishSnapshot(a.ctx, grant, manifest, pending.encodeChunks); err != nil {
+		return err
+	}
+	shard.attestedCheckpoint.Store(manifest.Checkpoint)
+	shard.logger.Info("snapshot attested", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount(), "chunk_count", len(manifest.Chunks))
+	return nil
+}
+
+// findAttesterGrant returns the position of a grant under which key's attestations count, or 0.
+func findAttesterGrant(stream viewsource.Stream, key entry.PublicKey) (position uint64) {
+	stream.InspectVerifier(func(state *verifier.Verifier) {
+		for _, grant := range state.ListGrantsOf(key) {
+			if checkAttesterGrant(state, grant.Position) == nil {
+				position = grant.Position
+			}
+		}
+	})
+	return position
+}
+
+// compareAttestation raises one alarm for each recent checkpoint at which two
+// attestations of this view version differ.
+func (a *attester) compareAttestation(record *client.Record) {
+	if a == nil {
+		return
+	}
+	attest, definition := *record.Entry.Attest, a.shard.table.definition
+	if attest.ViewName != definition.Name || attest.ViewVersion != definition.Version || attest.Checkpoint < a.firstCheckpoint {
+		return
+	}
+	first, exists := a.firstAttestations[attest.Checkpoint]
+	if !exists {
+		a.firstAttestations[attest.Checkpoint] = &attest
+		if len(a.firstAttestations) > comparedCheckpointCount {
+			delete(a.firstAttestations, slices.Min(slices.Collect(maps.Keys(a.firstAttestations))))
+		}
+	} else if first != nil && first.ManifestHash != attest.ManifestHash {
+		a.firstAttestations[attest.Checkpoint] = nil
+		a.group.Go(func() {
+			a.shard.raiseAlarm(entry.Errorf(entry.CodeInvalidSnapshot,
+				"attesters of view %s version %d disagree at checkpoint %d: %s; check that Reduce is deterministic and that all attesters run the same code",
+				attest.ViewName, attest.ViewVersion, attest.Checkpoint, describeDifference(a.ctx, a.shard.source, first.ManifestHash, attest.ManifestHash)))
+		})
+	}
+}
+
+// describeDifference names the first page in which two snapshots differ.
+func describeDifference(ctx context.Context, source viewsource.Source, firstHash, secondHash entry.Hash) string {
+	var manifests [2]*snapshot.Manifest
+	for index, hash := range []entry.Hash{firstHash, secondHash} {
+		var err error
+		if manifests[index], err = source.GetManifest(ctx, hash); err != nil {
+			return fmt.Sprintf("manifests %s and %s differ, and one is unavailable (%v)", firstHash, secondHash, err)
+		}
+	}
+	page, found := snapshot.FindDifferingPage(manifests[0], manifests[1])
+	if !found {
+		return fmt.Sprintf("manifests %s and %s have equal rows and different headers", firstHash, secondHash)
+	}
+	firstEvent := uint64(page) * eventsPerPage
+	return fmt.Sprintf("manifests %s and %s first differ in page %d, the rows created by the shard's events %d to %d", firstHash, secondHash, page, firstEvent+1, firstEvent+eventsPerPage)
+}

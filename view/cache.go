@@ -1,0 +1,167 @@
+package view
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+const cacheLockName = "lock"
+
+// chunkCache keeps the chunks of one shard's restored snapshot, each in a file
+// named by its hash. A nil *chunkCache keeps nothing.
+//
+// Files are verified when read, so they are not synced. A chunk that a tombstone
+// touches is deleted rather than stubbed: its page has changed, so no later
+// snapshot lists it. Every start deletes the chunks that its snapshot does not
+// list and then sees all later tombstones, which covers the time it was away.
+type chunkCache struct {
+	directory string
+	// erasures holds the tombstones that are not yet applied. It belongs to the shard's goroutine.
+	erasures snapshot.Erasures
+
+	mutex sync.Mutex
+	// filters has an element for each verified file.
+	filters map[entry.Hash]snapshot.KeyFilter
+}
+
+// openCaches locks the view's part of the CacheDirectory and gives each shard its cache.
+func (v *View) openCaches() error {
+	root := filepath.Join(v.options.CacheDirectory, v.definition.Name+".chunks-v1")
+	if err := fileutil.CreateDirectory(root); err != nil {
+		return entry.Errorf(entry.CodeInvalidArgument, "create cache directory: %v", err)
+	}
+	lock, err := fileutil.Lock(filepath.Join(root, cacheLockName))
+	if err != nil {
+		return entry.Errorf(entry.CodeInvalidArgument, "%v; give each running view its own cache directory", err)
+	}
+	retained := map[string]bool{cacheLockName: true}
+	for _, shard := range v.shards {
+		shard.cache = &chunkCache{directory: filepath.Join(root, shard.id.String()), filters: map[entry.Hash]snapshot.KeyFilter{}}
+		retained[shard.id.String()] = true
+		err = errors.Join(err, fileutil.CreateDirectory(shard.cache.directory))
+	}
+	// No tombstone would reach the chunks of a shard that the view no longer follows.
+	if err = errors.Join(err, removeOtherFiles(root, retained)); err != nil {
+		lock.Close()
+		return fmt.Errorf("prepare cache directory: %w", err)
+	}
+	v.unlockCache = lock.Close
+	return nil
+}
+
+func removeOtherFiles(directory string, retainedNames map[string]bool) error {
+	files, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, file := range files {
+		if !retainedNames[file.Name()] {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, file.Name())))
+		}
+	}
+	return err
+}
+
+func (c *chunkCache) getPath(hash entry.Hash) string {
+	return filepath.Join(c.directory, hash.String())
+}
+
+// readChunk returns the unverified file of a chunk, or nil.
+func (c *chunkCache) readChunk(hash entry.Hash) []byte {
+	if c == nil {
+		return nil
+	}
+	data, err := os.ReadFile(c.getPath(hash))
+	if err != nil {
+		return nil
+	}
+	return data
+}
+
+// readVerifiedChunk is readChunk for the chunks that this process has verified.
+func (c *chunkCache) readVerifiedChunk(hash entry.Hash) []byte {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	_, isVerified := c.filters[hash]
+	c.mutex.Unlock()
+	if !isVerified {
+		return nil
+	}
+	return c.readChunk(hash)
+}
+
+// writeChunk stores a verified chunk. If the disk refuses it, the chunk is not cached.
+func (c *chunkCache) writeChunk(hash entry.Hash, data []byte) {
+	if c != nil && os.WriteFile(c.getPath(hash), data, 0o600) == nil {
+		c.registerChunk(hash, data)
+	}
+}
+
+// registerChunk records that the file of hash holds the verified data.
+func (c *chunkCache) registerChunk(hash entry.Hash, data []byte) {
+	if filter, err := snapshot.ReadKeyFilter(bytes.NewReader(data)); err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.filters[hash] = filter
+	}
+}
+
+// retainChunks deletes every file but the verified chunks of manifest, which may be nil.
+func (c *chunkCache) retainChunks(manifest *snapshot.Manifest) error {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	filters, names := map[entry.Hash]snapshot.KeyFilter{}, map[string]bool{}
+	if manifest != nil {
+		for _, reference := range manifest.Chunks {
+			if filter, isVerified := c.filters[reference.Hash]; isVerified {
+				filters[reference.Hash], names[reference.Hash.String()] = filter, true
+			}
+		}
+	}
+	c.filters = filters
+	if err := removeOtherFiles(c.directory, names); err != nil {
+		return fmt.Errorf("delete old chunks, which may hold erased content, from the cache directory: %w", err)
+	}
+	return nil
+}
+
+func (c *chunkCache) addTombstone(position uint64, tombstone *entry.Tombstone) {
+	if c != nil {
+		c.erasures.AddTombstone(position, tombstone)
+	}
+}
+
+// removeErased deletes the chunks that the added tombstones may touch. After an
+// error, the next call tries again.
+func (c *chunkCache) removeErased() (err error) {
+	if c == nil || c.erasures.IsEmpty() {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for hash, filter := range c.filters {
+		if !filter.MayMatch(&c.erasures) {
+			continue
+		}
+		if err = os.RemoveAll(c.getPath(hash)); err != nil {
+			return err
+		}
+		delete(c.filters, hash)
+	}
+	c.erasures = snapshot.Erasures{}
+	return nil
+}

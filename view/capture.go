@@ -1,0 +1,69 @@
+package view
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// pendingSnapshot is a capture at a checkpoint.
+type pendingSnapshot struct {
+	manifest  snapshot.Manifest
+	capture   *rowstore.Capture
+	chainHash entry.Hash
+}
+
+// captureSnapshot captures the table, which is exact and has just applied the checkpoint record.
+func (s *shardView) captureSnapshot(record *client.Record) *pendingSnapshot {
+	s.table.commitRows()
+	return &pendingSnapshot{capture: s.table.store.StartCapture(), chainHash: record.ChainHash, manifest: snapshot.Manifest{
+		ShardID: s.id, Checkpoint: record.Position, VerifierStateHash: record.Entry.Checkpoint.StateHash,
+		ViewName: s.table.definition.Name, ViewVersion: s.table.definition.Version, EventCount: s.table.eventCount,
+	}}
+}
+
+// completeManifest sets the manifest's chunks.
+func (p *pendingSnapshot) completeManifest(ctx context.Context, hasher *pageHasher) error {
+	if err := hasher.acquireTurn(ctx); err != nil {
+		return err
+	}
+	defer hasher.releaseTurn()
+	summaries, err := hasher.hashPages(ctx, p.capture)
+	if err != nil {
+		return err
+	}
+	p.manifest.Chunks = nil
+	for _, summary := range summaries {
+		p.manifest.Chunks = append(p.manifest.Chunks, summary.chunks...)
+	}
+	return nil
+}
+
+// encodeChunks is a viewsource.ChunkEncoder. It reads only the pages of the given chunks.
+func (p *pendingSnapshot) encodeChunks(hashes map[entry.Hash]bool) iter.Seq2[[]byte, error] {
+	var pages []uint32
+	for _, reference := range p.manifest.Chunks {
+		if hashes[reference.Hash] {
+			pages = append(pages, reference.Page)
+		}
+	}
+	return func(yield func([]byte, error) bool) {
+		for _, page := range slices.Compact(slices.Clone(pages)) {
+			chunks, err := buildChunks(p.capture, page)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, chunk := range chunks {
+				if hashes[chunk.Hash] && !yield(chunk.Encode(), nil) {
+					return
+				}
+			}
+		}
+	}
+}

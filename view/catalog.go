@@ -1,0 +1,208 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const (
+	// maxOfferCount is the number of latest, sufficiently attested snapshots that one
+	// start tries. Replicas keep fewer per version, so older ones are gone.
+	maxOfferCount = 6
+	// firstSearchLength is the number of positions below the head that are searched
+	// first for attestations. Each further range is four times as long.
+	firstSearchLength = 8 << 20
+)
+
+// errSnapshotRefused ends a start that must be repeated without its snapshot.
+var errSnapshotRefused = errors.New("snapshot refused")
+
+// snapshotOffer is a claimed snapshot and the attest entries that make the claim.
+type snapshotOffer struct {
+	entry.Attest
+	attestations []client.Record
+}
+
+// listDistinctGrants returns the grants of the attestations that count: those that
+// checkGrant accepts, and that share neither key nor grant with an earlier one.
+func (o *snapshotOffer) listDistinctGrants(checkGrant func(position uint64) error) (grants []uint64) {
+	var keys []entry.PublicKey
+	for _, record := range o.attestations {
+		key, grant := record.Entry.Signatures[0].PublicKey, record.Entry.Grant
+		if !slices.Contains(keys, key) && !slices.Contains(grants, grant) && checkGrant(grant) == nil {
+			keys, grants = append(keys, key), append(grants, grant)
+		}
+	}
+	return grants
+}
+
+func (o *snapshotOffer) getLastPosition() uint64 {
+	return slices.MaxFunc(o.attestations, func(a, b client.Record) int { return cmp.Compare(a.Position, b.Position) }).Position
+}
+
+// offerList is ordered by view name, version and descending checkpoint.
+type offerList []*snapshotOffer
+
+// addAttestations adds the attest entries that filter selects, and reports whether there are any.
+func (l *offerList) addAttestations(records []client.Record, filter SnapshotFilter) (hasAdded bool) {
+	for _, record := range records {
+		attest := record.Entry.Attest
+		if !filter.isMatch(attest) {
+			continue
+		}
+		index, exists := slices.BinarySearchFunc(*l, attest, func(a *snapshotOffer, b *entry.Attest) int {
+			return cmp.Or(cmp.Compare(a.ViewName, b.ViewName), cmp.Compare(a.ViewVersion, b.ViewVersion),
+				cmp.Compare(b.Checkpoint, a.Checkpoint), slices.Compare(a.ManifestHash[:], b.ManifestHash[:]))
+		})
+		if !exists {
+			*l = slices.Insert(*l, index, &snapshotOffer{Attest: *attest})
+		}
+		(*l)[index].attestations, hasAdded = append((*l)[index].attestations, record), true
+	}
+	return hasAdded
+}
+
+// snapshotCatalog collects the attestations of one view version, from the head backward.
+type snapshotCatalog struct {
+	source viewsource.Source
+	filter SnapshotFilter
+
+	// The positions above searchedAfter, up to searchedTo, have been searched.
+	searchedAfter, searchedTo uint64
+	offers                    offerList
+	// invalidGrants and invalidManifests hold what a start has refused for good, with the reasons.
+	invalidGrants    map[uint64]error
+	invalidManifests map[entry.Hash]error
+}
+
+// updateOffers searches the new positions up to head, and older ones until it has
+// a usable offer or has reached the genesis.
+func (c *snapshotCatalog) updateOffers(ctx context.Context, head uint64, minAttestationCount int) error {
+	if c.searchedTo == 0 {
+		c.searchedAfter, c.searchedTo = head, head
+		c.invalidGrants, c.invalidManifests = map[uint64]error{}, map[entry.Hash]error{}
+	}
+	if head > c.searchedTo {
+		if err := c.searchRange(ctx, c.searchedTo, head); err != nil {
+			return err
+		}
+		c.searchedTo = head
+	}
+	isUsable := func(offer *snapshotOffer) bool { return c.checkOffer(offer, minAttestationCount) == nil }
+	for length := uint64(firstSearchLength); c.searchedAfter > 0 && !slices.ContainsFunc(c.offers, isUsable); length *= 4 {
+		after := c.searchedAfter - min(length, c.searchedAfter)
+		if err := c.searchRange(ctx, after, c.searchedAfter); err != nil {
+			return err
+		}
+		c.searchedAfter = after
+	}
+	return nil
+}
+
+func (c *snapshotCatalog) searchRange(ctx context.Context, after, to uint64) error {
+	records, err := c.source.FindAttestations(ctx, after+1, to)
+	if err != nil {
+		return fmt.Errorf("find attestations: %w", err)
+	}
+	c.offers.addAttestations(records, c.filter)
+	return nil
+}
+
+// checkOffer fails unless the offer has enough attestations, by distinct keys under
+// distinct grants, that no start has found invalid.
+func (c *snapshotCatalog) checkOffer(offer *snapshotOffer, minAttestationCount int) error {
+	if err := c.invalidManifests[offer.ManifestHash]; err != nil {
+		return err
+	}
+	var reasons strings.Builder
+	grants := offer.listDistinctGrants(func(grant uint64) error {
+		err := c.invalidGrants[grant]
+		if err != nil {
+			fmt.Fprintf(&reasons, "; one under grant %d does not count: %v", grant, err)
+		}
+		return err
+	})
+	if len(grants) < minAttestationCount {
+		return entry.Errorf(entry.CodeInvalidSnapshot, "it has %d of %d attestations by distinct keys%s", len(grants), minAttestationCount, &reasons)
+	}
+	return nil
+}
+
+// checkAttestations is the last check of a restored snapshot, at a current head.
+//
+// The stream's verifier state came with the snapshot, so it cannot vouch for the
+// attesters: each is traced by signatures to the genesis. The attesters then vouch
+// for that state, which in turn shows whether they have been revoked.
+func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Stream, offer *snapshotOffer) error {
+	for _, record := range offer.attestations {
+		if s.catalog.invalidGrants[record.Entry.Grant] != nil {
+			continue
+		}
+		var positions []uint64
+		var verdict error
+		stream.InspectVerifier(func(state *verifier.Verifier) {
+			verdict = checkAttesterGrant(state, record.Entry.Grant)
+			positions = state.ListAuthorityPositions(record.Entry.Grant, record.Position)
+		})
+		if verdict == nil {
+			authorityRecords, err := s.source.GetRecords(ctx, positions)
+			if err != nil && !entry.GetCode(err).IsIntegrityFailure() {
+				return err
+			}
+			verdict = cmp.Or(err, traceAttester(s.id, authorityRecords, record.Record))
+		}
+		if verdict != nil {
+			s.catalog.invalidGrants[record.Entry.Grant] = verdict
+		}
+	}
+	if err := s.catalog.checkOffer(offer, s.view.options.MinAttestationCount); err != nil {
+		s.reportRefusal(offer, err)
+		return errSnapshotRefused
+	}
+	return nil
+}
+
+// checkAttesterGrant fails unless the grant at position is live, may attest, and cannot issue further attesters.
+func checkAttesterGrant(state *verifier.Verifier, position uint64) error {
+	grant, exists := state.GetGrant(position)
+	if !exists || !grant.IsLive(state.GetTimestamp()) {
+		return fmt.Errorf("grant %d is revoked or expired", position)
+	}
+	return checkLeafAttester(&grant.GrantState)
+}
+
+func isLeafAttester(grant entry.Grant) bool {
+	return grant.Permissions.Contains(entry.PermissionAttest) && !grant.CanDelegate()
+}
+
+func checkLeafAttester(grant *entry.GrantState) error {
+	if !isLeafAttester(grant.Grant) {
+		return fmt.Errorf("grant %d is not a leaf grant with the attest permission", grant.Position)
+	}
+	return nil
+}
+
+func traceAttester(shardID entry.Hash, authorityRecords []entry.Record, attestation entry.Record) error {
+	grants, err := verifier.TraceAuthority(shardID, authorityRecords, attestation)
+	if err != nil {
+		return fmt.Errorf("its authority does not derive from the genesis: %w", err)
+	}
+	return checkLeafAttester(&grants[0])
+}
+
+// refuseSnapshot records a defect of the snapshot itself, which no other source can cure.
+func (s *shardView) refuseSnapshot(offer *snapshotOffer, reason error) error {
+	s.catalog.invalidManifests[offer.ManifestHash] = reason
+	s.reportRefusal(offer, reason)
+	s.raiseAlarm(entry.Errorf(entry.CodeInvalidSnapshot, "the attested snapshot at position %d is invalid: %v", offer.Checkpoint, reason))
+	return errSnapshotRefused
+}

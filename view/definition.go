@@ -1,0 +1,116 @@
+// Package view keeps the state of shards in memory, computed from verified events.
+//
+// A [Definition] reduces the events of each key to one row. [Open] starts a
+// [View], which restores an attested snapshot if there is one, follows the log,
+// and answers [View.Get] and [View.ReadAt] at a minimum position. At any position
+// that it serves, a view holds exactly the state that the log up to there
+// defines, however it started. docs/views.md is the guide.
+package view
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// MaxStateSize is the largest state of one row, in bytes.
+const MaxStateSize = snapshot.MaxStateSize
+
+// Definition says how a view computes its rows.
+type Definition struct {
+	// Name identifies the view's snapshots: 1 to 64 lowercase letters, digits, '-' and '_'.
+	Name string
+	// Version starts at 1. Raise it with every change to the results of Reduce or to Expiry.
+	Version uint32
+	Reduce  Reducer
+	// Expiry maps an event type to the time, by the log's clock, for which a row
+	// is kept while an event of that type is its latest. The first checkpoint after
+	// that time removes the row. Rows with any other latest type are kept.
+	Expiry map[string]time.Duration
+	// NewIndex, if set, returns an empty secondary index for one shard.
+	NewIndex func() Index
+}
+
+// Reducer returns the state of a key after event. An empty state means that the
+// key is absent. It may modify and return state, must not modify the event, and
+// must keep a reference to neither.
+//
+// The result must depend only on the arguments. A Reducer is called concurrently
+// for different keys, and again for a key's remaining events after an erasure.
+//
+// If it fails, panics or returns more than MaxStateSize bytes, the state stays as
+// it was and the row's SkippedCount rises.
+type Reducer func(state []byte, event *Event) ([]byte, error)
+
+// Event is an accepted event.
+type Event struct {
+	Key     []byte
+	Type    string
+	Payload []byte
+	// Position and Index are the event's address in its shard.
+	Position uint64
+	Index    int
+	// Timestamp is the log's time of the entry, in UTC.
+	Timestamp time.Time
+	// Subject is the subject of the grant that authorized the entry.
+	Subject string
+}
+
+// Index is a secondary index or an aggregate over one shard's rows. It is rebuilt
+// on every start and never stored. Read it only inside [View.ReadAt], which
+// excludes calls to OnChange, so it needs no lock of its own.
+type Index interface {
+	// OnChange reports a new, changed, erased or expired row. One call may cover
+	// several events. It must not modify or keep the slices, nor call the View.
+	OnChange(change Change)
+}
+
+// Change is the difference between two states of a key. An absent state is empty.
+type Change struct {
+	Key []byte
+	// KeyHash stands for Key in [Reader.GetByKeyHash]. An index that stores it
+	// instead of Key holds no pointer for the garbage collector to follow.
+	KeyHash            entry.KeyHash
+	OldState, NewState []byte
+}
+
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+
+func (d *Definition) validateFields() error {
+	newError := func(format string, arguments ...any) error {
+		return entry.Errorf(entry.CodeInvalidArgument, "view definition %q: %s", d.Name, fmt.Sprintf(format, arguments...))
+	}
+	switch {
+	case !namePattern.MatchString(d.Name):
+		return newError("Name must match %s", namePattern)
+	case d.Version == 0:
+		return newError("Version is 0; versions start at 1")
+	case d.Reduce == nil:
+		return newError("Reduce is nil")
+	}
+	for eventType, duration := range d.Expiry {
+		if duration <= 0 {
+			return newError("Expiry[%q] is %s; it must be positive", eventType, duration)
+		}
+	}
+	return nil
+}
+
+// getExpiry returns the expiry of a row whose latest event has the given type
+// and timestamp, in Unix seconds rounded up, or 0 for none.
+func (d *Definition) getExpiry(eventType string, timestamp int64) uint32 {
+	duration, expires := d.Expiry[eventType]
+	if !expires {
+		return 0
+	}
+	return max(1, toUnixSeconds(timestamp+(duration+time.Second-1).Microseconds()))
+}
+
+// toUnixSeconds rounds a timestamp in Unix microseconds down.
+func toUnixSeconds(timestamp int64) uint32 {
+	return uint32(min(max(timestamp/time.Second.Microseconds(), 0), math.MaxUint32))
+}

@@ -1,0 +1,146 @@
+package view
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// hashWorkerCount is the number of goroutines that hash the pages of one capture.
+const hashWorkerCount = 4
+
+// Digest summarizes the keys and states of one shard. Views of one Definition
+// have equal digests at equal positions.
+type Digest struct {
+	Position    uint64
+	StateDigest entry.Hash
+	// RowCount is the number of keys that have an event that is not erased.
+	RowCount int
+}
+
+// ComputeDigest returns a shard's digest as of at least minPosition. It waits and
+// is refused like Get. It pauses neither reads nor the tail, and hashes only the
+// pages that have changed since the previous digest or snapshot.
+func (v *View) ComputeDigest(ctx context.Context, shardName entry.ShardName, minPosition uint64) (Digest, error) {
+	shard, err := v.getShard(shardName)
+	if err != nil {
+		return Digest{}, err
+	}
+	waitContext, cancel := v.withReadTimeout(ctx)
+	defer cancel()
+	for {
+		if err := shard.waitForPosition(waitContext, minPosition); err != nil {
+			return Digest{}, err
+		}
+		digest, err := shard.computeDigest(ctx, minPosition)
+		if !errors.Is(err, rowstore.ErrCaptureClosed) {
+			return digest, err
+		}
+	}
+}
+
+// computeDigest returns ErrCaptureClosed if the shard stops serving before it is done.
+func (s *shardView) computeDigest(ctx context.Context, minPosition uint64) (Digest, error) {
+	// Queueing before the capture keeps concurrent callers from each holding one.
+	if err := s.pageHasher.acquireTurn(ctx); err != nil {
+		return Digest{}, err
+	}
+	defer s.pageHasher.releaseTurn()
+	capture := s.table.store.StartCapture()
+	defer capture.Close()
+	if !isReached(capture.Position, minPosition) {
+		return Digest{}, rowstore.ErrCaptureClosed
+	}
+	summaries, err := s.pageHasher.hashPages(ctx, capture)
+	if err != nil {
+		return Digest{}, err
+	}
+	hasher := snapshot.NewStateHasher()
+	for _, summary := range summaries {
+		hasher.AddDigest(summary.stateDigest, summary.rowCount)
+	}
+	digest := Digest{Position: capture.Position}
+	digest.StateDigest, digest.RowCount = hasher.GetDigest()
+	return digest, nil
+}
+
+// pageSummary holds the hashes of one version of a page.
+type pageSummary struct {
+	chunks      []snapshot.ChunkReference
+	stateDigest entry.Hash
+	rowCount    int
+}
+
+// pageHasher caches the summaries of the last capture, for digests and snapshots.
+type pageHasher struct {
+	// turn is a mutex that a context can interrupt. It guards summaries.
+	turn      chan struct{}
+	summaries map[rowstore.PageVersion]*pageSummary
+}
+
+func (h *pageHasher) acquireTurn(ctx context.Context) error {
+	select {
+	case h.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return newHashingTimeout(ctx)
+	}
+}
+
+func (h *pageHasher) releaseTurn() { <-h.turn }
+
+func newHashingTimeout(ctx context.Context) error {
+	return entry.Errorf(entry.CodeTimeout, "hashing the view's rows did not finish (%v); a retry continues where it stopped", ctx.Err())
+}
+
+// hashPages returns the summary of each of capture.Pages. The caller holds the turn.
+func (h *pageHasher) hashPages(ctx context.Context, capture *rowstore.Capture) ([]*pageSummary, error) {
+	summaries := make([]*pageSummary, len(capture.Pages))
+	var group errgroup.Group
+	group.SetLimit(hashWorkerCount)
+	for index, page := range capture.Pages {
+		if summaries[index] = h.summaries[page]; summaries[index] != nil {
+			continue
+		}
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return newHashingTimeout(ctx)
+			}
+			chunks, err := buildChunks(capture, page.Number)
+			if err == nil {
+				summaries[index] = newPageSummary(page.Number, chunks)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	h.summaries = make(map[rowstore.PageVersion]*pageSummary, len(summaries))
+	for index, summary := range summaries {
+		h.summaries[capture.Pages[index]] = summary
+	}
+	return summaries, err
+}
+
+func buildChunks(capture *rowstore.Capture, page uint32) ([]*snapshot.Chunk, error) {
+	rows, err := capture.ReadPage(page)
+	var chunks []*snapshot.Chunk
+	for _, part := range snapshot.SplitRows(rows) {
+		chunks = append(chunks, snapshot.NewChunk(part))
+	}
+	return chunks, err
+}
+
+func newPageSummary(page uint32, chunks []*snapshot.Chunk) *pageSummary {
+	summary, hasher := &pageSummary{}, snapshot.NewStateHasher()
+	for _, chunk := range chunks {
+		summary.chunks = append(summary.chunks, snapshot.ChunkReference{Page: page, RowCount: uint32(len(chunk.Rows)), Hash: chunk.Hash})
+		hasher.AddChunk(chunk)
+	}
+	summary.stateDigest, summary.rowCount = hasher.GetDigest()
+	return summary
+}

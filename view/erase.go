@@ -1,0 +1,178 @@
+package view
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+)
+
+// maxConcurrentRebuilds bounds the key histories that one tombstone fetches at a time.
+const maxConcurrentRebuilds = 8
+
+// applyTombstone stages the removal or rebuild of every row that the tombstone matches.
+func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *entry.Tombstone) error {
+	eventTargets := map[entry.KeyHash][]entry.Target{}
+	for _, target := range tombstone.Targets {
+		if target.Position == 0 {
+			t.store.StageDeletion(target.KeyHash)
+		} else {
+			eventTargets[target.KeyHash] = append(eventTargets[target.KeyHash], target)
+		}
+	}
+	var rebuilds []*rowRebuild
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRebuilds)
+	for keyHash, targets := range eventTargets {
+		var row snapshot.Row
+		if !t.store.GetRow(keyHash, &row) {
+			continue
+		}
+		rebuild := &rowRebuild{table: t, position: position, targets: targets, expected: row}
+		matches := t.builder.addTombstone(&rebuild.expected, position, targets)
+		if matches == nil {
+			continue
+		}
+		if !row.IsStub() && !slices.ContainsFunc(matches, func(address eventAddress) bool { return !t.stubs.isOmitted(address) }) {
+			t.store.StageRow(&rebuild.expected, 0)
+			continue
+		}
+		rebuild.lastPosition, rebuild.erased = row.LastPosition, map[eventAddress]bool{}
+		rebuild.addErased(matches)
+		rebuilds = append(rebuilds, rebuild)
+		group.Go(func() error { return rebuild.fetchAndReduce(groupContext) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, rebuild := range rebuilds {
+		t.store.StageRow(&rebuild.row, 0)
+		for address, tombstonePosition := range rebuild.laterStubs {
+			t.stubs.addEvent(address, tombstonePosition)
+		}
+	}
+	t.builder.clearBuffers()
+	return nil
+}
+
+// rowRebuild computes a row again from its key's history, without the erased
+// events. The history comes from a replica and is checked against the row's
+// history hash, so the replica can neither alter it nor hide a tombstone.
+type rowRebuild struct {
+	table *table
+	// position and targets are those of the tombstone being applied.
+	position uint64
+	targets  []entry.Target
+	// lastPosition is the row's LastPosition before the tombstone.
+	lastPosition uint64
+	// expected has the row's permanent fields after the tombstone.
+	expected snapshot.Row
+	// erased holds the targets of the history's tombstones that are known so far.
+	erased map[eventAddress]bool
+
+	row snapshot.Row
+	// laterStubs maps the stubs that the history's tombstones do not explain to the positions that they cite.
+	laterStubs map[eventAddress]uint64
+}
+
+func (r *rowRebuild) addErased(addresses []eventAddress) {
+	for _, address := range addresses {
+		r.erased[address] = true
+	}
+}
+
+func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
+	source := r.table.source
+	return source.ReadHistory(ctx, r.expected.KeyHash, r.expected.FirstPosition, r.lastPosition, func(history viewsource.History) error {
+		// A tombstone follows its targets. If the replica sent a body that one of
+		// them erases, a second pass omits it; the history is never buffered.
+		for range 2 {
+			isComplete, err := r.reduceHistory(history)
+			if err != nil {
+				return err
+			}
+			if isComplete {
+				return r.checkLaterStubs(ctx)
+			}
+		}
+		return r.newMismatchError()
+	})
+}
+
+// reduceHistory computes r.row, and reports whether its state omits all erased events.
+func (r *rowRebuild) reduceHistory(history viewsource.History) (isComplete bool, err error) {
+	builder := rowBuilder{definition: r.table.definition}
+	r.row = snapshot.Row{KeyHash: r.expected.KeyHash, FirstPosition: r.expected.FirstPosition}
+	r.laterStubs = map[eventAddress]uint64{}
+	var found []eventAddress
+	for record, err := range history {
+		if err != nil {
+			return false, err
+		}
+		if record.Entry.Kind == entry.KindTombstone {
+			found = append(found, builder.addTombstone(&r.row, record.Position, record.Entry.Tombstone.Targets)...)
+		} else {
+			r.reduceEvents(&builder, record)
+		}
+	}
+	builder.addTombstone(&r.row, r.position, r.targets)
+	if r.row.HistoryHash != r.expected.HistoryHash {
+		return false, r.newMismatchError()
+	}
+	isComplete = true
+	for _, address := range found {
+		_, isStub := r.laterStubs[address]
+		isComplete = isComplete && (isStub || r.erased[address] || r.table.stubs.isOmitted(address))
+	}
+	r.addErased(found)
+	for address := range r.erased {
+		delete(r.laterStubs, address)
+	}
+	return isComplete, nil
+}
+
+func (r *rowRebuild) reduceEvents(builder *rowBuilder, record *client.Record) {
+	for index := range record.Entry.Events {
+		event := &record.Entry.Events[index]
+		if event.KeyHash != r.row.KeyHash {
+			continue
+		}
+		address := eventAddress{event.KeyHash, record.Position, index}
+		if event.ErasedBy != 0 {
+			r.laterStubs[address] = event.ErasedBy
+		}
+		builder.addEvent(&r.row, record, index, event.ErasedBy == 0 && !r.erased[address] && !r.table.stubs.isOmitted(address))
+	}
+}
+
+// checkLaterStubs fails unless a tombstone after the one being applied covers each of r.laterStubs.
+func (r *rowRebuild) checkLaterStubs(ctx context.Context) error {
+	for address, position := range r.laterStubs {
+		tombstone, err := r.table.getCitedTombstone(ctx, position, r.position)
+		if err != nil {
+			return err
+		}
+		if !tombstone.Covers(position, address.position, address.index, address.keyHash) {
+			return entry.Errorf(entry.CodeInvalidStub, "the stub at position %d, index %d cites position %d, which does not erase it", address.position, address.index, position)
+		}
+	}
+	return nil
+}
+
+// getCitedTombstone returns the tombstone at a position that a stub cites, or one
+// without targets if that position is not after minPosition or is known to be rejected.
+func (t *table) getCitedTombstone(ctx context.Context, position, minPosition uint64) (*entry.Tombstone, error) {
+	if position <= minPosition || slices.Contains(t.rejectedTombstones, position) {
+		return &entry.Tombstone{}, nil
+	}
+	return t.source.GetTombstone(ctx, position)
+}
+
+func (r *rowRebuild) newMismatchError() error {
+	return entry.Errorf(entry.CodeChainMismatch, "the key history from position %d to %d does not match the row's history hash", r.expected.FirstPosition, r.lastPosition)
+}

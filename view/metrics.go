@@ -1,0 +1,33 @@
+package view
+
+import "github.com/prometheus/client_golang/prometheus"
+
+// shardMetrics lists the metrics of each shard.
+var shardMetrics = []struct {
+	name, help string
+	valueType  prometheus.ValueType
+	getValue   func(*ShardStatus) uint64
+}{
+	{"position", "Position that reads reflect; 0 while the view serves none.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.Position }},
+	{"applied_position", "Position of the last entry applied.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.AppliedPosition }},
+	{"restored_checkpoint", "Checkpoint of the snapshot that the view started from, or 0.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.RestoredFrom }},
+	{"attested_checkpoint", "Latest checkpoint that this process attested, or 0.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.AttestedCheckpoint }},
+	{"rows", "Rows in memory.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.StoredRowCount) }},
+	{"memory_bytes", "Memory of the rows, outside the Go heap.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.MemoryBytes) }},
+	{"skipped_events_total", "Events for which Reduce failed.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.SkippedEventCount }},
+	{"refused_reads_total", "Reads whose minimum position was not reached by the deadline.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.RefusedReadCount }},
+	{"alarms_total", "Alarms about a replica, relay or attester.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.AlarmCount }},
+}
+
+// NewCollector returns the view's Prometheus metrics: chainlog_view_*, with the labels view and shard.
+func (v *View) NewCollector() prometheus.Collector {
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		statuses := v.GetStatus()
+		for _, metric := range shardMetrics {
+			description := prometheus.NewDesc("chainlog_view_"+metric.name, metric.help, []string{"shard"}, prometheus.Labels{"view": v.definition.Name})
+			for _, status := range statuses {
+				metrics <- prometheus.MustNewConstMetric(description, metric.valueType, float64(metric.getValue(&status)), string(status.Shard))
+			}
+		}
+	})
+}

@@ -1,0 +1,142 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+)
+
+// Open starts a view of shards in the background. The client's key needs the read
+// permission in each. ctx bounds only this call; Close stops the view. Reads wait
+// until the view is ready, or call [View.WaitUntilReady].
+func Open(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) (*View, error) {
+	v, err := newClusterView(ctx, c, definition, shards, options)
+	if err != nil {
+		if options.Listener != nil {
+			options.Listener.Close()
+		}
+		return nil, err
+	}
+	runContext := v.startShards()
+	if options.Listener != nil {
+		server := &transport.Server{GetCertificate: c.GetCertificate, Logger: v.options.Logger}
+		if options.NewHandler != nil {
+			server.Handler = options.NewHandler(v)
+		}
+		v.group.Go(func() {
+			if err := server.Serve(runContext, options.Listener); err != nil {
+				v.recordFailure(fmt.Errorf("serve on %s: %w", options.Listener.Addr(), err))
+			}
+		})
+	}
+	return v, nil
+}
+
+func newClusterView(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) (*View, error) {
+	sources := map[entry.ShardName]viewsource.Source{}
+	for _, name := range shards {
+		shardID, err := c.GetShardID(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		sources[name] = &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID}
+	}
+	v, err := newView(definition, sources, options)
+	if err != nil {
+		return nil, err
+	}
+	headDirectory := filepath.Join(options.CacheDirectory, definition.Name+".heads")
+	for name, shard := range v.shards {
+		cluster := sources[name].(*viewsource.Cluster)
+		cluster.Logger, cluster.OnAlarm = shard.logger, shard.reportAlarm
+		if options.CacheDirectory != "" {
+			cluster.HeadFile = filepath.Join(headDirectory, shard.id.String())
+			if err := fileutil.CreateDirectory(headDirectory); err != nil {
+				return nil, errors.Join(err, v.unlockCache())
+			}
+		}
+	}
+	return v, nil
+}
+
+// RunAttester runs a view with Options.Attest until ctx ends, and then returns nil.
+// It fails if a shard stops, or if the client's key holds no leaf grant with the
+// attest permission in one of the shards.
+//
+// Run it in two processes with distinct keys before other views of a new version.
+func RunAttester(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) error {
+	options.Attest = true
+	v, err := Open(ctx, c, definition, shards, options)
+	if err != nil {
+		return err
+	}
+	for _, name := range v.shardNames {
+		// The view itself waits for a cluster that cannot answer yet.
+		if grants, err := v.shards[name].source.ListOwnGrants(ctx); err == nil && !slices.ContainsFunc(grants, isLeafAttester) {
+			return errors.Join(entry.Errorf(entry.CodePermissionDenied,
+				"key %s cannot attest in shard %s; grant it --allow read,attest without the grant permission", c.GetSigner().GetPublicKey(), name), v.Close())
+		}
+	}
+	return errors.Join(v.WaitForFailure(ctx), v.Close())
+}
+
+// RecomputeManifestHash replays a shard from its genesis, and returns the hash that
+// honest attesters sign for the snapshot at a checkpoint. If events before the
+// checkpoint have been erased since, that state is gone and the error has CodeUnavailable.
+func RecomputeManifestHash(ctx context.Context, c *client.Client, definition Definition, shardName entry.ShardName, checkpoint uint64) (entry.Hash, error) {
+	v, err := newClusterView(ctx, c, definition, []entry.ShardName{shardName}, Options{})
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	shard := v.shards[shardName]
+	head, err := shard.source.GetHeadPosition(ctx)
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	if checkpoint == 0 || checkpoint > head {
+		return entry.Hash{}, entry.Errorf(entry.CodeInvalidArgument, "checkpoint is %d, but shard %s has positions 1 to %d", checkpoint, shardName, head)
+	}
+	return shard.replayManifestHash(ctx, checkpoint)
+}
+
+func (s *shardView) replayManifestHash(ctx context.Context, checkpoint uint64) (entry.Hash, error) {
+	stream, err := s.source.OpenStream(ctx, viewsource.StreamOptions{})
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	defer stream.Close()
+	s.resetState()
+	defer s.resetState()
+	var record *client.Record
+	for records := []client.Record(nil); s.table.position < checkpoint; record, records = &records[0], records[1:] {
+		if len(records) == 0 {
+			if records, err = stream.ReadRecords(ctx); err != nil {
+				return entry.Hash{}, err
+			}
+		}
+		if err := s.table.applyRecord(ctx, &records[0]); err != nil {
+			return entry.Hash{}, err
+		}
+	}
+	if record.Rejected != nil || record.Entry.Kind != entry.KindCheckpoint {
+		return entry.Hash{}, entry.Errorf(entry.CodeInvalidArgument, "position %d of shard %s is not an accepted checkpoint", checkpoint, s.name)
+	}
+	if !s.table.isExact() {
+		return entry.Hash{}, entry.Errorf(entry.CodeUnavailable, "events before position %d of shard %s have been erased since; choose a later checkpoint", checkpoint, s.name)
+	}
+	pending := s.captureSnapshot(record)
+	defer pending.capture.Close()
+	if err := pending.completeManifest(ctx, &s.pageHasher); err != nil {
+		return entry.Hash{}, err
+	}
+	return snapshot.HashManifest(pending.manifest.Encode()), nil
+}

@@ -1,0 +1,173 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Row is a copy of what a view holds for one key.
+type Row struct {
+	// Position is the position of the shard that the read reflects.
+	Position uint64
+	// Found reports whether the key has a state.
+	Found bool
+	Key   []byte
+	State []byte
+	// SkippedCount is the number of the key's events for which Reduce failed.
+	SkippedCount int
+}
+
+// Positions maps shards to positions.
+type Positions map[entry.ShardName]uint64
+
+// RefusalError reports that a view did not reach a read's minimum position by its
+// deadline. It wraps an *entry.Error with CodePositionNotReached, or with
+// CodeNotReady if the view serves no position at all.
+type RefusalError struct {
+	Shard       entry.ShardName
+	MinPosition uint64
+	// Position is the position that the view serves, or 0.
+	Position uint64
+
+	cause *entry.Error
+}
+
+// Error implements error.
+func (e *RefusalError) Error() string { return e.cause.Error() }
+
+// Unwrap returns the coded error.
+func (e *RefusalError) Unwrap() error { return e.cause }
+
+// Get returns the row of key as of at least minPosition, such as the position of
+// a receipt. If the view is behind, it waits until ctx ends and then returns a *RefusalError.
+func (v *View) Get(ctx context.Context, shardName entry.ShardName, key []byte, minPosition uint64) (Row, error) {
+	shard, err := v.getShard(shardName)
+	if err != nil {
+		return Row{}, err
+	}
+	keyHash := entry.HashKey(shard.id, key)
+	if row := shard.readRow(keyHash); isReached(row.Position, minPosition) {
+		return row, nil
+	}
+	ctx, cancel := v.withReadTimeout(ctx)
+	defer cancel()
+	for {
+		if err := shard.waitForPosition(ctx, minPosition); err != nil {
+			return Row{}, err
+		}
+		if row := shard.readRow(keyHash); isReached(row.Position, minPosition) {
+			return row, nil
+		}
+	}
+}
+
+// isReached reports whether a served position, which is 0 for none, satisfies minPosition.
+func isReached(servedPosition, minPosition uint64) bool { return servedPosition >= max(minPosition, 1) }
+
+func (s *shardView) readRow(keyHash entry.KeyHash) Row {
+	row, _, position := s.table.store.ReadRow(keyHash)
+	return Row{Position: position, Found: len(row.State) != 0, Key: row.Key, State: row.State, SkippedCount: int(row.SkippedCount)}
+}
+
+func (v *View) withReadTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, v.options.ReadTimeout)
+}
+
+// ReadAt calls read once, with the rows and indexes of the shards in minPositions
+// frozen at or after those positions; 0 accepts any. It returns the positions, and
+// read's error. It waits and is refused like Get.
+//
+// Those shards apply no entry until read returns, so keep it short, and do not
+// call the View from it.
+func (v *View) ReadAt(ctx context.Context, minPositions Positions, read func(*Reader) error) (Positions, error) {
+	// One lock order for all readers avoids a deadlock through waiting writers.
+	var shards []*shardView
+	for _, name := range slices.Sorted(maps.Keys(minPositions)) {
+		shard, err := v.getShard(name)
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, shard)
+	}
+	ctx, cancel := v.withReadTimeout(ctx)
+	defer cancel()
+	for {
+		for _, shard := range shards {
+			if err := shard.waitForPosition(ctx, minPositions[shard.name]); err != nil {
+				return nil, err
+			}
+		}
+		if positions, err := v.readFrozen(shards, minPositions, read); positions != nil {
+			return positions, err
+		}
+	}
+}
+
+// readFrozen returns nil without calling read if a shard has stopped serving since the wait.
+func (v *View) readFrozen(shards []*shardView, minPositions Positions, read func(*Reader) error) (Positions, error) {
+	positions := make(Positions, len(shards))
+	for _, shard := range shards {
+		shard.table.indexMutex.RLock()
+		defer shard.table.indexMutex.RUnlock()
+		positions[shard.name] = shard.table.servedPosition
+		if !isReached(shard.table.servedPosition, minPositions[shard.name]) {
+			return nil, nil
+		}
+	}
+	reader := &Reader{view: v, positions: positions}
+	defer func() { reader.positions = nil }()
+	return positions, read(reader)
+}
+
+// Reader reads the frozen shards of one [View.ReadAt] call. Its methods panic for
+// another shard, and after that call.
+type Reader struct {
+	view      *View
+	positions Positions
+}
+
+func (r *Reader) getShard(name entry.ShardName) *shardView {
+	if _, isFrozen := r.positions[name]; !isFrozen {
+		panic(fmt.Sprintf("view: shard %q is not in the minPositions of a running ReadAt", name))
+	}
+	return r.view.shards[name]
+}
+
+// Get returns the row of key.
+func (r *Reader) Get(shard entry.ShardName, key []byte) Row {
+	return r.GetByKeyHash(shard, entry.HashKey(r.getShard(shard).id, key))
+}
+
+// GetByKeyHash returns the row of a Change's KeyHash.
+func (r *Reader) GetByKeyHash(shard entry.ShardName, keyHash entry.KeyHash) Row {
+	return r.getShard(shard).readRow(keyHash)
+}
+
+// GetIndex returns the shard's result of Definition.NewIndex, or nil.
+func (r *Reader) GetIndex(shard entry.ShardName) Index { return r.getShard(shard).table.index }
+
+// FindRows yields the rows under term, in no particular order. It panics unless
+// the view's index embeds TermIndex or comes from NewJSONIndex.
+func (r *Reader) FindRows(shard entry.ShardName, term string) iter.Seq[Row] {
+	index, hasTerms := r.GetIndex(shard).(interface {
+		ListKeyHashes(term string) iter.Seq[entry.KeyHash]
+	})
+	if !hasTerms {
+		panic(fmt.Sprintf("view: FindRows needs an index that embeds TermIndex, but Definition.NewIndex gave %T", r.GetIndex(shard)))
+	}
+	return func(yield func(Row) bool) {
+		for keyHash := range index.ListKeyHashes(term) {
+			if !yield(r.GetByKeyHash(shard, keyHash)) {
+				return
+			}
+		}
+	}
+}

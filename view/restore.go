@@ -1,0 +1,212 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+)
+
+// chunkWindowSize is the number of chunks that a restore fetches and hashes ahead of the one that it loads.
+const chunkWindowSize = 8
+
+// noSnapshotError reports that a view waits for attesters.
+type noSnapshotError struct {
+	definition *Definition
+	options    *Options
+}
+
+func (e *noSnapshotError) Error() string {
+	return fmt.Sprintf("the shard has more than %d entries and no usable snapshot of view %s version %d; run %d attesters of this version, or raise the maximum replay length",
+		e.options.MaxReplayLength, e.definition.Name, e.definition.Version, e.options.MinAttestationCount)
+}
+
+// restoreBestSnapshot loads the latest snapshot that verifies, and returns its offer
+// and where the log continues. The offer is nil if the view starts at the genesis.
+func (s *shardView) restoreBestSnapshot(ctx context.Context) (*snapshotOffer, viewsource.StreamOptions, error) {
+	options := &s.view.options
+	if options.IgnoreSnapshots {
+		return nil, viewsource.StreamOptions{}, s.cache.retainChunks(nil)
+	}
+	head, err := s.source.GetHeadPosition(ctx)
+	if err == nil {
+		err = s.catalog.updateOffers(ctx, head, options.MinAttestationCount)
+	}
+	if err != nil {
+		return nil, viewsource.StreamOptions{}, err
+	}
+	attemptCount := 0
+	for index, offer := range s.catalog.offers {
+		if err := s.catalog.checkOffer(offer, options.MinAttestationCount); err != nil {
+			if index < maxOfferCount {
+				s.reportRefusal(offer, err)
+			}
+			continue
+		}
+		manifest, err := s.restoreSnapshot(ctx, offer)
+		if err == nil {
+			return offer, viewsource.StreamOptions{Checkpoint: manifest.Checkpoint, StateHash: manifest.VerifierStateHash}, s.cache.retainChunks(manifest)
+		}
+		if ctx.Err() != nil || errors.Is(err, errSnapshotRefused) {
+			return nil, viewsource.StreamOptions{}, err
+		}
+		s.reportRefusal(offer, err)
+		s.resetState()
+		if attemptCount++; attemptCount == maxOfferCount {
+			break
+		}
+	}
+	// Without a snapshot, nothing says which tombstones the cached chunks have missed.
+	if err := s.cache.retainChunks(nil); err != nil {
+		return nil, viewsource.StreamOptions{}, err
+	}
+	return nil, viewsource.StreamOptions{}, s.checkMayReplay(ctx, head)
+}
+
+// checkMayReplay fails if the view must wait for a snapshot instead of replaying up to head.
+func (s *shardView) checkMayReplay(ctx context.Context, head uint64) error {
+	options := &s.view.options
+	if head <= options.MaxReplayLength {
+		return nil
+	}
+	if options.Attest {
+		grants, err := s.source.ListOwnGrants(ctx)
+		if err != nil || slices.ContainsFunc(grants, isLeafAttester) {
+			return err
+		}
+	}
+	return &noSnapshotError{definition: &s.view.definition, options: options}
+}
+
+func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer) (*snapshot.Manifest, error) {
+	manifest, err := s.source.GetManifest(ctx, offer.ManifestHash)
+	if err != nil {
+		return nil, fmt.Errorf("fetch manifest: %w", err)
+	}
+	definition := &s.view.definition
+	if manifest.ShardID != s.id || manifest.Checkpoint != offer.Checkpoint || manifest.ViewName != definition.Name || manifest.ViewVersion != definition.Version {
+		return nil, s.refuseSnapshot(offer, fmt.Errorf("its manifest is of view %q version %d at position %d of shard ID %s",
+			manifest.ViewName, manifest.ViewVersion, manifest.Checkpoint, manifest.ShardID))
+	}
+	s.updateProgress(func(progress *Progress) {
+		progress.Phase, progress.Reason, progress.RestoredFrom, progress.ChunkCount = PhaseRestoring, "", manifest.Checkpoint, len(manifest.Chunks)
+	})
+	if err := checkPageSizes(manifest); err != nil {
+		return nil, s.refuseSnapshot(offer, err)
+	}
+	if err := s.loadChunks(ctx, offer, manifest); err != nil {
+		return nil, err
+	}
+	s.table.position, s.table.eventCount = manifest.Checkpoint, manifest.EventCount
+	s.table.commitRows()
+	return manifest, nil
+}
+
+// checkPageSizes fails if a page has more rows than its range of the log can create.
+func checkPageSizes(manifest *snapshot.Manifest) error {
+	rowCounts := map[uint32]uint64{}
+	for _, reference := range manifest.Chunks {
+		rowCounts[reference.Page] += uint64(reference.RowCount)
+		if rowCounts[reference.Page] > eventsPerPage+entry.MaxEvents || uint64(reference.Page) > manifest.EventCount/eventsPerPage {
+			return fmt.Errorf("%d events cannot put %d rows into page %d", manifest.EventCount, rowCounts[reference.Page], reference.Page)
+		}
+	}
+	return nil
+}
+
+// loadChunks fetches and checks chunks in parallel, and loads them in the manifest's order.
+func (s *shardView) loadChunks(ctx context.Context, offer *snapshotOffer, manifest *snapshot.Manifest) error {
+	download := s.source.OpenDownload(offer.ManifestHash)
+	group, ctx := errgroup.WithContext(ctx)
+	results := make(chan chan *snapshot.Chunk, chunkWindowSize)
+	group.Go(func() error {
+		defer close(results)
+		for _, reference := range manifest.Chunks {
+			result := make(chan *snapshot.Chunk, 1)
+			select {
+			case results <- result:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			group.Go(func() error {
+				chunk, err := s.fetchChunk(ctx, download, reference, manifest.Checkpoint)
+				result <- chunk
+				return err
+			})
+		}
+		return nil
+	})
+	index := 0
+	for result := range results {
+		if chunk := <-result; chunk != nil && ctx.Err() == nil {
+			s.table.loadChunk(manifest.Chunks[index].Page, chunk)
+			s.updateProgress(func(progress *Progress) { progress.LoadedChunkCount++ })
+		}
+		index++
+	}
+	err := group.Wait()
+	if loadedCount := s.getProgress().LoadedChunkCount; err == nil && loadedCount != len(manifest.Chunks) {
+		return fmt.Errorf("restore ended after %d of %d chunks: %w", loadedCount, len(manifest.Chunks), ctx.Err())
+	}
+	return err
+}
+
+// fetchChunk returns the first valid copy of a chunk: from the cache, a relay or a replica.
+func (s *shardView) fetchChunk(ctx context.Context, download viewsource.Download, reference snapshot.ChunkReference, checkpoint uint64) (*snapshot.Chunk, error) {
+	var chunk *snapshot.Chunk
+	check := func(data []byte) (err error) {
+		chunk, err = s.decodeChunk(ctx, data, reference, checkpoint)
+		return err
+	}
+	if data := s.cache.readChunk(reference.Hash); data != nil && check(data) == nil {
+		s.cache.registerChunk(reference.Hash, data)
+		s.updateProgress(func(progress *Progress) { progress.CachedChunkCount++ })
+		return chunk, nil
+	}
+	data, err := download.FetchChunk(ctx, reference.Hash, func(data []byte) error {
+		err := check(data)
+		if entry.GetCode(err).IsIntegrityFailure() {
+			s.raiseAlarm(entry.AsError(err))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetch chunk of page %d: %w", reference.Page, err)
+	}
+	s.cache.writeChunk(reference.Hash, data)
+	return chunk, nil
+}
+
+// decodeChunk checks a chunk against its reference, and each stub against the tombstone that it cites.
+func (s *shardView) decodeChunk(ctx context.Context, data []byte, reference snapshot.ChunkReference, checkpoint uint64) (*snapshot.Chunk, error) {
+	chunk, err := snapshot.DecodeChunk(data)
+	if err != nil {
+		return nil, entry.Errorf(entry.CodeInvalidSnapshot, "a copy of chunk %s: %v", reference.Hash, err)
+	}
+	if chunk.Hash != reference.Hash || len(chunk.Rows) != int(reference.RowCount) {
+		return nil, entry.Errorf(entry.CodeInvalidSnapshot, "a copy of chunk %s, of %d rows, has hash %s and %d rows", reference.Hash, reference.RowCount, chunk.Hash, len(chunk.Rows))
+	}
+	for index := range chunk.Rows {
+		row := &chunk.Rows[index]
+		if !row.IsStub() {
+			continue
+		}
+		tombstone, err := s.table.getCitedTombstone(ctx, row.ErasedBy, checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		isMatch := func(target entry.Target) bool {
+			return target.KeyHash == row.KeyHash && row.IsMatchedBy(row.ErasedBy, target.Position)
+		}
+		if !slices.ContainsFunc(tombstone.Targets, isMatch) {
+			return nil, entry.Errorf(entry.CodeInvalidStub, "row %d of a copy of chunk %s cites position %d, which does not erase it after the checkpoint at %d", index, reference.Hash, row.ErasedBy, checkpoint)
+		}
+	}
+	return chunk, nil
+}

@@ -1,0 +1,118 @@
+package view
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// The first byte of each link of a row's history hash.
+const (
+	historyEventTag     = 'E'
+	historyTombstoneTag = 'T'
+)
+
+const spareStateBytes = 256
+
+// rowBuilder defines how events and tombstones change a row. The tail and the
+// rebuild after an erasure share it, so they agree. It serves one goroutine.
+type rowBuilder struct {
+	definition *Definition
+	// onSkip, if set, is called when Reduce fails.
+	onSkip func(event *Event, err error)
+
+	event Event
+	// stateBuffers alternate, so that a failed Reduce cannot damage the row's state.
+	stateBuffers [2][]byte
+	link         []byte
+}
+
+// addEvent applies the permanent fields of the event at index in record, and also
+// its body if hasBody. The row's key and state may then alias the record, and the
+// builder until the second call after this one.
+func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index int, hasBody bool) {
+	source := &record.Entry.Events[index]
+	link := append(append(b.link[:0], historyEventTag), row.HistoryHash[:]...)
+	link = append(link, source.Commitment[:]...)
+	link = binary.AppendUvarint(binary.AppendUvarint(link, record.Position), uint64(index))
+	link = binary.AppendUvarint(binary.BigEndian.AppendUint64(link, uint64(record.Timestamp)), record.Entry.Grant)
+	b.link = codec.AppendBytes(codec.AppendBytes(link, source.Type), record.Subject)
+	row.HistoryHash, row.LastPosition = sha256.Sum256(b.link), record.Position
+	row.Expiry = b.definition.getExpiry(source.Type, record.Timestamp)
+	if !hasBody {
+		return
+	}
+
+	row.Key = source.Key
+	subtle.XORBytes(row.Salt[:], row.Salt[:], source.Salt[:])
+	b.event = Event{
+		Key: source.Key, Type: source.Type, Payload: source.Payload, Position: record.Position, Index: index,
+		Timestamp: time.UnixMicro(record.Timestamp).UTC(), Subject: record.Subject,
+	}
+	// The spare capacity lets Reduce build a new state behind the old one without allocating.
+	b.stateBuffers[0] = slices.Grow(b.stateBuffers[0][:0], 2*len(row.State)+len(source.Payload)+spareStateBytes)
+	state, err := b.callReduce(append(b.stateBuffers[0], row.State...))
+	if err != nil {
+		row.SkippedCount++
+		if b.onSkip != nil {
+			b.onSkip(&b.event, err)
+		}
+		return
+	}
+	// Reduce may return memory that it does not own, such as the payload, which
+	// must not become a buffer.
+	row.State = append(b.stateBuffers[0][:0], state...)
+	b.stateBuffers[0], b.stateBuffers[1] = b.stateBuffers[1], row.State
+}
+
+func (b *rowBuilder) callReduce(oldState []byte) (state []byte, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic in Reduce: %v", value)
+		}
+	}()
+	if state, err = b.definition.Reduce(oldState, &b.event); err == nil && len(state) > MaxStateSize {
+		err = fmt.Errorf("state has %d bytes, the maximum is %d", len(state), MaxStateSize)
+	}
+	return state, err
+}
+
+// addTombstone records the single-event targets, of the tombstone at position,
+// that match row. It returns them, and changes neither key nor state.
+func (b *rowBuilder) addTombstone(row *snapshot.Row, position uint64, targets []entry.Target) []eventAddress {
+	var matches []eventAddress
+	link := binary.AppendUvarint(append(append(b.link[:0], historyTombstoneTag), row.HistoryHash[:]...), position)
+	for _, target := range targets {
+		if target.KeyHash == row.KeyHash && target.Position != 0 && row.IsMatchedBy(position, target.Position) {
+			matches = append(matches, eventAddress{target.KeyHash, target.Position, target.Index})
+			link = binary.AppendUvarint(binary.AppendUvarint(link, target.Position), uint64(target.Index))
+		}
+	}
+	if b.link = link; matches != nil {
+		row.HistoryHash, row.LastPosition = sha256.Sum256(link), position
+	}
+	return matches
+}
+
+// clearBuffers overwrites the content that the builder still holds.
+func (b *rowBuilder) clearBuffers() {
+	b.event = Event{}
+	for _, buffer := range b.stateBuffers {
+		clear(buffer[:cap(buffer)])
+	}
+}
+
+// eventAddress identifies an event together with its key hash.
+type eventAddress struct {
+	keyHash  entry.KeyHash
+	position uint64
+	index    int
+}

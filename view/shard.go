@@ -1,0 +1,263 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// shardView runs one shard of a View.
+type shardView struct {
+	name    entry.ShardName
+	id      entry.Hash
+	view    *View
+	source  viewsource.Source
+	logger  *slog.Logger
+	table   table
+	cache   *chunkCache // nil without a CacheDirectory
+	catalog snapshotCatalog
+
+	watermark  watermark
+	pageHasher pageHasher
+
+	// mutex guards progress and trustedStream.
+	mutex    sync.Mutex
+	progress Progress
+	// trustedStream is set once the stream's verifier state is known to be genuine and current.
+	trustedStream viewsource.Stream
+
+	appliedPosition, attestedCheckpoint             atomic.Uint64
+	skippedEventCount, refusedReadCount, alarmCount atomic.Uint64
+}
+
+func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shardView {
+	s := &shardView{
+		name: name, id: source.GetShardID(), view: v, source: source, progress: Progress{Phase: PhaseStarting},
+		logger:     v.options.Logger.With("view", v.definition.Name, "shard", name),
+		pageHasher: pageHasher{turn: make(chan struct{}, 1)},
+		catalog:    snapshotCatalog{source: source, filter: SnapshotFilter{ViewName: v.definition.Name, ViewVersion: v.definition.Version}},
+	}
+	s.table = table{
+		definition: &v.definition, source: source, store: rowstore.New(), onCommit: s.publishPosition,
+		builder: rowBuilder{definition: &v.definition, onSkip: s.reportSkip},
+	}
+	return s
+}
+
+// finalError marks an error after which a shard stops for good.
+type finalError struct{ error }
+
+// runLoop follows the log until ctx ends or the shard fails, and then frees the rows.
+func (s *shardView) runLoop(ctx context.Context) {
+	failure := s.followWithRestarts(ctx)
+	if ctx.Err() != nil {
+		s.watermark.stopServing(entry.Errorf(entry.CodeClosed, "the view of shard %s is closed", s.name))
+		s.resetState()
+		s.setPhase(PhaseStopped, "")
+		return
+	}
+	s.watermark.stopServing(failure)
+	s.resetState()
+	s.setPhase(PhaseStopped, failure.Error())
+	s.view.recordFailure(fmt.Errorf("shard %s: %w", s.name, failure))
+}
+
+// followWithRestarts starts the shard again after each error that another start can avoid.
+func (s *shardView) followWithRestarts(ctx context.Context) error {
+	for delay := viewsource.MinRetryDelay; ctx.Err() == nil; {
+		s.resetState()
+		err := s.startAndFollow(ctx)
+		if final, isFinal := errors.AsType[finalError](err); isFinal {
+			return final.error
+		}
+		if ctx.Err() != nil || entry.GetCode(err) == entry.CodePermissionDenied {
+			return err
+		}
+		if invalid, isInvalid := errors.AsType[*invalidTombstoneError](err); isInvalid {
+			s.raiseAlarm(entry.Errorf(entry.CodeInvalidStub, "%v; the view starts afresh", invalid))
+		} else if !errors.Is(err, errSnapshotRefused) {
+			phase := PhaseStarting
+			if _, isWaiting := errors.AsType[*noSnapshotError](err); isWaiting {
+				phase = PhaseWaiting
+			}
+			s.resetState()
+			s.setPhase(phase, err.Error())
+			delay = viewsource.WaitToRetry(ctx, delay)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *shardView) resetState() {
+	s.watermark.setPosition(0)
+	s.table.resetRows()
+	s.appliedPosition.Store(0)
+	s.updateProgress(func(progress *Progress) {
+		*progress = Progress{Phase: progress.Phase, Reason: progress.Reason, RefusedSnapshots: progress.RefusedSnapshots}
+	})
+}
+
+// startAndFollow returns only with an error.
+func (s *shardView) startAndFollow(ctx context.Context) error {
+	offer, streamOptions, err := s.restoreBestSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	// A restore can take long, so the head to reach is taken after it.
+	startPosition, err := s.source.GetHeadPosition(ctx)
+	if err != nil {
+		return err
+	}
+	stream, err := s.source.OpenStream(ctx, streamOptions)
+	if offer != nil && entry.GetCode(err).IsIntegrityFailure() {
+		return s.refuseSnapshot(offer, err)
+	} else if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer s.setTrustedStream(nil)
+	if offer != nil {
+		startPosition = max(startPosition, offer.getLastPosition())
+	}
+	s.updateProgress(func(progress *Progress) {
+		progress.Phase, progress.Reason, progress.StartPosition = PhaseReplaying, "", startPosition
+	})
+	var snapshots *attester
+	if s.view.options.Attest {
+		if snapshots, err = startAttester(ctx, s, stream); err != nil {
+			return err
+		}
+		defer snapshots.stopAttester()
+	}
+	for {
+		if err := s.applyNextRecords(ctx, stream, snapshots); err != nil {
+			return err
+		}
+		if !s.table.isServing && s.table.position >= startPosition {
+			if err := s.startServing(ctx, stream, offer); err != nil {
+				return err
+			}
+			snapshots.allowPublishing()
+		}
+		s.table.commitRows()
+	}
+}
+
+func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stream, snapshots *attester) error {
+	records, err := stream.ReadRecords(ctx)
+	if err != nil {
+		return finalError{err}
+	}
+	for index := range records {
+		record := &records[index]
+		if err := s.table.applyRecord(ctx, record); err != nil {
+			return err
+		}
+		if record.Rejected == nil && record.Entry.Kind != entry.KindEvents {
+			s.observeRecord(record, snapshots)
+		}
+	}
+	if err := s.cache.removeErased(); err != nil {
+		s.logger.Error("erased content remains in the cache directory; its removal will be retried", "error", err)
+	}
+	return nil
+}
+
+// observeRecord passes an accepted entry, which the table has applied, to the cache and the attester.
+func (s *shardView) observeRecord(record *client.Record, snapshots *attester) {
+	switch record.Entry.Kind {
+	case entry.KindTombstone:
+		s.cache.addTombstone(record.Position, record.Entry.Tombstone)
+	case entry.KindCheckpoint:
+		snapshots.captureCheckpoint(record)
+	case entry.KindAttest:
+		snapshots.compareAttestation(record)
+	}
+}
+
+// startServing runs when the table has reached a current head. offer is the restored snapshot, or nil.
+func (s *shardView) startServing(ctx context.Context, stream viewsource.Stream, offer *snapshotOffer) error {
+	if offer != nil {
+		if err := s.checkAttestations(ctx, stream, offer); err != nil {
+			return err
+		}
+	}
+	s.table.isServing = true
+	s.setTrustedStream(stream)
+	s.logger.Info("view reached the head", "position", s.table.position, "restored_from", s.getProgress().RestoredFrom)
+	return nil
+}
+
+func (s *shardView) setTrustedStream(stream viewsource.Stream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.trustedStream = stream
+}
+
+func (s *shardView) publishPosition(servedPosition uint64) {
+	s.appliedPosition.Store(s.table.position)
+	if s.watermark.setPosition(servedPosition) && servedPosition != 0 && s.view.options.OnReadable != nil {
+		s.view.options.OnReadable(s.name, servedPosition)
+	}
+}
+
+func (s *shardView) reportSkip(event *Event, err error) {
+	// Logging at powers of two keeps a view that fails on every event from flooding the log.
+	if count := s.skippedEventCount.Add(1); bits.OnesCount64(count) == 1 {
+		s.logger.Warn("Reduce failed and the event was skipped", "position", event.Position, "index", event.Index, "type", event.Type, "skipped_event_count", count)
+	}
+	if s.view.options.OnSkip != nil {
+		s.view.options.OnSkip(s.name, event, err)
+	}
+}
+
+func (s *shardView) raiseAlarm(alarm *entry.Error) { s.reportAlarm(alarm, false) }
+
+func (s *shardView) reportAlarm(alarm *entry.Error, isLogged bool) {
+	s.alarmCount.Add(1)
+	if !isLogged {
+		s.logger.Error("alarm", "code", alarm.Code, "message", alarm.Message)
+	}
+	if s.view.options.OnAlarm != nil {
+		s.view.options.OnAlarm(s.name, alarm)
+	}
+}
+
+// CheckReadPermission fails unless key may read the shard, by the view's verified
+// log. A server in front of a View calls it for each request. While the view is
+// starting, it waits and is refused like Get.
+func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardName, key entry.PublicKey) error {
+	shard, err := v.getShard(shardName)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := v.withReadTimeout(ctx)
+	defer cancel()
+	for {
+		shard.mutex.Lock()
+		stream := shard.trustedStream
+		shard.mutex.Unlock()
+		if stream != nil {
+			stream.InspectVerifier(func(state *verifier.Verifier) {
+				if !state.HasPermission(key, entry.PermissionRead, time.Now().UnixMicro()) {
+					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s at position %d; ask for a grant", key, shardName, state.GetPosition())
+				}
+			})
+			return err
+		}
+		if err := shard.waitForPosition(ctx, 0); err != nil {
+			return err
+		}
+	}
+}

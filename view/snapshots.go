@@ -1,0 +1,154 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+)
+
+// snapshotPollInterval is how often WaitForSnapshot looks for new attestations.
+const snapshotPollInterval = 200 * time.Millisecond
+
+// Snapshot describes a snapshot that the replicas store.
+type Snapshot struct {
+	ViewName     string     `json:"view_name"`
+	ViewVersion  uint32     `json:"view_version"`
+	Checkpoint   uint64     `json:"checkpoint"`
+	ManifestHash entry.Hash `json:"manifest_hash"`
+	RowCount     uint64     `json:"row_count"`
+	ChunkCount   int        `json:"chunk_count"`
+	// Attesters are the subjects of the attestations that count: those by distinct
+	// keys under distinct live leaf grants.
+	Attesters []string `json:"attesters"`
+	// Disagreement names the first differing page if another snapshot of the same
+	// view version and checkpoint exists.
+	Disagreement string `json:"disagreement,omitempty"`
+}
+
+// SnapshotFilter selects snapshots. A zero field selects all.
+type SnapshotFilter struct {
+	ViewName      string
+	ViewVersion   uint32
+	MinCheckpoint uint64
+}
+
+func (f SnapshotFilter) isMatch(attest *entry.Attest) bool {
+	return cmp.Or(f.ViewName, attest.ViewName) == attest.ViewName &&
+		cmp.Or(f.ViewVersion, attest.ViewVersion) == attest.ViewVersion && attest.Checkpoint >= f.MinCheckpoint
+}
+
+// ListSnapshots returns the attested snapshots of a shard that its replicas still
+// store, by view name, version and descending checkpoint. It takes the attesters'
+// grants from a majority-signed checkpoint; a starting view also traces them to the genesis.
+func ListSnapshots(ctx context.Context, c *client.Client, shard entry.ShardName, filter SnapshotFilter) ([]Snapshot, error) {
+	lister := newSnapshotLister(c, shard, filter)
+	if _, err := lister.updateOffers(ctx); err != nil {
+		return nil, err
+	}
+	return lister.describeOffers(ctx)
+}
+
+// WaitForSnapshot returns the latest snapshot that filter selects, once it has at least
+// minAttestationCount attesters. If ctx ends first, the error has CodeNotReady.
+func WaitForSnapshot(ctx context.Context, c *client.Client, shard entry.ShardName, filter SnapshotFilter, minAttestationCount int) (Snapshot, error) {
+	lister, progress := newSnapshotLister(c, shard, filter), "no attestation yet"
+	for isStale := true; ; {
+		hasChanged, err := lister.updateOffers(ctx)
+		if isStale = isStale || hasChanged; err == nil && isStale {
+			var snapshots []Snapshot
+			snapshots, err = lister.describeOffers(ctx)
+			isStale = err != nil
+			for _, listed := range slices.Backward(snapshots) {
+				progress = fmt.Sprintf("checkpoint %d has %d of %d attestations", listed.Checkpoint, len(listed.Attesters), minAttestationCount)
+				if listed.Disagreement != "" {
+					progress += ", and " + listed.Disagreement
+				}
+			}
+			if index := slices.IndexFunc(snapshots, func(s Snapshot) bool { return len(s.Attesters) >= minAttestationCount }); index >= 0 {
+				return snapshots[index], nil
+			}
+		}
+		if code := entry.GetCode(err); code == entry.CodePermissionDenied || code == entry.CodeUnknownShard {
+			return Snapshot{}, err
+		} else if err != nil && ctx.Err() == nil {
+			progress = err.Error()
+		}
+		select {
+		case <-time.After(snapshotPollInterval):
+		case <-ctx.Done():
+			return Snapshot{}, entry.Errorf(entry.CodeNotReady, "shard %s has no usable snapshot (%s); check that %d attesters run and that the shard has a checkpoint", shard, progress, minAttestationCount)
+		}
+	}
+}
+
+// snapshotLister collects the offers of all view versions that its filter selects.
+type snapshotLister struct {
+	source     *viewsource.Cluster
+	filter     SnapshotFilter
+	searchedTo uint64
+	offers     offerList
+}
+
+func newSnapshotLister(c *client.Client, shard entry.ShardName, filter SnapshotFilter) *snapshotLister {
+	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint}
+}
+
+func (l *snapshotLister) updateOffers(ctx context.Context) (hasChanged bool, err error) {
+	head, err := l.source.GetHeadPosition(ctx)
+	if err != nil || head <= l.searchedTo {
+		return false, err
+	}
+	records, err := l.source.FindAttestations(ctx, l.searchedTo+1, head)
+	if err != nil {
+		return false, err
+	}
+	l.searchedTo = head
+	return l.offers.addAttestations(records, l.filter), nil
+}
+
+func (l *snapshotLister) describeOffers(ctx context.Context) ([]Snapshot, error) {
+	if len(l.offers) == 0 {
+		return nil, nil
+	}
+	state, err := l.source.Client.GetVerifier(ctx, l.source.Shard)
+	if err != nil {
+		return nil, err
+	}
+	var snapshots []Snapshot
+	missingCounts := map[SnapshotFilter]int{}
+	for _, offer := range l.offers {
+		version := SnapshotFilter{ViewName: offer.ViewName, ViewVersion: offer.ViewVersion}
+		if missingCounts[version] == maxOfferCount {
+			continue
+		}
+		manifest, err := l.source.GetManifest(ctx, offer.ManifestHash)
+		if entry.GetCode(err) == entry.CodeNotFound {
+			missingCounts[version]++
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		listed := Snapshot{
+			ViewName: offer.ViewName, ViewVersion: offer.ViewVersion, Checkpoint: offer.Checkpoint, ManifestHash: offer.ManifestHash,
+			RowCount: manifest.GetRowCount(), ChunkCount: len(manifest.Chunks), Attesters: []string{},
+		}
+		for _, position := range offer.listDistinctGrants(func(grant uint64) error { return checkAttesterGrant(state, grant) }) {
+			grant, _ := state.GetGrant(position)
+			listed.Attesters = append(listed.Attesters, grant.Subject)
+		}
+		if count := len(snapshots); count > 0 {
+			if previous := &snapshots[count-1]; previous.ViewName == listed.ViewName && previous.ViewVersion == listed.ViewVersion && previous.Checkpoint == listed.Checkpoint {
+				listed.Disagreement = describeDifference(ctx, l.source, previous.ManifestHash, listed.ManifestHash)
+				previous.Disagreement = listed.Disagreement
+			}
+		}
+		snapshots = append(snapshots, listed)
+	}
+	return snapshots, nil
+}

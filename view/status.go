@@ -1,0 +1,135 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Phase is what a view is doing in one shard.
+type Phase string
+
+// The phases, in the order of a start.
+const (
+	PhaseStarting  Phase = "starting"  // looking for the head and for snapshots
+	PhaseWaiting   Phase = "waiting"   // no snapshot is usable, and the shard is too long to replay
+	PhaseRestoring Phase = "restoring" // loading a snapshot
+	PhaseReplaying Phase = "replaying" // applying entries up to a current head, or up to a tombstone that a stub cites
+	PhaseServing   Phase = "serving"
+	PhaseStopped   Phase = "stopped"
+)
+
+// maxReportedRefusals bounds Progress.RefusedSnapshots.
+const maxReportedRefusals = 16
+
+// Progress is the state of a view's start in one shard.
+type Progress struct {
+	Phase Phase `json:"phase"`
+	// Reason explains PhaseWaiting and PhaseStopped, and a delay in PhaseStarting.
+	Reason string `json:"reason,omitempty"`
+	// AppliedPosition is the last entry applied, and StartPosition the one that the view must reach to serve.
+	AppliedPosition uint64 `json:"applied_position"`
+	StartPosition   uint64 `json:"start_position"`
+	// RestoredFrom is the checkpoint of the snapshot in use, or 0.
+	RestoredFrom uint64 `json:"restored_from"`
+	// ChunkCount is the snapshot's size. CachedChunkCount of the LoadedChunkCount chunks came from the CacheDirectory.
+	ChunkCount       int `json:"chunk_count"`
+	LoadedChunkCount int `json:"loaded_chunk_count"`
+	CachedChunkCount int `json:"cached_chunk_count"`
+	// RefusedSnapshots lists the latest snapshots that the view did not start from.
+	RefusedSnapshots []RefusedSnapshot `json:"refused_snapshots,omitempty"`
+}
+
+// RefusedSnapshot is a snapshot and the reason for which a view did not start from it.
+type RefusedSnapshot struct {
+	Checkpoint   uint64     `json:"checkpoint"`
+	ManifestHash entry.Hash `json:"manifest_hash"`
+	Reason       string     `json:"reason"`
+}
+
+// Describe returns the phase and its progress as a phrase.
+func (p Progress) Describe() string {
+	switch {
+	case p.Phase == PhaseRestoring:
+		return fmt.Sprintf("restoring the snapshot at position %d (%d of %d chunks)", p.RestoredFrom, p.LoadedChunkCount, p.ChunkCount)
+	case p.Phase == PhaseReplaying && p.AppliedPosition < p.StartPosition:
+		return fmt.Sprintf("replaying (position %d of %d)", p.AppliedPosition, p.StartPosition)
+	case p.Phase == PhaseReplaying:
+		return fmt.Sprintf("replaying (position %d) up to the tombstone of an erased event", p.AppliedPosition)
+	case p.Reason != "":
+		return fmt.Sprintf("%s (%s)", p.Phase, p.Reason)
+	}
+	return string(p.Phase)
+}
+
+// ShardStatus is the state of a view in one shard. The counts start with the process.
+type ShardStatus struct {
+	Shard entry.ShardName `json:"shard"`
+	// Position is the position that reads reflect, or 0 unless the Phase is PhaseServing.
+	Position uint64 `json:"position"`
+	Progress
+	// StoredRowCount includes rows whose events are all erased. MemoryBytes excludes the Index.
+	StoredRowCount int `json:"stored_row_count"`
+	MemoryBytes    int `json:"memory_bytes"`
+	// AttestedCheckpoint is the latest checkpoint that this view attested, or 0.
+	AttestedCheckpoint uint64 `json:"attested_checkpoint"`
+
+	SkippedEventCount uint64 `json:"skipped_event_count"`
+	RefusedReadCount  uint64 `json:"refused_read_count"`
+	AlarmCount        uint64 `json:"alarm_count"`
+}
+
+// GetStatus returns the status of each shard, in ascending order of name.
+func (v *View) GetStatus() []ShardStatus {
+	statuses := make([]ShardStatus, len(v.shardNames))
+	for index, name := range v.shardNames {
+		shard := v.shards[name]
+		usage := shard.table.store.GetUsage()
+		statuses[index] = ShardStatus{
+			Shard: name, Position: shard.watermark.getPosition(), Progress: shard.getProgress(),
+			StoredRowCount: usage.RowCount, MemoryBytes: usage.MemoryBytes, AttestedCheckpoint: shard.attestedCheckpoint.Load(),
+			SkippedEventCount: shard.skippedEventCount.Load(), RefusedReadCount: shard.refusedReadCount.Load(), AlarmCount: shard.alarmCount.Load(),
+		}
+	}
+	return statuses
+}
+
+func (s *shardView) getProgress() Progress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	progress := s.progress
+	progress.AppliedPosition, progress.RefusedSnapshots = s.appliedPosition.Load(), slices.Clone(progress.RefusedSnapshots)
+	if progress.Phase == PhaseReplaying && s.watermark.getPosition() != 0 {
+		progress.Phase = PhaseServing
+	}
+	return progress
+}
+
+func (s *shardView) updateProgress(update func(*Progress)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.progress)
+}
+
+// setPhase logs a change of the phase or its reason.
+func (s *shardView) setPhase(phase Phase, reason string) {
+	s.updateProgress(func(progress *Progress) {
+		if reason != "" && (progress.Phase != phase || progress.Reason != reason) {
+			s.logger.Warn("view is "+string(phase), "reason", reason)
+		}
+		progress.Phase, progress.Reason = phase, reason
+	})
+}
+
+func (s *shardView) reportRefusal(offer *snapshotOffer, reason error) {
+	refusal := RefusedSnapshot{Checkpoint: offer.Checkpoint, ManifestHash: offer.ManifestHash, Reason: reason.Error()}
+	s.updateProgress(func(progress *Progress) {
+		if slices.Contains(progress.RefusedSnapshots, refusal) {
+			return
+		}
+		s.logger.Warn("snapshot refused", "checkpoint", refusal.Checkpoint, "manifest_hash", refusal.ManifestHash, "reason", refusal.Reason)
+		progress.RefusedSnapshots = append(progress.RefusedSnapshots, refusal)
+		progress.RefusedSnapshots = progress.RefusedSnapshots[max(0, len(progress.RefusedSnapshots)-maxReportedRefusals):]
+	})
+}

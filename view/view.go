@@ -1,0 +1,184 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+)
+
+// Defaults of Options.
+const (
+	DefaultReadTimeout         = 10 * time.Second
+	DefaultMinAttestationCount = 2
+	DefaultMaxReplayLength     = 2 << 20
+)
+
+// Options configures a View. The zero value is valid.
+type Options struct {
+	// CacheDirectory, if set, keeps the chunks of the restored snapshot for the next
+	// start and for relaying. It holds event content. One View uses it at a time.
+	CacheDirectory string
+	// Listener, if set, makes the view a relay of recent entries and snapshot chunks,
+	// over TLS and for keys with the read permission. The View closes it.
+	Listener net.Listener
+	// NewHandler, if set, returns a handler for other HTTP requests on Listener.
+	NewHandler func(*View) http.Handler
+
+	// Attest makes the view upload and attest a snapshot at each checkpoint, in
+	// every shard where the client's key holds a leaf grant with the attest permission.
+	Attest bool
+	// MinAttestationCount is the number of matching attestations, by distinct keys,
+	// that a snapshot needs. 0 selects DefaultMinAttestationCount.
+	MinAttestationCount int
+	// MaxReplayLength is the longest shard, in entries, that the view replays when no
+	// snapshot is usable. For a longer one it waits for attesters, unless it is one.
+	// 0 selects DefaultMaxReplayLength.
+	MaxReplayLength uint64
+	// IgnoreSnapshots replays every shard from its genesis, so that the state depends
+	// on no attester. It is off because the start time then grows with the history;
+	// turn it on to audit attesters. See journal/snapshot-verification.md.
+	IgnoreSnapshots bool
+
+	// ReadTimeout bounds the wait of a read whose context has no deadline. 0 selects DefaultReadTimeout.
+	ReadTimeout time.Duration
+
+	// OnReadable is called as soon as reads reflect a shard up to position. It
+	// delays that shard's next entries, and so do the other callbacks.
+	OnReadable func(shard entry.ShardName, position uint64)
+	// OnSkip is called when Reduce fails for a new event. It must not keep event.
+	// The view's own log omits err, which may quote a payload.
+	OnSkip func(shard entry.ShardName, event *Event, err error)
+	// OnAlarm is called, perhaps concurrently, for evidence that a replica, relay or
+	// attester misbehaves. Every alarm is also logged.
+	OnAlarm func(shard entry.ShardName, alarm *entry.Error)
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// View holds the rows of one Definition for one or more shards. It is safe for concurrent use.
+type View struct {
+	definition Definition
+	options    Options
+	shards     map[entry.ShardName]*shardView
+	shardNames []entry.ShardName
+
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+	// failed is closed when failure is set, by the first shard that stops for good.
+	failed   chan struct{}
+	failOnce sync.Once
+	failure  error
+	// unlockCache is set if there is a CacheDirectory.
+	unlockCache func() error
+}
+
+// OpenSources is the part of [Open] that package viewtest shares. Applications cannot call it.
+func OpenSources(definition Definition, sources map[entry.ShardName]viewsource.Source, options Options) (*View, error) {
+	v, err := newView(definition, sources, options)
+	if err != nil {
+		return nil, err
+	}
+	v.startShards()
+	return v, nil
+}
+
+func newView(definition Definition, sources map[entry.ShardName]viewsource.Source, options Options) (*View, error) {
+	if err := definition.validateFields(); err != nil {
+		return nil, err
+	}
+	if len(sources) == 0 {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "view %q has no shard; name at least one", definition.Name)
+	}
+	if options.MinAttestationCount < 0 || options.ReadTimeout < 0 {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "MinAttestationCount is %d and ReadTimeout is %s; neither may be negative", options.MinAttestationCount, options.ReadTimeout)
+	}
+	options.MinAttestationCount = cmp.Or(options.MinAttestationCount, DefaultMinAttestationCount)
+	options.MaxReplayLength = cmp.Or(options.MaxReplayLength, DefaultMaxReplayLength)
+	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	definition.Expiry = maps.Clone(definition.Expiry)
+
+	v := &View{
+		definition: definition, options: options, failed: make(chan struct{}),
+		shards: map[entry.ShardName]*shardView{}, shardNames: slices.Sorted(maps.Keys(sources)),
+	}
+	for name, source := range sources {
+		v.shards[name] = newShardView(v, name, source)
+	}
+	if options.CacheDirectory != "" {
+		if err := v.openCaches(); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
+}
+
+// startShards returns the context that Close cancels.
+func (v *View) startShards() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	v.cancel = cancel
+	for _, shard := range v.shards {
+		v.group.Go(func() { shard.runLoop(ctx) })
+	}
+	return ctx
+}
+
+func (v *View) recordFailure(err error) {
+	v.failOnce.Do(func() {
+		v.failure = err
+		close(v.failed)
+	})
+}
+
+// ListShards returns the view's shards in ascending order.
+func (v *View) ListShards() []entry.ShardName { return slices.Clone(v.shardNames) }
+
+// WaitUntilReady returns nil once every shard has reached the head that was
+// current at its start. It fails if ctx ends first, or a shard has stopped.
+func (v *View) WaitUntilReady(ctx context.Context) error {
+	for _, name := range v.shardNames {
+		if err := v.shards[name].waitForPosition(ctx, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitForFailure returns the reason for which the first shard stopped, such as a
+// fork or a revoked read permission, or nil when ctx ends first. A stopped shard
+// refuses reads; the others carry on. Unreachable nodes are no failure.
+func (v *View) WaitForFailure(ctx context.Context) error {
+	select {
+	case <-v.failed:
+		return v.failure
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// Close stops the view and frees its rows. Reads then fail with CodeClosed.
+func (v *View) Close() error {
+	v.cancel()
+	v.group.Wait()
+	if v.unlockCache != nil {
+		return v.unlockCache()
+	}
+	return nil
+}
+
+func (v *View) getShard(name entry.ShardName) (*shardView, error) {
+	shard := v.shards[name]
+	if shard == nil {
+		return nil, entry.Errorf(entry.CodeUnknownShard, "view %q does not hold shard %q; it holds %v", v.definition.Name, name, v.shardNames)
+	}
+	return shard, nil
+}
