@@ -22,9 +22,11 @@ var shardMetrics = []struct {
 // NewCollector returns the view's Prometheus metrics: chainlog_view_*, with the labels view and shard.
 func (v *View) NewCollector() prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		statuses := v.GetStatus()
+		statuses, labels := v.GetStatus(), prometheus.Labels{"view": v.definition.Name}
+		relayed := prometheus.NewDesc("chainlog_view_relayed_bytes_total", "Entries and chunks sent to other consumers.", nil, labels)
+		metrics <- prometheus.MustNewConstMetric(relayed, prometheus.CounterValue, float64(v.GetRelayedBytes()))
 		for _, metric := range shardMetrics {
-			description := prometheus.NewDesc("chainlog_view_"+metric.name, metric.help, []string{"shard"}, prometheus.Labels{"view": v.definition.Name})
+			description := prometheus.NewDesc("chainlog_view_"+metric.name, metric.help, []string{"shard"}, labels)
 			for _, status := range statuses {
 				metrics <- prometheus.MustNewConstMetric(description, metric.valueType, float64(metric.getValue(&status)), string(status.Shard))
 			}

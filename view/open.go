@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -27,18 +28,26 @@ func Open(ctx context.Context, c *client.Client, definition Definition, shards [
 		return nil, err
 	}
 	runContext := v.startShards()
-	if options.Listener != nil {
-		server := &transport.Server{GetCertificate: c.GetCertificate, Logger: v.options.Logger}
+	if v.relay != nil {
+		var handler http.Handler
 		if options.NewHandler != nil {
-			server.Handler = options.NewHandler(v)
+			handler = options.NewHandler(v)
 		}
 		v.group.Go(func() {
-			if err := server.Serve(runContext, options.Listener); err != nil {
+			if err := v.relay.Serve(runContext, handler); err != nil {
 				v.recordFailure(fmt.Errorf("serve on %s: %w", options.Listener.Addr(), err))
 			}
 		})
 	}
 	return v, nil
+}
+
+// GetRelayedBytes returns the bytes of entries and chunks that the view has sent to other consumers.
+func (v *View) GetRelayedBytes() uint64 {
+	if v.relay == nil {
+		return 0
+	}
+	return v.relay.GetStatistics().SentBytes
 }
 
 func newClusterView(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) (*View, error) {
@@ -48,16 +57,20 @@ func newClusterView(ctx context.Context, c *client.Client, definition Definition
 		if err != nil {
 			return nil, err
 		}
-		sources[name] = &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID}
+		sources[name] = &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID, Relays: options.Relays}
 	}
 	v, err := newView(definition, sources, options)
 	if err != nil {
 		return nil, err
 	}
+	if options.Listener != nil {
+		v.relay = relay.New(c, options.Listener, relay.Options{EgressBytesPerSecond: options.EgressBytesPerSecond})
+	}
 	headDirectory := filepath.Join(options.CacheDirectory, definition.Name+".heads")
 	for name, shard := range v.shards {
 		cluster := sources[name].(*viewsource.Cluster)
 		cluster.Logger, cluster.OnAlarm = shard.logger, shard.reportAlarm
+		cluster.Relayed = v.relay.AddShard(name, shard.cache.readVerifiedChunk)
 		if options.CacheDirectory != "" {
 			cluster.HeadFile = filepath.Join(headDirectory, shard.id.String())
 			if err := fileutil.CreateDirectory(headDirectory); err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -27,11 +28,16 @@ type Options struct {
 	// CacheDirectory, if set, keeps the chunks of the restored snapshot for the next
 	// start and for relaying. It holds event content. One View uses it at a time.
 	CacheDirectory string
-	// Listener, if set, makes the view a relay of recent entries and snapshot chunks,
+	// Listener, a TCP listener if set, makes the view a relay of recent entries and snapshot chunks,
 	// over TLS and for keys with the read permission. The View closes it.
 	Listener net.Listener
 	// NewHandler, if set, returns a handler for other HTTP requests on Listener.
 	NewHandler func(*View) http.Handler
+	// EgressBytesPerSecond is the rate above which the view redirects new subscribers
+	// to the relays that it feeds. 0 selects 64 MiB/s.
+	EgressBytesPerSecond int64
+	// Relays are addresses of relays to read entries from before the replicas.
+	Relays []string
 
 	// Attest makes the view upload and attest a snapshot at each checkpoint, in
 	// every shard where the client's key holds a leaf grant with the attest permission.
@@ -70,6 +76,9 @@ type View struct {
 	options    Options
 	shards     map[entry.ShardName]*shardView
 	shardNames []entry.ShardName
+
+	// relay is set if there is a Listener.
+	relay *relay.Relay
 
 	cancel context.CancelFunc
 	group  sync.WaitGroup

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
 )
 
 // maxCachedTargets bounds the tombstones that a Cluster keeps, to about 16 MB.
@@ -17,8 +18,11 @@ type Cluster struct {
 	Client  *client.Client
 	Shard   entry.ShardName
 	ShardID entry.Hash
-	// HeadFile is ConsumerOptions.HeadFile.
+	// HeadFile and Relays are those of client.ConsumerOptions.
 	HeadFile string
+	Relays   []string
+	// Relayed, if not nil, passes the pages and chunks on to other consumers.
+	Relayed *relay.Shard
 	// OnAlarm receives evidence of misbehavior. isLogged tells whether the Client has logged it.
 	OnAlarm func(alarm *entry.Error, isLogged bool)
 	Logger  *slog.Logger
@@ -118,7 +122,10 @@ func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tom
 
 // OpenStream implements Source.
 func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream, error) {
-	consumerOptions := client.ConsumerOptions{HeadFile: c.HeadFile, OnAlarm: func(alarm client.Alarm) { c.OnAlarm(alarm.Err, true) }}
+	consumerOptions := client.ConsumerOptions{
+		HeadFile: c.HeadFile, Relays: c.Relays, RelayOffer: c.Relayed.GetOffer(),
+		OnAlarm: func(alarm client.Alarm) { c.OnAlarm(alarm.Err, true) },
+	}
 	if options.Checkpoint != 0 {
 		checkpoint, err := c.Client.GetCheckpoint(ctx, c.Shard, options.Checkpoint)
 		if err != nil {
@@ -150,5 +157,5 @@ func (s *clusterStream) ReadRecords(ctx context.Context) ([]client.Record, error
 		return nil, err
 	}
 	s.cluster.raiseHeadPosition(batch.Head.Size)
-	return batch.Records, nil
+	return batch.Records, s.cluster.Relayed.PublishBatch(s.Consumer, batch)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
@@ -53,33 +54,7 @@ func (c *Cluster) GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.M
 
 // OpenDownload implements Source.
 func (c *Cluster) OpenDownload(manifestHash entry.Hash) Download {
-	return replicaDownload{cluster: c, manifestHash: manifestHash}
-}
-
-type replicaDownload struct {
-	cluster      *Cluster
-	manifestHash entry.Hash
-}
-
-func (d replicaDownload) FetchChunk(ctx context.Context, hash entry.Hash, check func([]byte) error) ([]byte, error) {
-	var mutex sync.Mutex
-	var accepted []byte
-	request := &api.GetChunkRequest{Shard: string(d.cluster.Shard), ManifestHash: d.manifestHash[:], ChunkHash: hash[:]}
-	return client.CallReplicas(ctx, d.cluster.Client, d.cluster.Shard, func(ctx context.Context, endpoint client.Endpoint) ([]byte, error) {
-		response, err := newSnapshotService(endpoint).GetChunk(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if accepted == nil {
-			if err := check(response.Msg.GetChunk()); err != nil {
-				return nil, err
-			}
-			accepted = response.Msg.GetChunk()
-		}
-		return accepted, nil
-	})
+	return relay.NewDownload(c.Client, c.Shard, manifestHash, c.Relayed)
 }
 
 // PublishSnapshot implements Source. It returns once every upload has ended, so

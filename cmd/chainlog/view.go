@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// viewProgressInterval is how often a starting view logs its progress.
+const viewProgressInterval = 2 * time.Second
+
+func init() { registerCommand(groupViews, newViewCommand) }
+
+type viewFlags struct {
+	listenAddress, metricsAddress string
+	options                       view.Options
+}
+
+func newViewCommand(app *application) *cobra.Command {
+	flags := viewFlags{options: view.Options{Attest: true}}
+	command := &cobra.Command{
+		Use:   "view SHARD... --listen ADDRESS",
+		Short: "Serve the custody view",
+		Long: `Serves the custody view to keys with the read permission, and relays entries and
+snapshot chunks to other views. It starts from the latest attested snapshot, prints
+"ready" once it has caught up, and runs until interrupted.
+
+If its key holds a leaf grant with the attest permission, it also attests snapshots.`,
+		Example: "  chainlog view 'nl/*' --listen :7500 --cache-directory /var/cache/chainlog",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return app.runView(command.Context(), arguments, &flags)
+		},
+	}
+	set := command.Flags()
+	set.StringVar(&flags.listenAddress, "listen", "", "`ADDRESS` (host:port) of the view's API and relay")
+	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics and /readyz over plain HTTP")
+	set.StringVar(&flags.options.CacheDirectory, "cache-directory", "", "`DIRECTORY` that keeps snapshot chunks and the latest heads between runs")
+	set.StringSliceVar(&flags.options.Relays, "relay", nil, "`ADDRESS` of a relay to read from before the replicas; repeatable")
+	set.Int64Var(&flags.options.EgressBytesPerSecond, "egress-bytes-per-second", relay.DefaultEgressBytesPerSecond, "`RATE` above which subscribers are redirected to other relays")
+	set.IntVar(&flags.options.MinAttestationCount, "min-attestations", view.DefaultMinAttestationCount, "`COUNT` of matching attestations that a snapshot needs")
+	set.Uint64Var(&flags.options.MaxReplayLength, "max-replay-length", view.DefaultMaxReplayLength, "wait for a snapshot rather than replay more than `COUNT` entries")
+	set.BoolVar(&flags.options.IgnoreSnapshots, "ignore-snapshots", false, "replay from the genesis, trusting no attester")
+	_ = command.MarkFlagRequired("listen") // The flag exists.
+	return command
+}
+
+func (app *application) runView(ctx context.Context, patterns []string, flags *viewFlags) error {
+	options := flags.options
+	if options.MinAttestationCount < 1 || options.MaxReplayLength < 1 || options.EgressBytesPerSecond < 1 {
+		return newUsageError("--min-attestations, --max-replay-length and --egress-bytes-per-second must be at least 1")
+	}
+	options.Logger = app.newLogger()
+	shards, err := app.waitForShards(ctx, patterns, options.Logger)
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	if options.Listener, err = net.Listen("tcp", flags.listenAddress); err != nil {
+		return newUsageError("--listen: %v", err)
+	}
+	options.NewHandler = func(v *view.View) http.Handler { return viewservice.NewHandler(app.logClient, v) }
+	v, err := view.Open(ctx, app.logClient, custody.NewDefinition(), shards, options)
+	if err != nil {
+		return err
+	}
+	options.Logger.Info("view is listening", "address", options.Listener.Addr().String())
+	return errors.Join(app.superviseView(ctx, v, flags.metricsAddress, options.Logger), v.Close())
+}
+
+// waitForShards resolves patterns, and waits while the cluster is unreachable. It returns no error if ctx ends.
+func (app *application) waitForShards(ctx context.Context, patterns []string, logger *slog.Logger) ([]entry.ShardName, error) {
+	var shards []entry.ShardName
+	for len(patterns) > 0 && ctx.Err() == nil {
+		resolved, err := app.resolveShards(ctx, patterns[0])
+		switch code := entry.GetCode(err); {
+		case err == nil:
+			shards, patterns = append(shards, resolved...), patterns[1:]
+		case ctx.Err() != nil:
+		case code == entry.CodeUnavailable || code == entry.CodeTimeout || code == entry.CodeNotReady:
+			logger.Warn("waiting for the cluster", "error", err)
+		default:
+			return nil, err
+		}
+	}
+	return shards, nil
+}
+
+// superviseView reports the view's start, and returns when ctx ends or the view fails.
+func (app *application) superviseView(ctx context.Context, v *view.View, metricsAddress string, logger *slog.Logger) error {
+	if metricsAddress != "" {
+		server, err := serveViewMetrics(v, metricsAddress)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	for ctx.Err() == nil {
+		waitContext, cancel := context.WithTimeout(ctx, viewProgressInterval)
+		err := v.WaitUntilReady(waitContext)
+		cancel()
+		if err == nil {
+			if err := app.printReady(); err != nil {
+				return err
+			}
+			break
+		}
+		statuses := v.GetStatus()
+		if slices.ContainsFunc(statuses, func(status view.ShardStatus) bool { return status.Phase == view.PhaseStopped }) {
+			break
+		}
+		for _, status := range statuses {
+			if status.Phase != view.PhaseServing {
+				logger.Info("view is "+status.Describe(), "shard", status.Shard)
+			}
+		}
+	}
+	return v.WaitForFailure(ctx)
+}
+
+func serveViewMetrics(v *view.View, address string) (io.Closer, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, newUsageError("--metrics-listen: %v", err)
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(v.NewCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		for _, status := range v.GetStatus() {
+			if status.Phase != view.PhaseServing {
+				http.Error(writer, string(status.Shard)+" is "+status.Describe(), http.StatusServiceUnavailable)
+				return
+			}
+		}
+	})
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: defaultTimeout}
+	go func() { _ = server.Serve(listener) }() // Serve retries temporary errors, and ends with Close.
+	return server, nil
+}

@@ -1,0 +1,143 @@
+// Package viewservice serves the custody view over the API of view.proto, and calls it.
+package viewservice
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// Limits of ListHoldings.
+const (
+	DefaultHoldingsLimit = 10_000
+	MaxHoldingsLimit     = 100_000
+	maxHoldingsBytes     = 8 << 20
+)
+
+// handler implements apiconnect.ViewServiceHandler.
+type handler struct {
+	client *client.Client
+	view   *view.View
+}
+
+// NewHandler returns the API of v, a view of custody.NewDefinition that was opened with logClient.
+func NewHandler(logClient *client.Client, v *view.View) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewViewServiceHandler(handler{logClient, v}, transport.HandlerOptions))
+	return mux
+}
+
+// serveQuery authorizes the caller and calls read with a context that ends after the query's wait.
+func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQuery, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
+	shard, err := entry.ParseShardName(query.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	peer := transport.GetPeer(ctx)
+	if peer.PublicKey == (entry.PublicKey{}) {
+		return nil, entry.Errorf(entry.CodeUnauthenticated, "reading shard %s needs a client certificate of an Ed25519 key with the read permission", shard)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(query.GetWaitMs())*time.Millisecond, view.DefaultReadTimeout))
+	defer cancel()
+	// The first check follows the wait, so that a caller can wait for its own grant.
+	// The second follows the read, so that no answer reflects an entry after a revocation.
+	if _, err := h.view.Get(waitContext, shard, nil, query.GetMinPosition()); err != nil {
+		return nil, err
+	}
+	if err := h.authorizePeer(ctx, shard, peer); err != nil {
+		return nil, err
+	}
+	response, err := read(waitContext, shard)
+	if err == nil {
+		err = h.view.CheckReadPermission(ctx, shard, peer.PublicKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (h handler) authorizePeer(ctx context.Context, shard entry.ShardName, peer transport.Peer) error {
+	registry, err := h.client.GetCachedRegistry(ctx, shard.GetCountry())
+	if err != nil {
+		return err
+	}
+	if !registry.AllowsAddress(peer.Address) {
+		return entry.Errorf(entry.CodeNetworkNotAllowed, "country %s serves no records to address %s", shard.GetCountry(), peer.Address)
+	}
+	return h.view.CheckReadPermission(ctx, shard, peer.PublicKey)
+}
+
+func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error) {
+	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.GetShipmentResponse, error) {
+		shipment, position, err := custody.GetShipment(ctx, h.view, shard, request.Msg.Key, request.Msg.Query.MinPosition)
+		response := &api.GetShipmentResponse{Position: position}
+		if shipment != nil {
+			response.Shipment = &api.Shipment{
+				Holder: toText(shipment.Holder), CustomsHold: shipment.IsOnCustomsHold, Container: toText(shipment.Container),
+				EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: toText(shipment.LastType), LastPayload: shipment.LastPayload,
+			}
+		}
+		return response, err
+	})
+}
+
+// toText replaces the bytes that a protobuf string cannot hold.
+func toText(value string) string { return strings.ToValidUTF8(value, "\uFFFD") }
+
+func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
+	limit := int(cmp.Or(request.Msg.Limit, DefaultHoldingsLimit))
+	if limit > MaxHoldingsLimit {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "limit is %d, the maximum is %d", limit, MaxHoldingsLimit)
+	}
+	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.ListHoldingsResponse, error) {
+		holdings, err := custody.ListHoldings(ctx, h.view, shard, request.Msg.Party, request.Msg.Query.MinPosition, limit)
+		response := &api.ListHoldingsResponse{Position: holdings.Position, Truncated: holdings.IsTruncated}
+		byteCount := 0
+		for _, key := range holdings.Keys {
+			key = toText(key)
+			if byteCount += len(key); byteCount > maxHoldingsBytes {
+				response.Truncated = true
+				break
+			}
+			response.Keys = append(response.Keys, key)
+		}
+		return response, err
+	})
+}
+
+func (h handler) GetDigest(ctx context.Context, request *connect.Request[api.GetDigestRequest]) (*connect.Response[api.GetDigestResponse], error) {
+	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.GetDigestResponse, error) {
+		digest, err := h.view.ComputeDigest(ctx, shard, request.Msg.Query.MinPosition)
+		response := &api.GetDigestResponse{Position: digest.Position, StateDigest: digest.StateDigest[:], RowCount: uint64(digest.RowCount)}
+		for _, status := range h.view.GetStatus() {
+			if status.Shard == shard {
+				response.RestoredFrom = status.RestoredFrom
+			}
+		}
+		return response, err
+	})
+}
+
+func (h handler) GetViewStatus(context.Context, *connect.Request[api.GetViewStatusRequest]) (*connect.Response[api.GetViewStatusResponse], error) {
+	response := &api.GetViewStatusResponse{}
+	for _, status := range h.view.GetStatus() {
+		response.Shards = append(response.Shards, &api.ViewShardStatus{
+			Shard: string(status.Shard), Phase: string(status.Phase), Description: toText(status.Describe()), Position: status.Position,
+			RestoredFrom: status.RestoredFrom, AttestedCheckpoint: status.AttestedCheckpoint, AlarmCount: status.AlarmCount,
+		})
+	}
+	return connect.NewResponse(response), nil
+}
