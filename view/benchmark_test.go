@@ -31,10 +31,9 @@ var (
 	partyCount   = flag.Int("parties", 1000, "holders of BenchmarkCustodyRows; 0 leaves the index empty")
 )
 
-const (
-	benchmarkShard entry.ShardName = "nl/rtm"
-	batchSize                      = 256
-)
+const benchmarkShard entry.ShardName = "nl/rtm"
+
+const batchSize = 256
 
 // syntheticLog feeds a view unsigned records, and times only what the view does with them.
 type syntheticLog struct {
@@ -101,11 +100,13 @@ func (l *syntheticLog) appendEvents(count int, getKeyNumber func(index int) int)
 	for first := 0; first < count; first += batchSize {
 		length := min(batchSize, count-first)
 		for index := range length {
-			key, payload := getKey(getKeyNumber(first+index)), append(l.payloads[index][:0], '{')
+			key, payload := getKey(getKeyNumber(first+index)), l.payloads[index][:0]
+			payload = append(payload, '{')
 			if *partyCount > 0 {
 				payload = fmt.Appendf(payload, `"holder":"party-%d",`, rand.IntN(*partyCount))
 			}
-			l.payloads[index] = append(payload, filler[:*payloadBytes/2+rand.IntN(*payloadBytes+1)]...)
+			payload = append(payload, filler[:*payloadBytes/2+rand.IntN(*payloadBytes+1)]...)
+			l.payloads[index] = payload
 			l.events[index] = entry.Event{Type: "scanned", Key: key, Payload: l.payloads[index], KeyHash: entry.HashKey(l.Log.ID, key)}
 			l.entries[index] = entry.Entry{Kind: entry.KindEvents, Events: l.events[index : index+1]}
 			l.records[index] = client.Record{Entry: &l.entries[index], Subject: "scanner"}

@@ -32,9 +32,9 @@ func TestErasedEventDoesNotReturnFromReplicaThatMissesTombstones(t *testing.T) {
 	f.admin.AppendEvent("plain", "k", "e3")
 	v := f.openView(&faultySource{Source: f.Shard, falseHistories: [][]client.Record{f.listHistory("k")}}, Options{})
 	f.admin.EraseEvent("k", first, 0)
-	v.requireState("k", "e2;e3;")
+	v.requireState("e2;e3;")
 	f.admin.EraseEvent("k", second, 0)
-	v.requireState("k", "e3;")
+	v.requireState("e3;")
 }
 
 func TestFalseKeyHistoryIsReplaced(t *testing.T) {
@@ -54,7 +54,7 @@ func TestFalseKeyHistoryIsReplaced(t *testing.T) {
 	}
 	for index, history := range falseHistories {
 		source := &countingSource{Source: f.Shard}
-		f.openView(&faultySource{Source: source, falseHistories: [][]client.Record{history}}, Options{}).requireState("k", "e2;e3;")
+		f.openView(&faultySource{Source: source, falseHistories: [][]client.Record{history}}, Options{}).requireState("e2;e3;")
 		if source.historyCount.Load() != 1 {
 			t.Errorf("false history %d was accepted", index)
 		}
@@ -82,7 +82,7 @@ func TestErasedEventStillPostponesExpiryAndReplayFetchesNoHistory(t *testing.T) 
 		f.Log.AdvanceClock(20 * day)
 	}
 	f.admin.EraseEvent("k", positions[1], 0)
-	live.requireState("k", "day0;day40;")
+	live.requireState("day0;day40;")
 	f.Compact()
 	source := &countingSource{Source: f.Shard}
 	replayed := f.openView(source, Options{})
@@ -90,10 +90,10 @@ func TestErasedEventStillPostponesExpiryAndReplayFetchesNoHistory(t *testing.T) 
 		t.Errorf("replay has row %+v after %d history reads, expected the live row and no read", replayed.getAtHead("k"), source.historyCount.Load())
 	}
 	f.Log.AdvanceClock(11 * day)
-	live.requireState("k", "day0;day40;")
+	live.requireState("day0;day40;")
 	f.Log.AppendCheckpoint()
-	live.requireState("k", "")
-	replayed.requireState("k", "")
+	live.requireState("")
+	replayed.requireState("")
 }
 
 func TestTombstoneWithAnotherKeysHashChangesNothing(t *testing.T) {
@@ -117,9 +117,10 @@ func TestViewServesNothingBetweenStubAndItsTombstone(t *testing.T) {
 	f := newFixture(t)
 	release, tombstone := make(chan struct{}), uint64(4)
 	v := f.openView(&faultySource{Source: f.Shard, filterRecords: func(record *client.Record) {
-		if record.Position == 2 {
+		switch record.Position {
+		case 2:
 			*record = withStub([]client.Record{*record}, 0, tombstone)[0]
-		} else if record.Position == tombstone {
+		case tombstone:
 			<-release
 		}
 	}}, Options{})
@@ -134,7 +135,7 @@ func TestViewServesNothingBetweenStubAndItsTombstone(t *testing.T) {
 		t.Errorf("Get = %+v, %v; expected a refusal with CodeNotReady", row, err)
 	}
 	close(release)
-	v.requireState("k", "e2;")
+	v.requireState("e2;")
 }
 
 func TestStubThatCitesRejectedTombstoneRestartsView(t *testing.T) {
@@ -149,7 +150,7 @@ func TestStubThatCitesRejectedTombstoneRestartsView(t *testing.T) {
 			*record = withStub([]client.Record{*record}, 0, rejected.Position)[0]
 		}
 	}}, Options{})
-	v.requireState("k", "kept;")
+	v.requireState("kept;")
 	if alarms := v.listAlarms(); len(alarms) != 1 || alarms[0].Code != entry.CodeInvalidStub {
 		t.Errorf("alarms = %v, expected one with CodeInvalidStub", alarms)
 	}

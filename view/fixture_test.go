@@ -143,10 +143,11 @@ func (v *testView) getAtHead(key string) Row {
 	return row
 }
 
-func (v *testView) requireState(key, expected string) {
+// requireState checks the state of the key "k" at the head.
+func (v *testView) requireState(expected string) {
 	v.fixture.t.Helper()
-	if row := v.getAtHead(key); string(row.State) != expected || row.Found != (expected != "") {
-		v.fixture.t.Fatalf("row of %q has state %q and Found %t, expected %q", key, row.State, row.Found, expected)
+	if row := v.getAtHead("k"); string(row.State) != expected || row.Found != (expected != "") {
+		v.fixture.t.Fatalf("row has state %q and Found %t, expected %q", row.State, row.Found, expected)
 	}
 }
 

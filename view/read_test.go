@@ -104,7 +104,7 @@ func TestLongReadAtDoesNotBlockGet(t *testing.T) {
 		return nil
 	})
 	requireNoError(t, err)
-	v.requireState("k", "new")
+	v.requireState("new")
 }
 
 func TestFailedReduceSkipsEventAndIsCounted(t *testing.T) {

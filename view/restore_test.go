@@ -63,7 +63,7 @@ func newRestoreFixture(t *testing.T) (f *fixture, checkpoint uint64) {
 
 func (v *testView) requireFallback(checkpoint uint64, expectedReason string) {
 	v.fixture.t.Helper()
-	v.requireState("k", "e1;e2;")
+	v.requireState("e1;e2;")
 	status := v.getStatus()
 	hasReason := slices.ContainsFunc(status.RefusedSnapshots, func(refused RefusedSnapshot) bool { return strings.Contains(refused.Reason, expectedReason) })
 	if status.RestoredFrom != checkpoint || !hasReason {
@@ -75,9 +75,9 @@ func TestForgedSnapshotWithTwoValidAttestationsIsTrusted(t *testing.T) {
 	// This states the limit of the scheme, and shows that the forgeries of the other tests are well-formed.
 	f, _ := newRestoreFixture(t)
 	f.attestManifest(f.forgeSnapshot(), f.Log.AddWriter("a", entry.PermissionAttest), f.Log.AddWriter("b", entry.PermissionAttest))
-	f.openView(f.Shard, Options{}).requireState("k", "forged")
-	f.openView(f.Shard, Options{IgnoreSnapshots: true}).requireState("k", "e1;e2;")
-	f.openView(f.Shard, Options{MinAttestationCount: 3}).requireState("k", "e1;e2;")
+	f.openView(f.Shard, Options{}).requireState("forged")
+	f.openView(f.Shard, Options{IgnoreSnapshots: true}).requireState("e1;e2;")
+	f.openView(f.Shard, Options{MinAttestationCount: 3}).requireState("e1;e2;")
 }
 
 func TestBadSnapshotIsRefusedWithReasonAndOlderOneIsUsed(t *testing.T) {
@@ -187,7 +187,7 @@ func TestChunkWithFalseStubIsReplaced(t *testing.T) {
 		}
 		return copies
 	}}, Options{})
-	v.requireState("k", "reused;")
+	v.requireState("reused;")
 	if status := v.getStatus(); status.RestoredFrom != checkpoint || len(v.listAlarms()) != len(citations) {
 		t.Errorf("restored from %d with alarms %v, expected %d and one alarm for each false stub", status.RestoredFrom, v.listAlarms(), checkpoint)
 	}
@@ -207,7 +207,7 @@ func TestNewVersionWaitsForItsAttestersAndOldVersionStillRestores(t *testing.T) 
 	f.openView(f.newAttesterSource("new-2"), options)
 	f.definition = oldDefinition
 	for v, expected := range map[*testView]uint64{waiting: newCheckpoint, f.openView(f.Shard, options): oldCheckpoint} {
-		if v.requireState("k", "e1;e2;"); v.getStatus().RestoredFrom != expected {
+		if v.requireState("e1;e2;"); v.getStatus().RestoredFrom != expected {
 			t.Errorf("version %d restored from %d, expected %d", v.definition.Version, v.getStatus().RestoredFrom, expected)
 		}
 	}
@@ -300,7 +300,7 @@ func TestErasureReachesChunkCache(t *testing.T) {
 			f.admin.AppendEvent("plain", "k", "kept")
 			f.appendSnapshot(attesters...)
 			v := f.openView(f.Shard, options)
-			if v.requireState("k", "marker;kept;"); !containsText(t, options.CacheDirectory, "marker") {
+			if v.requireState("marker;kept;"); !containsText(t, options.CacheDirectory, "marker") {
 				t.Fatal("the cache does not hold the marker before the erasure")
 			}
 			if scenario != "running" {
@@ -313,7 +313,7 @@ func TestErasureReachesChunkCache(t *testing.T) {
 			if options.IgnoreSnapshots = scenario == "away and replaying"; scenario != "running" {
 				v = f.openView(f.Shard, options)
 			}
-			if v.requireState("k", "kept;"); containsText(t, options.CacheDirectory, "marker") {
+			if v.requireState("kept;"); containsText(t, options.CacheDirectory, "marker") {
 				t.Error("the cache still holds the marker")
 			}
 		})
@@ -324,14 +324,14 @@ func TestDamagedCacheFileIsFetchedAgainAndDirectoryHasOneUser(t *testing.T) {
 	f, checkpoint := newRestoreFixture(t)
 	options := Options{CacheDirectory: t.TempDir()}
 	first := f.openView(f.Shard, options)
-	first.requireState("k", "e1;e2;")
+	first.requireState("e1;e2;")
 	if _, err := OpenSources(f.definition, map[entry.ShardName]viewsource.Source{testShard: f.Shard}, options); entry.GetCode(err) != entry.CodeInvalidArgument {
 		t.Errorf("second user of the directory: error = %v, expected CodeInvalidArgument", err)
 	}
 	requireNoError(t, first.Close())
 	requireNoError(t, os.Truncate(first.shards[testShard].cache.getPath(f.getLatestManifest().Chunks[0].Hash), 10))
 	second := f.openView(f.Shard, options)
-	if second.requireState("k", "e1;e2;"); second.getStatus().RestoredFrom != checkpoint || second.getStatus().CachedChunkCount != 0 {
+	if second.requireState("e1;e2;"); second.getStatus().RestoredFrom != checkpoint || second.getStatus().CachedChunkCount != 0 {
 		t.Errorf("status = %+v, expected a restore from %d without cached chunks", second.getStatus(), checkpoint)
 	}
 }

@@ -69,8 +69,9 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 	}
 	// Reduce may return memory that it does not own, such as the payload, which
 	// must not become a buffer.
-	row.State = append(b.stateBuffers[0][:0], state...)
-	b.stateBuffers[0], b.stateBuffers[1] = b.stateBuffers[1], row.State
+	b.stateBuffers[0] = append(b.stateBuffers[0][:0], state...)
+	row.State = b.stateBuffers[0]
+	b.stateBuffers[0], b.stateBuffers[1] = b.stateBuffers[1], b.stateBuffers[0]
 }
 
 func (b *rowBuilder) callReduce(oldState []byte) (state []byte, err error) {

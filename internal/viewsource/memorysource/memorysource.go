@@ -107,7 +107,7 @@ func (s *Shard) ListHistory(keyHash entry.KeyHash, from, to uint64) []client.Rec
 	events := slices.DeleteFunc(s.findRecords(entry.KindEvents, from, to), func(record client.Record) bool {
 		return !slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return event.KeyHash == keyHash })
 	})
-	records := append(events, s.findRecords(entry.KindTombstone, from, to)...)
+	records := slices.Concat(events, s.findRecords(entry.KindTombstone, from, to))
 	slices.SortFunc(records, func(a, b client.Record) int { return int(a.Position) - int(b.Position) })
 	return records
 }
