@@ -76,7 +76,9 @@ type GetStatusResponse struct {
 	IsDraining bool           `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	Shards     []*ShardStatus `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Problems of the whole node, such as a full disk or an expiring certificate.
-	Problems      []*Problem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []*Problem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The bytes of tail streams and snapshot chunks sent since the node started.
+	SentBytes     uint64 `protobuf:"varint,7,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *GetStatusResponse) GetProblems() []*Problem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
 }
 
 // ShardStatus is one node's knowledge of one shard.
@@ -804,7 +813,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"*\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\tR\x06shards\"\xfd\x01\n" +
+	"\x06shards\x18\x01 \x03(\tR\x06shards\"\x9c\x02\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12\x19\n" +
@@ -812,7 +821,9 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x120\n" +
 	"\x06shards\x18\x05 \x03(\v2\x18.chainlog.v1.ShardStatusR\x06shards\x120\n" +
-	"\bproblems\x18\x06 \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\"\xaf\x03\n" +
+	"\bproblems\x18\x06 \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\a \x01(\x04R\tsentBytes\"\xaf\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +

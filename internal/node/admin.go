@@ -60,7 +60,7 @@ func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api
 	self, _ := version.GetNode(n.env.Self)
 	response := &api.GetStatusResponse{
 		NodeName: n.config.Name, RegistryPosition: version.Size, IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
-		Problems: n.health.listProblems(),
+		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
 	}
 	for _, hosted := range shards {
 		response.Shards = append(response.Shards, hosted.GetStatus())

@@ -257,6 +257,8 @@ type NodeStatus struct {
 	State        string `json:"state"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
+	// SentBytes is what the node has sent to consumers since it started.
+	SentBytes uint64 `json:"sent_bytes"`
 }
 
 // ListNodeStatuses returns the status of every node of a country.
@@ -270,7 +272,7 @@ func ListNodeStatuses(ctx context.Context, logClient *client.Client, country str
 	for _, node := range survey.registry.ListNodes() {
 		status := NodeStatus{Node: node, State: StateUnreachable, ReplicaCount: replicaCounts[node.Number]}
 		if report, isReachable := survey.reports[node.Number]; isReachable {
-			status.State = "not_ready"
+			status.State, status.SentBytes = "not_ready", report.SentBytes
 			if report.IsReady {
 				status.State = "ready"
 			}

@@ -52,22 +52,27 @@ type NodeSpec struct {
 var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
 
 // LoadTopology reads a topology file. InitCountry validates it.
-func LoadTopology(path string) (Topology, error) {
+func LoadTopology(path string) (topology Topology, err error) {
+	err = ReadTopologyFile(path, &topology)
+	return topology, err
+}
+
+// ReadTopologyFile decodes a file of one JSON object into topology, and refuses unknown fields.
+func ReadTopologyFile(path string, topology any) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return Topology{}, err
+		return err
 	}
 	defer file.Close()
 	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	decoder.DisallowUnknownFields()
-	var topology Topology
-	if err := decoder.Decode(&topology); err != nil {
-		return Topology{}, newConfigurationError("topology %s: %v", path, err)
+	if err := decoder.Decode(topology); err != nil {
+		return newConfigurationError("topology %s: %v", path, err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return Topology{}, newConfigurationError("topology %s has text after its JSON object; use one file for each country", path)
+		return newConfigurationError("topology %s has text after its JSON object; use one file for each country", path)
 	}
-	return topology, nil
+	return nil
 }
 
 // Validate checks the fields that the registry does not.

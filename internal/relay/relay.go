@@ -141,6 +141,30 @@ func (s *Shard) GetOffer() *client.RelayOffer {
 	}
 }
 
+// FollowShard relays a shard from its current head on, until ctx is cancelled or
+// the shard's consumer stops. It calls onFollowing once it has reached that head.
+func (r *Relay) FollowShard(ctx context.Context, name entry.ShardName, onFollowing func()) error {
+	head, _, err := r.client.GetHead(ctx, name, 0)
+	if err != nil {
+		return err
+	}
+	shard := r.AddShard(name, nil)
+	consumer, err := r.client.NewConsumer(ctx, name, client.ConsumerOptions{From: head.Size, RelayOffer: shard.GetOffer()})
+	if err != nil {
+		return err
+	}
+	defer consumer.Close()
+	for onFollowing = sync.OnceFunc(onFollowing); ; onFollowing() {
+		batch, err := consumer.Next(ctx)
+		if err == nil {
+			err = shard.PublishBatch(consumer, batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // PublishBatch passes on a batch that consumer's Next has just returned.
 func (s *Shard) PublishBatch(consumer *client.Consumer, batch *client.Batch) error {
 	if s == nil {
