@@ -53,9 +53,6 @@ func (s *Shard) publishStatus() {
 	if current.ActiveSet != previous.ActiveSet {
 		s.heads.calls.post(s.updateHeadPlacement)
 	}
-	if current.Leader != previous.Leader && current.Leader != 0 {
-		s.logger.Info("new leader", "leader", s.getNodeName(current.Leader), "term", current.Term)
-	}
 }
 
 // waitForStatus returns the first status that satisfies condition, or the latest one and false.
@@ -94,9 +91,13 @@ func (s *Shard) WaitUntilHandedOver(ctx context.Context) {
 		state := s.env.Monitor.GetPeer(node)
 		return state.IsAlive && !state.DeclinesLeadership
 	}
-	if current := s.status.Load(); current.IsLeader && slices.ContainsFunc(current.Voters, canTakeOver) {
-		// The successor needs this replica's vote if the third replica is down.
-		s.waitForStatus(ctx, func(current *status) bool { return !current.IsLeader && current.Leader != 0 })
+	// The successor needs this replica's vote if the third replica is down.
+	isHandedOver := func(current *status) bool { return !current.IsLeader && current.Leader != 0 }
+	// The peers are polled, because they may begin to stop too.
+	for isDone := !s.status.Load().IsLeader; !isDone && ctx.Err() == nil && slices.ContainsFunc(s.status.Load().Voters, canTakeOver); {
+		pollContext, cancel := context.WithTimeout(ctx, replica.PingInterval)
+		_, isDone = s.waitForStatus(pollContext, isHandedOver)
+		cancel()
 	}
 }
 

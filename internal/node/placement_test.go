@@ -1,0 +1,134 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+)
+
+func (c *cluster) addNode() *testNode {
+	node := c.createNode()
+	c.changeRegistry(entry.PutNode{Node: node.Node})
+	c.startNodes(node)
+	return node
+}
+
+// moveShard performs a change from the shard's only open replica set to nodes.
+func (c *cluster) moveShard(name entry.ShardName, nodes ...*testNode) {
+	c.t.Helper()
+	var numbers []uint16
+	for _, node := range nodes {
+		numbers = append(numbers, node.Number)
+	}
+	leader, _ := c.findLeader(name)
+	before := leader.getStatus(name)
+	c.changeRegistry(entry.AddReplicaSet{Shard: name, Nodes: numbers, StartPosition: before.Position})
+	var endPosition uint64
+	for _, node := range nodes {
+		node.waitForStatus(c.t, name, "uses the new replica set", func(status *api.ShardStatus) bool {
+			endPosition = max(endPosition, status.GetPosition())
+			return status.GetActiveSetIndex() == before.ActiveSetIndex+1
+		})
+	}
+	c.changeRegistry(entry.EndReplicaSet{Shard: name, Index: before.ActiveSetIndex, EndPosition: endPosition})
+}
+
+func (n *testNode) waitUntilDeleted(t *testing.T, name entry.ShardName) {
+	t.Helper()
+	waitUntil(t, "node "+n.Name+" deletes its replica", func() error {
+		if stored := requireValue(n.running.env.Store.ListShards())(t); slices.Contains(stored, name) {
+			return fmt.Errorf("status is %v", n.getStatus(name))
+		}
+		return nil
+	})
+}
+
+func createCheckpoint(node *testNode, signer *entry.Signer) (*api.CreateCheckpointResponse, error) {
+	return call(node, signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.CreateCheckpoint, &api.CreateCheckpointRequest{Shard: string(testShard)})
+}
+
+func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.MaxReplayedRecords = 10 })
+	writer := c.writers[testShard]
+	first := writer.signEntry(newEventEntry("key", "first"))
+	requireValue(writer.sendUntilSaved(first))(t)
+	requireNoError(t, writer.appendEvents(100))
+	leader, followers := c.findLeader(testShard)
+	requireValue(createCheckpoint(leader, c.admin))(t)
+	// A restart drops the Raft log from memory, so the new replica needs stored records.
+	c.stopNodes(c.nodes...)
+	c.startNodes(c.nodes...)
+	stopLoad := c.startLoad()
+	successors := append(followers, c.addNode()) //nolint:gocritic // followers is not used again
+	c.moveShard(testShard, successors...)
+	leader.waitUntilDeleted(t, testShard)
+	c.checkReceipts(successors, stopLoad(), writer)
+
+	requireValue(call(successors[0], c.admin, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.TransferLeadership,
+		&api.TransferLeadershipRequest{Shard: string(testShard), NodeName: successors[2].Name}))(t)
+	if result := requireValue(sendEntries(successors[2], testShard, first))(t)[0]; result.Position != 2 {
+		t.Fatalf("the new replica answers a resent entry with %v, expected position 2", result)
+	}
+	_, err := sendEntries(leader, testShard, first)
+	requireCode(t, err, entry.CodeUnavailable)
+}
+
+func TestOnlyReplicaMovesAwayAndBack(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	writer, first, second := c.writers[testShard], c.nodes[0], c.addNode()
+	for _, nodes := range [][]*testNode{{first, second}, {second, first}} {
+		requireNoError(t, writer.appendEvents(10))
+		c.moveShard(testShard, nodes...)
+		c.moveShard(testShard, nodes[1])
+		nodes[0].waitUntilDeleted(t, testShard)
+		c.checkReceipts(nodes[1:], writer)
+	}
+}
+
+func TestNodeOutsideTheRegistryReplicaSetServesItsCopyAlone(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	added := c.addNode()
+	c.changeRegistry(entry.CreateShard{Genesis: c.buildGenesis("nl/ams", nil), Nodes: []uint16{added.Number}})
+	writer := c.writers["nl/ams"]
+	requireNoError(t, writer.appendEvents(3))
+	c.stopNodes(c.nodes...)
+	c.startNodes(added)
+	requireNoError(t, writer.appendEvents(3))
+	c.checkReceipts([]*testNode{added}, writer)
+	c.checkReceipts([]*testNode{added}, c.writers["nl/_registry"])
+}
+
+func TestLeadersSpreadEvenlyAndLeaveADrainingNode(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	var changes []entry.Change
+	for i := range 4 {
+		changes = append(changes, entry.CreateShard{Genesis: c.buildGenesis(entry.ShardName(fmt.Sprintf("nl/p%d", i)), nil), Nodes: []uint16{1, 2, 3}})
+	}
+	c.changeRegistry(changes...)
+	waitForLeaderCounts := func(expected ...int) {
+		t.Helper()
+		waitUntil(t, fmt.Sprintf("the nodes lead %v shards", expected), func() error {
+			counts := make([]int, len(c.nodes))
+			for i, node := range c.nodes {
+				for name := range c.writers {
+					if node.getStatus(name).GetState() == "leader" {
+						counts[i]++
+					}
+				}
+			}
+			if !slices.Equal(counts, expected) {
+				return fmt.Errorf("they lead %v", counts)
+			}
+			return nil
+		})
+	}
+	waitForLeaderCounts(2, 2, 2)
+	draining := c.nodes[0].Node
+	draining.Draining = true
+	c.changeRegistry(entry.PutNode{Node: draining})
+	waitForLeaderCounts(0, 3, 3)
+}

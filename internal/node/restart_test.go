@@ -1,0 +1,203 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+)
+
+func hasProblem(problems []*api.Problem, code string) bool {
+	return slices.ContainsFunc(problems, func(problem *api.Problem) bool { return problem.Code == code })
+}
+
+// findFiles returns the files under directory that contain marker.
+func findFiles(t *testing.T, directory, marker string) (paths []string) {
+	t.Helper()
+	requireNoError(t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
+		if err == nil && file.Type().IsRegular() {
+			var content []byte
+			if content, err = os.ReadFile(path); bytes.Contains(content, []byte(marker)) {
+				paths = append(paths, path)
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // a running node removed it
+		}
+		return err
+	}))
+	return paths
+}
+
+// corruptMarker changes one byte of marker in every file under directory.
+func corruptMarker(t *testing.T, directory, marker string) {
+	t.Helper()
+	paths := findFiles(t, directory, marker)
+	if len(paths) == 0 {
+		t.Fatalf("no file under %s contains %q", directory, marker)
+	}
+	for _, path := range paths {
+		offset := bytes.Index(requireValue(os.ReadFile(path))(t), []byte(marker))
+		file := requireValue(os.OpenFile(path, os.O_WRONLY, 0))(t)
+		requireValue(file.WriteAt([]byte{^marker[0]}, int64(offset)))(t)
+		file.Close()
+	}
+}
+
+func TestRollingRestartUnderLoadKeepsEveryReceipt(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	stopLoad := c.startLoad()
+	for _, node := range c.nodes {
+		c.stopNodes(node)
+		requireNoError(t, c.writers[testShard].appendEvents(3))
+		c.startNodes(node)
+		c.waitUntilReady()
+	}
+	c.checkReceipts(c.nodes, stopLoad(), c.writers[testShard])
+	c.findLeader(testShard)
+}
+
+func TestNodeRejoinsByItselfAfterLosingData(t *testing.T) {
+	const marker = "marker-of-the-first-event"
+	restoreImage := func(t *testing.T, node *testNode, image string) {
+		requireNoError(t, os.RemoveAll(node.config.DataDirectory))
+		requireNoError(t, os.Rename(image, node.config.DataDirectory))
+	}
+	for name, damage := range map[string]func(t *testing.T, node *testNode, image string){
+		"empty disk": func(t *testing.T, node *testNode, _ string) {
+			requireNoError(t, os.RemoveAll(node.config.DataDirectory))
+		},
+		"old image": restoreImage,
+		"old image after a reboot": func(t *testing.T, node *testNode, image string) {
+			restoreImage(t, node, image)
+			requireNoError(t, os.RemoveAll(node.config.MarkerDirectory))
+		},
+		"corrupt log": func(t *testing.T, node *testNode, _ string) {
+			corruptMarker(t, filepath.Join(node.config.DataDirectory, walDirectory), marker)
+		},
+		"missing storage": func(t *testing.T, node *testNode, _ string) {
+			requireNoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, storageDirectory)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, nil)
+			writer, victim, image := c.writers[testShard], c.nodes[1], filepath.Join(c.directory, "image")
+			writer.appendEntry(newEventEntry("key", marker))
+			c.checkReceipts(c.nodes, writer)
+			c.stopNodes(victim)
+			requireNoError(t, os.CopyFS(image, os.DirFS(victim.config.DataDirectory)))
+			c.startNodes(victim)
+			requireNoError(t, writer.appendEvents(20))
+			c.checkReceipts(c.nodes, writer)
+			c.stopNodes(victim)
+			damage(t, victim, image)
+			c.startNodes(victim)
+			c.waitUntilReady()
+
+			// The shard's majority now depends on the node that rejoined.
+			c.stopNodes(c.nodes[0])
+			requireNoError(t, writer.appendEvents(3))
+			c.checkReceipts(c.nodes[1:], writer)
+		})
+	}
+}
+
+func TestRebootedNodesWaitForTheirPeersOrForRecovery(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	writer := c.writers[testShard]
+	requireNoError(t, writer.appendEvents(5))
+	reboot := func(nodes ...*testNode) {
+		c.stopNodes(c.listRunning()...)
+		for _, node := range nodes {
+			requireNoError(t, os.RemoveAll(node.config.MarkerDirectory))
+		}
+		c.startNodes(nodes...)
+	}
+	reboot(c.nodes...)
+	requireNoError(t, writer.appendEvents(5))
+	c.checkReceipts(c.nodes, writer)
+
+	reboot(c.nodes[:2]...)
+	for _, node := range c.nodes[:2] {
+		if status := node.getStatus(testShard); status.State != "unconfirmed" || !hasProblem(status.Problems, "unconfirmed") {
+			t.Fatalf("status is %v, expected an unconfirmed replica", status)
+		}
+		requireCode(t, requestHead(node, testShard, 0), entry.CodeNotReady)
+	}
+	recoverShard := func(node *testNode, signer *entry.Signer) error {
+		_, err := call(node, signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(testShard)})
+		return err
+	}
+	requireCode(t, recoverShard(c.nodes[0], entry.GenerateSigner()), entry.CodePermissionDenied)
+	waitUntil(t, "a node recovers the shard", func() error {
+		if recoverShard(c.nodes[0], c.admin) == nil {
+			return nil
+		}
+		return recoverShard(c.nodes[1], c.admin)
+	})
+	requireNoError(t, writer.appendEvents(5))
+	c.checkReceipts(c.nodes[:2], writer)
+}
+
+func TestDamagedSegmentIsReportedOfflineAndRepairedFromPeers(t *testing.T) {
+	for name, scrubInterval := range map[string]time.Duration{"by a read": 0, "by the scrub": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, func(config *Config) { config.ScrubInterval = Duration(scrubInterval) })
+			const marker = "marker-of-the-damaged-event"
+			writer, victim := c.writers[testShard], c.nodes[2]
+			directory := filepath.Join(victim.config.DataDirectory, storageDirectory)
+			writer.appendEntry(newEventEntry("key", marker))
+			requireNoError(t, writer.appendEvents(300))
+			c.checkReceipts(c.nodes, writer)
+			if _, err := Check(t.Context(), victim.config, func(int) {}); err == nil {
+				t.Fatal("Check accepted the directory of a running node")
+			}
+			checkOffline := func(isExpectedIntact bool) {
+				t.Helper()
+				if report := requireValue(Check(t.Context(), victim.config, func(int) {}))(t); report.IsIntact() != isExpectedIntact {
+					t.Fatalf("the report is %+v, expected IsIntact to be %t", report, isExpectedIntact)
+				}
+			}
+			c.stopNodes(victim)
+			checkOffline(true)
+			corruptMarker(t, directory, marker)
+			checkOffline(false)
+			c.startNodes(victim)
+			if scrubInterval == 0 {
+				c.checkReceipts(c.nodes, writer)
+			}
+			waitUntil(t, "the record is restored", func() error {
+				if len(findFiles(t, directory, marker)) == 0 {
+					return fmt.Errorf("status is %v", victim.getStatus(testShard))
+				}
+				return nil
+			})
+			c.checkReceipts(c.nodes, writer)
+			c.stopNodes(victim)
+			checkOffline(true)
+		})
+	}
+}
+
+func TestDataDirectoryServesOneProcessAndOneBootstrap(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	config := c.nodes[0].config
+	config.ListenAddress, config.MonitoringAddress = "127.0.0.1:0", ""
+	if _, err := Start(t.Context(), config, c.nodes[0].running.logger); err == nil || !strings.Contains(err.Error(), "lock") {
+		t.Fatalf("a second Start returned %v, expected a lock error", err)
+	}
+	c.stopNodes(c.nodes[0])
+	if err := Bootstrap(config); err == nil {
+		t.Fatal("Bootstrap accepted a directory that holds data")
+	}
+}
