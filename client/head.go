@@ -55,8 +55,8 @@ func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition
 	mutex.Lock()
 	minSize := max(minPosition, latestSize)
 	mutex.Unlock()
-	if head, err = getHead(ctx, minSize, false); minPosition > 0 && entry.GetCode(err) == entry.CodeTimeout {
-		err = entry.Errorf(entry.CodePositionNotReached, "shard %s did not reach position %d before the deadline", shard, minPosition)
+	if head, err = getHead(ctx, minSize, false); minPosition > 0 && isRetriable(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeCanceled {
+		err = entry.Errorf(entry.CodePositionNotReached, "shard %s did not reach position %d before the deadline (%v)", shard, minPosition, err)
 	}
 	return head, isConfirmed && err == nil, err
 }

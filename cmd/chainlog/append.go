@@ -118,11 +118,10 @@ func (p *pendingResult) complete(result client.Result) {
 func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Seq[inputEntry], report *appendReport) error {
 	sendCtx, stopSending := context.WithCancelCause(ctx)
 	defer stopSending(nil)
-	shard, err := resolveWriteShard(ctx, logClient, report.shard)
+	writer, err := connectWriter(ctx, logClient, report.shard, report.app.timeout)
 	if err != nil {
 		stopSending(err) // Every line is then refused with this cause.
 	}
-	writer := logClient.NewWriter(shard, client.WriterOptions{})
 	defer writer.Close()
 
 	queue, isAbandoned := make(chan *pendingResult, maxUnprintedResults), make(chan struct{})
@@ -147,15 +146,4 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 		}
 	}()
 	return report.printQueue(ctx, sendCtx, stopSending, queue)
-}
-
-// resolveWriteShard returns shard, or its country's shard if the port has none of its own.
-func resolveWriteShard(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entry.ShardName, error) {
-	_, err := logClient.GetShardID(ctx, shard)
-	if countryShard := entry.ShardName(shard.GetCountry()); entry.GetCode(err) == entry.CodeUnknownShard && shard != countryShard {
-		if _, err := logClient.GetShardID(ctx, countryShard); err == nil {
-			return countryShard, nil
-		}
-	}
-	return shard, err
 }

@@ -61,7 +61,7 @@ func describeError(err error) *entry.Error {
 	case errors.Is(err, context.Canceled):
 		code = entry.CodeCanceled
 	}
-	return &entry.Error{Code: code, Message: strings.Replace(err.Error(), string(code)+": ", "", 1)}
+	return &entry.Error{Code: code, Message: strings.ReplaceAll(err.Error(), string(code)+": ", "")}
 }
 
 func getExitCode(err error) int {

@@ -151,7 +151,7 @@ func (c *Cluster) StartProcesses(ctx context.Context) error {
 	if err := startAll(ctx, c.Nodes); err != nil {
 		return err
 	}
-	if err := c.WaitUntilAvailable(ctx); err != nil {
+	if err := c.WaitUntilHealthy(ctx); err != nil {
 		return err
 	}
 	if !c.AreViewsAuthorized {
@@ -178,17 +178,23 @@ func (c *Cluster) forEachShard(ctx context.Context, visit func(context.Context, 
 	return group.Wait()
 }
 
-// WaitUntilAvailable returns once a majority of each of the cluster's shards has confirmed a head.
-func (c *Cluster) WaitUntilAvailable(ctx context.Context) error {
-	return c.forEachShard(ctx, func(ctx context.Context, shard entry.ShardName) error {
-		return retryUntilDone(ctx, func() error {
-			_, isConfirmed, err := c.Client.GetHead(ctx, shard, 0)
-			if err == nil && !isConfirmed {
-				return entry.Errorf(entry.CodeNoQuorum, "no majority of %s has answered; see the logs in %s", shard, c.Directory)
+// WaitUntilHealthy returns once every replica of every shard votes, so that any one node may fail.
+func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
+	for _, country := range c.Client.ListCountries() {
+		err := retryUntilDone(ctx, func() error {
+			statuses, err := operator.GetCountryStatus(ctx, c.Client, country)
+			for _, status := range statuses {
+				if !status.IsFullyReplicated() {
+					return entry.Errorf(entry.CodeNotReady, "%s is not ready: %v; see the logs in %s", status.Shard, status.Problems, c.Directory)
+				}
 			}
 			return err
 		})
-	})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // retryUntilDone calls attempt until it succeeds or ctx ends, and then returns its last error.

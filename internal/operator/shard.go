@@ -20,7 +20,7 @@ type ShardOptions struct {
 	ReplicaCount int
 }
 
-// CreateShard registers a shard, unless it exists, and waits until it has a leader. Its genesis
+// CreateShard registers a shard, unless it exists, and waits until its replicas vote. Its genesis
 // gives the client's key the grant that it holds in the registry.
 func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (ShardStatus, error) {
 	survey, err := surveyCountry(ctx, o.Client, o.Country)
@@ -42,8 +42,8 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 	}
 	var status ShardStatus
 	err = o.waitUntil(ctx, func() (_ string, err error) {
-		if status, err = GetShardStatus(ctx, o.Client, options.Name); status.Leader == "" || status.Position == 0 {
-			return fmt.Sprintf("a leader of %s", options.Name), err
+		if status, err = GetShardStatus(ctx, o.Client, options.Name); !status.IsFullyReplicated() {
+			return fmt.Sprintf("every replica of %s to vote", options.Name), err
 		}
 		return "", nil
 	})

@@ -65,6 +65,11 @@ type ShardStatus struct {
 	Problems []Problem `json:"problems"`
 }
 
+// IsFullyReplicated reports whether the shard has a leader, and all its replicas vote.
+func (s *ShardStatus) IsFullyReplicated() bool {
+	return s.Leader != "" && s.Position > 0 && !slices.ContainsFunc(s.Replicas, func(replica ReplicaStatus) bool { return !replica.isVoting() })
+}
+
 // survey is a country's registry, and the answers of some of its nodes.
 type survey struct {
 	registry *registry.State

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	// portOpeningPeriod is how long after its creation a port may still lack its country's grants.
+	portOpeningPeriod = time.Minute
+	grantPollInterval = 100 * time.Millisecond
+)
+
+// resolveWriteShard returns shard, or its country's shard if the port has none of its own.
+func resolveWriteShard(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entry.ShardName, error) {
+	_, err := logClient.GetShardID(ctx, shard)
+	if countryShard := entry.ShardName(shard.GetCountry()); entry.GetCode(err) == entry.CodeUnknownShard && shard != countryShard {
+		if _, err := logClient.GetShardID(ctx, countryShard); err == nil {
+			return countryShard, nil
+		}
+	}
+	return shard, err
+}
+
+// connectWriter returns a writer for the result of resolveWriteShard. The caller closes it, even
+// after an error. While a port opens, it waits up to timeout for the key's grant to be carried over.
+func connectWriter(ctx context.Context, logClient *client.Client, shard entry.ShardName, timeout time.Duration) (*client.Writer, error) {
+	shard, err := resolveWriteShard(ctx, logClient, shard)
+	writer := logClient.NewWriter(shard, client.WriterOptions{})
+	if err != nil {
+		return writer, err
+	}
+	err = writer.Connect(ctx)
+	if entry.GetCode(err) != entry.CodeUnknownGrant || !isAwaitingGrant(ctx, logClient, shard) {
+		return writer, err
+	}
+	for deadline := time.Now().Add(timeout); entry.GetCode(err) == entry.CodeUnknownGrant && time.Now().Before(deadline); {
+		time.Sleep(grantPollInterval)
+		err = writer.Connect(ctx)
+	}
+	return writer, err
+}
+
+// isAwaitingGrant reports whether port was just added to a country in whose shard the key has a grant.
+func isAwaitingGrant(ctx context.Context, logClient *client.Client, port entry.ShardName) bool {
+	// After a failure the caller reports the missing grant, which is the better message.
+	grants, _ := logClient.ListGrants(ctx, entry.ShardName(port.GetCountry()), logClient.GetSigner().GetPublicKey())
+	if len(grants) == 0 {
+		return false
+	}
+	shardID, _ := logClient.GetShardID(ctx, port)
+	log, _ := logClient.GetRegistryLog(ctx, port.GetCountry())
+	for _, record := range slices.Backward(log.Records) {
+		if time.Since(time.UnixMicro(record.Timestamp)) > portOpeningPeriod {
+			break
+		}
+		if decoded, err := entry.Decode(record.Data); err == nil && decoded.Configure != nil {
+			for _, change := range decoded.Configure.Changes {
+				if creation, isCreation := change.(entry.CreateShard); isCreation && entry.ComputeShardID(creation.Genesis) == shardID {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
