@@ -3,16 +3,13 @@ package main
 import (
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/custody"
@@ -50,7 +47,7 @@ If its key holds a leaf grant with the attest permission, it also attests snapsh
 	}
 	set := command.Flags()
 	set.StringVar(&flags.listenAddress, "listen", "", "`ADDRESS` (host:port) of the view's API and relay")
-	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics and /readyz over plain HTTP")
+	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics, /livez and /readyz over plain HTTP")
 	set.StringVar(&flags.options.CacheDirectory, "cache-directory", "", "`DIRECTORY` that keeps snapshot chunks and the latest heads between runs")
 	set.StringSliceVar(&flags.options.Relays, "relay", nil, "`ADDRESS` of a relay to read from before the replicas; repeatable")
 	set.Int64Var(&flags.options.EgressBytesPerSecond, "egress-bytes-per-second", relay.DefaultEgressBytesPerSecond, "`RATE` above which subscribers are redirected to other relays")
@@ -103,13 +100,11 @@ func (app *application) waitForShards(ctx context.Context, patterns []string, lo
 
 // superviseView reports the view's start, and returns when ctx ends or the view fails.
 func (app *application) superviseView(ctx context.Context, v *view.View, metricsAddress string, logger *slog.Logger) error {
-	if metricsAddress != "" {
-		server, err := serveViewMetrics(v, metricsAddress)
-		if err != nil {
-			return err
-		}
-		defer server.Close()
+	stopMetrics, err := serveMetrics(metricsAddress, func() error { return checkViewReadiness(v) }, v.NewCollector())
+	if err != nil {
+		return err
 	}
+	defer stopMetrics()
 	for ctx.Err() == nil {
 		waitContext, cancel := context.WithTimeout(ctx, viewProgressInterval)
 		err := v.WaitUntilReady(waitContext)
@@ -133,24 +128,12 @@ func (app *application) superviseView(ctx context.Context, v *view.View, metrics
 	return v.WaitForFailure(ctx)
 }
 
-func serveViewMetrics(v *view.View, address string) (io.Closer, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, newUsageError("--metrics-listen: %v", err)
-	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(v.NewCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		for _, status := range v.GetStatus() {
-			if status.Phase != view.PhaseServing {
-				http.Error(writer, string(status.Shard)+" is "+status.Describe(), http.StatusServiceUnavailable)
-				return
-			}
+// checkViewReadiness fails unless every shard of v serves.
+func checkViewReadiness(v *view.View) error {
+	for _, status := range v.GetStatus() {
+		if status.Phase != view.PhaseServing {
+			return fmt.Errorf("%s is %s", status.Shard, status.Describe())
 		}
-	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: defaultTimeout}
-	go func() { _ = server.Serve(listener) }() // Serve retries temporary errors, and ends with Close.
-	return server, nil
+	}
+	return nil
 }

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/bench"
+	"github.com/ridgeway-exchange/chainlog/internal/provision"
+)
+
+func init() { registerCommand(groupOperate, newBenchCommand) }
+
+// addWorkloadFlags declares the flags that `bench` and `bench plan` share.
+func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
+	flags.IntVar(&options.ShardCount, "shard-count", 1, "`N` shards, with Zipf-distributed load")
+	flags.IntVar(&options.ReplicaCount, "replica-count", provision.DefaultReplicaCount, "`N` replicas of each shard")
+	flags.IntVar(&options.Writers, "writers", 200, "`N` writers; those on one connection share its key")
+	flags.IntVar(&options.Connections, "connections", 0, "`N` connections, at least one for each shard (default: one for each writer)")
+	flags.IntVar(&options.Views, "views", 2, "`N` views over all shards; may be 0")
+	flags.IntVar(&options.Rate, "rate", 10000, "`R` events a second, with Poisson arrivals; 0 finds the maximum")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured `DURATION`")
+	flags.DurationVar(&options.Warmup, "warmup", time.Second, "`DURATION` of load before the measurement")
+	flags.IntVar(&options.PayloadBytes, "payload-bytes", 0, "random payloads of `B` bytes (default: about 700 with a long tail, half of them JSON)")
+	flags.IntVar(&options.EventsPerEntry, "events-per-entry", 1, "`N` events under each signature")
+	flags.IntVar(&options.Keys, "keys", 1000000, "`N` event keys over all shards")
+	flags.IntVar(&options.HistoryFactor, "history-factor", 0, "append `N` events to every key, and snapshot them, before the load")
+	flags.BoolVar(&options.RestartViews, "restart-views", false, "start all views but two a shard with empty caches, a quarter into the measurement")
+	flags.BoolVar(&options.FullReplay, "full-replay", false, "make the views ignore snapshots")
+	flags.Float64Var(&options.EraseFraction, "erase-fraction", 0, "erase and compact this `FRACTION` of the keys, a quarter into the measurement")
+	flags.IntVar(&options.SampleRate, "sample-rate", 0, "record the visible latency of at most `R` entries a second and shard")
+}
+
+// completeWorkload fills in the defaults that depend on other flags.
+func (app *application) completeWorkload(flags *pflag.FlagSet, options *bench.LocalOptions) {
+	if !flags.Changed("writers") {
+		options.Writers = max(options.Writers, options.Connections)
+	}
+	options.Connections, options.Timeout = min(cmp.Or(options.Connections, options.Writers), options.Writers), app.timeout
+}
+
+func newBenchCommand(app *application) *cobra.Command {
+	var options bench.LocalOptions
+	var serverCPUs, leaderSignal string
+	var hasTimeline bool
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure throughput and latency, and check every answer",
+		Long: `Measure throughput and latency, and check every answer.
+
+The load runs on a temporary cluster, unless --config names one, whose log then keeps the events.
+Latency counts from an event's scheduled time; a refusal or timeout counts as infinite, which
+--json prints as null. Afterwards every receipt is compared with the log, and the views' digests
+with each other. A violation gives exit code 5.`,
+		Example: `  chainlog bench --rate 40000 --writers 2000
+  chainlog bench --rate 0 --connections 12 --views 0 --payload-bytes 512 --server-cpus 0-11
+  chainlog bench --rate 40000 --leader-signal STOP`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			app.completeWorkload(command.Flags(), &options)
+			options.ConfigPath, options.KeyFile = app.configFlag, app.keyFile
+			if !command.Flags().Changed("shard-count") {
+				options.ShardCount = options.CountryCount
+			}
+			if options.ServerCPUs, err = parseCPUList(serverCPUs); err != nil {
+				return err
+			}
+			signals := map[string]syscall.Signal{"": 0, "STOP": syscall.SIGSTOP, "KILL": syscall.SIGKILL}
+			var isKnown bool
+			if options.LeaderSignal, isKnown = signals[strings.ToUpper(leaderSignal)]; !isKnown {
+				return newUsageError("--leader-signal is %q; expected STOP or KILL", leaderSignal)
+			}
+			launcher, err := app.newBenchLauncher()
+			if err != nil {
+				return err
+			}
+			report, err := bench.RunLocal(command.Context(), options, launcher)
+			if err != nil {
+				return err
+			}
+			return app.printBenchReport(report, hasTimeline)
+		},
+	}
+	flags := command.Flags()
+	addWorkloadFlags(flags, &options)
+	flags.IntVar(&options.CountryCount, "country-count", 1, "`N` countries, each with its own nodes")
+	flags.StringVar(&serverCPUs, "server-cpus", "", "pin the nodes to these `CPUS`, such as 0-11")
+	flags.StringVar(&leaderSignal, "leader-signal", "", "send `SIGNAL` STOP (for 2 s) or KILL to the busiest shard's leader, halfway through")
+	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write each process's CPU profile to `DIRECTORY`")
+	flags.BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
+	command.AddCommand(newBenchPlanCommand(app), newBenchHostCommand(app), newBenchReportCommand(app), newBenchWorkerCommand(app))
+	return command
+}
+
+func (app *application) newBenchLauncher() (bench.Launcher, error) {
+	executable, err := os.Executable()
+	return bench.Launcher{WorkerCommand: []string{executable, "bench", "worker"}, Stderr: app.stderr}, err
+}
+
+// parseCPUList parses a list of numbers and ranges, such as "0-3,8".
+func parseCPUList(text string) ([]int, error) {
+	const maxCPU = 1023
+	var cpus []int
+	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		firstText, lastText, isRange := strings.Cut(part, "-")
+		if !isRange {
+			lastText = firstText
+		}
+		first, firstErr := strconv.Atoi(firstText)
+		last, lastErr := strconv.Atoi(lastText)
+		if firstErr != nil || lastErr != nil || first > last || last > maxCPU {
+			return nil, newUsageError("--server-cpus has %q; expected numbers and ranges up to %d, such as 0-3,8", part, maxCPU)
+		}
+		for cpu := first; cpu <= last; cpu++ {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
+func formatLatencies(latencies bench.Latencies) string {
+	format := func(milliseconds *float64) string {
+		if milliseconds == nil {
+			return "-"
+		}
+		return fmt.Sprintf("%.1f", *milliseconds)
+	}
+	return fmt.Sprintf("ack p50 %s ms, p99 %s ms; visible p50 %s ms, p99 %s ms",
+		format(latencies.AckP50), format(latencies.AckP99), format(latencies.VisibleP50), format(latencies.VisibleP99))
+}
+
+func formatSummary(summary bench.Summary) string {
+	return fmt.Sprintf("%.0f acknowledged/s; %s; longest receipt gap %.0f ms; %d errors",
+		summary.AcknowledgedPerSecond, formatLatencies(summary.Latencies), summary.MaxReceiptGap, summary.ErrorCount)
+}
+
+// printBenchReport prints the summary last, and fails if there was a violation.
+func (app *application) printBenchReport(report *bench.Report, hasTimeline bool) error {
+	if hasTimeline {
+		for _, shard := range report.Shards {
+			app.printResult(shard, "%s: %s", shard.Shard, formatSummary(shard.Summary))
+		}
+		for _, second := range report.Timeline {
+			app.printResult(second, "second %d of %s: %s", second.Second, cmp.Or(second.Shard, "all shards"), formatLatencies(second.Latencies))
+		}
+	}
+	if restart := report.Restart; restart != nil {
+		app.printText("restart: %d views (%d from snapshots) served after %.2f s, half after %.2f s; replicas sent %d MB, relays %d MB; %s",
+			restart.ViewCount, restart.RestoredCount, restart.AllSeconds, restart.MedianSeconds, restart.ReplicaBytes/1e6, restart.RelayBytes/1e6, formatLatencies(restart.Latencies))
+	}
+	if erasure := report.Erasure; erasure != nil {
+		app.printText("erasure: tombstones in %.2f s, compaction in %.2f s; %s", erasure.ErasureSeconds, erasure.CompactionSeconds, formatLatencies(erasure.Latencies))
+	}
+	if report.ServerCores != nil {
+		app.printText("cores: nodes %.2f, views %.2f, writers %.2f", *report.ServerCores, report.ViewCores, report.WriterCores)
+	}
+	app.printText("checked: %d receipts against the log, %d view digests against each other", report.CheckedReceiptCount, report.ComparedDigestCount)
+	app.printResult(report, "%s; %d violations", formatSummary(report.Summary), report.ViolationCount)
+	if report.ViolationCount > 0 {
+		return markReported(app.reportViolations(report), getExitCode(entry.Errorf(entry.CodeChainMismatch, "")))
+	}
+	return nil
+}
+
+func (app *application) reportViolations(report *bench.Report) error {
+	for _, violation := range report.Violations {
+		app.printNotice("violation: %s", violation)
+	}
+	return entry.Errorf(entry.CodeChainMismatch, "the run had %d violations", report.ViolationCount)
+}

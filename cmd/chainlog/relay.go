@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
+)
+
+func init() { registerCommand(groupViews, newRelayCommand) }
+
+func newRelayCommand(app *application) *cobra.Command {
+	var listenAddress, metricsAddress string
+	var options relay.Options
+	command := &cobra.Command{
+		Use:   "relay SHARD... --listen ADDRESS",
+		Short: "Pass recent entries and snapshot chunks on to other consumers",
+		Long: `Follows shards and passes their recent entries and snapshot chunks on to keys with the read
+permission. It prints "ready" once it follows every shard. Replicas redirect subscribers to it
+when they exceed their egress budget. Subscribers verify everything again.
+
+The relay's own key needs the read permission. Every view is a relay too.`,
+		Example: "  chainlog relay 'nl/*' --listen :7500",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, patterns []string) error {
+			if listenAddress == "" || options.EgressBytesPerSecond <= 0 || options.RetentionBytes <= 0 {
+				return newUsageError("--listen is required, and --egress-bytes-per-second and --retention-bytes must be positive")
+			}
+			shards, err := app.waitForShards(command.Context(), patterns, app.newLogger())
+			if err != nil || command.Context().Err() != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", listenAddress)
+			if err != nil {
+				return newUsageError("--listen: %v", err)
+			}
+			return app.runRelay(command.Context(), relay.New(app.logClient, listener, options), shards, metricsAddress)
+		},
+	}
+	command.Flags().StringVar(&listenAddress, "listen", "", "`ADDRESS` on which to serve subscribers")
+	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics, /livez and /readyz over plain HTTP")
+	command.Flags().Int64Var(&options.EgressBytesPerSecond, "egress-bytes-per-second", relay.DefaultEgressBytesPerSecond, "`RATE` above which subscribers are redirected")
+	command.Flags().IntVar(&options.RetentionBytes, "retention-bytes", relay.DefaultRetentionBytes, "`BYTES` of recent entries to keep for each shard")
+	return command
+}
+
+func (app *application) runRelay(ctx context.Context, server *relay.Relay, shards []entry.ShardName, metricsAddress string) error {
+	slices.Sort(shards)
+	shards = slices.Compact(shards)
+	var startingCount atomic.Int64
+	startingCount.Store(int64(len(shards)))
+	stopMetrics, err := serveMetrics(metricsAddress, func() error {
+		if count := startingCount.Load(); count > 0 {
+			return fmt.Errorf("%d of %d shards are catching up", count, len(shards))
+		}
+		return nil
+	}, server.NewCollectors()...)
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(groupContext, nil) })
+	for _, shard := range shards {
+		group.Go(func() error {
+			return server.FollowShard(groupContext, shard, func() {
+				if startingCount.Add(-1) == 0 {
+					group.Go(app.printReady)
+				}
+			})
+		})
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,248 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/node"
+)
+
+const (
+	// startDelay lets every worker read the start time before it comes.
+	startDelay = 100 * time.Millisecond
+	// pauseDuration is how long a stopped leader stays stopped.
+	pauseDuration = 2 * time.Second
+	// maxWorkerConnections keeps a process well below common limits on open files.
+	maxWorkerConnections = 4000
+	maxWorkerRate        = 100000
+	maxShardCount        = 10000
+)
+
+// LocalOptions describes a run on this machine.
+type LocalOptions struct {
+	Workload
+	ShardCount int
+	// ConfigPath, if set, selects an existing cluster, and KeyFile replaces its key.
+	ConfigPath, KeyFile string
+
+	// The rest applies only to a temporary cluster.
+	CountryCount, ReplicaCount int
+	ServerCPUs                 []int
+	// LeaderSignal, SIGSTOP or SIGKILL, hits the busiest shard's leader halfway through the measurement.
+	LeaderSignal syscall.Signal
+	// ProfileDirectory, if set, receives each process's CPU profile of the measurement.
+	ProfileDirectory string
+}
+
+// RunLocal runs a workload with launcher's WorkerCommand, and deletes every file that it made.
+func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *Report, err error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp("", "chainlog-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	launcher.PlanDirectory, launcher.CacheDirectory, launcher.OutputDirectory = directory, directory, directory
+
+	var cluster *devcluster.Cluster
+	var plan *Plan
+	if options.ConfigPath == "" {
+		if cluster, err = options.startCluster(ctx); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, cluster.Close()) }()
+		plan = newPlan(options.Workload, cluster.Shards)
+		plan.ConfigPath, plan.IsTemporary = cluster.ConfigPath, true
+	} else if plan, err = options.planExistingCluster(ctx); err != nil {
+		return nil, err
+	}
+	plan.ProfileDirectory = options.ProfileDirectory
+	plan.addLocalWorkers()
+	if err := plan.save(directory); err != nil {
+		return nil, err
+	}
+
+	var serverCores *float64
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return launcher.runWorkers(ctx, listIndexes(len(plan.Workers)), func() time.Time {
+			startTime := time.Now().Add(startDelay)
+			if cluster != nil {
+				group.Go(func() (err error) {
+					serverCores, err = options.superviseNodes(ctx, cluster, newRunClock(startTime.Add(plan.Warmup)))
+					return err
+				})
+			}
+			return startTime
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	report, err := BuildReport(plan, directory)
+	if err == nil {
+		report.ServerCores = serverCores
+	}
+	return report, err
+}
+
+func (o *LocalOptions) validate() error {
+	switch {
+	case o.ShardCount < 1 || o.ShardCount > maxShardCount:
+		return entry.Errorf(entry.CodeInvalidArgument, "shard count is %d; expected 1 to %d", o.ShardCount, maxShardCount)
+	case o.CountryCount < 1 || o.CountryCount > min(o.ShardCount, len(countryCodes)):
+		return entry.Errorf(entry.CodeInvalidArgument, "country count is %d; expected 1 to %d, and at most one for each shard", o.CountryCount, len(countryCodes))
+	case o.ConfigPath != "" && (o.LeaderSignal != 0 || o.ServerCPUs != nil || o.ProfileDirectory != ""):
+		return entry.Errorf(entry.CodeInvalidArgument, "a leader signal, server CPUs and profiles need the temporary cluster; leave out the configuration file")
+	}
+	return o.Validate()
+}
+
+func (o *LocalOptions) startCluster(ctx context.Context) (*devcluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	return devcluster.Start(ctx, devcluster.Options{
+		Shards: nameShards(o.ShardCount, countryCodes[:o.CountryCount]), ReplicaCount: o.ReplicaCount, ServerCPUs: o.ServerCPUs,
+		ConfigureNode: func(config *node.Config) { config.EnableProfiling = o.ProfileDirectory != "" },
+	})
+}
+
+// planExistingCluster loads the first ShardCount shards, in order of name.
+func (o *LocalOptions) planExistingCluster(ctx context.Context) (*Plan, error) {
+	options, err := loadClientOptions(o.ConfigPath, o.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	var shards []entry.ShardName
+	for _, country := range opened.ListCountries() {
+		names, err := opened.ResolveShards(ctx, country+"/*")
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, slices.DeleteFunc(names, entry.ShardName.IsRegistry)...)
+	}
+	if len(shards) < o.ShardCount {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "shard count is %d, but the cluster of %s has %d shards", o.ShardCount, o.ConfigPath, len(shards))
+	}
+	plan := newPlan(o.Workload, shards[:o.ShardCount])
+	plan.KeyFile = o.KeyFile
+	plan.ConfigPath, err = filepath.Abs(o.ConfigPath)
+	return plan, err
+}
+
+func (p *Plan) addLocalWorkers() {
+	writerCount := max(1+(p.Connections-1)/maxWorkerConnections, 1+(p.Rate-1)/maxWorkerRate)
+	p.addWorkers(RoleWriter, listIndexes(len(p.Shards)), make([]string, writerCount))
+	p.addWorkers(RoleView, listIndexes(len(p.Shards)), make([]string, max(1, min(p.Views, runtime.NumCPU()/2))))
+}
+
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// superviseNodes sends the leader signal, takes the profiles, and returns the nodes' mean busy cores.
+func (o *LocalOptions) superviseNodes(ctx context.Context, cluster *devcluster.Cluster, clock runClock) (*float64, error) {
+	if err := clock.waitUntil(ctx, 0); err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range cluster.Nodes {
+		if o.ProfileDirectory != "" {
+			group.Go(func() error { return saveProfile(ctx, process, o.Duration, o.ProfileDirectory) })
+		}
+	}
+	if o.LeaderSignal != 0 {
+		group.Go(func() error { return o.signalLeader(ctx, cluster, clock) })
+	}
+	// A node that is killed counts up to its last reading.
+	first, last := map[int]float64{}, map[int]float64{}
+	for at := time.Duration(0); at < o.Duration+pollInterval && clock.waitUntil(ctx, min(at, o.Duration)) == nil; at += pollInterval {
+		for _, process := range cluster.Nodes {
+			if pid := process.GetPID(); at == 0 {
+				readCPUSeconds(pid, first)
+			} else {
+				readCPUSeconds(pid, last)
+			}
+		}
+	}
+	if len(last) == 0 {
+		return nil, group.Wait()
+	}
+	var seconds float64
+	for pid := range last {
+		seconds += last[pid] - first[pid]
+	}
+	return new(roundToHundredths(seconds / o.Duration.Seconds())), group.Wait()
+}
+
+// readCPUSeconds sets seconds[pid], unless the process has ended or the system has no procfs.
+func readCPUSeconds(pid int, seconds map[int]float64) {
+	if process, err := procfs.NewProc(pid); err == nil {
+		if stat, err := process.Stat(); err == nil {
+			seconds[pid] = stat.CPUTime()
+		}
+	}
+}
+
+func (o *LocalOptions) signalLeader(ctx context.Context, cluster *devcluster.Cluster, clock runClock) error {
+	if err := clock.waitUntil(ctx, o.Duration/2); err != nil {
+		return err
+	}
+	leader, err := cluster.FindLeader(ctx, cluster.Shards[0])
+	if err == nil {
+		err = leader.Signal(o.LeaderSignal)
+	}
+	if err != nil || o.LeaderSignal != syscall.SIGSTOP {
+		return err
+	}
+	return errors.Join(clock.waitUntil(ctx, clock.getElapsed()+pauseDuration), leader.Resume())
+}
+
+func saveProfile(ctx context.Context, process *devcluster.Process, duration time.Duration, directory string) error {
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", process.MonitoringAddress, max(1, int(duration.Seconds())))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	profile, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return writeProfile(directory, process.Name, profile)
+}
+
+func writeProfile(directory, name string, profile []byte) error {
+	return cmp.Or(os.MkdirAll(directory, 0o755), os.WriteFile(filepath.Join(directory, name+".prof"), profile, 0o644))
+}

@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// writeHistory appends HistoryFactor events to each key of the shard, one to an
+// entry, and waits until the attesters have snapshotted a checkpoint after them.
+func (r *writerRunner) writeHistory(ctx context.Context) error {
+	writer := r.client.NewWriter(r.shard.Name, client.WriterOptions{Timeout: setupTimeout})
+	defer writer.Close()
+	source := newEventSource(&r.plan.Workload, r.shard.Keys)
+	var failure error
+	recordFailure := func(result client.Result) { failure = cmp.Or(failure, result.Err) }
+	for index := range r.plan.HistoryFactor * r.shard.Keys {
+		source.fillEvent(&source.events[0], uint64(index%r.shard.Keys))
+		if err := writer.AppendAsync(ctx, source.events[:1], recordFailure); err != nil {
+			return err
+		}
+	}
+	if err := writer.Flush(ctx); err != nil {
+		return err
+	}
+	if failure != nil {
+		return fmt.Errorf("write the history of %s: %w", r.shard.Name, failure)
+	}
+	checkpoint, err := r.client.CreateCheckpoint(ctx, r.shard.Name)
+	if err != nil || r.shard.Views < attesterCount {
+		return err
+	}
+	_, err = view.WaitForSnapshot(ctx, r.client, r.shard.Name, view.SnapshotFilter{ViewName: custody.Name, MinCheckpoint: checkpoint.Position}, attesterCount)
+	return err
+}
+
+// eraseKeys erases evenly spaced keys at the event time, and then compacts every replica.
+func (r *writerRunner) eraseKeys(ctx context.Context) error {
+	keys := make([][]byte, int(math.Round(float64(r.shard.Keys)*r.plan.EraseFraction)))
+	for index := range keys {
+		keys[index] = appendKey(nil, uint64((float64(index)+0.5)/float64(len(keys))*float64(r.shard.Keys)))
+	}
+	if err := r.clock.waitUntil(ctx, r.plan.getEventTime()); err != nil || len(keys) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	results, err := r.client.Erase(ctx, r.shard.Name, keys...)
+	var position uint64
+	for _, result := range results {
+		position, err = max(position, result.Receipt.Position), cmp.Or(err, result.Err)
+	}
+	if err != nil {
+		return fmt.Errorf("erase %d keys of %s: %w", len(keys), r.shard.Name, err)
+	}
+	erasedAt := r.clock.getElapsed()
+	if err := operator.CompactShard(ctx, r.client, r.shard.Name, position, nil); err != nil {
+		return fmt.Errorf("compact %s: %w", r.shard.Name, err)
+	}
+	r.result.ErasureTime, r.result.CompactionTime = erasedAt-r.plan.getEventTime(), r.clock.getElapsed()-erasedAt
+	return nil
+}
+
+// countReplicaBytes returns, on the first worker of a run with a restart, what all nodes have sent to consumers.
+func (w *worker) countReplicaBytes(ctx context.Context) (total uint64, err error) {
+	if w.Index != 0 || !w.plan.RestartViews {
+		return 0, nil
+	}
+	countries := w.client.ListCountries()
+	counts := make([]uint64, len(countries))
+	err = forEach(ctx, len(countries), len(countries), func(ctx context.Context, index int) error {
+		// A node that is too busy to answer in time is asked again; leaving it out would understate the total.
+		ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+		defer cancel()
+		return pollUntil(ctx, func() (bool, error) {
+			statuses, err := operator.ListNodeStatuses(ctx, w.client, countries[index])
+			counts[index] = 0
+			for _, status := range statuses {
+				if counts[index] += status.SentBytes; status.State == operator.StateUnreachable {
+					err = fmt.Errorf("node %s is unreachable", status.Name)
+				}
+			}
+			return err == nil, err
+		})
+	})
+	for _, count := range counts {
+		total += count
+	}
+	return total, err
+}

@@ -1,0 +1,225 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	// saturationDepth is the least number of entries in flight, over all connections, when finding the maximum.
+	saturationDepth = 8192
+	// maxSchedulerRate is the entries per second that one goroutine generates.
+	maxSchedulerRate = 50000
+	// maxConcurrentDials bounds a task's TLS handshakes.
+	maxConcurrentDials = 16
+)
+
+// attempt is one entry that the load appended.
+type attempt struct {
+	scheduledAt, finishedAt time.Duration
+	// fingerprint identifies the entry's events.
+	fingerprint uint64
+	// position and chainHash are the receipt, unless failure is set.
+	position  uint64
+	chainHash entry.Hash
+	failure   entry.Code
+}
+
+// connection is a Writer and its finished attempts, to which only its callbacks append.
+type connection struct {
+	*client.Writer
+	attempts []attempt
+}
+
+// writerRunner runs some of one shard's connections.
+type writerRunner struct {
+	*worker
+	task        Task
+	shard       ShardPlan
+	connections []*connection
+	// startPosition precedes every attempt.
+	startPosition uint64
+	seed          maphash.Seed
+	result        *writerResult
+}
+
+func newWriterRunner(w *worker, task Task) *writerRunner {
+	return &writerRunner{
+		worker: w, task: task, shard: w.plan.Shards[task.ShardIndex], seed: maphash.MakeSeed(),
+		result: &writerResult{ShardIndex: task.ShardIndex, AckLatency: histogram{}, ErrorCounts: map[entry.Code]uint64{}},
+	}
+}
+
+// isFirst selects the one task of each shard that does the shard's other work.
+func (r *writerRunner) isFirst() bool { return r.task.First == 0 }
+
+func (r *writerRunner) prepare(ctx context.Context) error {
+	err := r.grantKeys(ctx, RoleWriter, r.task, func(int) entry.Permissions { return entry.PermissionAppend })
+	if err == nil && r.isFirst() && r.plan.HistoryFactor > 0 {
+		err = r.writeHistory(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// An open loop never waits for buffer space; the timeout bounds what is pending.
+	options := client.WriterOptions{Timeout: r.plan.Timeout, MaxPendingEntries: 1 << 30, MaxPendingBytes: 1 << 30}
+	if r.plan.Rate == 0 {
+		options.MaxPendingEntries = max(1, max(r.plan.Writers, saturationDepth/r.plan.EventsPerEntry)/max(r.plan.Connections, len(r.plan.Shards)))
+	}
+	for index := range r.task.Count {
+		keyClient, err := r.client.WithKey(r.plan.deriveSigner(RoleWriter, r.task.ShardIndex, r.task.First+index))
+		if err != nil {
+			return err
+		}
+		r.connections = append(r.connections, &connection{Writer: keyClient.NewWriter(r.shard.Name, options)})
+	}
+	err = forEach(ctx, len(r.connections), maxConcurrentDials, func(ctx context.Context, index int) error {
+		return pollUntil(ctx, func() (bool, error) {
+			err := r.connections[index].Connect(ctx)
+			return err == nil, err
+		})
+	})
+	if err == nil {
+		r.startPosition, err = r.getConfirmedPosition(ctx, r.shard.Name)
+	}
+	return err
+}
+
+func (r *writerRunner) close() {
+	for _, connection := range r.connections {
+		connection.Close()
+	}
+}
+
+func (r *writerRunner) run(ctx context.Context) error {
+	if err := r.clock.waitUntil(ctx, -r.plan.Warmup); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	if r.plan.Rate == 0 {
+		for _, connection := range r.connections {
+			group.Go(func() error { return r.runClosedLoop(groupContext, connection) })
+		}
+	} else {
+		rate := float64(r.shard.Rate*r.task.Count) / float64(r.shard.Connections*r.plan.EventsPerEntry)
+		schedulerCount := int(rate/maxSchedulerRate) + 1
+		for range schedulerCount {
+			group.Go(func() error { return r.runOpenLoop(groupContext, rate/float64(schedulerCount)) })
+		}
+	}
+	if r.isFirst() && r.plan.EraseFraction > 0 {
+		group.Go(func() error { return r.eraseKeys(groupContext) })
+	}
+	err := group.Wait()
+	var attempts []attempt
+	for _, connection := range r.connections {
+		if err = cmp.Or(err, connection.Flush(ctx)); err != nil {
+			return err
+		}
+		attempts, connection.attempts = append(attempts, connection.attempts...), nil
+	}
+	// The check must not compete with the last measured events of other workers.
+	if err := r.clock.waitUntil(ctx, r.plan.Duration+settleTime); err != nil {
+		return err
+	}
+	r.summarizeAttempts(attempts)
+	return r.checkAttempts(ctx, attempts)
+}
+
+// runOpenLoop appends at the times of a Poisson process, however the cluster responds.
+func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
+	const maxSleep = 100 * time.Millisecond
+	if rate == 0 {
+		return nil
+	}
+	source := newEventSource(&r.plan.Workload, r.shard.Keys)
+	for seconds := source.drawInterval(rate) - r.plan.Warmup.Seconds(); seconds < r.plan.Duration.Seconds(); seconds += source.drawInterval(rate) {
+		events, scheduledAt := source.generateEntry(), time.Duration(seconds*float64(time.Second))
+		for wait := scheduledAt - r.clock.getElapsed(); wait > 0 && ctx.Err() == nil; wait = scheduledAt - r.clock.getElapsed() {
+			sleepPrecisely(min(wait, maxSleep))
+		}
+		if err := r.appendEntry(ctx, r.connections[source.random.IntN(len(r.connections))], events, scheduledAt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runClosedLoop keeps a connection's buffer full.
+func (r *writerRunner) runClosedLoop(ctx context.Context, connection *connection) error {
+	source := newEventSource(&r.plan.Workload, r.shard.Keys)
+	for now := r.clock.getElapsed(); now < r.plan.Duration; now = r.clock.getElapsed() {
+		if err := r.appendEntry(ctx, connection, source.generateEntry(), now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *writerRunner) appendEntry(ctx context.Context, connection *connection, events []entry.Event, scheduledAt time.Duration) error {
+	fingerprint := r.computeFingerprint(events)
+	return connection.AppendAsync(ctx, events, func(result client.Result) {
+		connection.attempts = append(connection.attempts, attempt{
+			scheduledAt: scheduledAt, finishedAt: r.clock.getElapsed(), fingerprint: fingerprint,
+			position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, failure: entry.GetCode(result.Err),
+		})
+	})
+}
+
+func (r *writerRunner) computeFingerprint(events []entry.Event) (sum uint64) {
+	for index := range events {
+		sum = maphash.Comparable(r.seed, [...]uint64{
+			sum, maphash.String(r.seed, events[index].Type), maphash.Bytes(r.seed, events[index].Key), maphash.Bytes(r.seed, events[index].Payload),
+		})
+	}
+	return sum
+}
+
+// summarizeAttempts fills in the rate, the latencies and the receipt gap. It reorders attempts.
+func (r *writerRunner) summarizeAttempts(attempts []attempt) {
+	slices.SortFunc(attempts, func(a, b attempt) int { return cmp.Compare(a.finishedAt, b.finishedAt) })
+	weight := uint64(r.plan.EventsPerEntry)
+	for _, attempt := range attempts {
+		if attempt.failure == "" && attempt.finishedAt >= 0 && attempt.finishedAt < r.plan.Duration {
+			r.result.AcknowledgedCount += weight
+		}
+		switch latency := attempt.finishedAt - attempt.scheduledAt; {
+		case attempt.scheduledAt < 0:
+		case attempt.failure != "":
+			r.result.ErrorCounts[attempt.failure] += weight
+			r.result.AckLatency.addLatency(infinite, weight)
+		default:
+			r.result.AckLatency.addLatency(latency, weight)
+			if interval := r.shard.SampleInterval; attempt.position%interval == 0 {
+				r.result.Samples = append(r.result.Samples, sample{attempt.position / interval, attempt.scheduledAt.Microseconds(), latency.Microseconds()})
+			}
+		}
+	}
+	r.result.MaxReceiptGap = findMaxReceiptGap(attempts)
+}
+
+// findMaxReceiptGap returns the longest measured time in which an attempt was
+// waiting and none got a receipt. attempts are in the order in which they finished.
+func findMaxReceiptGap(attempts []attempt) (longest time.Duration) {
+	if len(attempts) == 0 {
+		return 0
+	}
+	// Going backward, waitingSince is the earliest schedule of an attempt that has not yet finished.
+	waitingSince, gapEnd := infinite, attempts[len(attempts)-1].finishedAt
+	for _, attempt := range slices.Backward(attempts) {
+		if attempt.failure == "" {
+			longest = max(longest, gapEnd-min(gapEnd, max(attempt.finishedAt, waitingSince, 0)))
+			gapEnd = attempt.finishedAt
+		}
+		waitingSince = min(waitingSince, attempt.scheduledAt)
+	}
+	return max(longest, gapEnd-min(gapEnd, max(waitingSince, 0)))
+}
