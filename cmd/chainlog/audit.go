@@ -106,6 +106,7 @@ together shortened or rewrote the log.`,
 	command.Flags().StringVar(&flags.progressPath, "progress-file", "", "record progress in `FILE`, and resume from it")
 	command.Flags().StringVar(&flags.key, "key", "", "print the complete trail of this event `KEY`")
 	command.Flags().Uint64Var(&flags.grant, "grant", 0, "print every entry under the grant at `POSITION` or its descendants")
+	command.AddCommand(newAuditSnapshotCommand(app))
 	return command
 }
 

@@ -40,10 +40,18 @@ The evidence comes from a checkpoint after the entry. If there is none yet, the 
 	return command
 }
 
-func (app *application) writeProof(ctx context.Context, shardText, positionText string, flags proveFlags) error {
-	position, err := strconv.ParseUint(positionText, 10, 64)
+func parsePositionArgument(name, text string) (uint64, error) {
+	position, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || position == 0 {
-		return newUsageError("POSITION is %q; it must be a number from 1", positionText)
+		return 0, newUsageError("%s is %q; it must be a number from 1", name, text)
+	}
+	return position, nil
+}
+
+func (app *application) writeProof(ctx context.Context, shardText, positionText string, flags proveFlags) error {
+	position, err := parsePositionArgument("POSITION", positionText)
+	if err != nil {
+		return err
 	}
 	if flags.outputPath == "" {
 		return newUsageError("--output FILE is required")

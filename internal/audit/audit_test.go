@@ -44,14 +44,14 @@ func buildLog(t *testing.T) *logtest.Log {
 	return log
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func requirePassed(t *testing.T, report *audit.Report, err error) {
+func requirePassed(t testing.TB, report *audit.Report, err error) {
 	t.Helper()
 	requireNoError(t, err)
 	requireNoError(t, report.GetError())

@@ -35,14 +35,18 @@ func Export(ctx context.Context, source OnlineSource, directory string, options 
 	if err != nil {
 		return nil, err
 	}
+	return report, writeManifest(directory, registryLog, report)
+}
+
+func writeManifest(directory string, registryLog verifier.RegistryLog, report *Report) error {
 	data, err := json.MarshalIndent(manifest{
 		FileHeader:    verifier.NewFileHeader(verifier.FormatExport, report.Shard, registryLog),
 		FirstPosition: report.FirstPosition, Head: report.Head,
 	}, "", "  ")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return report, fileutil.WriteFile(writer.getManifestPath(), append(data, '\n'), 0o600)
+	return fileutil.WriteFile(layout{directory}.getManifestPath(), append(data, '\n'), 0o600)
 }
 
 type exportWriter struct{ layout }

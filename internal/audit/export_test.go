@@ -24,7 +24,7 @@ func exportLog(t *testing.T, log *logtest.Log, options audit.Options) string {
 	return directory
 }
 
-func auditExport(t *testing.T, log *logtest.Log, directory string, keptHeads ...proof.Head) (*audit.Report, error) {
+func auditExport(t testing.TB, log *logtest.Log, directory string, keptHeads ...proof.Head) (*audit.Report, error) {
 	source, err := audit.OpenExport(directory, audittest.NewTrust(log))
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func auditExport(t *testing.T, log *logtest.Log, directory string, keptHeads ...
 }
 
 func getPagePath(directory string, first uint64) string {
-	return filepath.Join(directory, "records", fmt.Sprintf("%020d", 0), fmt.Sprintf("%020d.page", first))
+	return filepath.Join(directory, "records", fmt.Sprintf("%020d", first>>20<<20), fmt.Sprintf("%020d.page", first))
 }
 
 // withFile runs check while the file at path has other content, or is absent for nil content.

@@ -1,7 +1,8 @@
 package audit
 
-// The page file codec, for tests that alter exports.
+// For tests that write or alter exports.
 var (
 	EncodePageFile = encodePageFile
 	DecodePageFile = decodePageFile
+	WriteManifest  = writeManifest
 )
