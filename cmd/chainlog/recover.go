@@ -9,12 +9,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 func init() { registerCommand(groupOperate, newRecoverCommand) }
 
 func newRecoverCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var headPaths []string
+	command := &cobra.Command{
 		Use:   "recover SHARD",
 		Short: "Resume a shard whose replicas cannot elect a leader",
 		Long: `Resumes a shard from the most recent log on the nodes that answer. Run it only when 'status' names it:
@@ -22,23 +24,32 @@ after a reboot with a node gone for good, or when a majority has lost its data. 
 nodes must run, even with empty disks. A shard that has a leader is left alone. 'nl/*' includes
 the registry.
 
-Entries that only the missing or damaged replicas hold are lost, so start every node that can start.`,
+Entries that only the missing or damaged replicas hold are lost, so start every node that can start.
+
+A shard that was restored from a backup needs --head, and resumes only if it reaches every head
+given. Give the backup's heads, and all newer ones that views and other consumers have saved.`,
 		Example: "  chainlog recover 'nl/*'",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			heads, err := loadKnownHeads(headPaths)
+			if err != nil {
+				return err
+			}
 			shards, err := app.resolveShardsAndRegistry(command.Context(), arguments[0])
 			if err != nil {
 				return err
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error { return app.recoverShard(ctx, countryOperator, shard) })...)
+				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error { return app.recoverShard(ctx, countryOperator, shard, heads[shard]) })...)
 			})
 		},
 	}
+	command.Flags().StringArrayVar(&headPaths, "head", nil, "a signed head, or a directory of them, at `PATH`; may be repeated")
+	return command
 }
 
-func (app *application) recoverShard(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName) error {
-	nodeName, err := countryOperator.RecoverShard(ctx, shard)
+func (app *application) recoverShard(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, heads []proof.Head) error {
+	nodeName, err := countryOperator.RecoverShard(ctx, shard, heads...)
 	switch {
 	case err != nil:
 	case nodeName == "":

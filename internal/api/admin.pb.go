@@ -622,8 +622,11 @@ func (x *CompactResponse) GetCompactedPosition() uint64 {
 }
 
 type RecoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The newest known signed heads. A replica that was restored from a backup needs at least one,
+	// and its records must extend each.
+	Heads         [][]byte `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +666,13 @@ func (x *RecoverRequest) GetShard() string {
 		return x.Shard
 	}
 	return ""
+}
+
+func (x *RecoverRequest) GetHeads() [][]byte {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
 }
 
 type RecoverResponse struct {
@@ -857,9 +867,10 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"@\n" +
 	"\x0fCompactResponse\x12-\n" +
-	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"&\n" +
+	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"<\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\"8\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
+	"\x05heads\x18\x02 \x03(\fR\x05heads\"8\n" +
 	"\x0fRecoverResponse\x12%\n" +
 	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\"N\n" +
 	"\x19TransferLeadershipRequest\x12\x14\n" +

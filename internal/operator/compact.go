@@ -3,7 +3,9 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -57,7 +59,10 @@ func CompactShard(ctx context.Context, logClient *client.Client, shard entry.Sha
 func compactReplica(ctx context.Context, endpoint client.Endpoint, shard entry.ShardName, position uint64) error {
 	service := apiconnect.NewAdminServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
 	for {
-		_, err := service.Compact(ctx, connect.NewRequest(&api.CompactRequest{Shard: string(shard), MinPosition: position}))
+		response, err := service.Compact(ctx, connect.NewRequest(&api.CompactRequest{Shard: string(shard), MinPosition: position}))
+		if err == nil && response.Msg.CompactedPosition < position {
+			err = entry.Errorf(entry.CodeNotReady, "it is still fetching the records after position %d", response.Msg.CompactedPosition)
+		}
 		switch entry.GetCode(err) {
 		case "", entry.CodePermissionDenied, entry.CodeUnauthenticated, entry.CodeNetworkNotAllowed:
 			return err
@@ -67,6 +72,48 @@ func compactReplica(ctx context.Context, endpoint client.Endpoint, shard entry.S
 		case <-ctx.Done():
 			return entry.Errorf(entry.CodeTimeout, "replica %s of %s has not finished compacting (%v); it continues by itself, so run the command again once the node is up",
 				endpoint.Node.Name, shard, err)
+		}
+	}
+}
+
+// Compaction is the result of Operator.Compact.
+type Compaction struct {
+	Shard entry.ShardName `json:"shard"`
+	// Position is one up to which every tombstone is applied on all Replicas.
+	Position uint64   `json:"position"`
+	Replicas []string `json:"replicas"`
+}
+
+// Compact is CompactShard for every tombstone that was acknowledged before the call.
+func (o *Operator) Compact(ctx context.Context, shard entry.ShardName) (Compaction, error) {
+	result := Compaction{Shard: shard}
+	err := o.waitUntil(ctx, func() (string, error) {
+		head, isConfirmed, err := o.Client.GetHead(ctx, shard, 0)
+		if result.Position = head.Size; err != nil || isConfirmed {
+			return "", err
+		}
+		return "a majority of " + string(shard), nil
+	})
+	if err != nil {
+		return result, err
+	}
+	var remaining []string
+	progress, done := make(chan []string), make(chan error)
+	go func() {
+		done <- CompactShard(ctx, o.Client, shard, result.Position, func(names []string) { progress <- names })
+	}()
+	for {
+		select {
+		case err := <-done:
+			return result, err
+		case remaining = <-progress:
+			if result.Replicas == nil {
+				result.Replicas = remaining
+			}
+		case <-time.After(pollInterval):
+			if o.OnWait != nil {
+				o.OnWait(fmt.Sprintf("the compaction of %s on %s", shard, strings.Join(remaining, ", ")))
+			}
 		}
 	}
 }

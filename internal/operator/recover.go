@@ -8,12 +8,14 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // RecoverShard makes a shard that cannot elect a leader continue from the most recent log on the
 // nodes that answer, and returns the node that holds it. It returns "" if the shard has a leader.
-// Entries that only the other replicas hold are lost.
-func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName) (nodeName string, err error) {
+// Entries that only the other replicas hold are lost. Records that were restored from a backup must
+// extend each of knownHeads, of which there must be one.
+func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, knownHeads ...proof.Head) (nodeName string, err error) {
 	status, err := GetShardStatus(ctx, o.Client, name)
 	if err != nil || status.Leader != "" {
 		return "", err
@@ -24,7 +26,7 @@ func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName) (node
 			continue
 		}
 		// Every replica but the one with the most recent log answers that it is not the leader.
-		if err = o.recoverReplica(ctx, name, replica.Name); entry.GetCode(err) != entry.CodeNotLeader {
+		if err = o.recoverReplica(ctx, name, replica.Name, knownHeads); entry.GetCode(err) != entry.CodeNotLeader {
 			nodeName = replica.Name
 			break
 		}
@@ -35,10 +37,14 @@ func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName) (node
 	return nodeName, nil
 }
 
-func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string) error {
+func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, knownHeads []proof.Head) error {
+	request := &api.RecoverRequest{Shard: string(shard)}
+	for _, head := range knownHeads {
+		request.Heads = append(request.Heads, head.Encode())
+	}
 	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
 	if err == nil {
-		_, err = service.Recover(ctx, connect.NewRequest(&api.RecoverRequest{Shard: string(shard)}))
+		_, err = service.Recover(ctx, connect.NewRequest(request))
 	}
 	return err
 }

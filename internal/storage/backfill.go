@@ -202,7 +202,7 @@ func (b *backfill) fetchRecords(ctx context.Context) error {
 		pageBytes, hasTombstones := 0, b.log.erasures.getLastPosition() != 0
 		for i := range records {
 			if hasTombstones {
-				records[i].Data, _ = b.log.erasures.eraseEvents(b.shard.id, &records[i].Record, math.MaxUint64-1)
+				records[i].Data, _ = b.log.erasures.eraseEvents(b.shard.id, &records[i].Record, anyTombstone)
 			}
 			pageBytes += len(records[i].Data)
 		}

@@ -7,7 +7,11 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
+
+// anyTombstone is above every position, and below the result of findTombstone for no tombstone.
+const anyTombstone = proof.MaxSize
 
 // ErasureBacklog describes the tombstones that readers already see applied, but the files do not.
 type ErasureBacklog struct {

@@ -88,7 +88,7 @@ func (s localFileStore) SyncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close() //nolint:errcheck // Sync reports what Close would.
+	defer file.Close()
 	return file.Sync()
 }
 

@@ -15,8 +15,13 @@ import (
 // Here and in GetRecord, an event is a stub from the Append of a tombstone that
 // covers it on, and cites the earliest such tombstone.
 func (s *Shard) ReadRecords(from, to uint64, maxBytes int) (page []byte, count int, err error) {
+	return s.ReadRecordsAsOf(anyTombstone, from, to, maxBytes)
+}
+
+// ReadRecordsAsOf is ReadRecords that ignores uncompacted tombstones above lastTombstone.
+func (s *Shard) ReadRecordsAsOf(lastTombstone, from, to uint64, maxBytes int) (page []byte, count int, err error) {
 	page, err = useLog(s, func(log *recordLog) (page []byte, err error) {
-		page, count, err = log.readPage(from, min(to, max(from, log.getPosition())), maxBytes)
+		page, count, err = log.readPage(lastTombstone, from, min(to, max(from, log.getPosition())), maxBytes)
 		return page, err
 	})
 	return page, count, err

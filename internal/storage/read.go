@@ -142,14 +142,14 @@ func (l *recordLog) readStored(batch *readBatch, from, to uint64, maxBytes int) 
 	return nil
 }
 
-// readVisible is readStored with erased bodies replaced by stubs in Data.
-func (l *recordLog) readVisible(batch *readBatch, from, to uint64, maxBytes int) error {
+// readVisible is readStored with stubs in Data for what tombstones up to lastTombstone erase.
+func (l *recordLog) readVisible(batch *readBatch, lastTombstone, from, to uint64, maxBytes int) error {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
 	if err := l.readStored(batch, from, to, maxBytes); err != nil {
 		return err
 	}
-	if lastTombstone := l.erasures.getLastPosition(); lastTombstone > from {
+	if lastTombstone = min(lastTombstone, l.erasures.getLastPosition()); lastTombstone > from {
 		for i := range batch.records {
 			if stored := &batch.records[i]; stored.isIntact() && stored.Position < lastTombstone {
 				stored.Data, _ = l.erasures.eraseEvents(l.codec.shardID, &stored.Record, lastTombstone)
@@ -168,7 +168,7 @@ func (l *recordLog) scanBatches(from, to uint64, visit func(batch *readBatch) er
 		if l.lifetime.Err() != nil {
 			return ErrClosed
 		}
-		if err := l.readVisible(batch, from, to, maxBatchBytes); err != nil {
+		if err := l.readVisible(batch, anyTombstone, from, to, maxBatchBytes); err != nil {
 			return err
 		}
 		if err := visit(batch); err != nil {
@@ -204,12 +204,12 @@ func (l *recordLog) scanRecords(from, to uint64, visit func(records []Record) er
 	})
 }
 
-// readPage implements Shard.ReadRecords.
-func (l *recordLog) readPage(from, to uint64, maxBytes int) (page []byte, count int, err error) {
+// readPage implements Shard.ReadRecordsAsOf.
+func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page []byte, count int, err error) {
 	batch := readBatchPool.Get().(*readBatch)
 	defer readBatchPool.Put(batch)
 	for next := from; next <= to && (count == 0 || len(page) < maxBytes); next = from + uint64(count) {
-		if err := l.readVisible(batch, next, to, min(max(maxBytes-len(page), 1), maxBatchBytes)); err != nil {
+		if err := l.readVisible(batch, lastTombstone, next, to, min(max(maxBytes-len(page), 1), maxBatchBytes)); err != nil {
 			return nil, 0, err
 		}
 		page = slices.Grow(page, len(batch.slots))

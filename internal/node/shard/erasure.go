@@ -90,7 +90,8 @@ func (s *Shard) Compact(ctx context.Context, minPosition uint64) (uint64, error)
 	if err := s.compactStore(ctx); err != nil {
 		return 0, err
 	}
-	return position, s.env.Log.Erase(ctx)
+	// During a backfill, old records may await tombstones that are not yet fetched.
+	return min(position, s.store.GetCompactedPosition()), s.env.Log.Erase(ctx)
 }
 
 // compactStore removes what the applied tombstones erase from segments, caches and snapshots.

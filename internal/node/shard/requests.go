@@ -83,9 +83,15 @@ func (s *Shard) EnsureCheckpoint(ctx context.Context) (Receipt, error) {
 	return Receipt{position, chainHash}, err
 }
 
-// Recover resumes a shard whose replicas cannot confirm their disks to each other.
-func (s *Shard) Recover(ctx context.Context) error {
-	result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, nil) })
+// Recover resumes a shard whose replicas cannot confirm their disks to each other, or that was
+// restored from a backup. Restored records must extend each of the signed heads in notes.
+func (s *Shard) Recover(ctx context.Context, notes [][]byte) error {
+	// Only the replica with the most recent log has to reach the heads, so a failure waits for the survey.
+	reconciliation, reconcileErr := s.reconcile(notes)
+	result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, reconciliation) })
+	if reconcileErr != nil && entry.GetCode(err) == entry.CodeNotReady {
+		return reconcileErr
+	}
 	if result.bestNode != 0 {
 		return entry.Errorf(entry.CodeNotLeader, "node %s holds a more recent log of shard %s; run `chainlog recover` for that node",
 			s.getNodeName(result.bestNode), s.name)

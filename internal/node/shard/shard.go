@@ -183,6 +183,12 @@ func (s *Shard) openStore() (applyPoint, error) {
 			return point, err
 		}
 	}
+	if IsRestoreInterrupted(s.store) {
+		s.logger.Warn("a restore was interrupted; run it again, or the replica will catch up from its peers")
+		if s.store, err = s.env.Store.SalvageShard(s.name, s.id); err != nil {
+			return point, err
+		}
+	}
 	if point, err = decodeApplyPoint(s.store.GetApplyPoint()); err == nil {
 		s.applier, err = replica.NewApplier(s.id, point.applierState)
 	}

@@ -94,15 +94,15 @@ func appendPage(page []byte, postings []Posting) []byte {
 		prefix := int64(posting.Position-previous.Position) << 2
 		switch {
 		case posting.Term == previous.Term:
-			page = binary.AppendVarint(page, prefix|tagSameTerm)
+			page = binary.AppendVarint(page, prefix+tagSameTerm)
 		case posting.Term == Term{previous.High, previous.Low + 1}:
-			page = binary.AppendVarint(page, prefix|tagNextTerm)
+			page = binary.AppendVarint(page, prefix+tagNextTerm)
 		case posting.Low < maxSmallLow:
-			page = binary.AppendVarint(page, prefix|tagSmallTerm)
+			page = binary.AppendVarint(page, prefix+tagSmallTerm)
 			page = binary.AppendUvarint(page, posting.High-previous.High)
 			page = binary.AppendUvarint(page, posting.Low)
 		default:
-			page = binary.AppendVarint(page, prefix|tagRandomTerm)
+			page = binary.AppendVarint(page, prefix+tagRandomTerm)
 			page = binary.BigEndian.AppendUint64(page, posting.High)
 			page = binary.BigEndian.AppendUint64(page, posting.Low)
 		}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/backup"
+)
+
+func init() { registerCommand(groupOperate, newBackupCommand) }
+
+func newBackupCommand(app *application) *cobra.Command {
+	var options backup.UpdateOptions
+	command := &cobra.Command{
+		Use:   "backup SHARD DIRECTORY",
+		Short: "Copy shards and their registry to a directory, verifying every entry",
+		Long: `Copies the entries that DIRECTORY lacks from the running cluster, up to the current signed head, and
+deletes from the whole backup what their tombstones erase. An interrupted run leaves the previous
+backup usable, and the next one continues it. The key needs the read permission.
+
+DIRECTORY holds records in clear text. Keep it in their country, and run backup at least as often as
+erased content must disappear from it.`,
+		Example: "  chainlog backup 'nl/*' /backup/nl\n  chainlog backup 'nl/*' /backup/nl --scrub",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return app.runBackup(command.Context(), arguments[0], arguments[1], options)
+		},
+	}
+	command.Flags().BoolVar(&options.Scrub, "scrub", false, "also read what earlier runs copied, and replace damaged records")
+	return command
+}
+
+func (app *application) runBackup(ctx context.Context, pattern, directory string, options backup.UpdateOptions) (err error) {
+	shards, err := app.resolveShardsAndRegistry(ctx, pattern)
+	if err != nil {
+		return err
+	}
+	country := shards[0].GetCountry()
+	registryName := entry.GetRegistryName(country)
+	registryID, err := app.logClient.GetShardID(ctx, registryName)
+	if err != nil {
+		return err
+	}
+	destination, err := backup.Create(directory, country, registryID, app.newLevelLogger(slog.LevelWarn))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, destination.Close()) }()
+	bar := app.newResultProgressBar(-1, "copying entries")
+	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
+	options.Timeout, options.OnProgress = app.timeout, func(recordCount int) { _ = bar.Add(recordCount) }
+
+	// The registry goes last, so that it lists the replicas that signed each shard's head.
+	// One shard's failure does not keep the others from being copied and compacted.
+	for _, shard := range append(slices.DeleteFunc(shards, entry.ShardName.IsRegistry), registryName) {
+		result, updateErr := destination.Update(ctx, app.logClient, shard, options)
+		if updateErr != nil {
+			if err = errors.Join(err, fmt.Errorf("back up %s: %w", shard, updateErr)); ctx.Err() != nil {
+				break
+			}
+			continue
+		}
+		if !result.IsConfirmed {
+			app.printNotice("warning: no majority of %s answered; its backup ends at position %d, which may be behind", shard, result.Position)
+		}
+		app.printResult(result, "%s is backed up to position %d: %d entries copied, %d erased, %d repaired",
+			shard, result.Position, result.CopiedCount, result.ErasedCount, result.RepairedCount)
+		_ = app.flushOutput() // The flush at the end reports the error.
+	}
+	return err
+}

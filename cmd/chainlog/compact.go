@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/operator"
+)
+
+func init() { registerCommand(groupLog, newCompactCommand) }
+
+func newCompactCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "compact SHARD",
+		Short: "Delete erased content from every replica now",
+		Long: `Deletes the content that tombstones erase from the segments, write-ahead log, snapshots and caches of
+every replica, without waiting for the erasure deadline. It exits with 0 only when all replicas have
+finished. It waits for one that is down, and says so; --timeout bounds the wait.
+
+Views delete their own copies. A backup is compacted by the next 'chainlog backup'.`,
+		Example: "  chainlog compact nl/rtm\n  chainlog compact 'nl/*' --timeout 10m",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			shards, err := app.resolveShards(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
+				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
+					result, err := countryOperator.Compact(ctx, shard)
+					if err == nil {
+						app.printResult(result, "%s is compacted up to position %d on %s", shard, result.Position, strings.Join(result.Replicas, ", "))
+					}
+					return err
+				})...)
+			})
+		},
+	}
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/node"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
+)
+
+// maxPrintedRangeCount limits the text output. The JSON output lists all damage.
+const maxPrintedRangeCount = 10
+
+func init() { registerCommand(groupOperate, newFsckCommand) }
+
+func newFsckCommand(app *application) *cobra.Command {
+	var backupDirectory string
+	command := &cobra.Command{
+		Use:   "fsck (--config NODE_CONFIG | --backup DIRECTORY)",
+		Short: "Check the files of a stopped node, or of a backup",
+		Long: `Reads every record and checks its checksum, the hash chain, each stub against its tombstone and the
+checkpoint states, and for a node also the write-ahead log. It changes nothing, and exits with 5 if
+it finds damage. A node repairs damage from its peers, and 'chainlog backup --scrub' repairs a backup.`,
+		Example: "  chainlog fsck --config /etc/chainlog/node.json\n  chainlog fsck --backup /backup/nl",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.runFsck(command.Context(), backupDirectory)
+		},
+	}
+	command.Flags().StringVar(&backupDirectory, "backup", "", "check the backup in `DIRECTORY` instead of a node")
+	return command
+}
+
+func (app *application) checkFiles(ctx context.Context, backupDirectory string) (*node.CheckReport, error) {
+	bar := app.newProgressBar(-1, "checking records")
+	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
+	onProgress := func(recordCount int) { _ = bar.Add(recordCount) }
+	if backupDirectory != "" {
+		shards, err := backup.Check(ctx, backupDirectory, onProgress)
+		return &node.CheckReport{Shards: shards}, err
+	}
+	config, err := app.loadNodeConfig()
+	if err != nil {
+		return nil, err
+	}
+	return node.Check(ctx, config, onProgress)
+}
+
+func (app *application) runFsck(ctx context.Context, backupDirectory string) error {
+	report, err := app.checkFiles(ctx, backupDirectory)
+	if err != nil {
+		return err
+	}
+	app.printJSON(struct {
+		IsIntact bool `json:"intact"`
+		*node.CheckReport
+	}{report.IsIntact(), report})
+	rows := [][]string{{"SHARD", "POSITIONS", "RESULT"}}
+	for _, shard := range report.Shards {
+		rows = append(rows, []string{string(shard.Shard), fmt.Sprintf("%d-%d", shard.FirstPosition, shard.Position), describeShardCheck(shard)})
+	}
+	app.printTable(rows)
+	remedy := "run 'chainlog backup --scrub' to replace them"
+	if backupDirectory == "" {
+		remedy = "start the node, which repairs them from its peers"
+		if report.LogError != "" {
+			app.printText("write-ahead log: %s", report.LogError)
+		} else {
+			app.printText("write-ahead log: %d intact records", report.LogRecordCount)
+		}
+	}
+	if report.IsIntact() {
+		return nil
+	}
+	return markReported(entry.Errorf(entry.CodeCorruptData, "some files are damaged; %s", remedy), exitIntegrity)
+}
+
+func describeShardCheck(report storage.Report) string {
+	if report.IsIntact() {
+		return "intact"
+	}
+	var findings []string
+	if report.StateError != "" {
+		findings = append(findings, report.StateError)
+	}
+	ranges := report.Damage.Ranges
+	for _, damaged := range ranges[:min(len(ranges), maxPrintedRangeCount)] {
+		findings = append(findings, fmt.Sprintf("positions %d-%d are damaged", damaged.From, damaged.To))
+	}
+	if len(ranges) > maxPrintedRangeCount {
+		findings = append(findings, fmt.Sprintf("%d more ranges", len(ranges)-maxPrintedRangeCount))
+	}
+	if len(report.Damage.Checkpoints) > 0 {
+		findings = append(findings, fmt.Sprintf("the states of checkpoints %v are damaged", report.Damage.Checkpoints))
+	}
+	if report.HasJournal {
+		findings = append(findings, "an interrupted compaction, which the next start finishes, may be the cause")
+	}
+	return strings.Join(findings, "; ")
+}

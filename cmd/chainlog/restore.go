@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/node"
+)
+
+func init() { registerCommand(groupOperate, newRestoreCommand) }
+
+func newRestoreCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore SHARD DIRECTORY --config NODE_CONFIG",
+		Short: "Fill a stopped node's disk from a backup, verifying every entry",
+		Long: `Verifies a backup from the registry's genesis and installs it in the data directory of a stopped node.
+'nl/*' is every shard of which the node has a replica, the registry included. A shard of which the
+node has records is left alone. An interrupted restore continues when it is run again.
+
+A restored replica takes no append and serves no record. If its shard still runs elsewhere, it
+catches up by itself. Otherwise start a majority of the nodes and run 'chainlog recover' with the
+newest signed heads that you can find, which it must reach.`,
+		Example: `  chainlog restore 'nl/*' /backup/nl --config /etc/chainlog/node.json
+  chainlog recover 'nl/*' --head /backup/nl/heads --head /var/cache/chainlog/custody.heads`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return app.runRestore(command.Context(), arguments[0], arguments[1])
+		},
+	}
+}
+
+func (app *application) runRestore(ctx context.Context, pattern, directory string) (err error) {
+	country, isWildcard := parseWildcard(pattern)
+	if isWildcard {
+		pattern = country
+	}
+	selected, err := entry.ParseShardName(pattern)
+	if err != nil {
+		return err
+	}
+	config, err := app.loadNodeConfig()
+	if err != nil {
+		return err
+	}
+	restorer, err := node.OpenRestorer(config, directory, app.newLevelLogger(slog.LevelWarn))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, restorer.Close()) }()
+	shards := []entry.ShardName{selected}
+	if isWildcard && country == restorer.Registry.GetCountry() {
+		shards = restorer.ListShards()
+	}
+	bar := app.newResultProgressBar(-1, "verifying entries")
+	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
+	for _, shard := range shards {
+		result, restoreErr := restorer.RestoreShard(ctx, shard, func(recordCount int) { _ = bar.Add(recordCount) })
+		switch {
+		case restoreErr != nil:
+			if err = errors.Join(err, fmt.Errorf("restore %s: %w", shard, restoreErr)); ctx.Err() != nil {
+				return err
+			}
+		case result.IsRestored:
+			app.printResult(result, "%s is restored to position %d", shard, result.Position)
+		default:
+			app.printResult(result, "%s was left alone: the node has its records up to position %d", shard, result.Position)
+		}
+		_ = app.flushOutput() // The flush at the end reports the error.
+	}
+	if err == nil {
+		app.printText("Start the node. If no other replica has the records, run 'chainlog recover' with --head %s and any newer heads.",
+			filepath.Join(directory, backup.HeadsDirectory))
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"path/filepath"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/node/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Restorer fills the data directory of a stopped node from a backup.
+type Restorer struct {
+	// Registry is the backup's verified registry.
+	Registry *registry.State
+	self     entry.Node
+	backup   *backup.Backup
+	store    *storage.Store
+}
+
+// RestoreResult describes a replica after Restorer.RestoreShard.
+type RestoreResult struct {
+	Shard     entry.ShardName `json:"shard"`
+	Position  uint64          `json:"position"`
+	ChainHash entry.Hash      `json:"chain_hash"`
+	// IsRestored is false if the node already had records of the shard, which were left alone.
+	IsRestored bool `json:"restored"`
+}
+
+// OpenRestorer verifies the registry in backupDirectory against the node's
+// genesis file, and gives it to the node unless the node has a newer copy.
+func OpenRestorer(config Config, backupDirectory string, logger *slog.Logger) (_ *Restorer, err error) {
+	initial, err := loadGenesis(config)
+	if err != nil {
+		return nil, err
+	}
+	definition, _ := initial.GetShard(initial.GetName())
+	r := &Restorer{}
+	if r.backup, err = backup.Open(backupDirectory, initial.GetCountry(), definition.ID, logger); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close())
+		}
+	}()
+	if r.Registry, err = r.backup.VerifyRegistry(initial.GetCountry(), definition.ID); err != nil {
+		return nil, err
+	}
+	var isListed bool
+	if r.self, isListed = r.Registry.FindNodeByName(config.Name); !isListed {
+		return nil, entry.Errorf(entry.CodeNotFound, "the registry in %s has no node %s; restore onto a node that it lists", backupDirectory, config.Name)
+	}
+	if err := fileutil.CreateDirectory(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	if r.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt}); err != nil {
+		return nil, fmt.Errorf("%w; stop the node first", err)
+	}
+	registryCopy, err := registrycopy.Open(r.store, initial, logger)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.backup.ReadShard(initial.GetName(), definition.ID, func(records *storage.Shard, head proof.Head) error {
+		if registryCopy.GetVersion().Size >= head.Size {
+			return nil
+		}
+		return registryCopy.ExtendFrom(records, head.Size, head.Encode())
+	})
+}
+
+// ListShards returns the shards, the registry included, of which the node has a replica in Registry.
+func (r *Restorer) ListShards() (names []entry.ShardName) {
+	for _, definition := range r.Registry.ListShards() {
+		if definition.HasReplicaOn(r.self.Number) {
+			names = append(names, definition.Name)
+		}
+	}
+	return names
+}
+
+// RestoreShard verifies a shard's backup and installs it, unless the node has
+// records of that shard. The replica takes no append and serves no record until it
+// has caught up with its peers, or has been recovered with the newest known head.
+func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onProgress func(recordCount int)) (result RestoreResult, err error) {
+	definition, _ := r.Registry.GetShard(name)
+	if !definition.HasReplicaOn(r.self.Number) {
+		return result, entry.Errorf(entry.CodeUnknownShard, "node %s has no replica of %s in the backup's registry; its shards are %v", r.self.Name, name, r.ListShards())
+	}
+	target, err := r.store.OpenShard(name, definition.ID)
+	if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt {
+		return result, entry.Errorf(entry.CodeAlreadyExists, "the node has damaged records that may be newer than the backup (%v); move its data_directory aside and restore again", err)
+	}
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	if target.GetPosition() == 0 || shard.IsRestoreInterrupted(target) {
+		var restored *verifier.Verifier
+		if restored, err = r.backup.RestoreShard(ctx, r.Registry, name, target, onProgress); err != nil {
+			return result, err
+		}
+		if err := shard.FinishRestore(target, restored); err != nil {
+			return result, err
+		}
+		result.IsRestored = true
+	}
+	result.Shard, result.Position = name, target.GetPosition()
+	result.ChainHash, err = target.GetChainHash(result.Position)
+	return result, err
+}
+
+// Close releases the backup and the data directory.
+func (r *Restorer) Close() error {
+	if r.store == nil {
+		return r.backup.Close()
+	}
+	return errors.Join(r.store.Close(), r.backup.Close())
+}
