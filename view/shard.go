@@ -159,7 +159,11 @@ func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stre
 	if err != nil {
 		return finalError{err}
 	}
+	prefetchedCount := 0
 	for index := range records {
+		if index == prefetchedCount {
+			prefetchedCount += s.table.prefetchRows(records[index:])
+		}
 		record := &records[index]
 		if err := s.table.applyRecord(ctx, record); err != nil {
 			return err

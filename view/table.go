@@ -89,6 +89,21 @@ func (t *table) applyRecord(ctx context.Context, record *client.Record) error {
 	return nil
 }
 
+// prefetchRows prefetches the rows of the first events of records, and returns the number of records that it covered.
+func (t *table) prefetchRows(records []client.Record) (recordCount int) {
+	keyHashes := make([]entry.KeyHash, 0, rowstore.MaxPrefetchCount)
+	for ; recordCount < len(records) && len(keyHashes) < cap(keyHashes); recordCount++ {
+		events := records[recordCount].Entry.Events
+		for index := range min(len(events), cap(keyHashes)-len(keyHashes)) {
+			keyHashes = append(keyHashes, events[index].KeyHash)
+		}
+	}
+	if len(keyHashes) > 1 {
+		t.store.Prefetch(keyHashes)
+	}
+	return recordCount
+}
+
 func (t *table) applyEvents(record *client.Record) {
 	page, row := uint32(t.eventCount/eventsPerPage), &t.row
 	for index := range record.Entry.Events {

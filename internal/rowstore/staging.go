@@ -5,15 +5,21 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
-// maxRetainedStagingBytes bounds the staging buffer that is kept between commits.
-const maxRetainedStagingBytes = 1 << 20
+const (
+	// MaxPrefetchCount is the largest number of key hashes for one call of Prefetch.
+	MaxPrefetchCount = 32
+
+	// maxRetainedStagingBytes bounds the staging buffer that is kept between commits.
+	maxRetainedStagingBytes = 1 << 20
+)
 
 // staging holds the changes since the last commit, one per key hash.
 type staging struct {
 	changes []stagedChange
 	indexes map[entry.KeyHash]int
 	// buffer backs the keys and states of the changes.
-	buffer []byte
+	buffer      []byte
+	prefetchSum uint64
 }
 
 type stagedChange struct {
@@ -122,4 +128,35 @@ func (s *Store) Commit(position uint64) {
 	s.readMutex.Unlock()
 	s.captureMutex.Unlock()
 	s.staging.clearRows()
+}
+
+// Prefetch loads the index slots and records of keyHashes into the CPU's cache.
+// Its loads are independent, so their misses overlap; in GetRow they cannot.
+func (s *Store) Prefetch(keyHashes []entry.KeyHash) {
+	var fingerprints [MaxPrefetchCount]fingerprint
+	var records [MaxPrefetchCount]record
+	for index, keyHash := range keyHashes {
+		fingerprints[index] = s.getFingerprint(keyHash)
+	}
+	var sum uint64
+	for _, f := range fingerprints[:len(keyHashes)] {
+		if t := s.getTable(f); t.capacity != 0 {
+			sum += t.getSlot(t.getHomeIndex(f.getTag()))
+		}
+	}
+	for index, f := range fingerprints[:len(keyHashes)] {
+		if found, _, ok := s.getTable(f).findLocation(f, func(location) bool { return true }); ok {
+			records[index] = s.getRecord(found)
+		}
+	}
+	const cacheLineSize, maxPrefetchBytes = 64, 2048
+	for offset := 0; offset < maxPrefetchBytes; offset += cacheLineSize {
+		for _, r := range records[:len(keyHashes)] {
+			if offset < len(r) {
+				sum += uint64(r[offset])
+			}
+		}
+	}
+	// The store keeps the compiler from dropping the loads.
+	s.staging.prefetchSum = sum
 }
