@@ -45,9 +45,13 @@ type Facts struct {
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
 // an EPCIS event. The result depends only on the arguments, so a view's Reduce may call it.
 func ParseFacts(key, payload []byte) (Facts, bool) {
+	// The search spares other payloads the cost of decoding. It is for the end of "eventTime",
+	// since its speed depends on a first byte that is rare in JSON.
+	if !bytes.Contains(payload, []byte(`Time"`)) || !bytes.Contains(payload, []byte(`"eventTime"`)) {
+		return Facts{}, false
+	}
 	var fields eventFields
-	// The search spares other payloads the cost of decoding.
-	if !bytes.Contains(payload, []byte(`"eventTime"`)) || json.Unmarshal(payload, &fields) != nil || fields.Type == "" {
+	if json.Unmarshal(payload, &fields) != nil || fields.Type == "" {
 		return Facts{}, false
 	}
 	eventTime, err := time.Parse(time.RFC3339, fields.EventTime)

@@ -36,12 +36,16 @@ type attester struct {
 	queue  []*pendingSnapshot
 }
 
-func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stream) (*attester, error) {
-	checkpoint, err := shard.source.FindLatestCheckpoint(ctx)
+// startAttester is called before the table applies the first record of stream. head is a current position.
+func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stream, head uint64) (*attester, error) {
+	checkpoints, err := shard.source.FindRecords(ctx, entry.KindCheckpoint, shard.table.position+1, head)
 	if err != nil {
 		return nil, err
 	}
-	a := &attester{shard: shard, stream: stream, firstCheckpoint: checkpoint, firstAttestations: map[uint64]*entry.Attest{}, queued: make(chan struct{}, 1)}
+	a := &attester{shard: shard, stream: stream, firstAttestations: map[uint64]*entry.Attest{}, queued: make(chan struct{}, 1)}
+	if len(checkpoints) != 0 {
+		a.firstCheckpoint = checkpoints[len(checkpoints)-1].Position
+	}
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	return a, nil
 }

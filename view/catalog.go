@@ -19,8 +19,9 @@ const (
 	// start tries. Replicas keep fewer per version, so older ones are gone.
 	maxOfferCount = 6
 	// firstSearchLength is the number of positions below the head that are searched
-	// first for attestations. Each further range is four times as long.
-	firstSearchLength = 8 << 20
+	// first for attestations. Each further range is searchGrowthFactor times as long.
+	firstSearchLength  = 1024
+	searchGrowthFactor = 8
 )
 
 // errSnapshotRefused ends a start that must be repeated without its snapshot.
@@ -84,9 +85,8 @@ type snapshotCatalog struct {
 	invalidManifests map[entry.Hash]error
 }
 
-// updateOffers searches the new positions up to head, and older ones until it has
-// a usable offer or has reached the genesis.
-func (c *snapshotCatalog) updateOffers(ctx context.Context, head uint64, minAttestationCount int) error {
+// searchUpTo adds the attestations between the last search and head.
+func (c *snapshotCatalog) searchUpTo(ctx context.Context, head uint64) error {
 	if c.searchedTo == 0 {
 		c.searchedAfter, c.searchedTo = head, head
 		c.invalidGrants, c.invalidManifests = map[uint64]error{}, map[entry.Hash]error{}
@@ -97,19 +97,30 @@ func (c *snapshotCatalog) updateOffers(ctx context.Context, head uint64, minAtte
 		}
 		c.searchedTo = head
 	}
-	isUsable := func(offer *snapshotOffer) bool { return c.checkOffer(offer, minAttestationCount) == nil }
-	for length := uint64(firstSearchLength); c.searchedAfter > 0 && !slices.ContainsFunc(c.offers, isUsable); length *= 4 {
-		after := c.searchedAfter - min(length, c.searchedAfter)
-		if err := c.searchRange(ctx, after, c.searchedAfter); err != nil {
-			return err
-		}
-		c.searchedAfter = after
-	}
 	return nil
 }
 
+// findOffer returns the latest offer that isCandidate accepts, or nil. It searches
+// only as far back as it must, so the cost does not grow with the history.
+func (c *snapshotCatalog) findOffer(ctx context.Context, isCandidate func(*snapshotOffer) bool) (*snapshotOffer, error) {
+	for {
+		if index := slices.IndexFunc(c.offers, isCandidate); index >= 0 {
+			return c.offers[index], nil
+		}
+		if c.searchedAfter == 0 {
+			return nil, nil
+		}
+		length := max(firstSearchLength, searchGrowthFactor*(c.searchedTo-c.searchedAfter))
+		after := c.searchedAfter - min(length, c.searchedAfter)
+		if err := c.searchRange(ctx, after, c.searchedAfter); err != nil {
+			return nil, err
+		}
+		c.searchedAfter = after
+	}
+}
+
 func (c *snapshotCatalog) searchRange(ctx context.Context, after, to uint64) error {
-	records, err := c.source.FindAttestations(ctx, after+1, to)
+	records, err := c.source.FindRecords(ctx, entry.KindAttest, after+1, to)
 	if err != nil {
 		return fmt.Errorf("find attestations: %w", err)
 	}

@@ -111,8 +111,8 @@ type earlySource struct {
 
 func (s earlySource) GetHeadPosition(context.Context) (uint64, error) { return 1, nil }
 
-func (s earlySource) FindAttestations(ctx context.Context, _, _ uint64) ([]client.Record, error) {
-	records, err := s.Shard.FindAttestations(ctx, 1, s.Log.GetPosition())
+func (s earlySource) FindRecords(ctx context.Context, _ entry.Kind, _, _ uint64) ([]client.Record, error) {
+	records, err := s.Shard.FindRecords(ctx, entry.KindAttest, 1, s.Log.GetPosition())
 	return slices.DeleteFunc(records, func(record client.Record) bool { return record.Entry.Attest.Checkpoint != s.checkpoint }), err
 }
 

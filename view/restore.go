@@ -36,18 +36,17 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context) (*snapshotOffer, vi
 	}
 	head, err := s.source.GetHeadPosition(ctx)
 	if err == nil {
-		err = s.catalog.updateOffers(ctx, head, options.MinAttestationCount)
+		err = s.catalog.searchUpTo(ctx, head)
 	}
 	if err != nil {
 		return nil, viewsource.StreamOptions{}, err
 	}
-	attemptCount := 0
-	for index, offer := range s.catalog.offers {
-		if err := s.catalog.checkOffer(offer, options.MinAttestationCount); err != nil {
-			if index < maxOfferCount {
-				s.reportRefusal(offer, err)
-			}
-			continue
+	for failed := []*snapshotOffer(nil); len(failed) < maxOfferCount; {
+		offer, err := s.chooseOffer(ctx, failed)
+		if err != nil {
+			return nil, viewsource.StreamOptions{}, err
+		} else if offer == nil {
+			break
 		}
 		manifest, err := s.restoreSnapshot(ctx, offer)
 		if err == nil {
@@ -58,15 +57,31 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context) (*snapshotOffer, vi
 		}
 		s.reportRefusal(offer, err)
 		s.resetState()
-		if attemptCount++; attemptCount == maxOfferCount {
-			break
-		}
+		failed = append(failed, offer)
 	}
 	// Without a snapshot, nothing says which tombstones the cached chunks have missed.
 	if err := s.cache.retainChunks(nil); err != nil {
 		return nil, viewsource.StreamOptions{}, err
 	}
 	return nil, viewsource.StreamOptions{}, s.checkMayReplay(ctx, head)
+}
+
+// chooseOffer returns the latest sufficiently attested offer that is not among
+// failed, or nil. It reports why it passes over the latest ones.
+func (s *shardView) chooseOffer(ctx context.Context, failed []*snapshotOffer) (*snapshotOffer, error) {
+	minCount := s.view.options.MinAttestationCount
+	chosen, err := s.catalog.findOffer(ctx, func(offer *snapshotOffer) bool {
+		return !slices.Contains(failed, offer) && s.catalog.checkOffer(offer, minCount) == nil
+	})
+	for index, offer := range s.catalog.offers {
+		if offer == chosen || index == maxOfferCount {
+			break
+		}
+		if err := s.catalog.checkOffer(offer, minCount); err != nil {
+			s.reportRefusal(offer, err)
+		}
+	}
+	return chosen, err
 }
 
 // checkMayReplay fails if the view must wait for a snapshot instead of replaying up to head.

@@ -21,7 +21,7 @@ import (
 
 // getLatestManifest returns the manifest of the latest attestation.
 func (f *fixture) getLatestManifest() *snapshot.Manifest {
-	records, _ := f.FindAttestations(context.Background(), 1, f.Log.GetPosition())
+	records, _ := f.FindRecords(context.Background(), entry.KindAttest, 1, f.Log.GetPosition())
 	manifest, err := f.GetManifest(context.Background(), records[len(records)-1].Entry.Attest.ManifestHash)
 	requireNoError(f.t, err)
 	return manifest

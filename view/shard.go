@@ -69,6 +69,8 @@ func (s *shardView) runLoop(ctx context.Context) {
 	}
 	s.watermark.stopServing(failure)
 	s.resetState()
+	// No further tombstone will reach the cache.
+	failure = errors.Join(failure, s.cache.retainChunks(nil))
 	s.setPhase(PhaseStopped, failure.Error())
 	s.view.recordFailure(fmt.Errorf("shard %s: %w", s.name, failure))
 }
@@ -135,7 +137,7 @@ func (s *shardView) startAndFollow(ctx context.Context) error {
 	})
 	var snapshots *attester
 	if s.view.options.Attest {
-		if snapshots, err = startAttester(ctx, s, stream); err != nil {
+		if snapshots, err = startAttester(ctx, s, stream, startPosition); err != nil {
 			return err
 		}
 		defer snapshots.stopAttester()

@@ -104,7 +104,7 @@ func (l *snapshotLister) updateOffers(ctx context.Context) (hasChanged bool, err
 	if err != nil || head <= l.searchedTo {
 		return false, err
 	}
-	records, err := l.source.FindAttestations(ctx, l.searchedTo+1, head)
+	records, err := l.source.FindRecords(ctx, entry.KindAttest, l.searchedTo+1, head)
 	if err != nil {
 		return false, err
 	}

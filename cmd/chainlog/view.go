@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -115,17 +114,33 @@ func (app *application) superviseView(ctx context.Context, v *view.View, metrics
 			}
 			break
 		}
-		statuses := v.GetStatus()
-		if slices.ContainsFunc(statuses, func(status view.ShardStatus) bool { return status.Phase == view.PhaseStopped }) {
-			break
+		if countStoppedShards(v) > 0 {
+			return v.WaitForFailure(ctx)
 		}
-		for _, status := range statuses {
+		for _, status := range v.GetStatus() {
 			if status.Phase != view.PhaseServing {
 				logger.Info("view is "+status.Describe(), "shard", status.Shard)
 			}
 		}
 	}
-	return v.WaitForFailure(ctx)
+	failure := v.WaitForFailure(ctx)
+	// Once the view is ready, a shard that stops does not take the others with it.
+	for count := countStoppedShards(v); count > 0 && count < len(v.ListShards()) && ctx.Err() == nil; count = countStoppedShards(v) {
+		select {
+		case <-time.After(viewProgressInterval):
+		case <-ctx.Done():
+		}
+	}
+	return failure
+}
+
+func countStoppedShards(v *view.View) (count int) {
+	for _, status := range v.GetStatus() {
+		if status.Phase == view.PhaseStopped {
+			count++
+		}
+	}
+	return count
 }
 
 // checkViewReadiness fails unless every shard of v serves.

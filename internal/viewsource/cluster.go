@@ -56,17 +56,6 @@ func (c *Cluster) raiseHeadPosition(position uint64) uint64 {
 	return c.headPosition
 }
 
-// FindLatestCheckpoint implements Source.
-func (c *Cluster) FindLatestCheckpoint(ctx context.Context) (uint64, error) {
-	checkpoint, err := c.Client.GetCheckpoint(ctx, c.Shard, 0)
-	if entry.GetCode(err) == entry.CodeNotFound {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return checkpoint.Position, nil
-}
-
 // ListOwnGrants implements Source.
 func (c *Cluster) ListOwnGrants(ctx context.Context) ([]entry.Grant, error) {
 	held, err := c.Client.ListGrants(ctx, c.Shard, c.GetPublicKey())

@@ -29,10 +29,10 @@ func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClie
 	return apiconnect.NewSnapshotServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
 }
 
-// FindAttestations implements Source.
-func (c *Cluster) FindAttestations(ctx context.Context, from, to uint64) ([]client.Record, error) {
+// FindRecords implements Source.
+func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
 	var records []client.Record
-	for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: entry.KindAttest, From: from, To: to}) {
+	for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to}) {
 		if err != nil {
 			return nil, err
 		}

@@ -21,8 +21,6 @@ type Source interface {
 	GetShardID() entry.Hash
 	// GetHeadPosition returns the size of a current signed head.
 	GetHeadPosition(ctx context.Context) (uint64, error)
-	// FindLatestCheckpoint returns the position of the latest checkpoint, or 0.
-	FindLatestCheckpoint(ctx context.Context) (uint64, error)
 	// OpenStream starts to verify the log.
 	OpenStream(ctx context.Context, options StreamOptions) (Stream, error)
 	// GetRecords returns the records at positions, each proved into a signed head.
@@ -34,9 +32,9 @@ type Source interface {
 	// position to another, inclusive, and with further ones until consume succeeds.
 	ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(History) error) error
 
-	// FindAttestations returns the attest entries from one position to another,
-	// inclusive. Their signatures are valid; their authority is not checked.
-	FindAttestations(ctx context.Context, from, to uint64) ([]client.Record, error)
+	// FindRecords returns the entries of a kind other than events from one position to
+	// another, inclusive. Their signatures are valid; their authority is not checked.
+	FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error)
 	// GetManifest returns the manifest that has the given hash.
 	GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.Manifest, error)
 	// OpenDownload prepares to fetch the chunks of a manifest.

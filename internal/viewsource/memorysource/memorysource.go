@@ -73,11 +73,6 @@ func (s *Shard) GetShardID() entry.Hash { return s.Log.ID }
 // GetHeadPosition implements viewsource.Source.
 func (s *Shard) GetHeadPosition(context.Context) (uint64, error) { return s.Log.GetPosition(), nil }
 
-// FindLatestCheckpoint implements viewsource.Source.
-func (s *Shard) FindLatestCheckpoint(context.Context) (uint64, error) {
-	return s.Log.CopyVerifier().GetLastCheckpointPosition(), nil
-}
-
 // GetRecords implements viewsource.Source.
 func (s *Shard) GetRecords(_ context.Context, positions []uint64) ([]entry.Record, error) {
 	records := make([]entry.Record, len(positions))

@@ -27,9 +27,9 @@ func (s *Shard) GetBlob(hash entry.Hash) ([]byte, error) {
 	return s.blobs[hash], nil
 }
 
-// FindAttestations implements viewsource.Source.
-func (s *Shard) FindAttestations(_ context.Context, from, to uint64) ([]client.Record, error) {
-	return s.findRecords(entry.KindAttest, from, to), nil
+// FindRecords implements viewsource.Source.
+func (s *Shard) FindRecords(_ context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
+	return s.findRecords(kind, from, to), nil
 }
 
 // GetManifest implements viewsource.Source.
