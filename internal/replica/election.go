@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,6 +21,8 @@ const (
 	leaderSilenceTimeout = 3 * idleHeartbeatInterval
 	// preferenceDelay is how long a preferred leader follows another one before it asks to lead.
 	preferenceDelay = 2 * time.Second
+	// foundingTerm is the term of a new shard's first leader, which hands over without that delay.
+	foundingTerm = 2
 	// slowDiskPenalty is how long after a slow Write a preferred leader does not ask to lead.
 	slowDiskPenalty = 30 * time.Second
 )
@@ -69,7 +70,9 @@ func (r *Replica) handleLeaderChange() {
 		return
 	}
 	e.preVoteCount, e.termCount = 0, 0
-	e.nextTransferRequestAt = r.now.Monotonic + r.drawTimeout(preferenceDelay)
+	if r.state.term > foundingTerm {
+		e.nextTransferRequestAt = r.now.Monotonic + r.drawTimeout(preferenceDelay)
+	}
 	r.reads.retryAt = r.now.Monotonic
 }
 
@@ -92,9 +95,11 @@ func (r *Replica) tickFollower() {
 	e := &r.election
 	r.forgetFailedLeader()
 	switch {
-	case !r.mayCampaign():
-	case r.leader != raft.None:
-		r.requestLeadership()
+	case r.shouldRequestLeadership():
+		e.nextTransferRequestAt = r.now.Monotonic + r.drawTimeout(preferenceDelay)
+		r.raft.TransferLeader(r.state.id)
+		r.drainReady()
+	case r.leader != raft.None || !r.mayCampaign():
 	case !r.hasLiveQuorum():
 		e.campaignAt = max(e.campaignAt, r.now.Monotonic+r.getCampaignDelay())
 	case r.now.Monotonic >= e.campaignAt && r.disk.termSequence <= r.disk.durableSequence:
@@ -119,19 +124,14 @@ func (r *Replica) forgetLeader() {
 	r.drainReady()
 }
 
-// requestLeadership asks for a transfer if this replica is the preferred leader and is healthy.
-func (r *Replica) requestLeadership() {
+// shouldRequestLeadership reports whether this follower is the preferred leader and is healthy.
+func (r *Replica) shouldRequestLeadership() bool {
 	e := &r.election
-	if r.config.Placement.PreferredLeader != r.config.Node || r.now.Monotonic < e.nextTransferRequestAt ||
-		!slices.Contains(r.config.Placement.getTargetSet().Nodes, r.config.Node) ||
-		r.getPeer(r.config.Node).DeclinesLeadership || r.getDiskDelay() > diskStallTimeout ||
-		e.slowDiskAt != 0 && r.now.Monotonic-e.slowDiskAt < slowDiskPenalty ||
-		r.log.countBytes(r.applied.id.index, r.state.commit) > maxLagBytes {
-		return
-	}
-	e.nextTransferRequestAt = r.now.Monotonic + r.drawTimeout(preferenceDelay)
-	r.raft.TransferLeader(r.state.id)
-	r.drainReady()
+	return r.config.Placement.PreferredLeader == r.config.Node && r.leader != raft.None && !r.isLeader() &&
+		r.now.Monotonic >= e.nextTransferRequestAt && r.mayCampaign() && r.isSettled() &&
+		!r.getPeer(r.config.Node).DeclinesLeadership && r.getDiskDelay() <= diskStallTimeout &&
+		(e.slowDiskAt == 0 || r.now.Monotonic-e.slowDiskAt >= slowDiskPenalty) &&
+		r.log.countBytes(r.applied.id.index, r.state.commit) <= maxLagBytes
 }
 
 func (r *Replica) receiveVoteRequest(m *raftpb.Message) {

@@ -150,7 +150,7 @@ func (r *Replica) Tick() {
 // it, so read it after each TakeEffects.
 func (r *Replica) GetTickInterval() time.Duration {
 	switch {
-	case r.recovery != nil || len(r.reads.pending) > 0 || r.isLeader() && r.needsHeartbeat():
+	case r.recovery != nil || len(r.reads.pending) > 0 || r.isLeader() && r.needsHeartbeat() || r.shouldRequestLeadership():
 		return busyTickInterval
 	case r.needsSurvey():
 		// The timers of a shard without a majority back off, and its ticks follow them.

@@ -1,0 +1,104 @@
+# The restart rule
+
+## Problem
+
+Raft assumes that a replica never forgets a synced write. Disks get wiped, restored from images and
+corrupted. A replica that has forgotten an acknowledgement can elect a lagging peer, and one that has
+forgotten a vote can elect a second leader in the same term. Either loses receipts. The process cannot
+tell from the disk alone, because an old image is a perfectly consistent disk.
+
+## The rule
+
+A marker on a tmpfs names the WAL's last sync. It survives the process but not a reboot. The node keeps a
+random *disk epoch* and replaces it whenever the marker does not vouch for the WAL. Every WAL record of a
+replica carries the epoch under which that replica was last confirmed.
+
+| Finding at start | State | What happens |
+|---|---|---|
+| The records carry the node's epoch | current | The replica joins at once. |
+| They carry another epoch | unconfirmed | It steps no Raft message and serves nothing until it is confirmed. |
+| No records, a corrupt or rolled-back WAL, or a gap between storage and the WAL | stale | It takes a new Raft ID, keeps its verified records, and is added as a learner. |
+
+**Confirmation.** The replica queries, with a fresh nonce, every *required voter*: the voters of the
+newest membership that any answer has applied, the voters that a pending change in any answer would add,
+and the voter that the last change removed. An answer counts only if it comes from that very Raft ID.
+Unconfirmed peers answer, so a cluster resumes by itself after a power loss. Then the replica durably
+
+1. raises its term to the highest reported, and treats that term's vote as used;
+2. stores the most recent log of a voter as its *floor*. Until its own log is as recent it does not
+   campaign, does not serve, and votes only for logs at or above the floor.
+
+Every heartbeat carries the index and term that the leader counts as acknowledged. A replica that lacks
+that entry is stale, because the library never lowers a follower's match index.
+
+If a required voter stays silent for a second and a leader has a majority without the replica, the replica
+gives up its Raft ID instead of waiting. That keeps five or seven replicas self-healing with one node down.
+
+**Why it is safe.** Whatever the replica has forgotten, it did for some candidate or leader, which had
+made that term durable before it sent anything. That node is a required voter, so the new term covers the
+forgotten votes and its log bounds the forgotten acknowledgements. If the membership has changed, the
+change is in the log of a majority of the previous voters, so following answers reaches the newest one.
+
+**Founding and recovery** both start a *generation*: one replica becomes the only voter under a new Raft ID
+and the others join as learners. Appends wait until a majority of the replica set votes. A shard is founded
+only when every node of its only replica set holds nothing and one of them has had an intact disk since
+before the shard was created. `recover` needs a majority of nodes to answer, runs on the most recent log,
+and first freezes the others, durably, so that the old generation cannot resume behind its back.
+
+## Options that failed
+
+| Option | What broke it |
+|---|---|
+| Ask only enough peers to intersect every majority (3 of 4 with five replicas) | The forgotten message is still at the leader and can complete a majority *after* those peers have answered. `TestForgottenAcknowledgementCannotCompleteALostMajority` loses a receipt under this rule. With three replicas both rules ask both peers. |
+| Take the match index from the leader's answer | An acknowledgement in flight raises it later. A heartbeat then commits whatever the old image holds at that index. |
+| Take the floor from every answer, learners included | A leader replicates before its own fsync, so after a power loss a learner can hold the most recent log. It cannot campaign, and nobody else may. Found by the 10th random seed. The floor now comes from voters, and a leader appends nothing while a membership change is pending, so whoever acknowledges as a voter knows that it is one. |
+| Keep the floor until the log reaches it | The entries behind it may never commit and vanish from every log. A later complete set of answers replaces it. |
+| A marker that holds a sequence number | A restored image resets the marker to a lower number, after which a *second* image from the old history passes. Found at seed 4,798. The marker holds a random token of the last sync. |
+| Give up the Raft ID as soon as the leader has removed it | Other rebooted replicas still needed that ID's answer, and the shard asked for `recover` with all disks intact. Found at seed 2,514. |
+| Freeze without remembering who asked | A frozen learner confirmed itself from the old voters every 50 ms, and the recovery never finished. Found at seed 1,116. |
+| Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |
+| Fixed Raft IDs for the first members | A wiped founder cannot know whether it has used its ID. |
+
+Crash vectors (each message lists the restarts that its sender knows of) would let five replicas confirm
+with three answers. They would have to filter votes and match indexes inside the Raft library, and gain only
+the case where two of five nodes reboot while a third is down, so they were not built.
+
+## Costs and limits
+
+- With three replicas, a reboot while a peer is down waits for that peer or for `recover`. A restarted
+  process does not wait. `TrustDisk` removes the wait, and with it the protection against old images.
+- A lost disk followed by a reboot of another replica, before the leader has removed the lost Raft ID,
+  needs `recover`. The leader therefore removes a replaced voter first and adds its successor afterwards.
+- A new shard needs all its nodes once.
+- One or two replicas tolerate no lost disk. If a majority returns from old images after a reboot, nothing
+  in the cluster can notice; consumers that hold a newer head do.
+
+## Evidence
+
+`internal/simulation` runs the real `Replica`, `Applier`, `HeadCollector` and `Monitor` on 1 to 7 replicas
+under loss, duplication, reordering, one-way partitions, pauses, disk stalls, kills, power losses, wrong
+clocks and replica set changes, with lost, corrupt or old disks on a minority at a time. After each fault
+phase it requires progress, and accepts a request for `recover` only if a disk was damaged.
+
+LONGRUN
+
+Each clause was removed in turn to see that a test notices:
+
+| Removed | Fails |
+|---|---|
+| The whole rule | random seeds (`TestRandomFaultsDetectRemovedRestartRule`) |
+| The fsync | random seeds (`TestRandomFaultsDetectMissingFsync`) |
+| Acknowledging only after the sync | random seeds, `TestPowerLossOnAllNodesKeepsEveryReceipt` |
+| Holding messages until the term is durable | `TestCandidateWithStalledDiskDoesNotWin` |
+| The floor | `TestConfirmedReplicaDoesNotCampaignOrVoteBelowItsFloor` |
+| Raising the term | `TestDeposedLeaderGetsNoAcknowledgementFromRolledBackVoter` |
+| Using up the vote | `TestRolledBackVoterDoesNotVoteTwiceInATerm` |
+| Following newer memberships | `TestOldImageWaitsForVotersThatWereAddedSince` |
+| Asking pending voters | `TestOldImageWaitsForAVoterWhosePromotionNoPeerHasApplied` |
+| Asking the removed voter | `TestRebootedReplicaWaitsForAVoterThatMayNotKnowOfItsRemoval` |
+| The term check in heartbeats | `TestRolledBackLogWithOtherEntriesIsNotCommittedByHeartbeat` |
+| Ignoring answers under a new Raft ID | `TestRecoverResumesShardAfterRebootWithCorruptWAL` |
+
+A wrong guess: that random seeds would find these by themselves. In 400 seeds they showed a safety violation
+for none of the single clauses from the floor down. Each needs three or four faults in a fixed order within
+milliseconds, so each has a scripted test.
