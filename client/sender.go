@@ -3,9 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"maps"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -39,10 +37,9 @@ type sender struct {
 	*Writer
 	backoff backoff
 	// leader is the target of the latest attempt.
-	leader *leader
-	state  *writerState
-	// endedGrants holds the shard's verdict for each grant that this Writer can no longer use.
-	endedGrants map[uint64]*entry.Error
+	leader      *leader
+	state       *writerState
+	endedGrants endedGrants
 	batch       []entry.Entry
 }
 
@@ -102,10 +99,7 @@ func (s *sender) recoverFromFailure() {
 	s.mutex.Lock()
 	if numbered := s.pipeline.numbered; len(numbered) > 0 && numbered[0].failure != nil &&
 		classifyRefusal(numbered[0].failure.Code) == refusalGrantEnded {
-		if s.endedGrants == nil {
-			s.endedGrants = map[uint64]*entry.Error{}
-		}
-		s.endedGrants[s.pipeline.session.grant.Position] = numbered[0].failure
+		s.endedGrants.add(s.pipeline.session.grant.Position, numbered[0].failure)
 	}
 	if s.pipeline.window > initialWindow {
 		s.backoff.reset()
@@ -130,13 +124,13 @@ func (s *sender) openSession() error {
 	var grant HeldGrant
 	var refusal *entry.Error
 	if s.state != nil && time.Since(s.state.fetchTime) < writerStateMaxAge {
-		_, refusal = s.selectGrant(pending)
+		_, refusal = s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
 	}
 	if refusal == nil {
 		if err := s.refreshState(); err != nil {
 			return err
 		}
-		grant, refusal = s.selectGrant(pending)
+		grant, refusal = s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
 	}
 	s.mutex.Lock()
 	if refusal != nil {
@@ -146,17 +140,6 @@ func (s *sender) openSession() error {
 	}
 	s.deliverAndUnlock()
 	return nil
-}
-
-func (s *sender) selectGrant(pending *pendingEntry) (HeldGrant, *entry.Error) {
-	grant, refusal := s.state.selectGrant(&pending.content, func(position uint64) bool {
-		return s.endedGrants[position] == nil && position == cmp.Or(s.options.Grant, position)
-	})
-	if refusal != nil && refusal.Code == entry.CodeUnknownGrant && len(s.endedGrants) > 0 {
-		// The verdict on the latest grant names the cause, such as its revocation.
-		refusal = s.endedGrants[slices.Max(slices.Collect(maps.Keys(s.endedGrants)))]
-	}
-	return grant, refusal
 }
 
 // refreshState uses a connection of its own, so that an idle Writer holds one socket, not two.

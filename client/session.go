@@ -109,20 +109,34 @@ func (g *HeldGrant) checkTarget(target uint64) *entry.Error {
 	return entry.Errorf(entry.CodePermissionDenied, "grant %d is neither grant %d nor one of its ancestors", g.Position, target)
 }
 
-// selectGrant returns the oldest grant that allows content and passes isUsable. A renewed grant
-// therefore takes over when its predecessor ends, and a root key is the last choice.
-func (s *writerState) selectGrant(content *entry.Entry, isUsable func(position uint64) bool) (HeldGrant, *entry.Error) {
+// endedGrants holds the shard's verdicts on grants that a key can no longer use. The leader can
+// still list such a grant, because an idle shard's time stands still.
+type endedGrants struct {
+	positions     []uint64
+	latestVerdict *entry.Error
+}
+
+func (e *endedGrants) add(position uint64, verdict *entry.Error) {
+	e.positions, e.latestVerdict = append(e.positions, position), verdict
+}
+
+// selectGrant returns the oldest grant that allows content and has not ended. A renewed grant
+// therefore takes over when its predecessor ends, and a root key is the last choice. onlyGrant, if
+// not 0, excludes all others.
+func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended endedGrants) (HeldGrant, *entry.Error) {
 	var refusal *entry.Error
 	for _, grant := range s.grants {
-		if isUsable(grant.Position) {
+		if grant.Position == cmp.Or(onlyGrant, grant.Position) && !slices.Contains(ended.positions, grant.Position) {
 			err := grant.checkContent(content)
 			if err == nil {
 				return grant, nil
 			}
-			refusal = cmp.Or(refusal, err)
+			if refusal == nil || refusal.Code == entry.CodePermissionDenied {
+				refusal = err
+			}
 		}
 	}
-	return HeldGrant{}, cmp.Or(refusal, entry.Errorf(entry.CodeUnknownGrant,
+	return HeldGrant{}, cmp.Or(refusal, ended.latestVerdict, entry.Errorf(entry.CodeUnknownGrant,
 		"key %s has no usable grant in shard %s: it was never granted, or its grant is revoked or expired; ask for one with 'chainlog grant'",
 		s.publicKey, s.shard))
 }

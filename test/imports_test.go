@@ -27,6 +27,7 @@ var importOrder = []string{
 	"internal/snapshot",
 	"internal/chunkfile",
 	"client",
+	"internal/fakecluster",
 	"internal/relay",
 	"internal/rowstore",
 	"internal/viewsource",

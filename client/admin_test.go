@@ -1,0 +1,143 @@
+package client_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+)
+
+func newGrant(subject string) entry.Grant {
+	return entry.Grant{PublicKey: logtest.NewSigner(subject).GetPublicKey(), Subject: subject, Permissions: entry.PermissionAppend}
+}
+
+func requireAllSaved(t *testing.T, results []client.Result, expectedCount int) {
+	t.Helper()
+	requireEqual(t, "result count", len(results), expectedCount)
+	for _, result := range results {
+		requireNoError(t, result.Err)
+	}
+}
+
+func TestCountryWideGrantFinishesWhenRunAgain(t *testing.T) {
+	f := newFixture(t, 3)
+	second := f.CreateShard("nl/ams")
+	admin := f.NewClient(f.Country.AdminSigner)
+	grants := []entry.Grant{newGrant("a"), newGrant("b"), newGrant("c")}
+	interrupted := admin.Grant(t.Context(), shard, grants[:2]...)
+	requireAllSaved(t, interrupted, 2)
+
+	shards, err := admin.ResolveShards(t.Context(), "nl/*")
+	requireNoError(t, err)
+	results := client.MapShards(shards, func(shard entry.ShardName) []client.Result { return admin.Grant(t.Context(), shard, grants...) })
+	requireAllSaved(t, results[0], 3)
+	requireAllSaved(t, results[1], 3)
+	requireEqual(t, "repeated receipt", results[1][1].Receipt, interrupted[1].Receipt)
+	requireEqual(t, "positions", fmt.Sprint(second.GetPosition(), f.Log.GetPosition()), "4 5")
+}
+
+func TestInvalidGrantIsRefusedAndTheOthersAreIssued(t *testing.T) {
+	f := newFixture(t, 1)
+	issuer := f.Log.Admin.Delegate(entry.Grant{Subject: "issuer", Permissions: entry.PermissionGrant | entry.PermissionAppend, Depth: 1})
+	tooWide, smallOrderKey := newGrant("wide"), newGrant("weak")
+	tooWide.Permissions |= entry.PermissionErase
+	smallOrderKey.PublicKey = entry.PublicKey{1}
+	var codes []entry.Code
+	for _, result := range f.NewClient(issuer.Signers[0]).Grant(t.Context(), shard, newGrant("a"), tooWide, smallOrderKey, newGrant("b")) {
+		codes = append(codes, entry.GetCode(result.Err))
+	}
+	requireEqual(t, "codes", fmt.Sprint(codes), fmt.Sprint([]entry.Code{"", entry.CodeGrantTooWide, entry.CodeInvalidKey, ""}))
+}
+
+func TestRotateAndRevokeCoverEveryGrantOfAKey(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Log.AddWriter("scanner", entry.PermissionErase)
+	oldKey, newSigner := f.scanner.Signers[0].GetPublicKey(), logtest.NewSigner("replacement")
+	results, err := f.client.Rotate(t.Context(), shard, oldKey, newSigner.GetPublicKey())
+	requireNoError(t, err)
+	requireAllSaved(t, results, 2)
+
+	admin := f.NewClient(f.Country.AdminSigner)
+	for _, expectedCount := range []int{2, 0} {
+		results, err = admin.Revoke(t.Context(), shard, newSigner.GetPublicKey())
+		requireNoError(t, err)
+		requireAllSaved(t, results, expectedCount)
+	}
+	grants, err := admin.ListGrants(t.Context(), shard, oldKey)
+	requireNoError(t, err)
+	requireEqual(t, "grants of the old key", len(grants), 0)
+}
+
+func TestErasureCoversKeysInBulkAndSingleEvents(t *testing.T) {
+	f := newFixture(t, 1)
+	last := f.scanner.AppendEvent("scan", fmt.Sprint("key", 2*entry.MaxTargets), "in bulk")
+	pair := f.scanner.AppendEvents(f.scanner.NewEvent("scan", "pair", "kept"), f.scanner.NewEvent("scan", "pair", "single"))
+	admin := f.NewClient(f.Country.AdminSigner)
+	var keys [][]byte
+	for _, key := range makePayloads("key", 2*entry.MaxTargets+1) {
+		keys = append(keys, []byte(key))
+	}
+	results, err := admin.Erase(t.Context(), shard, keys...)
+	requireNoError(t, err)
+	requireAllSaved(t, results, 3)
+
+	_, err = admin.PlanEventErasure(t.Context(), shard, last, 1)
+	requireCode(t, err, entry.CodeNotFound)
+	entries, err := admin.PlanEventErasure(t.Context(), shard, pair, 1)
+	requireNoError(t, err)
+	requireCode(t, f.client.AppendEntries(t.Context(), shard, entries...)[0].Err, entry.CodePermissionDenied)
+	requireAllSaved(t, admin.AppendEntries(t.Context(), shard, entries...), 1)
+	f.Log.Compact()
+	f.requirePayloads("", "kept", "")
+}
+
+func TestConfigureUpdatesTheClientsRegistry(t *testing.T) {
+	f := newFixture(t, 3)
+	added, _ := logtest.NewNode("nl", 4, f.Nodes[0].Target.Address)
+	admin := f.NewClient(f.Country.AdminSigner)
+	_, err := admin.Configure(t.Context(), "nl", entry.RemoveNode{Number: 1})
+	requireCode(t, err, entry.CodeInvalidConfiguration)
+	_, err = admin.Configure(t.Context(), "nl", entry.PutNode{Node: added})
+	requireNoError(t, err)
+	_, err = admin.GetEndpoint(t.Context(), "nl", added.Name)
+	requireNoError(t, err)
+}
+
+func TestProposalNeedsTheThresholdOfRootKeys(t *testing.T) {
+	f := newFixture(t, 3)
+	path := filepath.Join(t.TempDir(), "proposal.json")
+	proposed, err := f.client.Prepare(t.Context(), shard,
+		entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}, entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("b"))})
+	requireNoError(t, err)
+	requireNoError(t, client.SaveProposal(path, &client.Proposal{Entries: proposed}))
+	for _, signer := range f.Country.RootSigners[:2] {
+		proposal, err := client.LoadProposal(path)
+		requireNoError(t, err)
+		results := f.client.SubmitProposal(t.Context(), proposal)
+		requireCode(t, results[0].Err, entry.CodeThresholdNotMet)
+		requireEqual(t, "outcome of the second entry", results[1].Outcome, client.Refused)
+		proposal.Sign(signer)
+		requireNoError(t, client.SaveProposal(path, proposal))
+	}
+	proposal, err := client.LoadProposal(path)
+	requireNoError(t, err)
+	first := f.client.SubmitProposal(t.Context(), proposal)
+	requireAllSaved(t, first, 2)
+	requireEqual(t, "results of a second submission", fmt.Sprint(f.client.SubmitProposal(t.Context(), proposal)), fmt.Sprint(first))
+}
+
+func TestSubmitRetriesAnUnknownOutcomeAtTheNewLeader(t *testing.T) {
+	f := newFixture(t, 3)
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		handle(data)
+		f.SetLeader(f.Nodes[1])
+		return nil
+	})
+	data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("once")}})
+	f.requireReceipt(f.client.Submit(t.Context(), shard, data)[0], "once")
+	f.requirePayloads("once")
+}

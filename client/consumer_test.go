@@ -1,0 +1,323 @@
+package client_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// alterPages returns the behavior of a node that modifies the pages of shards, but not of registries.
+func alterPages(alter func(*api.Page)) fakecluster.Behavior {
+	return fakecluster.Behavior{PageSize: 8, AlterMessage: func(message proto.Message) {
+		if page, ok := message.(*api.Page); ok {
+			alter(page)
+		}
+	}}
+}
+
+func editRecords(page *api.Page, edit func([]entry.Record) []entry.Record) {
+	// The page is the fake node's own encoding, so it decodes.
+	records, _ := entry.DecodeRecords(page.FirstPosition, page.Records)
+	records = edit(records)
+	page.Records, page.RecordCount = nil, uint32(len(records))
+	for _, record := range records {
+		page.Records = entry.AppendRecord(page.Records, record)
+	}
+}
+
+// recordEdits change a page or a log of at least 6 records, in which record 2 and later are events.
+var recordEdits = map[string]func([]entry.Record) []entry.Record{
+	"alter": func(records []entry.Record) []entry.Record {
+		records[4].Data = bytes.Replace(records[4].Data, []byte("payload"), []byte("altered"), 1)
+		return records
+	},
+	"retime": func(records []entry.Record) []entry.Record { records[4].Timestamp++; return records },
+	"drop":   func(records []entry.Record) []entry.Record { return slices.Delete(records, 4, 5) },
+	"swap": func(records []entry.Record) []entry.Record {
+		records[4], records[5] = records[5], records[4]
+		return records
+	},
+	"repeat": func(records []entry.Record) []entry.Record { return slices.Insert(records, 4, records[4]) },
+}
+
+// requireLieIsDiscarded starts a consumer on a relay with the given behavior, and checks that it
+// returns only the true log, which it must get from a replica.
+func (f *fixture) requireLieIsDiscarded(lie fakecluster.Behavior, expected entry.Code) {
+	f.t.Helper()
+	liar := f.StartUnregisteredNode("liar")
+	liar.SetBehavior(lie)
+	consumer, alarms := f.newConsumer(client.ConsumerOptions{Relays: []string{liar.Target.Address}})
+	requireRecords(f.t, consumer, f.Log, 1)
+	consumer.Close()
+	if !alarms.contains(expected) {
+		f.t.Fatalf("alarms are %+v, expected code %s", alarms.alarms, expected)
+	}
+	requireEqual(f.t, "source of the alarm", alarms.alarms[0].Source, liar.Target.Address)
+}
+
+func TestConsumerReturnsHistoryAndThenNewEntries(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 200)
+	consumer, alarms := f.newConsumer(client.ConsumerOptions{})
+	requireRecords(t, consumer, f.Log, 1)
+	_, err := consumer.Next(withTimeout(t, time.Millisecond))
+	requireCode(t, err, entry.CodeTimeout)
+	from := f.Log.AppendCheckpoint()
+	appendEvents(f.scanner, 3)
+	records := requireRecords(t, consumer, f.Log, from)
+	requireEqual(t, "checkpoint state", string(records[0].State), string(f.Log.GetVerdict(from).State))
+	consumer.Close()
+	requireEqual(t, "alarm count", len(alarms.alarms), 0)
+	_, err = consumer.Next(t.Context())
+	requireCode(t, err, entry.CodeClosed)
+}
+
+func TestConsumerStartsAtAnyPosition(t *testing.T) {
+	f := newFixture(t, 1)
+	appendEvents(f.scanner, 3)
+	checkpoint := f.Log.AppendCheckpoint()
+	appendEvents(f.scanner, 3)
+	for from := uint64(1); from <= f.Log.GetPosition(); from++ {
+		consumer, _ := f.newConsumer(client.ConsumerOptions{From: from})
+		requireRecords(t, consumer, f.Log, from)
+		consumer.Close()
+		expectedStart := uint64(1)
+		if from > checkpoint {
+			expectedStart = checkpoint + 1
+		}
+		requests := f.Nodes[0].ListTailRequests()
+		requireEqual(t, "first requested position", requests[len(requests)-1].GetFromPosition(), expectedStart)
+	}
+	from := f.Log.GetPosition() + 2
+	consumer, _ := f.newConsumer(client.ConsumerOptions{From: from})
+	appendEvents(f.scanner, 3)
+	requireRecords(t, consumer, f.Log, from)
+}
+
+func TestEditedRecordsAreDiscarded(t *testing.T) {
+	for name, edit := range recordEdits {
+		t.Run(name+" under the true head", func(t *testing.T) {
+			f := newFixture(t, 3)
+			appendEvents(f.scanner, 22)
+			f.requireLieIsDiscarded(alterPages(func(page *api.Page) { editRecords(page, edit) }), entry.CodeChainMismatch)
+		})
+		if name == "retime" {
+			continue // A rebuilt log assigns its own timestamps.
+		}
+		t.Run(name+" with recomputed hashes", func(t *testing.T) {
+			f := newFixture(t, 3)
+			appendEvents(f.scanner, 22)
+			rebuilt := f.Log.Fork(1)
+			for _, record := range edit(f.Log.ListRecords(1, f.Log.GetPosition()))[1:] {
+				rebuilt.AppendData(record.Data)
+			}
+			// The liar has one replica's key, and repeats its signature.
+			signers := []*entry.Signer{f.Country.NodeSigners[0], f.Country.NodeSigners[0], logtest.NewSigner("liar")}
+			f.requireLieIsDiscarded(fakecluster.Behavior{Log: rebuilt, HeadSigners: signers}, entry.CodeInvalidHead)
+		})
+	}
+}
+
+func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 98)
+	alterHead := func(alter func(*proof.Head)) fakecluster.Behavior {
+		return alterPages(func(page *api.Page) {
+			head := f.Log.GetHead()
+			alter(&head)
+			page.Head = head.Encode()
+		})
+	}
+	for i := range f.Log.ProveConsistency(8, f.Log.GetPosition()) {
+		f.requireLieIsDiscarded(alterPages(func(page *api.Page) {
+			if page.FirstPosition == 1 {
+				page.ConsistencyProof[i][31] ^= 1
+			}
+		}), entry.CodeChainMismatch)
+	}
+	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.ConsistencyProof = nil }), entry.CodeChainMismatch)
+	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.ConsistencyProof = [][]byte{{1}} }), entry.CodeInvalidProof)
+	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.FirstPosition++ }), entry.CodeChainMismatch)
+	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.RecordCount = 1 << 31 }), entry.CodeChainMismatch)
+	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.Records, page.RecordCount = nil, 0 }), entry.CodeChainMismatch)
+	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.Head = nil }), entry.CodeInvalidHead)
+	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { *head = f.Log.SignHead(7) }), entry.CodeChainMismatch)
+	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Root[0] ^= 1 }), entry.CodeInvalidHead)
+	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Size++ }), entry.CodeInvalidHead)
+	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Signatures = head.Signatures[:1] }), entry.CodeInvalidHead)
+	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Signatures[1].Value[5] ^= 1 }), entry.CodeInvalidHead)
+	otherShardHead := f.CreateShard("nl/ams").GetHead()
+	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { *head = otherShardHead }), entry.CodeInvalidHead)
+}
+
+func TestNothingIsReturnedWhileEveryReplicaLies(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 22)
+	f.SetBehavior(alterPages(func(page *api.Page) { editRecords(page, recordEdits["alter"]) }))
+	consumer, alarms := f.newConsumer(client.ConsumerOptions{})
+	fakecluster.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeChainMismatch) })
+	_, err := consumer.Next(withTimeout(t, shortTimeout))
+	requireCode(t, err, entry.CodeChainMismatch)
+	f.Nodes[2].SetBehavior(fakecluster.Behavior{})
+	requireRecords(t, consumer, f.Log, 1)
+}
+
+func TestInvalidEntriesUnderASignedHeadAreRejectedAlikeByEveryConsumer(t *testing.T) {
+	f := newFixture(t, 3)
+	event := entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{f.scanner.NewEvent("scan", "container", "payload")}}
+	first := f.Log.AppendData(bytes.Replace(f.scanner.Sign(event), []byte("payload"), []byte("altered"), 1)).Position
+	f.Log.NewWriter(f.scanner.Grant, logtest.NewSigner("forger")).AppendUnchecked(event)
+	f.Log.AddWriter("reader", entry.PermissionRead).AppendUnchecked(event)
+	f.Log.AppendData([]byte("not an entry"))
+	appendEvents(f.scanner, 1)
+	expected := []entry.Code{entry.CodeInvalidSignature, entry.CodeWrongKey, "", entry.CodePermissionDenied, entry.CodeMalformedEntry, ""}
+	for i, node := range f.Nodes {
+		node.SetBehavior(fakecluster.Behavior{PageSize: 1 << (2 * i)})
+		consumer, alarms := f.newConsumer(client.ConsumerOptions{Node: node.Name, From: first})
+		var codes []entry.Code
+		for _, record := range requireRecords(t, consumer, f.Log, first) {
+			codes = append(codes, entry.GetCode(record.Rejected))
+		}
+		requireEqual(t, "codes", fmt.Sprint(codes), fmt.Sprint(expected))
+		requireEqual(t, "alarm for a rejected entry", alarms.contains(entry.CodeRejectedEntry), true)
+	}
+}
+
+func TestConsumerLeavesAFailedSource(t *testing.T) {
+	// The lagging node stays at the first head, which the test's log has at position 2.
+	for name, behavior := range map[string]fakecluster.Behavior{"killed": {IsDown: true}, "silent": {IsPaused: true}, "lagging": {MaxPosition: 2}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 3)
+			relay := f.StartUnregisteredNode("relay")
+			consumer, _ := f.newConsumer(client.ConsumerOptions{Relays: []string{relay.Target.Address}})
+			requireRecords(t, consumer, f.Log, 1)
+			for _, node := range append([]*fakecluster.Node{relay}, f.Nodes[1:]...) {
+				node.SetBehavior(behavior)
+			}
+			appendEvents(f.scanner, 5)
+			requireRecords(t, consumer, f.Log, 3)
+			requireEqual(t, "source", consumer.GetSource(), f.Nodes[0].Name)
+		})
+	}
+}
+
+func TestConsumerPrefersFollowers(t *testing.T) {
+	f := newFixture(t, 3)
+	requireNoError(t, f.newWriter(client.WriterOptions{}).Connect(t.Context()))
+	for range 10 {
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		requireRecords(t, consumer, f.Log, 1)
+		consumer.Close()
+	}
+	requireEqual(t, "streams of the leader", len(f.Nodes[0].ListTailRequests()), 0)
+}
+
+func describeRelay(node *fakecluster.Node) []*api.Relay {
+	return []*api.Relay{{Address: node.Target.Address, PublicKey: node.Target.PublicKey[:]}}
+}
+
+func TestConsumerFollowsRedirectsAndReportsTheUpstreamPath(t *testing.T) {
+	f := newFixture(t, 3)
+	relay := f.StartUnregisteredNode("relay")
+	f.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
+	var upstreamID atomic.Uint64
+	upstreamID.Store(5)
+	relay.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		if status, ok := message.(*api.TailStatus); ok {
+			status.UpstreamPath = []uint64{upstreamID.Load()}
+		}
+	}})
+	paths := make(chan []uint64, 100)
+	offer := &client.RelayOffer{Port: 1, ID: 7, OnUpstreamPath: func(path []uint64) { paths <- path }}
+	consumer, _ := f.newConsumer(client.ConsumerOptions{RelayOffer: offer})
+	requireRecords(t, consumer, f.Log, 1)
+	requireEqual(t, "upstream path", fmt.Sprint(<-paths), "[5]")
+
+	// The relay now claims to be fed by this consumer, and the replicas keep redirecting to it.
+	upstreamID.Store(offer.ID)
+	requireEqual(t, "upstream path of a replica", fmt.Sprint(<-paths), "[]")
+	appendEvents(f.scanner, 1)
+	requireRecords(t, consumer, f.Log, 3)
+	for _, node := range f.Nodes {
+		if requests := node.ListTailRequests(); node.Name == consumer.GetSource() {
+			requireEqual(t, "failed relay", requests[len(requests)-1].GetFailedRelays()[0], relay.Target.Address)
+		}
+	}
+}
+
+func TestRedirectLoopEndsAtAReplica(t *testing.T) {
+	f := newFixture(t, 3)
+	relay := f.StartUnregisteredNode("relay")
+	f.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
+	relay.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
+	consumer, _ := f.newConsumer(client.ConsumerOptions{})
+	requireRecords(t, consumer, f.Log, 1)
+}
+
+func TestConsumerStopsWhenItsKeyIsRevoked(t *testing.T) {
+	f := newFixture(t, 3)
+	consumer, _ := f.newConsumer(client.ConsumerOptions{})
+	requireRecords(t, consumer, f.Log, 1)
+	requireEqual(t, "CanRead", consumer.CanRead(f.scanner.Signers[0].GetPublicKey()), true)
+	f.Log.Admin.Revoke(f.scanner)
+	for _, err := range consumer.ReadRecords(withTimeout(t, time.Minute)) {
+		if err != nil {
+			requireCode(t, err, entry.CodePermissionDenied)
+		}
+	}
+}
+
+// withholdEvents returns the behavior of a source that turns every event into a stub citing position.
+func (f *fixture) withholdEvents(position uint64) fakecluster.Behavior {
+	return alterPages(func(page *api.Page) {
+		editRecords(page, func(records []entry.Record) []entry.Record {
+			for i := range records {
+				records[i].Data, _ = entry.EraseEvents(f.Log.ID, records[i].Data, func(int, entry.KeyHash) uint64 { return position })
+			}
+			return records
+		})
+	})
+}
+
+func TestStubWithoutACoveringTombstoneReplacesTheSource(t *testing.T) {
+	f := newFixture(t, 3)
+	earlierTombstone := f.Log.Admin.EraseKey("container")
+	position := f.scanner.AppendEvent("scan", "container", "payload")
+	for _, cited := range []uint64{
+		1 << 60, position, earlierTombstone, f.Log.AppendCheckpoint(), f.Log.Admin.EraseKey("other"), f.Log.Admin.EraseEvent("container", position, 1),
+	} {
+		f.requireLieIsDiscarded(f.withholdEvents(cited), entry.CodeInvalidStub)
+	}
+}
+
+func TestStubCitingARejectedTombstoneIsRefusedAfterARestart(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 1)
+	targets := []entry.Target{{KeyHash: entry.HashKey(f.Log.ID, []byte("container"))}}
+	unauthorized := f.scanner.AppendUnchecked(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets}})
+	first, _ := f.newConsumer(client.ConsumerOptions{})
+	requireRecords(t, first, f.Log, 1)
+	f.requireLieIsDiscarded(f.withholdEvents(unauthorized.Position), entry.CodeInvalidStub)
+}
+
+func TestCompactedLogVerifies(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 20)
+	tombstone := f.Log.Admin.EraseKey("container")
+	f.Log.Compact()
+	f.SetBehavior(fakecluster.Behavior{PageSize: 4})
+	consumer, _ := f.newConsumer(client.ConsumerOptions{})
+	requireEqual(t, "cited tombstone", requireRecords(t, consumer, f.Log, 1)[5].Entry.Events[0].ErasedBy, tombstone)
+}

@@ -1,0 +1,246 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+)
+
+const (
+	// MaxOutboxIDBytes limits an OutboxEntry's ID.
+	MaxOutboxIDBytes = 256
+	// outboxLockTimeout is how long OpenOutbox waits for another process to close the outbox.
+	outboxLockTimeout = time.Second
+)
+
+// An outbox is one bbolt file. The bucket names carry the format version.
+var (
+	// queueBucket maps a big-endian counter to the ID of an entry that has no final result.
+	queueBucket = []byte("queue/1")
+	// entriesBucket maps an ID to an encoded outboxRecord.
+	entriesBucket = []byte("entries/1")
+)
+
+// OutboxEntry is events to append atomically.
+type OutboxEntry struct {
+	// ID is the caller's name for the entry, which makes Enqueue idempotent. IDs that sort in the
+	// order of their use are the cheapest to store.
+	ID     []byte
+	Events []entry.Event
+}
+
+// OutboxResult is the state of an entry in an Outbox.
+type OutboxResult struct {
+	// OutboxEntry has no Events once the entry is saved.
+	OutboxEntry
+	// Result has the outcome Unknown while the entry is queued.
+	Result
+}
+
+// Outbox is a durable queue of entries for one shard. A device enqueues entries without a network,
+// and Upload appends each of them exactly once and in order, whenever the process crashes and even
+// if the key's grant is replaced in between. It is safe for concurrent use by one process.
+type Outbox struct {
+	shard       entry.ShardName
+	database    *bbolt.DB
+	uploadMutex sync.Mutex
+}
+
+// outboxRecord is the stored state of one entry.
+type outboxRecord struct {
+	// outcome is Unknown while the entry is queued.
+	outcome Outcome
+	// data is the encoded entry with its salts. Until Upload signs it, it has a zero signature. It
+	// is empty once the entry is saved.
+	data []byte
+	// finishTime is the time of the final result, in Unix microseconds.
+	finishTime int64
+	position   uint64
+	chainHash  entry.Hash
+	refusal    entry.Error
+}
+
+func (r *outboxRecord) encode() []byte {
+	buffer := codec.AppendBytes(codec.AppendBytes(nil, r.outcome), r.data)
+	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(r.finishTime)), r.position)
+	buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, r.chainHash[:]...), r.refusal.Code), r.refusal.Message)
+	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer))
+}
+
+func decodeOutboxRecord(id, encoded []byte) (outboxRecord, error) {
+	reader := codec.NewReader(encoded)
+	record := outboxRecord{
+		outcome: Outcome(reader.ReadString()), data: bytes.Clone(reader.ReadBytes()), finishTime: reader.ReadInt64(), position: reader.ReadUvarint(),
+	}
+	reader.ReadInto(record.chainHash[:])
+	record.refusal = entry.Error{Code: entry.Code(reader.ReadString()), Message: reader.ReadString()}
+	if checksum := crc32.ChecksumIEEE(encoded[:reader.GetOffset()]); reader.ReadUint32() != checksum || reader.Finish() != nil {
+		return outboxRecord{}, entry.Errorf(entry.CodeCorruptData, "the outbox record with ID %x fails its checksum", id)
+	}
+	return record, nil
+}
+
+// encodeUnsigned returns the stored form of content before it has a grant and a sequence number.
+func encodeUnsigned(events []entry.Event) []byte {
+	unsigned := entry.Entry{Kind: entry.KindEvents, Sequence: 1, Events: events, Signatures: make([]entry.Signature, 1)}
+	return unsigned.Encode()
+}
+
+// OpenOutbox opens or creates the outbox of shard in directory, which can hold several shards'.
+// It needs no network.
+func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
+	if !shard.IsValid() {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "shard name %.80q is not canonical; convert it with entry.ParseShardName", shard)
+	}
+	path := filepath.Join(directory, strings.ReplaceAll(string(shard), "/", ".")+".outbox")
+	if err := fileutil.CreateDirectory(directory); err != nil {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "create the outbox directory: %v", err)
+	}
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, FreelistType: bbolt.FreelistMapType})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, entry.Errorf(entry.CodeAlreadyExists, "outbox %s is open in another process; wait for it or use another directory", path)
+	}
+	if err != nil {
+		return nil, entry.Errorf(entry.CodeInternal, "open outbox %s: %v", path, err)
+	}
+	outbox := &Outbox{shard: shard, database: database}
+	if err := cmp.Or(outbox.convertError(database.Update(createBuckets)), outbox.convertError(fileutil.SyncDirectory(directory))); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return outbox, nil
+}
+
+func createBuckets(tx *bbolt.Tx) error {
+	if tx.Bucket(queueBucket) != nil {
+		return nil
+	}
+	if name, _ := tx.Cursor().First(); name != nil {
+		return entry.Errorf(entry.CodeUnsupportedVersion, "the outbox has bucket %q, expected %q; open it with the program version that wrote it", name, entriesBucket)
+	}
+	_, queueErr := tx.CreateBucket(queueBucket)
+	_, entriesErr := tx.CreateBucket(entriesBucket)
+	return cmp.Or(queueErr, entriesErr)
+}
+
+func (o *Outbox) convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return entry.AsError(fmt.Errorf("outbox %s: %w", o.database.Path(), err))
+}
+
+// Close releases the outbox. Queued entries stay in it.
+func (o *Outbox) Close() error { return o.convertError(o.database.Close()) }
+
+// Enqueue durably queues entries, all or none, with one sync. It skips an entry whose ID is queued
+// or saved, whatever its events; an ID that was refused is queued again.
+func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
+	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
+		queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
+		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
+		for i, queued := range entries {
+			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
+				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
+			}
+			if encoded := records.Get(queued.ID); encoded != nil {
+				if record, err := decodeOutboxRecord(queued.ID, encoded); err != nil {
+					return err
+				} else if record.outcome != Refused {
+					continue
+				}
+			}
+			salted := newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: queued.Events})
+			if salted.hasResult() {
+				return salted.result.Err
+			}
+			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events)}
+			counter, err := queue.NextSequence()
+			if err := cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(nil, counter), queued.ID), records.Put(queued.ID, record.encode())); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+}
+
+// GetResult returns the state of the entry with id. If there is none, the error has
+// entry.CodeNotFound.
+func (o *Outbox) GetResult(id []byte) (result OutboxResult, _ error) {
+	err := o.database.View(func(tx *bbolt.Tx) error {
+		encoded := tx.Bucket(entriesBucket).Get(id)
+		if encoded == nil {
+			return entry.Errorf(entry.CodeNotFound, "the outbox has no entry with ID %x", id)
+		}
+		record, err := decodeOutboxRecord(id, encoded)
+		if err == nil {
+			result, err = o.convertRecord(id, &record)
+		}
+		return err
+	})
+	return result, o.convertError(err)
+}
+
+func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, error) {
+	result := OutboxResult{OutboxEntry: OutboxEntry{ID: id}, Result: Result{Outcome: record.outcome}}
+	switch record.outcome {
+	case Saved:
+		result.Receipt = Receipt{Shard: o.shard, Position: record.position, ChainHash: record.chainHash}
+		return result, nil
+	case Refused:
+		result.Err = &record.refusal
+	default:
+		result.Err = entry.Errorf(entry.CodeOutcomeUnknown, "the entry is queued in outbox %s, and the next upload finishes it", o.database.Path())
+	}
+	decoded, err := entry.Decode(record.data)
+	if err == nil {
+		result.Events = decoded.Events
+	}
+	return result, err
+}
+
+// CountQueued returns the number of entries that have no final result.
+func (o *Outbox) CountQueued() (count int, _ error) {
+	err := o.database.View(func(tx *bbolt.Tx) error {
+		// Entries leave the queue in order, so its keys are consecutive.
+		queue := tx.Bucket(queueBucket)
+		if first, _ := queue.Cursor().First(); first != nil {
+			count = int(queue.Sequence() - binary.BigEndian.Uint64(first) + 1)
+		}
+		return nil
+	})
+	return count, o.convertError(err)
+}
+
+// Prune forgets the entries that were saved or refused before cutoff. Enqueue then treats their
+// IDs as new.
+func (o *Outbox) Prune(cutoff time.Time) error {
+	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
+		records := tx.Bucket(entriesBucket)
+		var expired [][]byte
+		err := records.ForEach(func(id, encoded []byte) error {
+			record, err := decodeOutboxRecord(id, encoded)
+			if err == nil && record.outcome != Unknown && record.finishTime < cutoff.UnixMicro() {
+				expired = append(expired, id)
+			}
+			return err
+		})
+		for _, id := range expired {
+			err = cmp.Or(err, records.Delete(id))
+		}
+		return err
+	}))
+}

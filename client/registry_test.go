@@ -1,0 +1,88 @@
+package client_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+)
+
+func TestShardNamesResolveInEverySpelling(t *testing.T) {
+	f := newFixture(t, 3)
+	for _, pattern := range []string{"NLRTM", "NL/RTM", "nl/rtm", "NL/*"} {
+		shards, err := f.client.ResolveShards(t.Context(), pattern)
+		requireNoError(t, err)
+		requireEqual(t, pattern, fmt.Sprint(shards), "[nl/rtm]")
+	}
+	_, err := f.client.ResolveShards(t.Context(), "nl/ams")
+	requireCode(t, err, entry.CodeUnknownShard)
+	f.CreateShard("nl/ams")
+	shards, err := f.client.ResolveShards(t.Context(), "nl/ams")
+	requireNoError(t, err)
+	requireEqual(t, "new shard", fmt.Sprint(shards), "[nl/ams]")
+}
+
+func TestNewGenesisAtTheSameAddressIsRefused(t *testing.T) {
+	f := newFixture(t, 3)
+	recreated := logtest.NewCountry(t, "nl", f.Nodes[2].Target.Address, f.Nodes[1].Target.Address, f.Nodes[0].Target.Address)
+	f.SetBehavior(fakecluster.Behavior{Log: recreated.Registry})
+	_, err := f.client.GetRegistry(t.Context(), "nl")
+	requireCode(t, err, entry.CodeInvalidHead)
+	_, err = f.newWriter(client.WriterOptions{}).Append(t.Context(), newEvent("secret"))
+	requireCode(t, err, entry.CodeInvalidHead)
+
+	f.Nodes[1].SetBehavior(fakecluster.Behavior{})
+	state, err := f.client.GetCachedRegistry(t.Context(), "nl")
+	requireNoError(t, err)
+	requireEqual(t, "nodes", fmt.Sprint(state.ListNodes()), fmt.Sprint(f.Country.GetRegistry().ListNodes()))
+}
+
+func TestAlteredRegistryIsRefused(t *testing.T) {
+	f := newFixture(t, 3)
+	for expected, corrupt := range map[entry.Code]func(*api.ReadResponse){
+		entry.CodeChainMismatch: func(r *api.ReadResponse) {
+			r.Page.Records = bytes.Replace(r.Page.Records, []byte("nl/rtm"), []byte("nl/ams"), 1)
+		},
+		entry.CodeInvalidHead: func(r *api.ReadResponse) {
+			head := f.Country.Registry.SignHead(f.Country.Registry.GetPosition(), f.Country.NodeSigners[0])
+			r.Page.Head = head.Encode()
+		},
+	} {
+		f.SetBehavior(alterResponses(corrupt))
+		_, err := f.client.GetCachedRegistry(t.Context(), "nl")
+		requireCode(t, err, expected)
+	}
+}
+
+func TestRetiredReplicasCannotSignAfterTheirSetEnds(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 4)
+	oldHead, lateHead := f.Log.SignHead(4), f.Log.SignHead(6)
+	_, err := f.client.VerifyHead(t.Context(), shard, lateHead.Encode(), 0)
+	requireNoError(t, err)
+
+	f.Country.Configure(entry.AddReplicaSet{Shard: shard, Nodes: []uint16{2, 3}, StartPosition: 4})
+	f.Country.Configure(entry.EndReplicaSet{Shard: shard, Index: 0, EndPosition: 4})
+	// The forger reports an old registry, so only the background update can reveal the change.
+	fakecluster.WaitUntil(t, "the late head is refused", func() bool {
+		_, err := f.client.VerifyHead(t.Context(), shard, lateHead.Encode(), 0)
+		return entry.GetCode(err) == entry.CodeInvalidHead
+	})
+	_, err = f.client.VerifyHead(t.Context(), shard, oldHead.Encode(), 0)
+	requireNoError(t, err)
+}
+
+func TestRegistryLongerThanOnePageLoads(t *testing.T) {
+	f := newFixture(t, 1)
+	for i := range 70 {
+		f.CreateShard(entry.ShardName(fmt.Sprint("nl/p", i)))
+	}
+	shards, err := f.client.ResolveShards(t.Context(), "nl/*")
+	requireNoError(t, err)
+	requireEqual(t, "shard count", len(shards), 71)
+}

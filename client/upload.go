@@ -1,0 +1,194 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	// An upload batch costs two syncs and at least one round trip.
+	maxUploadEntries = 2048
+	maxUploadBytes   = 4 << 20
+)
+
+// queuedEntry is an entry at the front of an outbox's queue.
+type queuedEntry struct {
+	queueKey, id []byte
+	record       outboxRecord
+	content      *entry.Entry
+}
+
+func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.Signature{} }
+
+// upload is one call of Outbox.Upload.
+//
+// Invariant: the signed entries are a prefix of the queue, have consecutive sequence numbers in
+// one session, and are synced before they are sent. They are resent unchanged until each has a
+// receipt, or the shard shows that the first unsaved one can never be saved. Then neither can the
+// rest, which continue its session, and only then are they signed again.
+type upload struct {
+	*Outbox
+	client   *Client
+	onResult func(OutboxResult)
+	state    *writerState
+	session  *session
+	// nextSequence follows the last entry that was signed in session.
+	nextSequence uint64
+	endedGrants  endedGrants
+}
+
+// Upload appends the queued entries in order under c's key, until the queue is empty. It calls
+// onResult, which may be nil, after each final result is synced; GetResult returns it later too.
+//
+// An entry that no live grant of the key allows is refused, and keeps its events. After any other
+// failure, such as a timeout or the expiry of the key's last grant, Upload returns the error and
+// the remaining entries stay queued.
+func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResult)) error {
+	o.uploadMutex.Lock()
+	defer o.uploadMutex.Unlock()
+	u := upload{Outbox: o, client: c, onResult: onResult}
+	for {
+		batch, err := u.readBatch()
+		if err != nil || len(batch) == 0 {
+			return err
+		}
+		if batch[0].isSigned() {
+			err = u.submitBatch(ctx, batch)
+		} else {
+			err = u.signBatch(ctx, batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readBatch returns all signed entries if there are any, and otherwise the next unsigned ones.
+func (u *upload) readBatch() (batch []queuedEntry, _ error) {
+	err := u.database.View(func(tx *bbolt.Tx) error {
+		cursor, records, sizeBytes := tx.Bucket(queueBucket).Cursor(), tx.Bucket(entriesBucket), 0
+		for key, id := cursor.First(); key != nil; key, id = cursor.Next() {
+			queued := queuedEntry{queueKey: bytes.Clone(key), id: bytes.Clone(id)}
+			var err error
+			if queued.record, err = decodeOutboxRecord(id, records.Get(id)); err == nil {
+				queued.content, err = entry.Decode(queued.record.data)
+			}
+			if err != nil {
+				return err
+			}
+			if !queued.isSigned() && len(batch) > 0 && (batch[0].isSigned() || len(batch) == maxUploadEntries || sizeBytes >= maxUploadBytes) {
+				break
+			}
+			batch, sizeBytes = append(batch, queued), sizeBytes+len(queued.record.data)
+		}
+		return nil
+	})
+	return batch, u.convertError(err)
+}
+
+// signBatch signs and stores the leading entries that one grant allows, or refuses those that none
+// allows.
+func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (err error) {
+	if u.session == nil || u.session.grant.checkContent(batch[0].content) != nil {
+		if u.state, err = u.client.getWriterState(ctx, u.shard, u.client.signer.GetPublicKey()); err != nil {
+			return err
+		}
+		grant, refusal := u.state.selectGrant(batch[0].content, 0, u.endedGrants)
+		if refusal != nil && refusal.Code == entry.CodeTypeNotAllowed {
+			return u.refuseLeadingEntries(batch)
+		} else if refusal != nil {
+			return refusal
+		}
+		u.session = newSession(u.state.shardID, grant)
+		u.nextSequence = u.session.firstSequence
+	}
+	var entries []entry.Entry
+	for _, queued := range batch {
+		if u.session.grant.checkContent(queued.content) != nil {
+			break
+		}
+		entries = append(entries, u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: queued.content.Events}, u.nextSequence))
+		u.nextSequence++
+	}
+	for i, data := range signEntries(u.session.shardID, u.client.signer, entries) {
+		batch[i].record.data = data
+	}
+	return u.storeBatch(batch[:len(entries)])
+}
+
+func (u *upload) refuseLeadingEntries(batch []queuedEntry) error {
+	for i := range batch {
+		_, refusal := u.state.selectGrant(batch[i].content, 0, u.endedGrants)
+		if refusal == nil {
+			return u.storeBatch(batch[:i])
+		}
+		batch[i].record.outcome, batch[i].record.refusal = Refused, *refusal
+	}
+	return u.storeBatch(batch)
+}
+
+// submitBatch submits the signed entries and stores what it learns.
+func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
+	encoded := make([][]byte, len(batch))
+	for i := range batch {
+		encoded[i] = batch[i].record.data
+	}
+	results := u.client.Submit(ctx, u.shard, encoded...)
+	failedIndex := slices.IndexFunc(results, func(result Result) bool { return result.Outcome != Saved })
+	for i, result := range results {
+		if i == failedIndex {
+			return u.handleFailure(batch, i, entry.AsError(result.Err))
+		}
+		batch[i].record = outboxRecord{outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash}
+	}
+	return u.storeBatch(batch)
+}
+
+// handleFailure stores the receipts before batch[failedIndex], and acts on that entry's failure.
+func (u *upload) handleFailure(batch []queuedEntry, failedIndex int, failure *entry.Error) error {
+	failed := &batch[failedIndex]
+	switch class := classifyRefusal(failure.Code); {
+	case class == refusalGrantEnded && failed.content.Signatures[0].PublicKey == u.client.signer.GetPublicKey():
+		u.endedGrants.add(failed.content.Grant, failure)
+	case class == refusalGrantEnded || class == refusalSequenceTaken:
+	default:
+		// The entries were valid when they were signed, so this is no verdict on their content.
+		return cmp.Or(u.storeBatch(batch[:failedIndex]), error(failure))
+	}
+	for i := failedIndex; i < len(batch); i++ {
+		batch[i].record.data = encodeUnsigned(batch[i].content.Events)
+	}
+	u.session = nil
+	return u.storeBatch(batch)
+}
+
+// storeBatch syncs the records of batch, and then dequeues and reports those with a final result.
+func (u *upload) storeBatch(batch []queuedEntry) error {
+	now := time.Now().UnixMicro()
+	err := u.database.Update(func(tx *bbolt.Tx) error {
+		queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
+		var err error
+		for i := range batch {
+			if batch[i].record.outcome != Unknown {
+				batch[i].record.finishTime = now
+				err = cmp.Or(err, queue.Delete(batch[i].queueKey))
+			}
+			err = cmp.Or(err, records.Put(batch[i].id, batch[i].record.encode()))
+		}
+		return err
+	})
+	for i := 0; err == nil && u.onResult != nil && i < len(batch) && batch[i].record.outcome != Unknown; i++ {
+		var result OutboxResult
+		if result, err = u.convertRecord(batch[i].id, &batch[i].record); err == nil {
+			u.onResult(result)
+		}
+	}
+	return u.convertError(err)
+}

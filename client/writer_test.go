@@ -1,0 +1,414 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+type appendHandler = func([]byte) *api.AppendResult
+
+func (f *fixture) newWriter(options client.WriterOptions) *client.Writer {
+	writer := f.client.NewWriter(shard, options)
+	f.t.Cleanup(writer.Close)
+	return writer
+}
+
+// interceptAppends passes the leader's entries to intercept, decoded and one at a time.
+func (f *fixture) interceptAppends(intercept func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult) {
+	var mutex sync.Mutex
+	f.Nodes[0].SetBehavior(fakecluster.Behavior{InterceptAppend: func(data []byte, handle appendHandler) *api.AppendResult {
+		mutex.Lock()
+		defer mutex.Unlock()
+		decoded, err := entry.Decode(data)
+		if err != nil {
+			f.t.Error(err)
+			return nil
+		}
+		return intercept(decoded, data, handle)
+	}})
+}
+
+func hasPayload(decoded *entry.Entry, payload string) bool {
+	return len(decoded.Events) > 0 && string(decoded.Events[0].Payload) == payload
+}
+
+func newUnknownResult() *api.AppendResult {
+	return &api.AppendResult{Outcome: api.Outcome_OUTCOME_UNKNOWN, Error: transport.EncodeError(entry.Errorf(entry.CodeNotLeader, "leadership was lost"))}
+}
+
+// appendAll pipelines payloads and returns their results in the order of the callbacks.
+func appendAll(t *testing.T, writer *client.Writer, payloads ...string) []client.Result {
+	var results []client.Result
+	for _, payload := range payloads {
+		if err := writer.AppendAsync(t.Context(), []entry.Event{newEvent(payload)}, func(result client.Result) { results = append(results, result) }); err != nil {
+			t.Error(err)
+		}
+	}
+	if err := writer.Flush(t.Context()); err != nil {
+		t.Error(err)
+	}
+	return results
+}
+
+// requireSaved appends payloads and checks each receipt.
+func (f *fixture) requireSaved(writer *client.Writer, payloads ...string) {
+	f.t.Helper()
+	results := appendAll(f.t, writer, payloads...)
+	requireEqual(f.t, "result count", len(results), len(payloads))
+	for i, result := range results {
+		f.requireReceipt(result, payloads[i])
+	}
+}
+
+func TestPipelinedAppendsAreSavedOnceInCallOrder(t *testing.T) {
+	f := newFixture(t, 3)
+	payloads := makePayloads("p", 500)
+	f.requireSaved(f.newWriter(client.WriterOptions{MaxPendingEntries: 100}), payloads...)
+	f.requirePayloads(payloads...)
+}
+
+func TestWriterCopiesEventsAndSaltsEachCopy(t *testing.T) {
+	f := newFixture(t, 1)
+	writer, events := f.newWriter(client.WriterOptions{}), []entry.Event{newEvent("a")}
+	for _, payload := range "ab" {
+		events[0].Payload[0] = byte(payload)
+		requireNoError(t, writer.AppendAsync(t.Context(), events, func(client.Result) {}))
+	}
+	requireNoError(t, writer.Flush(t.Context()))
+	f.requirePayloads("a", "b")
+	history, err := f.client.GetHistory(t.Context(), shard, events[0].Key)
+	requireNoError(t, err)
+	if first, second := history[0].Entry.Events[0].Salt, history[1].Entry.Events[0].Salt; first == second || first == [16]byte{} {
+		t.Fatalf("salts are %x and %x, expected distinct random values", first, second)
+	}
+}
+
+func TestWriterFollowsTheLeader(t *testing.T) {
+	for name, behavior := range map[string]fakecluster.Behavior{"deposed": {}, "killed": {IsDown: true}, "paused": {IsPaused: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 3)
+			// The leader fails after it has saved an entry and before it has answered.
+			f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+				result := handle(data)
+				if !hasPayload(decoded, "p20") {
+					return result
+				}
+				f.Nodes[0].SetBehavior(behavior)
+				f.SetLeader(f.Nodes[1])
+				return nil
+			})
+			payloads := makePayloads("p", 60)
+			f.requireSaved(f.newWriter(client.WriterOptions{MaxPendingEntries: 8}), payloads...)
+			f.requirePayloads(payloads...)
+		})
+	}
+}
+
+func TestRetryAfterGapIsSavedOnce(t *testing.T) {
+	f := newFixture(t, 1)
+	// The first copies of both entries are delayed. The retry of the second meets a gap, and then
+	// both first copies arrive.
+	var delayed [][]byte
+	attemptCount := 0
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		switch attemptCount++; {
+		case len(delayed) < 2 && attemptCount > 0:
+			if !slices.ContainsFunc(delayed, func(other []byte) bool { return string(other) == string(data) }) {
+				delayed = append(delayed, data)
+			}
+			if len(delayed) == 2 {
+				attemptCount = -100
+			}
+			return newUnknownResult()
+		case attemptCount == -99:
+			return fakecluster.NewRefusal(entry.Errorf(entry.CodeOverloaded, "queue is full"))
+		case attemptCount == -98:
+			result := handle(data)
+			if code := result.GetError().GetCode(); code != string(entry.CodeSequenceGap) {
+				t.Errorf("the retry of the second entry has code %q, expected a gap", code)
+			}
+			handle(delayed[0])
+			handle(delayed[1])
+			return result
+		}
+		return handle(data)
+	})
+	f.requireSaved(f.newWriter(client.WriterOptions{}), "fifth", "sixth")
+	f.requirePayloads("fifth", "sixth")
+}
+
+func TestUnansweredEntryIsUnknownAndNeverSavedAfterItsSuccessor(t *testing.T) {
+	for _, isSaved := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSaved=", isSaved), func(t *testing.T) {
+			f := newFixture(t, 1)
+			writer := f.newWriter(client.WriterOptions{})
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			delayed := make(chan []byte, 1)
+			f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+				if !hasPayload(decoded, "lost") {
+					return handle(data)
+				}
+				if ctx.Err() == nil {
+					if delayed <- data; isSaved {
+						handle(data)
+					}
+					cancel()
+				}
+				return newUnknownResult()
+			})
+			_, err := writer.Append(ctx, newEvent("lost"))
+			requireEqual(t, "outcome", client.GetOutcome(err), client.Unknown)
+			f.requireSaved(writer, "next")
+			f.Commit(f.Log, <-delayed)
+			if isSaved {
+				f.requirePayloads("lost", "next")
+			} else {
+				f.requirePayloads("next")
+			}
+		})
+	}
+}
+
+func TestShardWithoutLeaderRefusesAndThenResumes(t *testing.T) {
+	f := newFixture(t, 3)
+	writer := f.newWriter(client.WriterOptions{})
+	f.requireSaved(writer, "before")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var attemptCount atomic.Int32
+	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+		attemptCount.Add(1)
+		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
+	})
+	_, err := writer.Append(withTimeout(t, 3*shortTimeout), newEvent("refused"))
+	requireCode(t, err, entry.CodeNoQuorum)
+	requireEqual(t, "attempt count", attemptCount.Load(), 1)
+
+	f.SetLeader(f.Nodes[1])
+	position := f.Log.GetPosition()
+	receipt, err := f.newWriter(client.WriterOptions{}).Append(ctx, newEvent("after"))
+	requireNoError(t, err)
+	requireEqual(t, "position", receipt.Position, position+1)
+	f.requirePayloads("before", "after")
+}
+
+func TestRefusedSequenceNumberIsFilledForItsSuccessors(t *testing.T) {
+	f := newFixture(t, 1)
+	hasSeenSuccessor := false
+	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		hasSeenSuccessor = hasSeenSuccessor || hasPayload(decoded, "last")
+		switch {
+		case !hasPayload(decoded, "bad"):
+			return handle(data)
+		case hasSeenSuccessor:
+			return fakecluster.NewRefusal(entry.Errorf(entry.CodeTypeNotAllowed, "refused by the test"))
+		}
+		return fakecluster.NewRefusal(entry.Errorf(entry.CodeOverloaded, "waiting for the successor"))
+	})
+	results := appendAll(t, f.newWriter(client.WriterOptions{}), "first", "bad", "last")
+	f.requireReceipt(results[0], "first")
+	requireCode(t, results[1].Err, entry.CodeTypeNotAllowed)
+	requireEqual(t, "outcome", results[1].Outcome, client.Refused)
+	f.requireReceipt(results[2], "last")
+	requireEqual(t, "position after the filler", results[2].Receipt.Position, results[0].Receipt.Position+2)
+	f.requirePayloads("first", "last")
+}
+
+func TestInvalidEntriesAreRefusedInOrderAndTakeNoPosition(t *testing.T) {
+	f := newFixture(t, 1)
+	limited := f.Log.Admin.Delegate(entry.Grant{Subject: "limited", Permissions: entry.PermissionAppend, TypePrefixes: []string{"scan"}})
+	writer := f.NewClient(limited.Signers[0]).NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	position := f.Log.GetPosition()
+	var codes []entry.Code
+	for _, event := range []entry.Event{
+		newEvent("first"), {Type: "hold", Key: []byte("k")}, {Type: "scan"}, newEvent(strings.Repeat("x", entry.MaxEntryBytes)),
+		{Type: "scan", ErasedBy: 3}, newEvent("last"),
+	} {
+		requireNoError(t, writer.AppendAsync(t.Context(), []entry.Event{event}, func(result client.Result) { codes = append(codes, entry.GetCode(result.Err)) }))
+	}
+	requireNoError(t, writer.Flush(t.Context()))
+	expected := []entry.Code{"", entry.CodeTypeNotAllowed, entry.CodeMalformedEntry, entry.CodeEntryTooLarge, entry.CodeNotSubmittable, ""}
+	requireEqual(t, "codes", fmt.Sprint(codes), fmt.Sprint(expected))
+	requireEqual(t, "position", f.Log.GetPosition(), position+2)
+}
+
+func TestWriterSurvivesAnotherProcessOnItsStream(t *testing.T) {
+	f := newFixture(t, 1)
+	isTaken := map[string]bool{}
+	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		for _, payload := range []string{"p0", "p7"} {
+			if hasPayload(decoded, payload) && !isTaken[payload] {
+				rival := f.Log.NewWriter(decoded.Grant, f.scanner.Signers...)
+				rival.Stream = decoded.Stream
+				isTaken[payload] = handle(rival.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: decoded.Sequence})).GetError() == nil
+			}
+		}
+		return handle(data)
+	})
+	payloads := makePayloads("p", 30)
+	f.requireSaved(f.newWriter(client.WriterOptions{}), payloads...)
+	f.requirePayloads(payloads...)
+}
+
+func TestManyWritersShareOneKey(t *testing.T) {
+	f := newFixture(t, 1)
+	var writers sync.WaitGroup
+	for i := range 40 {
+		writer := f.newWriter(client.WriterOptions{})
+		writers.Go(func() {
+			for _, result := range appendAll(t, writer, makePayloads(fmt.Sprintf("w%d-", i), 10)...) {
+				if result.Err != nil {
+					t.Error(result.Err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	payloads := listPayloads(t, f.Log)
+	for i := range 40 {
+		prefix := fmt.Sprintf("w%d-", i)
+		own := slices.DeleteFunc(slices.Clone(payloads), func(payload string) bool { return !strings.HasPrefix(payload, prefix) })
+		requireEqual(t, "payloads", fmt.Sprint(own), fmt.Sprint(makePayloads(prefix, 10)))
+	}
+}
+
+func TestWriterContinuesUnderANewGrant(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.newWriter(client.WriterOptions{})
+	f.requireSaved(writer, "old")
+	f.Log.Admin.Revoke(f.scanner)
+	_, err := writer.Append(t.Context(), newEvent("revoked"))
+	requireCode(t, err, entry.CodeGrantRevoked)
+
+	f.Log.AddWriter("scanner", entry.PermissionAppend)
+	fakecluster.WaitUntil(t, "the writer finds the new grant", func() bool {
+		_, err := writer.Append(t.Context(), newEvent("new"))
+		return err == nil
+	})
+	f.requirePayloads("old", "new")
+}
+
+func TestPipelinedEntriesMoveToTheRenewedGrant(t *testing.T) {
+	f := newFixture(t, 1)
+	expiring := f.Log.Admin.Delegate(entry.Grant{Subject: "renewed", Permissions: entry.PermissionAppend, ExpiresAt: f.Log.GetClock() + 10_000})
+	f.Log.AddWriter("renewed", entry.PermissionAppend)
+	writer := f.NewClient(expiring.Signers[0]).NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	payloads := makePayloads("p", 40)
+	f.requireSaved(writer, payloads...)
+	f.requirePayloads(payloads...)
+}
+
+func TestWriterWaitsForTheOverloadHint(t *testing.T) {
+	f := newFixture(t, 1)
+	const hint = 150 * time.Millisecond
+	var refusalTime time.Time
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		if refusalTime.IsZero() {
+			refusalTime = time.Now()
+			return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeOverloaded, RetryAfter: hint})
+		}
+		if elapsed := time.Since(refusalTime); elapsed < hint {
+			t.Errorf("the retry came after %s, expected at least %s", elapsed, hint)
+		}
+		return handle(data)
+	})
+	f.requireSaved(f.newWriter(client.WriterOptions{}), "p")
+}
+
+func TestFullBufferBlocksAndCloseReportsPendingEntries(t *testing.T) {
+	f := newFixture(t, 1)
+	var receivedCount atomic.Int32
+	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+		receivedCount.Add(1)
+		return nil
+	})
+	writer := f.newWriter(client.WriterOptions{MaxPendingEntries: 2})
+	var outcomes []client.Outcome
+	record := func(result client.Result) { outcomes = append(outcomes, result.Outcome) }
+	for range 2 {
+		requireNoError(t, writer.AppendAsync(t.Context(), nil, record))
+	}
+	requireCode(t, writer.AppendAsync(withTimeout(t, 50*time.Millisecond), nil, record), entry.CodeTimeout)
+	fakecluster.WaitUntil(t, "the leader has both entries", func() bool { return receivedCount.Load() >= 2 })
+	writer.Close()
+	requireEqual(t, "outcomes", fmt.Sprint(outcomes), "[unknown unknown]")
+	_, err := writer.Append(t.Context())
+	requireCode(t, err, entry.CodeClosed)
+}
+
+func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
+	f := newFixture(t, 3)
+	outsider := f.StartUnregisteredNode("outsider")
+	outsider.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
+		t.Error("an unregistered node received an entry")
+		return nil
+	}})
+	f.SetLeader(outsider)
+	_, err := f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
+	requireEqual(t, "outcome", client.GetOutcome(err), client.Refused)
+
+	// A hint's address is ignored even with a registered name.
+	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		if response, ok := message.(*api.GetLeaderResponse); ok {
+			response.Leader.Address = outsider.Target.Address
+		}
+	}})
+	f.SetLeader(f.Nodes[2])
+	f.requireSaved(f.newWriter(client.WriterOptions{}), "secret")
+}
+
+func TestWriterLeavesAFalseLeaderWithAHugeTerm(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		if response, ok := message.(*api.GetLeaderResponse); ok {
+			response.Leader = &api.LeaderHint{Node: f.Nodes[2].Name, Term: 1 << 60}
+		}
+	}})
+	writer := f.newWriter(client.WriterOptions{})
+	requireNoError(t, writer.Connect(t.Context()))
+	f.SetBehavior(fakecluster.Behavior{})
+	f.requireSaved(writer, "p")
+}
+
+func TestWriterNamesTheCauseOfARefusal(t *testing.T) {
+	f := newFixture(t, 1)
+	reader := f.Log.AddWriter("reader", entry.PermissionRead).Signers[0]
+	for _, test := range []struct {
+		signer   *entry.Signer
+		shard    entry.ShardName
+		expected entry.Code
+	}{
+		{logtest.NewSigner("stranger"), shard, entry.CodeUnknownGrant},
+		{reader, shard, entry.CodePermissionDenied},
+		{reader, "nl/ams", entry.CodeUnknownShard},
+		{reader, "de/ham", entry.CodeUnknownCountry},
+		{reader, "NLRTM", entry.CodeInvalidArgument},
+	} {
+		derived, err := f.client.WithKey(test.signer)
+		requireNoError(t, err)
+		writer := derived.NewWriter(test.shard, client.WriterOptions{})
+		_, err = writer.Append(t.Context(), newEvent("p"))
+		requireCode(t, err, test.expected)
+		writer.Close()
+		derived.Close()
+	}
+	f.requirePayloads()
+}
