@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"encoding/json"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -82,7 +81,7 @@ func SaveConfig(path string, config *Config) error {
 			*file = original
 		}
 	}
-	return writeJSONFile(path, configFile{fileHeader{fileVersion}, &saved}, 0o644)
+	return writeJSONFile(path, configFile{fileHeader{fileVersion}, &saved})
 }
 
 // LoadTrust reads a trust file.
@@ -99,7 +98,7 @@ func LoadTrust(path string) (*Trust, error) {
 
 // SaveTrust atomically replaces the trust file at path.
 func SaveTrust(path string, trust *Trust) error {
-	return writeJSONFile(path, trustFile{fileHeader{fileVersion}, trust}, 0o644)
+	return writeJSONFile(path, trustFile{fileHeader{fileVersion}, trust})
 }
 
 // readJSONFile decodes a versioned file into value, which must embed fileHeader.
@@ -124,10 +123,10 @@ func readJSONFile(description, path string, value any) error {
 	return nil
 }
 
-func writeJSONFile(path string, value any, mode fs.FileMode) error {
+func writeJSONFile(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err == nil {
-		err = fileutil.WriteFile(path, append(data, '\n'), mode)
+		err = fileutil.WriteFile(path, append(data, '\n'), 0o644)
 	}
 	if err != nil {
 		return entry.Errorf(entry.CodeInternal, "write %s: %v", path, err)

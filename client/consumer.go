@@ -79,8 +79,6 @@ type Consumer struct {
 	shard   entry.ShardName
 	shardID entry.Hash
 	options ConsumerOptions
-	// startPosition is the last position of the state from which verification began.
-	startPosition uint64
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -113,7 +111,7 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 	}
 	consumer := &Consumer{
 		client: c, shard: shard, shardID: route.shardID, options: options,
-		startPosition: state.GetPosition(), batches: make(chan *Batch, 1), verifier: state,
+		heads: headKeeper{receivedSize: state.GetPosition()}, batches: make(chan *Batch, 1), verifier: state,
 	}
 	if err := consumer.heads.loadHead(options.HeadFile, route); err != nil {
 		return nil, err

@@ -38,7 +38,8 @@ func (f *fixture) requireConflict(consumer *client.Consumer, expected entry.Code
 	if expected == entry.CodeForkDetected {
 		var file verifier.ForkFile
 		requireNoError(f.t, json.Unmarshal(data, &file))
-		requireNoError(f.t, file.Verify(f.Country.Registry.ID))
+		_, err = file.Verify(verifier.Trust{RegistryIDs: f.GetClientOptions(nil).Trust.Countries})
+		requireNoError(f.t, err)
 	} else if conflict.Observed.Size >= conflict.Known.Size {
 		f.t.Fatalf("the confirmed head has size %d, expected less than %d", conflict.Observed.Size, conflict.Known.Size)
 	}

@@ -64,7 +64,7 @@ type rollbackFile struct {
 type headKeeper struct {
 	mutex  sync.Mutex
 	latest proof.Head
-	// receivedSize is the size of the largest head that came with a page.
+	// receivedSize is the size of the largest head that came with a page, or else the start position.
 	receivedSize uint64
 	// isUnchecked reports that latest is from the file and not yet related to any page.
 	isUnchecked bool
@@ -174,9 +174,9 @@ func (c *Consumer) compareWithReplica(endpoint Endpoint, replicas []node) {
 	}
 	known := c.heads.getLatestHead()
 	observed, err := fetchHead(0, lagTimeout)
-	if err == nil && observed.Size == known.Size && observed.Root == known.Root {
+	if err == nil && observed.Size == c.heads.getReceivedSize() && (known.Size == 0 || observed.Root == known.Root) {
 		c.saveHead()
-		observed, err = fetchHead(known.Size+1, headPollTimeout)
+		observed, err = fetchHead(observed.Size+1, headPollTimeout)
 	}
 	if err != nil {
 		return
@@ -202,7 +202,7 @@ func (c *Consumer) checkLag(observed proof.Head, nodeName string) {
 		return
 	}
 	endCount, isBusy := stream.getBackpressure()
-	if size := max(c.heads.getReceivedSize(), c.startPosition); size < observed.Size && endCount == startCount && !isBusy && len(c.batches) == 0 {
+	if size := c.heads.getReceivedSize(); size < observed.Size && endCount == startCount && !isBusy && len(c.batches) == 0 {
 		stream.fail(entry.Errorf(entry.CodeUnavailable, "source %s is at position %d, %s after node %s had position %d",
 			stream.source.Name, size, lagTimeout, nodeName, observed.Size))
 	}
@@ -261,7 +261,7 @@ func (c *Consumer) stopWithEvidence(conflict *ConflictError, evidence any) {
 			directory = filepath.Dir(c.options.HeadFile)
 		}
 		path := filepath.Join(directory, fmt.Sprintf("chainlog-%s-%.16s-%.16s.json", conflict.Err.Code, conflict.Known.Root, conflict.Observed.Root))
-		if err := writeJSONFile(path, evidence, 0o644); err != nil {
+		if err := writeJSONFile(path, evidence); err != nil {
 			conflict.Err.Message += fmt.Sprintf("; the evidence was not saved (%v), and the heads are %q and %q", err, conflict.Known.Encode(), conflict.Observed.Encode())
 		} else {
 			conflict.EvidenceFile = path

@@ -66,7 +66,7 @@ func SaveProposal(path string, proposal *Proposal) error {
 		}
 		file.Entries = append(file.Entries, proposalFileEntry{Shard: proposed.Shard, ShardID: proposed.ShardID, Entry: proposed.Entry.Encode()})
 	}
-	return writeJSONFile(path, file, 0o644)
+	return writeJSONFile(path, file)
 }
 
 // LoadProposal reads the file of SaveProposal.

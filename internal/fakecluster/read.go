@@ -99,7 +99,7 @@ func (n *Node) serveTail(ctx context.Context, conn *transport.Conn) error {
 		switch {
 		case err != nil:
 		case ctx.Err() != nil:
-			return nil
+			return ctx.Err()
 		case len(served.behavior.Redirect) > 0 && !request.GetRefuseRedirect():
 			return conn.WriteMessage(transport.FrameTailRedirect, &api.TailRedirect{Relays: served.behavior.Redirect})
 		case time.Since(statusTime) >= transport.GetStatusInterval(served.Name):
