@@ -24,6 +24,8 @@ type Topology struct {
 	// BasePort is the first of the consecutive TCP ports of each host's nodes,
 	// and the UDP port of the reference clock. Views listen on free ports.
 	BasePort int `json:"base_port,omitempty"`
+	// MonitoringPortOffset, if set, serves each node's metrics and profiles on loopback, that far above its port.
+	MonitoringPortOffset int `json:"monitoring_port_offset,omitempty"`
 	// EgressBytesPerSecond and BulkBytesPerSecond are the nodes' settings; the views' relays share the first.
 	EgressBytesPerSecond int64 `json:"egress_bytes_per_second,omitempty"`
 	BulkBytesPerSecond   int64 `json:"bulk_bytes_per_second,omitempty"`
@@ -69,18 +71,21 @@ func CreatePlan(directory string, topology Topology, workload Workload, shardCou
 			shardIndexes, country.Shards = append(shardIndexes, index), append(country.Shards, string(plan.Shards[index].Name))
 		}
 		for index, host := range hosts.NodeHosts {
-			name, port := fmt.Sprintf("%s-%d", hosts.Country, index+1), topology.BasePort+2*nodeCounts[host]
+			name, port := fmt.Sprintf("%s-%d", hosts.Country, index+1), topology.BasePort+nodeCounts[host]
 			nodeCounts[host]++
 			country.Nodes = append(country.Nodes, provision.NodeSpec{
-				Name: name, FailureDomain: host, Address: joinPort(host, port), ListenAddress: joinPort("", port), MonitoringAddress: joinPort("127.0.0.1", port+1),
+				Name: name, FailureDomain: host, Address: joinPort(host, port), ListenAddress: joinPort("", port),
 			})
+			if topology.MonitoringPortOffset != 0 {
+				country.Nodes[index].MonitoringAddress = joinPort("127.0.0.1", port+topology.MonitoringPortOffset)
+			}
 			nodes = append(nodes, PlannedNode{Name: name, Host: host, Directory: provision.GetNodeDirectory(directory, hosts.Country, name)})
 		}
 		_, err := provision.InitCountry(provision.CountryOptions{
 			// Nothing in a run needs the root key, so it is discarded.
 			Directory: directory, Topology: country, Roots: entry.NewRoots(1, entry.GenerateSigner().GetPublicKey()),
 			ConfigureNode: func(config *node.Config) {
-				config.EgressBytesPerSecond, config.BulkBytesPerSecond, config.EnableProfiling = topology.EgressBytesPerSecond, topology.BulkBytesPerSecond, true
+				config.EgressBytesPerSecond, config.BulkBytesPerSecond, config.EnableProfiling = topology.EgressBytesPerSecond, topology.BulkBytesPerSecond, topology.MonitoringPortOffset != 0
 			},
 		})
 		if err != nil {
@@ -132,7 +137,7 @@ func RunHost(ctx context.Context, launcher Launcher, host string, startTime time
 		go serveClock(conn)
 		// The other hosts read the clock again when the measurement ends.
 		defer func() {
-			if err == nil {
+			if err == nil && len(indexes) < len(plan.Workers) {
 				err = newRunClock(startTime).waitUntil(ctx, plan.Warmup+plan.Duration+clockGracePeriod)
 			}
 		}()

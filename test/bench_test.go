@@ -1,0 +1,88 @@
+package test
+
+import (
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/bench"
+	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// decodeCheckedReport requires that the run checked its receipts, compared digestCount digests and found no fault.
+func decodeCheckedReport(t *testing.T, result harness.Result, digestCount int) bench.Report {
+	t.Helper()
+	report := harness.DecodeLine[bench.Report](t, result.RequireExitCode(t, 0))
+	if report.CheckedReceiptCount == 0 || report.ComparedDigestCount != digestCount || report.ViolationCount+int(report.ErrorCount) != 0 || report.AckP99 == nil {
+		t.Fatalf("expected checked receipts, %d compared digests and no fault: %s", digestCount, result)
+	}
+	return report
+}
+
+func runBench(t *testing.T, arguments ...string) harness.Result {
+	t.Helper()
+	return harness.Run(t, "", append([]string{"bench", "--json", "--timeout", harness.Timeout.String(), "--rate", "200", "--writers", "4", "--duration", "2s", "--warmup", "0.2s"}, arguments...)...)
+}
+
+func TestBenchLosesNothingWhenItKillsTheLeader(t *testing.T) {
+	t.Parallel()
+	if report := decodeCheckedReport(t, runBench(t, "--leader-signal", "KILL"), 2); report.VisibleP99 == nil || *report.VisibleP50 <= 0 {
+		t.Fatalf("expected a finite, positive visible latency, got %+v", report.Latencies)
+	}
+}
+
+func TestBenchRestartsViewsFromSnapshotsAndErases(t *testing.T) {
+	t.Parallel()
+	report := decodeCheckedReport(t, runBench(t, "--views", "6", "--keys", "300", "--history-factor", "1", "--restart-views", "--erase-fraction", "0.1"), 6)
+	if report.Restart.ViewCount != 4 || report.Restart.RestoredCount != 4 || report.Erasure == nil {
+		t.Fatalf("got restart %+v and erasure %+v, expected 4 views from snapshots and an erasure", report.Restart, report.Erasure)
+	}
+}
+
+func TestBenchLoadsExistingCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	report := decodeCheckedReport(t, runBench(t, "--config", cluster.ConfigPath, "--views", "0"), 0)
+	if recordCount := uint64(len(cluster.ReadLog("nl/rtm"))); recordCount < report.CheckedReceiptCount || report.VisibleP99 != nil {
+		t.Fatalf("the shard has %d records after %+v", recordCount, report)
+	}
+}
+
+func TestBenchRunsPlanFromTopology(t *testing.T) {
+	t.Parallel()
+	// The port's UDP side is the reference clock, so the allocator's own UDP reservation must end.
+	var ports devcluster.PortAllocator
+	address, err := ports.AllocateAddress()
+	ports.Close()
+	if err != nil {
+		t.Fatal(err)
+	}
+	host, portText, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(portText)
+	topology, _ := json.Marshal(bench.Topology{BasePort: port, Countries: []bench.CountryHosts{
+		{Country: "nl", NodeHosts: []string{host}, WriterHosts: []string{host}, ViewHosts: []string{host}},
+	}})
+	directory := t.TempDir()
+	topologyPath, planDirectory := filepath.Join(directory, "hosts.json"), filepath.Join(directory, "run")
+	if err := os.WriteFile(topologyPath, topology, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	planned := harness.DecodeLine[bench.PlannedNode](t, harness.Run(t, "", "bench", "plan", topologyPath, planDirectory, "--json", "--timeout", harness.Timeout.String(),
+		"--replica-count", "1", "--rate", "100", "--writers", "2", "--warmup", "15s", "--duration", "1s").RequireExitCode(t, 0))
+	node := &devcluster.Process{
+		Name: planned.Name, LogFile: filepath.Join(directory, "node.log"),
+		Command: []string{harness.GetExecutable(t), "serve", "--config", filepath.Join(planned.Directory, "node.json")},
+	}
+	t.Cleanup(node.Kill)
+	if err := node.Start(harness.NewContext(t)); err != nil {
+		t.Fatal(err)
+	}
+	harness.Run(t, "", "bench", "host", planDirectory, host, "--start-time", time.Now().Format(time.RFC3339),
+		"--output-directory", directory, "--cache-directory", directory).RequireExitCode(t, 0)
+	decodeCheckedReport(t, harness.Run(t, "", "bench", "report", planDirectory, directory, "--json"), 2)
+}

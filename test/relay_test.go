@@ -1,0 +1,153 @@
+package test
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// appendAndGetPosition appends count events to nl/rtm, and returns the last position.
+func appendAndGetPosition(t *testing.T, cluster *harness.Cluster, count int) uint64 {
+	t.Helper()
+	return harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(formatEvents("relayed", count), "append", "nl/rtm"))[count-1].Position
+}
+
+// follower runs a Consumer of nl/rtm until its test ends.
+type follower struct {
+	*client.Consumer
+	position atomic.Uint64
+}
+
+// startFollower passes each batch to relayed, which may be nil.
+func startFollower(t *testing.T, cluster *harness.Cluster, options client.ConsumerOptions, relayed *relay.Shard) *follower {
+	t.Helper()
+	options.RelayOffer = relayed.GetOffer()
+	consumer, err := cluster.Client.NewConsumer(t.Context(), "nl/rtm", options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	started := &follower{Consumer: consumer}
+	var group sync.WaitGroup
+	group.Go(func() {
+		for {
+			batch, err := consumer.Next(t.Context())
+			if err == nil {
+				err = relayed.PublishBatch(consumer, batch)
+			}
+			if err != nil {
+				if t.Context().Err() == nil {
+					t.Errorf("consumer: %v", err)
+				}
+				return
+			}
+			started.position.Store(batch.Records[len(batch.Records)-1].Position)
+		}
+	})
+	t.Cleanup(func() { group.Wait(); consumer.Close() })
+	return started
+}
+
+func (f *follower) waitForPosition(t *testing.T, position uint64) {
+	t.Helper()
+	harness.WaitUntil(t, "the consumer has caught up", func() bool { return f.position.Load() >= position })
+}
+
+func startRelayProcess(t *testing.T, cluster *harness.Cluster) *devcluster.Process {
+	t.Helper()
+	address, err := cluster.Ports.AllocateAddress()
+	if err != nil {
+		t.Fatal(err)
+	}
+	process := &devcluster.Process{
+		Name: "relay", Address: address, LogFile: filepath.Join(t.TempDir(), "relay.log"),
+		Command: []string{harness.GetExecutable(t), "relay", "nl/*", "--listen", address, "--config", cluster.ConfigPath},
+	}
+	t.Cleanup(process.Kill)
+	cluster.MustStart(process)
+	return process
+}
+
+func TestConsumerReadsThroughRelayAndOutlivesIt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	process := startRelayProcess(t, cluster)
+	consumer := startFollower(t, cluster, client.ConsumerOptions{Relays: []string{process.Address}}, nil)
+	consumer.waitForPosition(t, appendAndGetPosition(t, cluster, 100))
+	if source := consumer.GetSource(); !strings.Contains(source, process.Address) {
+		t.Errorf("the consumer reads from %s, expected the relay at %s", source, process.Address)
+	}
+	process.Kill()
+	consumer.waitForPosition(t, appendAndGetPosition(t, cluster, 100))
+}
+
+func TestRelayServesOnlyKeysThatMayRead(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	target := transport.Target{Address: startRelayProcess(t, cluster).Address, PublicKey: cluster.Client.GetSigner().GetPublicKey()}
+	reader := entry.GenerateSigner()
+	subscribe := func() (*transport.Conn, error) {
+		conn, err := transport.Dial(t.Context(), transporttest.NewCertificate(t, reader), target, transport.ProtocolTail)
+		if err != nil {
+			t.Fatal(err)
+		}
+		context.AfterFunc(harness.NewContext(t), func() { conn.Close() })
+		if err := conn.WriteMessage(transport.FrameTailRequest, &api.TailRequest{Shard: "nl/rtm", FromPosition: 1}); err != nil {
+			t.Fatal(err)
+		}
+		return conn, conn.ReadMessage(transport.FrameTailStatus, &api.TailStatus{})
+	}
+	if _, err := subscribe(); entry.GetCode(err) != entry.CodePermissionDenied {
+		t.Fatalf("before the grant: got error %v, expected %s", err, entry.CodePermissionDenied)
+	}
+	cluster.MustRun("", "grant", "nl/rtm", "--public-key", reader.GetPublicKey().String(), "--subject", "reader", "--allow", "read")
+	conn, err := subscribe()
+	if err != nil {
+		t.Fatalf("after the grant: %v", err)
+	}
+	cluster.MustRun("", "revoke", "nl/rtm", "--public-key", reader.GetPublicKey().String())
+	appendAndGetPosition(t, cluster, 1)
+	for err == nil {
+		var payload []byte
+		if _, payload, err = conn.ReadFrame(); strings.Contains(string(payload), "relayed-0") {
+			t.Fatal("the relay sent an event that follows the revocation")
+		}
+	}
+	if entry.GetCode(err) != entry.CodePermissionDenied {
+		t.Fatalf("after the revocation: got error %v, expected %s", err, entry.CodePermissionDenied)
+	}
+}
+
+func TestRelaysThatSubscribeToEachOtherBothCatchUp(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	listeners := []net.Listener{transporttest.Listen(t), transporttest.Listen(t)}
+	var shards []*relay.Shard
+	for _, listener := range listeners {
+		server := relay.New(cluster.Client, listener, relay.Options{})
+		shards = append(shards, server.AddShard("nl/rtm", nil))
+		go func() { _ = server.Serve(t.Context(), nil) }()
+	}
+	var followers []*follower
+	for index, shard := range shards {
+		followers = append(followers, startFollower(t, cluster, client.ConsumerOptions{Relays: []string{listeners[1-index].Addr().String()}}, shard))
+	}
+	for range 3 {
+		position := appendAndGetPosition(t, cluster, 20)
+		for _, follower := range followers {
+			follower.waitForPosition(t, position)
+		}
+	}
+}
