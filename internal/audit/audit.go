@@ -85,11 +85,10 @@ func (a *auditor) start(ctx context.Context) error {
 	}
 	a.report.FirstPosition = max(a.options.FirstPosition, entry.GenesisPosition)
 	a.report.LastPosition = a.report.FirstPosition - 1
-	if a.report.FirstPosition > head.Size {
-		return entry.Errorf(entry.CodeNotFound, "position %d is beyond the head of %s, at %d", a.report.FirstPosition, a.report.Shard, head.Size)
-	}
 	if a.report.FirstPosition == entry.GenesisPosition {
 		a.state = verifier.New(a.shardID)
+	} else if err := a.checkFirstPosition(ctx, head); err != nil {
+		return err
 	}
 	earlierHeads, err := a.loadProgress()
 	if err != nil {
@@ -114,6 +113,17 @@ func (a *auditor) start(ctx context.Context) error {
 	}
 	a.addHead(head)
 	return nil
+}
+
+// checkFirstPosition refuses to start anywhere but at a checkpoint.
+func (a *auditor) checkFirstPosition(ctx context.Context, head proof.Head) error {
+	first := a.report.FirstPosition
+	if first <= head.Size {
+		if found, err := a.source.ListCheckpoints(ctx, first, first); err != nil || len(found) > 0 {
+			return err
+		}
+	}
+	return entry.Errorf(entry.CodeNotFound, "%s has no checkpoint at position %d: 'chainlog checkpoints' lists them", a.report.Shard, first)
 }
 
 // addKeptHead checks a head that the audit will not pass by a consistency proof instead.

@@ -283,3 +283,12 @@ func TestReceiptsMustBeInTheSignedHistoryOfTheTrustedRegistry(t *testing.T) {
 		t.Errorf("another trust file returned %v", err)
 	}
 }
+
+func TestAuditStartsOnlyAtACheckpoint(t *testing.T) {
+	source := audittest.NewSource(buildLog(t))
+	for _, first := range []uint64{8, 21} {
+		if _, err := audit.Run(t.Context(), source, audit.Options{FirstPosition: first}); entry.GetCode(err) != entry.CodeNotFound {
+			t.Errorf("starting at position %d returned %v", first, err)
+		}
+	}
+}

@@ -43,6 +43,11 @@ func OpenExport(directory string, trust verifier.Trust) (*ExportSource, error) {
 	if first := source.manifest.FirstPosition; first == 0 || first > head.Size {
 		return nil, entry.Errorf(entry.CodeInvalidProof, "export's first position %d is not between 1 and its head's size %d", first, head.Size)
 	}
+	if first := source.manifest.FirstPosition; first != entry.GenesisPosition {
+		if _, err := readExportFile(source.getStatePath(first)); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := trust.VerifyCosignatures(head, source.registry); err != nil {
 		return nil, err
 	}

@@ -60,14 +60,11 @@ func verifyReceiptBatch(ctx context.Context, source OnlineSource, shardID entry.
 	if err != nil {
 		return err
 	}
-	for i, record := range records {
-		_, chainHash, err := verifier.VerifyRecord(shardID, record, head)
-		if err == nil {
-			err = CheckReceipt(receipts[i], chainHash)
-		}
-		if err != nil {
+	chainHashes, err := checkInclusions(shardID, records, head)
+	for i, chainHash := range chainHashes {
+		if err := CheckReceipt(receipts[i], chainHash); err != nil {
 			return err
 		}
 	}
-	return nil
+	return err
 }
