@@ -10,7 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// TilesPathPrefix, followed by a shard's name, is the root of that shard's C2SP
+// TilesPathPrefix and a shard's name form the root of that shard's C2SP
 // tlog-tiles layout. Its entries are chain hashes, so it holds no record and is public.
 const TilesPathPrefix = "/tiles/"
 
