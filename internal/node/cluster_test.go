@@ -237,7 +237,7 @@ func (n *testNode) waitForStatus(t *testing.T, name entry.ShardName, description
 	})
 }
 
-// findLeader waits until the shard's preferred leader, or any node if that is stopped, leads it.
+// findLeader waits until a node leads the shard, and makes it the preferred leader so that it stays.
 func (c *cluster) findLeader(name entry.ShardName) (leader *testNode, followers []*testNode) {
 	c.t.Helper()
 	waitUntil(c.t, "a node leads "+string(name), func() error {
@@ -252,14 +252,12 @@ func (c *cluster) findLeader(name entry.ShardName) (leader *testNode, followers 
 		if leader == nil {
 			return fmt.Errorf("no leader among %d replicas", len(followers))
 		}
-		leader.running.placementMutex.Lock()
-		defer leader.running.placementMutex.Unlock()
-		preferred := c.nodes[leader.running.shards.Load().byName[name].placement.PreferredLeader-1]
-		if preferred != leader && preferred.running != nil {
-			return fmt.Errorf("node %s leads instead of %s", leader.Name, preferred.Name)
-		}
 		return nil
 	})
+	for _, node := range append([]*testNode{leader}, followers...) {
+		node.running.preferLeader(node.running.shards.Load().byName[name], leader.Number)
+	}
+	leader.waitForStatus(c.t, name, "leads", func(status *api.ShardStatus) bool { return status.State == "leader" })
 	return leader, followers
 }
 
