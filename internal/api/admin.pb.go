@@ -176,7 +176,7 @@ type ShardStatus struct {
 	HeadPosition uint64 `protobuf:"varint,6,opt,name=head_position,json=headPosition,proto3" json:"head_position,omitempty"`
 	// This replica's state, with the values of ReplicaStatus.state.
 	State string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	// Every member of the Raft group. The leader's list is the most accurate.
+	// The nodes of the open replica sets. The leader's list is the most accurate.
 	Replicas []*ReplicaStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The index, in the registry's list for this shard, of the set under which heads are published.
 	ActiveSetIndex uint32 `protobuf:"varint,9,opt,name=active_set_index,json=activeSetIndex,proto3" json:"active_set_index,omitempty"`
@@ -185,6 +185,8 @@ type ShardStatus struct {
 	// The first stored position; above 1 while a new replica backfills.
 	FirstPosition uint64     `protobuf:"varint,11,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	Problems      []*Problem `protobuf:"bytes,12,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The nodes that vote in the Raft group, which trails the registry during a change.
+	Voters        []string `protobuf:"bytes,13,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *ShardStatus) GetFirstPosition() uint64 {
 func (x *ShardStatus) GetProblems() []*Problem {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetVoters() []string {
+	if x != nil {
+		return x.Voters
 	}
 	return nil
 }
@@ -833,7 +842,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.chainlog.v1.ShardStatusR\x06shards\x120\n" +
 	"\bproblems\x18\x06 \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\a \x01(\x04R\tsentBytes\"\xaf\x03\n" +
+	"sent_bytes\x18\a \x01(\x04R\tsentBytes\"\xc7\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -848,7 +857,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12compacted_position\x18\n" +
 	" \x01(\x04R\x11compactedPosition\x12%\n" +
 	"\x0efirst_position\x18\v \x01(\x04R\rfirstPosition\x120\n" +
-	"\bproblems\x18\f \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\"K\n" +
+	"\bproblems\x18\f \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x16\n" +
+	"\x06voters\x18\r \x03(\tR\x06voters\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +

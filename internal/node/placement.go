@@ -224,8 +224,8 @@ func (f *registryFollower) listRetiredShards() []*hostedShard {
 	})
 }
 
-// removeReplacedShards deletes each retired replica whose records all its successors hold. Until
-// then it may have the only copy of the history that they backfill.
+// removeReplacedShards deletes each retired replica whose records all its successors hold, and
+// whose vote they no longer count. Until then it may have the only copy of the history.
 func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*hostedShard) error {
 	statuses := map[uint16]*api.GetStatusResponse{}
 	for _, hosted := range retired {
@@ -234,7 +234,8 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 				statuses[node.Number] = f.fetchStatus(ctx, node)
 			}
 			return !slices.ContainsFunc(statuses[node.Number].GetShards(), func(status *api.ShardStatus) bool {
-				return status.Shard == string(hosted.GetName()) && status.FirstPosition == 1 && status.HeadPosition >= max(1, hosted.GetApplied().Position)
+				return status.Shard == string(hosted.GetName()) && status.FirstPosition == 1 &&
+					status.HeadPosition >= max(1, hosted.GetApplied().Position) && !slices.Contains(status.Voters, f.config.Name)
 			})
 		}
 		if slices.ContainsFunc(f.version.ListReplicaNodes(hosted.GetName()), isIncomplete) {

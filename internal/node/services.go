@@ -30,10 +30,10 @@ func respond[T any](message *T, err error) (*connect.Response[T], error) {
 // appendService is a Node as an apiconnect.AppendServiceHandler.
 type appendService Node
 
-func (n *Node) serveAppendStream(_ context.Context, conn *transport.Conn) error {
+func (n *Node) serveAppendStream(ctx context.Context, conn *transport.Conn) error {
 	n.metrics.appendStreams.Inc()
 	defer n.metrics.appendStreams.Dec()
-	return ingest.ServeStream(conn, func(name string) (*ingest.Queue, error) {
+	return ingest.ServeStream(ctx, conn, n.env.Budget, func(name string) (*ingest.Queue, error) {
 		hosted, err := n.findShard(name)
 		if err != nil {
 			return nil, err

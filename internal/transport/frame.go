@@ -124,11 +124,8 @@ func (c *Conn) ReadFrame() (FrameType, []byte, error) {
 	if cap(c.payload) > maxRetainedBytes || cap(c.decompressed) > maxRetainedBytes {
 		c.payload, c.decompressed = nil, nil
 	}
-	if _, err := io.ReadFull(c.Conn, c.header[:]); err != nil {
-		return 0, nil, err
-	}
-	length, frameType := int(binary.BigEndian.Uint32(c.header[:])), FrameType(c.header[4])
-	if err := c.checkLength(length); err != nil {
+	frameType, length, err := c.ReadHeader()
+	if err != nil {
 		return 0, nil, err
 	}
 	payload, err := c.readPayload(length)
@@ -139,14 +136,32 @@ func (c *Conn) ReadFrame() (FrameType, []byte, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if frameType == FrameError {
-		var message api.Error
-		if err := DecodeFrame(payload, &message); err != nil {
-			return 0, nil, err
-		}
-		return 0, nil, DecodeError(&message)
-	}
 	return frameType, payload, nil
+}
+
+// ReadHeader begins a frame for a caller that reads the payload's length bytes
+// itself, into memory that it keeps. It returns errors as ReadFrame does. The
+// type of a compressed frame equals none of the FrameType constants.
+func (c *Conn) ReadHeader() (frameType FrameType, length int, err error) {
+	if _, err := io.ReadFull(c.Conn, c.header[:]); err != nil {
+		return 0, 0, err
+	}
+	length, frameType = int(binary.BigEndian.Uint32(c.header[:])), FrameType(c.header[4])
+	if err := c.checkLength(length); err != nil {
+		return 0, 0, err
+	}
+	if frameType != FrameError {
+		return frameType, length, nil
+	}
+	var message api.Error
+	payload, err := c.readPayload(length)
+	if err == nil {
+		err = DecodeFrame(payload, &message)
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	return 0, 0, DecodeError(&message)
 }
 
 func (c *Conn) checkLength(length int) error {

@@ -1,6 +1,12 @@
 package ingest
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
 
 // Budget bounds the memory of the pending appends of all the shards of a node.
 //
@@ -10,10 +16,14 @@ import "sync/atomic"
 type Budget struct {
 	maxBytes  int64
 	usedBytes atomic.Int64
+	// receiveBytes separately bounds the large requests that are still arriving.
+	receiveBytes *semaphore.Weighted
 }
 
 // NewBudget returns a budget of maxBytes.
-func NewBudget(maxBytes int64) *Budget { return &Budget{maxBytes: maxBytes} }
+func NewBudget(maxBytes int64) *Budget {
+	return &Budget{maxBytes: maxBytes, receiveBytes: semaphore.NewWeighted(max(maxBytes, transport.MaxMessageBytes))}
+}
 
 // GetUsedBytes returns the memory that pending appends are charged for.
 func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }

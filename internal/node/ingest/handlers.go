@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -15,23 +16,20 @@ import (
 const (
 	// MaxRequestEntries limits the entries of one request, and the results of one response frame.
 	MaxRequestEntries = 10000
-	// firstRequestTimeout ends a stream that names no shard.
-	firstRequestTimeout = 10 * time.Minute
-	// writeTimeout ends a stream whose client does not read its results.
-	writeTimeout = 10 * time.Second
+	// maxUnreservedBytes is the largest request that is received without a share of the budget, so
+	// that slow senders of large requests never delay a small one.
+	maxUnreservedBytes = 64 << 10
+	// transferTimeout ends a stream whose client does not read its results. A large request has
+	// that long to arrive, plus its time at minBytesPerSecond.
+	transferTimeout   = 10 * time.Second
+	minBytesPerSecond = 64 << 10
 )
 
 // ServeStream answers the requests of one append stream. findQueue resolves the shard that the
 // first request names.
-func ServeStream(conn *transport.Conn, findQueue func(shard string) (*Queue, error)) error {
+func ServeStream(ctx context.Context, conn *transport.Conn, budget *Budget, findQueue func(shard string) (*Queue, error)) error {
 	var request api.AppendRequest
-	if err := conn.SetReadDeadline(time.Now().Add(firstRequestTimeout)); err != nil {
-		return err
-	}
-	if err := readRequest(conn, &request); err != nil {
-		return err
-	}
-	if err := conn.SetReadDeadline(time.Time{}); err != nil {
+	if err := readRequest(ctx, conn, budget, &request); err != nil {
 		return err
 	}
 	shard := request.Shard
@@ -44,7 +42,7 @@ func ServeStream(conn *transport.Conn, findQueue func(shard string) (*Queue, err
 	for {
 		source.admit(&request)
 		source.waitUntilBelow(maxWriterBytes)
-		err := readRequest(conn, &request)
+		err := readRequest(ctx, conn, budget, &request)
 		if err == nil && request.Shard != "" && request.Shard != shard {
 			err = entry.Errorf(entry.CodeInvalidArgument, "this append stream serves shard %s; open another for %.80q", shard, request.Shard)
 		}
@@ -56,28 +54,70 @@ func ServeStream(conn *transport.Conn, findQueue func(shard string) (*Queue, err
 	}
 }
 
-// readRequest counts the entries before it decodes them, because a frame of millions of empty
-// entries would decode to many times its size.
-func readRequest(conn *transport.Conn, request *api.AppendRequest) error {
-	frameType, payload, err := conn.ReadFrame()
+// readRequest replaces request by the next one. Its entries share a buffer that nothing reuses.
+func readRequest(ctx context.Context, conn *transport.Conn, budget *Budget, request *api.AppendRequest) error {
+	// An idle stream keeps no entry alive.
+	clear(request.Entries)
+	frameType, length, err := conn.ReadHeader()
 	if err != nil {
 		return err
 	}
 	if frameType != transport.FrameAppendRequest {
 		return entry.Errorf(entry.CodeMalformedFrame, "received a frame of type %d, expected type %d", frameType, transport.FrameAppendRequest)
 	}
-	const maxOtherFields = 2
-	for rest, fieldCount := payload, 0; len(rest) > 0; fieldCount++ {
-		if fieldCount == MaxRequestEntries+maxOtherFields {
-			return newRequestTooLongError()
+	isLarge := length > maxUnreservedBytes
+	if isLarge {
+		if err := budget.receiveBytes.Acquire(ctx, int64(length)); err != nil {
+			return err
 		}
-		_, _, length := protowire.ConsumeField(rest)
-		if length < 0 {
-			break
+		defer budget.receiveBytes.Release(int64(length))
+		if err := conn.SetReadDeadline(time.Now().Add(transferTimeout + time.Duration(length)*time.Second/minBytesPerSecond)); err != nil {
+			return err
 		}
-		rest = rest[length:]
 	}
-	return transport.DecodeFrame(payload, request)
+	payload := make([]byte, length)
+	if _, err := io.ReadFull(conn, payload); err != nil {
+		return err
+	}
+	if isLarge {
+		if err := conn.SetReadDeadline(time.Time{}); err != nil {
+			return err
+		}
+	}
+	return decodeRequest(payload, request)
+}
+
+// decodeRequest is proto.Unmarshal, except that the entries alias payload, and that it stops at
+// MaxRequestEntries: millions of empty entries would decode to many times their size.
+func decodeRequest(payload []byte, request *api.AppendRequest) error {
+	const shardField, firstIDField, entriesField = 1, 2, 3
+	request.Shard, request.FirstId, request.Entries = "", 0, request.Entries[:0]
+	for len(payload) > 0 {
+		number, wireType, length := protowire.ConsumeTag(payload)
+		if length >= 0 {
+			payload = payload[length:]
+			switch {
+			case number == entriesField && wireType == protowire.BytesType:
+				if len(request.Entries) == MaxRequestEntries {
+					return newRequestTooLongError()
+				}
+				var data []byte
+				data, length = protowire.ConsumeBytes(payload)
+				request.Entries = append(request.Entries, slices.Clip(data))
+			case number == shardField && wireType == protowire.BytesType:
+				request.Shard, length = protowire.ConsumeString(payload)
+			case number == firstIDField && wireType == protowire.VarintType:
+				request.FirstId, length = protowire.ConsumeVarint(payload)
+			default:
+				length = protowire.ConsumeFieldValue(number, wireType, payload)
+			}
+		}
+		if length < 0 {
+			return entry.Errorf(entry.CodeMalformedFrame, "frame payload is not a valid AppendRequest: %v", protowire.ParseError(length))
+		}
+		payload = payload[length:]
+	}
+	return nil
 }
 
 func newRequestTooLongError() *entry.Error {
@@ -93,9 +133,9 @@ type responseStream struct {
 func (s *responseStream) writeResults(results []*api.AppendResult) {
 	var err error
 	// Moving the deadline costs a timer update, so it is not done for every response.
-	if now := time.Now(); now.Sub(s.deadlineSetAt) > writeTimeout/2 {
+	if now := time.Now(); now.Sub(s.deadlineSetAt) > transferTimeout/2 {
 		s.deadlineSetAt = now
-		err = s.conn.SetWriteDeadline(now.Add(writeTimeout))
+		err = s.conn.SetWriteDeadline(now.Add(transferTimeout))
 	}
 	for chunk := range slices.Chunk(results, MaxRequestEntries) {
 		if err == nil {

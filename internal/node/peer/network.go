@@ -6,11 +6,11 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"io"
 	"iter"
 	"log/slog"
 	"maps"
@@ -242,14 +242,18 @@ func (n *Network) readMessages(peer uint16, conn *transport.Conn) error {
 				return err
 			}
 		}
-		frameType, payload, err := conn.ReadFrame()
+		frameType, length, err := conn.ReadHeader()
 		if err != nil {
 			return err
 		}
-		if len(payload) < groupBytes {
-			return entry.Errorf(entry.CodeMalformedFrame, "peer frame payload has %d bytes, expected at least %d", len(payload), groupBytes)
+		if length < groupBytes {
+			return entry.Errorf(entry.CodeMalformedFrame, "peer frame payload has %d bytes, expected at least %d", length, groupBytes)
 		}
-		if err := n.handler.HandleMessage(peer, frameType, binary.BigEndian.Uint64(payload), bytes.Clone(payload[groupBytes:])); err != nil {
+		payload := make([]byte, length)
+		if _, err := io.ReadFull(conn, payload); err != nil {
+			return err
+		}
+		if err := n.handler.HandleMessage(peer, frameType, binary.BigEndian.Uint64(payload), payload[groupBytes:]); err != nil {
 			return err
 		}
 	}

@@ -46,6 +46,12 @@ type Log struct {
 	// appendedBytes counts the replayed and appended bytes of all groups.
 	appendedBytes atomic.Int64
 
+	// eraseSlot is held during an erasure. startedErasureCount numbers them, and lastErasure is
+	// the number of the last one that succeeded.
+	eraseSlot           chan struct{}
+	startedErasureCount atomic.Uint64
+	lastErasure         uint64
+
 	mutex  sync.Mutex
 	groups map[uint64]*Group
 }
@@ -116,7 +122,7 @@ func discardDirectory(directory string) error {
 func (l *Log) RemoveDiscarded() error { return os.RemoveAll(l.directory + discardedSuffix) }
 
 func replay(directory string, options wal.Options) (*Log, wal.Report, error) {
-	log := &Log{directory: directory, groups: map[uint64]*Group{}}
+	log := &Log{directory: directory, eraseSlot: make(chan struct{}, 1), groups: map[uint64]*Group{}}
 	var report wal.Report
 	var err error
 	log.wal, report, err = wal.Open(directory, options, log.replayRecord)

@@ -48,7 +48,27 @@ func (l *Log) Run(ctx context.Context) {
 
 // Erase returns once no file holds a byte of any record that was appended before the call. The
 // groups rewrite what they still need, so content is gone only if its replica has stored it.
+// Calls that wait at the same time share one pass.
 func (l *Log) Erase(ctx context.Context) error {
+	startedBefore := l.startedErasureCount.Load()
+	select {
+	case l.eraseSlot <- struct{}{}:
+		defer func() { <-l.eraseSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if l.lastErasure > startedBefore {
+		return nil
+	}
+	number := l.startedErasureCount.Add(1)
+	if err := l.eraseFiles(ctx); err != nil {
+		return err
+	}
+	l.lastErasure = number
+	return nil
+}
+
+func (l *Log) eraseFiles(ctx context.Context) error {
 	boundary := l.wal.Rotate()
 	for _, group := range l.listGroups() {
 		group.releaseBefore(boundary)

@@ -45,12 +45,7 @@ func (s *Shard) Authorize(caller transport.Peer, permission entry.Permissions) e
 	if !s.env.GetRegistry().AllowsAddress(caller.Address) {
 		return entry.Errorf(entry.CodeNetworkNotAllowed, "address %s is outside the networks to which the records of shard %s are served", caller.Address, s.name)
 	}
-	if s.mayHaveMissedErasure() {
-		return entry.Errorf(entry.CodeNotReady,
-			"this replica of shard %s has not reached a majority within the erasure deadline of %s, and may hold erased content; use another replica",
-			s.name, s.env.ErasureDeadline)
-	}
-	return nil
+	return s.checkErasure()
 }
 
 // HasPermission reports whether key holds a live grant with permission. It takes no lock while the

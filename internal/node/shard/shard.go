@@ -107,13 +107,10 @@ type Shard struct {
 	heads   headState
 	syncs   syncState
 	repairs repairState
+	erasure erasureState
 
-	// currentAt is the latest time, in Unix microseconds, at which the replica is known to have
-	// applied every saved entry.
-	currentAt       atomic.Int64
-	compactRequests wakeup.Signal
-	// compactSlot and checkpointSlot are mutexes whose wait a context can end.
-	compactSlot, checkpointSlot chan struct{}
+	// checkpointSlot is held while a reader's checkpoint is appended, and for a while after.
+	checkpointSlot chan struct{}
 	// fetchCount rotates the peer that is asked first.
 	fetchCount atomic.Uint32
 	// problems maps a problem's code to the error that a background task last met.
@@ -136,9 +133,9 @@ func Open(env *Environment, definition registry.Shard, placement replica.Placeme
 		env: env, name: definition.Name, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:    env.Logger.With("shard", definition.Name),
 		raftCalls: newMailbox(), applyTasks: make(chan applyTask, replica.MaxOutstandingBatches+1),
-		compactSlot: make(chan struct{}, 1), checkpointSlot: make(chan struct{}, 1),
-		compactRequests: wakeup.NewSignal(), repairs: repairState{requests: wakeup.NewSignal()},
-		syncs: syncState{dirty: wakeup.NewSignal(), urgent: wakeup.NewSignal()},
+		checkpointSlot: make(chan struct{}, 1),
+		repairs:        repairState{requests: wakeup.NewSignal()},
+		syncs:          syncState{dirty: wakeup.NewSignal(), urgent: wakeup.NewSignal()},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.queue = ingest.NewQueue(s.name, s.id, (*ingestTarget)(s), env.Budget, env.ObserveAppendLatency)
@@ -147,7 +144,7 @@ func Open(env *Environment, definition registry.Shard, placement replica.Placeme
 	if err != nil {
 		return nil, fmt.Errorf("open the storage of shard %s: %w", s.name, err)
 	}
-	s.currentAt.Store(point.currentAt)
+	s.initializeErasure(point.currentAt)
 	s.repairs.scrubbedAt.Store(point.scrubbedAt)
 	s.repairs.scrubPosition.Store(point.scrubPosition)
 	s.publishApplied()
@@ -202,8 +199,12 @@ func (s *Shard) openStore() (applyPoint, error) {
 func (s *Shard) Start(onHead func(size uint64, note []byte)) {
 	s.startHeads(onHead)
 	s.workers.Go(func() { s.queue.Run(s.ctx) })
-	for _, run := range []func(){s.runRaft, s.runApply, s.runHeads, s.runSync, s.runErasure, s.runRepair} {
+	for _, run := range []func(){s.runRaft, s.runApply, s.runHeads, s.runSync, s.runRepair} {
 		s.workers.Go(run)
+	}
+	if !s.name.IsRegistry() {
+		s.workers.Go(s.runErasure)
+		s.workers.Go(s.runCompaction)
 	}
 }
 

@@ -117,7 +117,7 @@ func (s *Shard) getNodeName(number replica.NodeID) string {
 func (s *Shard) IsReady() bool {
 	current := s.status.Load()
 	headSize, _ := s.GetHead()
-	return current.CanServe && current.Leader != 0 && headSize > 0 && !s.isCatchingUp.Load() && !s.mayHaveMissedErasure()
+	return current.CanServe && current.Leader != 0 && headSize > 0 && !s.isCatchingUp.Load() && s.checkErasure() == nil
 }
 
 // recordProblem keeps err for GetStatus, or clears the problem if err is nil.
@@ -144,7 +144,7 @@ func (s *Shard) GetStatus() *api.ShardStatus {
 		Shard: string(s.name), Term: current.Term, Position: applied.Position, ChainHash: applied.ChainHash[:], HeadPosition: headSize,
 		State: s.describeOwnState(current), ActiveSetIndex: uint32(current.ActiveSet - 1),
 		CompactedPosition: s.store.GetCompactedPosition(), FirstPosition: s.store.GetFirstPosition(),
-		Problems: s.listProblems(current),
+		Voters: s.listNodeNames(current.Voters), Problems: s.listProblems(current),
 	}
 	if current.Leader != 0 {
 		result.Leader = s.getNodeName(current.Leader)
@@ -209,7 +209,7 @@ func (s *Shard) listProblems(current replica.Status) []*api.Problem {
 		}
 		problems = append(problems, problem)
 	}
-	if s.mayHaveMissedErasure() {
+	if s.isErasureOverdue() {
 		problems = append(problems, &api.Problem{
 			Code:    "erasure_overdue",
 			Message: fmt.Sprintf("no majority was reached within the erasure deadline of %s, so this replica serves no records", s.env.ErasureDeadline),

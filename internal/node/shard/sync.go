@@ -111,7 +111,7 @@ func (s *Shard) runSync() {
 			}
 		}
 		if s.store.GetErasureBacklog().TargetCount > maxBacklogTargets {
-			s.compactRequests.Notify()
+			s.erasure.compactRequests.Notify()
 		}
 		if isReleaseRequested {
 			s.raftCalls.post(s.replica.Rewrite)
@@ -154,7 +154,7 @@ func (s *Shard) syncStore() error {
 
 func (s *Shard) encodeApplyPoint(applier *replica.Applier, head []byte) []byte {
 	return applyPoint{
-		currentAt: s.currentAt.Load(), scrubbedAt: s.repairs.scrubbedAt.Load(), scrubPosition: s.repairs.scrubPosition.Load(),
+		currentAt: s.erasure.currentAt.Load(), scrubbedAt: s.repairs.scrubbedAt.Load(), scrubPosition: s.repairs.scrubPosition.Load(),
 		head: head, applierState: applier.EncodeState(),
 	}.encode()
 }

@@ -1,0 +1,237 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+// fakeShard holds its submissions until the test completes them.
+type fakeShard struct {
+	queue *Queue
+
+	mutex       sync.Mutex
+	submissions []replica.Submission
+}
+
+func startShard(t *testing.T, budget *Budget) *fakeShard {
+	shard := &fakeShard{}
+	shard.queue = NewQueue("nl/rtm", entry.Hash{}, shard, budget, func(time.Duration) {})
+	go shard.queue.Run(t.Context())
+	return shard
+}
+
+func (*fakeShard) CheckAppend() *entry.Error { return nil }
+
+func (*fakeShard) GetLeaderHint() *api.LeaderHint { return &api.LeaderHint{Node: "nl-2"} }
+
+func (s *fakeShard) Submit(submissions []replica.Submission) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.submissions = append(s.submissions, submissions...)
+}
+
+// ResolveDuplicate takes the rejection's code as its instruction.
+func (*fakeShard) ResolveDuplicate(result replica.Result) (replica.Result, error) {
+	switch result.Err.Code {
+	case entry.CodeSequenceUsed:
+		return replica.Result{Position: 7}, nil
+	case entry.CodeUnknownGrant:
+		return result, errors.New("the history is incomplete")
+	}
+	return result, nil
+}
+
+func (s *fakeShard) takeSubmissions() []replica.Submission {
+	synctest.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	submissions := s.submissions
+	s.submissions = nil
+	return submissions
+}
+
+// saveAll saves entries until none is pending, and returns their streams in order.
+func (s *fakeShard) saveAll() (streams []uint8) {
+	for submissions := s.takeSubmissions(); len(submissions) > 0; submissions = s.takeSubmissions() {
+		var results []replica.Result
+		for _, submission := range submissions {
+			streams = append(streams, submission.Prepared.Entry.Stream)
+			results = append(results, replica.Result{Tag: submission.Tag, Position: uint64(len(streams))})
+		}
+		s.queue.Complete(results, nil)
+	}
+	return streams
+}
+
+// buildRequest returns count copies of an entry whose stream identifies its writer.
+func buildRequest(stream uint8, count, payloadBytes int) *api.AppendRequest {
+	e := entry.Entry{
+		Kind: entry.KindEvents, Grant: 1, Stream: stream, Sequence: 1,
+		Events: []entry.Event{entry.NewEvent("scan", []byte("key"), make([]byte, payloadBytes))},
+	}
+	e.Sign(entry.Hash{}, entry.GenerateSigner())
+	return &api.AppendRequest{Shard: "nl/rtm", Entries: slices.Repeat([][]byte{e.Encode()}, count)}
+}
+
+// startAppend makes a Connect request, and returns once the queue has admitted or refused it.
+func (s *fakeShard) startAppend(t *testing.T, request *api.AppendRequest) <-chan []*api.AppendResult {
+	results := make(chan []*api.AppendResult, 1)
+	go func() {
+		response, _ := s.queue.Append(t.Context(), request)
+		results <- response.GetResults()
+	}()
+	synctest.Wait()
+	return results
+}
+
+func countOverloaded(t *testing.T, results []*api.AppendResult) (count int) {
+	t.Helper()
+	for _, result := range results {
+		if result.Outcome == api.Outcome_OUTCOME_SAVED {
+			continue
+		}
+		if count++; result.Outcome != api.Outcome_OUTCOME_REFUSED || result.Error.Code != string(entry.CodeOverloaded) || result.Error.RetryAfterMs == 0 {
+			t.Fatalf("result is %v, expected a receipt or an overloaded refusal with a retry hint", result)
+		}
+	}
+	return count
+}
+
+func TestOnlyAnEntryThatCannotBeSavedIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(64 << 20)
+		shard := startShard(t, budget)
+		pending := shard.startAppend(t, buildRequest(0, 6, 10))
+		submissions := shard.takeSubmissions()
+		shard.queue.Complete([]replica.Result{
+			{Tag: submissions[0].Tag, Position: 9},
+			{Tag: submissions[1].Tag, Err: entry.Errorf(entry.CodeSequenceUsed, "a duplicate")},
+			{Tag: submissions[2].Tag, Err: entry.Errorf(entry.CodeGrantRevoked, "no duplicate")},
+			{Tag: submissions[3].Tag, Err: entry.Errorf(entry.CodeUnknownGrant, "possibly a duplicate")},
+		}, []replica.Failure{
+			{Tag: submissions[4].Tag, Err: entry.Errorf(entry.CodeNotLeader, "never proposed")},
+			{Tag: submissions[5].Tag, Err: entry.Errorf(entry.CodeOutcomeUnknown, "proposed"), WasProposed: true},
+		})
+		const saved, refused, unknown = api.Outcome_OUTCOME_SAVED, api.Outcome_OUTCOME_REFUSED, api.Outcome_OUTCOME_UNKNOWN
+		results := <-pending
+		for i, expected := range []api.Outcome{saved, saved, refused, unknown, refused, unknown} {
+			if results[i].Outcome != expected {
+				t.Errorf("result %d is %v, expected %s", i, results[i], expected)
+			}
+		}
+		if results[1].Position != 7 || results[4].Leader.GetNode() != "nl-2" || budget.GetUsedBytes() != 0 {
+			t.Errorf("results are %v with %d bytes still charged", results, budget.GetUsedBytes())
+		}
+	})
+}
+
+func TestQuietWriterPassesAFloodingOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := startShard(t, NewBudget(1<<30))
+		const floodCount, entryBytes = 400, 128 << 10
+		shard.startAppend(t, buildRequest(0, floodCount, entryBytes))
+		shard.startAppend(t, buildRequest(1, 1, 10))
+		streams := shard.saveAll()
+		if index, limit := slices.Index(streams, 1), (maxSubmittedBytes+maxBatchBytes)/entryBytes+1; len(streams) != floodCount+1 || index > limit {
+			t.Fatalf("the quiet writer's entry has index %d of %d, expected at most %d", index, len(streams), limit)
+		}
+	})
+}
+
+func TestStalledShardLeavesBudgetForQuietWritersAndOtherShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxBytes = 8 << 20
+		budget := NewBudget(maxBytes)
+		stalled, other := startShard(t, budget), startShard(t, budget)
+		var floods []<-chan []*api.AppendResult
+		for range 12 {
+			floods = append(floods, stalled.startAppend(t, buildRequest(0, 100, 32<<10)))
+		}
+		if used := budget.GetUsedBytes(); used > maxBytes/2 {
+			t.Fatalf("one shard holds %d bytes of a budget of %d", used, maxBytes)
+		}
+		quiet, elsewhere := stalled.startAppend(t, buildRequest(1, 1, 10)), other.startAppend(t, buildRequest(1, 10, 32<<10))
+		other.saveAll()
+		stalled.saveAll()
+		if count := countOverloaded(t, <-quiet) + countOverloaded(t, <-elsewhere); count > 0 {
+			t.Fatalf("%d entries of the other writers were refused", count)
+		}
+		for _, flood := range floods {
+			if countOverloaded(t, <-flood) == 0 {
+				t.Fatal("a flooding request was admitted whole")
+			}
+		}
+	})
+}
+
+func TestEntriesThatWaitTooLongAreRefusedUnproposed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := startShard(t, NewBudget(1<<30))
+		pending := shard.startAppend(t, buildRequest(0, 200, 128<<10))
+		time.Sleep(2 * maxQueueDelay)
+		savedCount := len(shard.saveAll())
+		if refusedCount := countOverloaded(t, <-pending); refusedCount == 0 || savedCount+refusedCount != 200 {
+			t.Fatalf("of 200 entries, %d were proposed and %d refused", savedCount, refusedCount)
+		}
+	})
+}
+
+func TestStreamThatIsNotReadHoldsNoBudgetAndIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(64 << 20)
+		shard := startShard(t, budget)
+		clientEnd, serverEnd := net.Pipe()
+		ended := make(chan error, 1)
+		go func() {
+			ended <- ServeStream(t.Context(), transport.NewConn(serverEnd, transport.Peer{}), budget, func(string) (*Queue, error) { return shard.queue, nil })
+		}()
+		if err := transport.NewConn(clientEnd, transport.Peer{}).WriteMessage(transport.FrameAppendRequest, buildRequest(0, 10, 32<<10)); err != nil {
+			t.Fatal(err)
+		}
+		if savedCount := len(shard.saveAll()); savedCount != 10 || budget.GetUsedBytes() != 0 {
+			t.Fatalf("%d entries were saved and %d bytes are charged, expected 10 and 0", savedCount, budget.GetUsedBytes())
+		}
+		if err := <-ended; err == nil {
+			t.Fatal("the stream ended without an error")
+		}
+	})
+}
+
+func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
+	encoded, err := proto.Marshal(&api.AppendRequest{Shard: "nl/rtm", FirstId: 300, Entries: [][]byte{{1, 2}, {}}})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoded)
+	f.Add(encoded[:len(encoded)-3])
+	f.Add(append(encoded, 0x28, 1))
+	f.Add([]byte(strings.Repeat("\x1a\x00", MaxRequestEntries+1)))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var actual, expected api.AppendRequest
+		err := decodeRequest(payload, &actual)
+		if proto.Unmarshal(payload, &expected) != nil {
+			return
+		}
+		if len(expected.Entries) > MaxRequestEntries {
+			if entry.GetCode(err) != entry.CodeLimitExceeded {
+				t.Fatalf("%d entries gave error %v", len(expected.Entries), err)
+			}
+		} else if err != nil || actual.Shard != expected.Shard || actual.FirstId != expected.FirstId || !slices.EqualFunc(actual.Entries, expected.Entries, bytes.Equal) {
+			t.Fatalf("decoded %v with error %v, expected %v", &actual, err, &expected)
+		}
+	})
+}

@@ -1,0 +1,164 @@
+package raftlog
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
+	"github.com/ridgeway-exchange/chainlog/internal/wal"
+)
+
+// disk is a log's directory and marker.
+type disk struct {
+	t                     *testing.T
+	directory, markerPath string
+}
+
+func newDisk(t *testing.T) disk {
+	t.Parallel()
+	return disk{t, filepath.Join(t.TempDir(), "wal"), filepath.Join(t.TempDir(), "marker")}
+}
+
+func (d disk) requireNoError(err error) {
+	d.t.Helper()
+	if err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+// useLog opens the log, runs use, and closes the log.
+func (d disk) useLog(use func(*Log)) Identity {
+	d.t.Helper()
+	log, err := Open(d.directory, wal.Options{MarkerPath: d.markerPath, MaxFileSize: 4 << 20}, slog.New(slog.DiscardHandler))
+	d.requireNoError(err)
+	use(log)
+	d.requireNoError(log.Close())
+	return log.GetIdentity()
+}
+
+// expectRecords opens the log and compares the records of group 1.
+func (d disk) expectRecords(expected ...string) Identity {
+	d.t.Helper()
+	return d.useLog(func(log *Log) {
+		_, records := log.OpenGroup(1, func() {})
+		if !slices.EqualFunc(records, expected, func(record []byte, text string) bool { return string(record) == text }) {
+			d.t.Fatalf("the records are %.40q, expected %q", records, expected)
+		}
+	})
+}
+
+func appendDurably(group *Group, write uint64, data []byte) {
+	isDurable := make(chan struct{})
+	group.Append([][][]byte{{data[:1], data[1:]}}, write, func() { close(isDurable) })
+	<-isDurable
+}
+
+func (d disk) appendRecord(text string) Identity {
+	return d.useLog(func(log *Log) {
+		group, _ := log.OpenGroup(1, func() {})
+		appendDurably(group, 1, []byte(text))
+	})
+}
+
+func TestIdentityFollowsTheRestartRule(t *testing.T) {
+	d := newDisk(t)
+	d.requireNoError(Create(d.directory, d.markerPath))
+	first := d.appendRecord("first")
+	if restarted := d.expectRecords("first"); restarted != first || first.CreatedAt != 0 {
+		t.Fatalf("a restart changed the identity %+v to %+v", first, restarted)
+	}
+	d.requireNoError(os.Remove(d.markerPath))
+	rebooted := d.expectRecords("first")
+	if rebooted.DiskEpoch == first.DiskEpoch || rebooted.CreatedAt != 0 || d.expectRecords("first") != rebooted {
+		t.Fatalf("a reboot changed the identity %+v to %+v, expected only a new, lasting epoch", first, rebooted)
+	}
+
+	image := filepath.Join(t.TempDir(), "image")
+	d.requireNoError(os.CopyFS(image, os.DirFS(d.directory)))
+	d.appendRecord("second")
+	d.requireNoError(os.RemoveAll(d.directory))
+	d.requireNoError(os.Rename(image, d.directory))
+	if restored := d.expectRecords(); restored.DiskEpoch == rebooted.DiskEpoch || restored.CreatedAt == 0 {
+		t.Fatalf("an old image has identity %+v, expected a new epoch and creation time", restored)
+	}
+}
+
+func TestRemovedGroupStartsEmpty(t *testing.T) {
+	d := newDisk(t)
+	d.appendRecord("old")
+	d.useLog(func(log *Log) {
+		group, _ := log.OpenGroup(1, func() {})
+		d.requireNoError(group.Remove())
+	})
+	d.appendRecord("new")
+	d.expectRecords("new")
+}
+
+// openRewritingGroup opens group 1 with an owner that restates it as "restated" on each request.
+func openRewritingGroup(t *testing.T, log *Log) {
+	requests := wakeup.NewSignal()
+	group, _ := log.OpenGroup(1, requests.Notify)
+	go func() {
+		for write := uint64(1); ; write++ {
+			select {
+			case <-requests:
+				group.Append([][][]byte{{[]byte("restated")}}, write, func() {})
+				group.Release(write)
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+}
+
+func TestEraseWaitsForEveryGroupAndKeepsTheIdentity(t *testing.T) {
+	d := newDisk(t)
+	identity := d.appendRecord("erasable content")
+	d.useLog(func(log *Log) {
+		var tasks sync.WaitGroup
+		for range 3 {
+			tasks.Go(func() {
+				if err := log.Erase(t.Context()); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		openRewritingGroup(t, log)
+		tasks.Wait()
+	})
+	files, err := os.ReadDir(d.directory)
+	d.requireNoError(err)
+	for _, file := range files {
+		content, err := os.ReadFile(filepath.Join(d.directory, file.Name()))
+		if d.requireNoError(err); bytes.Contains(content, []byte("erasable content")) {
+			t.Fatalf("file %s still holds the record", file.Name())
+		}
+	}
+	if reopened := d.expectRecords("restated"); reopened != identity {
+		t.Fatalf("the identity is %+v, expected %+v", reopened, identity)
+	}
+}
+
+func TestIdleGroupDoesNotKeepTheFilesOfABusyOne(t *testing.T) {
+	d := newDisk(t)
+	d.appendRecord("idle")
+	d.useLog(func(log *Log) {
+		openRewritingGroup(t, log)
+		busy, _ := log.OpenGroup(2, func() {})
+		for write := range uint64(retainedBytes>>20 + 8) {
+			appendDurably(busy, write+1, make([]byte, 1<<20))
+			busy.Release(write + 1)
+		}
+		go log.Run(t.Context())
+		for log.GetStatus().Bytes > retainedBytes/4 {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	d.expectRecords("restated")
+}
