@@ -80,8 +80,6 @@ under loss, duplication, reordering, one-way partitions, pauses, disk stalls, ki
 clocks and replica set changes, with lost, corrupt or old disks on a minority at a time. After each fault
 phase it requires progress, and accepts a request for `recover` only if a disk was damaged.
 
-LONGRUN
-
 Each clause was removed in turn to see that a test notices:
 
 | Removed | Fails |

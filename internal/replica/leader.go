@@ -62,6 +62,11 @@ func (l *leaderState) retainFollowers(members membership) {
 func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
 	if r.isLeader() && m.GetTerm() == r.state.term && r.membership.hasMember(m.GetFrom()) {
 		follower := r.leadership.getFollower(m.GetFrom())
+		if m.GetReject() && m.GetIndex() <= follower.match {
+			// The rejection is late, or the follower has lost entries and the next heartbeat tells it so.
+			// The library would repeat the append at once, without end.
+			return
+		}
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 			if m.GetIndex() > r.log.getLastIndex() {
 				return

@@ -11,6 +11,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 )
 
+// maxEventCount ends a run in which replicas answer each other without end.
+const maxEventCount = 3_000_000
+
 // options describes a cluster. The zero value of each field but replicaCount is the product's
 // behaviour on a healthy machine.
 type options struct {
@@ -88,6 +91,9 @@ func newCluster(o options) *cluster {
 }
 
 func (c *cluster) schedule(delay time.Duration, run func()) {
+	if c.eventCount > maxEventCount {
+		c.failf("message storm: the run took more than %d events", maxEventCount)
+	}
 	c.eventCount++
 	heap.Push(&c.events, event{dueAt: c.now + delay, order: c.eventCount, run: run})
 }
