@@ -31,8 +31,8 @@ Unconfirmed peers answer, so a cluster resumes by itself after a power loss. The
 Every heartbeat carries the index and term that the leader counts as acknowledged. A replica that lacks
 that entry is stale, because the library never lowers a follower's match index.
 
-If a required voter stays silent for a second and a leader has a majority without the replica, the replica
-gives up its Raft ID instead of waiting. That keeps five or seven replicas self-healing with one node down.
+If a required voter stays silent for a second, the replica asks the leader to remove it, and takes a new Raft
+ID once that is committed. That keeps five or seven replicas self-healing with one node down.
 
 **Why it is safe.** Whatever the replica has forgotten, it did for some candidate or leader, which had
 made that term durable before it sent anything. That node is a required voter, so the new term covers the
@@ -55,6 +55,9 @@ and first freezes the others, durably, so that the old generation cannot resume 
 | Keep the floor until the log reaches it | The entries behind it may never commit and vanish from every log. A later complete set of answers replaces it. |
 | A marker that holds a sequence number | A restored image resets the marker to a lower number, after which a *second* image from the old history passes. Found at seed 4,798. The marker holds a random token of the last sync. |
 | Give up the Raft ID as soon as the leader has removed it | Other rebooted replicas still needed that ID's answer, and the shard asked for `recover` with all disks intact. Found at seed 2,514. |
+| Give up the Raft ID when a leader says that it has a majority without it | The leader rebooted a moment later and needed that ID's answer. Found at seed 60,025. The replica now waits until its removal is committed. |
+| Add a removed Raft ID again | Its acknowledgements from before the removal were still in flight, and got a deleted replica promoted. Found at seed 37,407. |
+| Learn commits only from a leader | Of two voters, the removed one knew of its removal and had the longer log; the other did not know and needed its vote. Found at seed 9,820. Reports now carry the commit index. |
 | Freeze without remembering who asked | A frozen learner confirmed itself from the old voters every 50 ms, and the recovery never finished. Found at seed 1,116. |
 | Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |
 | Fixed Raft IDs for the first members | A wiped founder cannot know whether it has used its ID. |

@@ -74,6 +74,9 @@ func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
 			follower.match = max(follower.match, m.GetIndex())
 		}
 		follower.commit = m.GetCommit()
+		if latest := r.survey.latest[getNode(follower.id)]; latest != nil && latest.id == follower.id {
+			latest.isResigning = false // it has confirmed its disk after all
+		}
 	}
 	r.step(m)
 }

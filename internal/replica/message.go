@@ -106,9 +106,9 @@ type report struct {
 	purpose reportPurpose
 	nonce   uint64
 
-	id, generation, term, commit uint64
+	id, generation, term uint64
 	// last ends the log, or is the apply point of a replica without a log.
-	last entryID
+	last, committed entryID
 	// appliedGeneration and position describe the sender's records.
 	appliedGeneration, position uint64
 	membership                  membership
@@ -116,12 +116,12 @@ type report struct {
 	pending []membership
 
 	hasLog, isNew, isUnconfirmed, isRecovering, isLeader bool
-	// hasOtherQuorum is true if the sender leads a majority that excludes the recipient's node.
-	hasOtherQuorum bool
+	// isResigning asks the leader to remove the sender, which cannot confirm its disk.
+	isResigning bool
 }
 
 func (p *report) listFlags() []*bool {
-	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.hasOtherQuorum}
+	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning}
 }
 
 func encodeReport(p *report) [][]byte {
@@ -130,7 +130,7 @@ func encodeReport(p *report) [][]byte {
 		flags = append(flags, *flag)
 	}
 	buffer := appendFlags([]byte{formatVersion, kindReport}, flags...)
-	buffer = appendNumbers(buffer, uint64(p.purpose), p.nonce, p.id, p.generation, p.term, p.commit)
+	buffer = appendNumbers(buffer, uint64(p.purpose), p.nonce, p.id, p.generation, p.term, p.committed.term, p.committed.index)
 	buffer = appendNumbers(buffer, p.last.term, p.last.index, p.appliedGeneration, p.position)
 	return [][]byte{codec.AppendList(appendMembership(buffer, p.membership), p.pending, appendMembership)}
 }
@@ -139,7 +139,7 @@ func (d *decoder) readReport() *report {
 	p := &report{}
 	d.readFlags(p.listFlags()...)
 	p.purpose, p.nonce = reportPurpose(d.ReadUvarint()), d.ReadUvarint()
-	p.id, p.generation, p.term, p.commit = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
+	p.id, p.generation, p.term, p.committed = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.readEntryID()
 	p.last, p.appliedGeneration, p.position = d.readEntryID(), d.ReadUvarint(), d.ReadUvarint()
 	p.membership = d.readMembership()
 	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })

@@ -26,19 +26,23 @@ func (m membership) hasOnlyVotersOf(set ReplicaSet) bool {
 	})
 }
 
-// isReplaced reports whether the node of member id now runs under another Raft ID.
+// isReplaced reports whether the node of member id runs, or asks to run, under another Raft ID.
 func (r *Replica) isReplaced(id uint64) bool {
-	current := r.findJoinableID(getNode(id))
-	return current != raft.None && current != id
+	if getNode(id) == r.config.Node {
+		return id != r.state.id
+	}
+	latest := r.survey.latest[getNode(id)]
+	if latest != nil && latest.id == id {
+		return latest.isResigning
+	}
+	return latest != nil && (r.membership.hasMember(latest.id) || r.findJoiner(getNode(id)) != raft.None)
 }
 
-// findJoinableID returns the Raft ID that node last reported, if this generation may add it.
-func (r *Replica) findJoinableID(node NodeID) uint64 {
-	if node == r.config.Node {
-		return r.state.id
-	}
+// findJoiner returns the Raft ID under which node waits to be added. An ID with a log is never added:
+// it has been a member, and its old acknowledgements may still be in flight.
+func (r *Replica) findJoiner(node NodeID) uint64 {
 	latest := r.survey.latest[node]
-	if latest == nil || latest.isUnconfirmed || latest.generation != 0 && latest.generation != r.state.generation {
+	if latest == nil || latest.hasLog || latest.generation != 0 && latest.generation != r.state.generation {
 		return raft.None
 	}
 	return latest.id
@@ -84,7 +88,7 @@ func (r *Replica) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) 
 	isInTarget := func(id uint64) bool { return slices.Contains(target.Nodes, getNode(id)) }
 	// A replaced voter goes first: until then, no rebooted replica can confirm its disk.
 	for _, id := range m.voters {
-		if r.isReplaced(id) && r.hasEnoughVoters(m.deriveNext(raftpb.ConfChangeRemoveNode, id)) {
+		if r.isReplaced(id) && r.canRemoveVoter(id) {
 			return raftpb.ConfChangeRemoveNode, id
 		}
 	}
@@ -94,7 +98,7 @@ func (r *Replica) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) 
 		}
 	}
 	for _, node := range target.Nodes {
-		if id := r.findJoinableID(node); id != raft.None && !m.hasMember(id) && r.getPeer(node).IsAlive {
+		if id := r.findJoiner(node); id != raft.None && !m.hasMember(id) && r.getPeer(node).IsAlive {
 			return raftpb.ConfChangeAddLearnerNode, id
 		}
 	}
@@ -107,29 +111,21 @@ func (r *Replica) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) 
 	if extra := slices.IndexFunc(m.voters, func(id uint64) bool { return !isInTarget(id) }); extra >= 0 {
 		voterNodes := listNodesOf(m.voters)
 		if !slices.ContainsFunc(target.Nodes, func(node NodeID) bool { return !slices.Contains(voterNodes, node) }) &&
-			r.canCommitWithout(getNode(m.voters[extra])) {
+			r.canRemoveVoter(m.voters[extra]) {
 			return raftpb.ConfChangeRemoveNode, m.voters[extra]
 		}
 	}
 	return raftpb.ConfChangeUpdateNode, r.state.id
 }
 
-// canCommitWithout reports whether the voters on other nodes would have a caught-up majority.
-func (r *Replica) canCommitWithout(node NodeID) bool {
-	remainingCount, healthyCount := r.countVotersWithout(node)
-	return healthyCount >= computeMajority(remainingCount)
-}
-
-// countVotersWithout counts the voters on other nodes, and those of them that are caught up.
-func (r *Replica) countVotersWithout(node NodeID) (remainingCount, healthyCount int) {
-	for _, id := range r.membership.voters {
-		if getNode(id) == node {
-			continue
-		}
-		remainingCount++
+// canRemoveVoter reports whether the other voters are enough for receipts, and a majority of them is
+// caught up.
+func (r *Replica) canRemoveVoter(removed uint64) bool {
+	next, healthyCount := r.membership.deriveNext(raftpb.ConfChangeRemoveNode, removed), 0
+	for _, id := range next.voters {
 		if id == r.state.id || r.isCaughtUp(id) && !r.isReplaced(id) {
 			healthyCount++
 		}
 	}
-	return remainingCount, healthyCount
+	return r.hasEnoughVoters(next) && healthyCount >= computeMajority(len(next.voters))
 }

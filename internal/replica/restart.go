@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// confirmationTimeout is how long an unconfirmed replica waits for all its peers before it accepts
-// a new Raft ID from a leader that has a majority without it.
+// confirmationTimeout is how long an unconfirmed replica waits for all its peers before it asks to
+// be removed, so that it can join under a new Raft ID.
 const confirmationTimeout = time.Second
 
 // restoreState classifies the disk as current, unconfirmed or stale. journal/restart-rule.md gives
@@ -111,11 +111,18 @@ func (r *Replica) listMissingVoters() []uint64 {
 
 // findFloor returns the most recent log that a voter reported, or zero if this replica's log is as
 // recent. A learner's log does not count: it commits nothing, and it could never win an election.
+// For the same reason, a removed voter counts only with what it knows to be committed.
 func (r *Replica) findFloor() (floor entryID) {
-	voters := r.findNewestMembership().listRecentVoters()
+	newest := r.findNewestMembership()
 	for _, p := range r.listGroupReports() {
-		if slices.Contains(voters, p.id) && floor.isBefore(p.last) && r.log.getLastID().isBefore(p.last) {
-			floor = p.last
+		last := p.last
+		if p.id == newest.removedVoter {
+			last = p.committed
+		} else if !newest.hasVoter(p.id) {
+			continue
+		}
+		if floor.isBefore(last) && r.log.getLastID().isBefore(last) {
+			floor = last
 		}
 	}
 	return floor
@@ -152,7 +159,7 @@ func (r *Replica) confirmSoleVoter() {
 	for _, node := range deleteNode(r.config.Placement.listNodes(), r.config.Node) {
 		answer := r.survey.answers[node]
 		if answer == nil || answer.hasLog && (answer.generation > r.state.generation ||
-			answer.generation == r.state.generation && answer.commit > r.log.getLastIndex()) {
+			answer.generation == r.state.generation && answer.committed.index > r.log.getLastIndex()) {
 			return
 		}
 	}
@@ -168,30 +175,27 @@ func (r *Replica) lowerFloor() {
 	}
 }
 
-// receiveLeaderReport gives up the Raft ID if a leader shows it to be obsolete or dispensable.
+// receiveLeaderReport gives up the Raft ID if a leader shows it to be obsolete.
 func (r *Replica) receiveLeaderReport(leader *report) {
-	if r.recovery != nil || r.state.generation == 0 {
-		return
+	isWorking := r.leader != 0 && r.hasEnoughVoters(r.membership)
+	// A founder that crashed can leave a generation that is later, by its clock, and leads nowhere.
+	isDeadEnd := !r.isVoter() || r.applied.Position == 0 && !r.hasEnoughVoters(r.membership)
+	switch {
+	case r.recovery != nil || r.state.generation == 0:
+	case r.isRemovedBy(leader):
+		r.rejoin("the leader has removed the Raft ID")
+	case leader.generation == r.state.generation || isWorking:
+	case leader.generation > r.state.generation || isDeadEnd && r.hasEnoughVoters(leader.membership):
+		r.rejoin("the shard continues in another generation")
 	}
-	if leader.generation != r.state.generation {
-		isWorking := r.leader != 0 && r.hasEnoughVoters(r.membership)
-		isDeadEnd := !r.isVoter() || !r.hasEnoughVoters(r.membership)
-		if !isWorking && (leader.generation > r.state.generation || isDeadEnd && leader.hasOtherQuorum && r.hasEnoughVoters(leader.membership)) {
-			r.rejoin("the shard continues in another generation")
-		}
-		return
-	}
-	if !r.isUnconfirmed() || leader.term < r.state.term || leader.membership.version < r.membership.version {
-		return
-	}
-	if leader.membership.removedVoter == r.state.id {
-		return // other replicas still need this Raft ID's answer
-	}
-	if !leader.membership.hasMember(r.state.id) {
-		r.rejoin("the leader has removed the unconfirmed Raft ID")
-	} else if leader.hasOtherQuorum && r.now.Monotonic-r.survey.startedAt > confirmationTimeout && len(r.listMissingVoters()) > 0 {
-		r.rejoin("a peer does not answer, and the leader has a majority without this replica")
-	}
+}
+
+// isRemovedBy reports whether this replica has left the leader's membership, and no other replica
+// needs its answers any more.
+func (r *Replica) isRemovedBy(leader *report) bool {
+	members := leader.membership
+	return r.hasLog() && members.generation == r.state.generation && members.version >= r.membership.version &&
+		!members.hasMember(r.state.id) && members.removedVoter != r.state.id
 }
 
 // foundShard starts the first generation. Only the first node of the only replica set does, and

@@ -74,7 +74,7 @@ func (r *Replica) buildReport() *report {
 		id:                r.state.id,
 		generation:        r.state.generation,
 		term:              r.state.term,
-		commit:            r.state.commit,
+		committed:         entryID{term: r.log.getTerm(r.state.commit), index: r.state.commit},
 		last:              r.applied.id,
 		appliedGeneration: r.applied.membership.generation,
 		position:          r.applied.Position,
@@ -102,10 +102,7 @@ func (r *Replica) buildReport() *report {
 func (r *Replica) sendReport(to NodeID, purpose reportPurpose, nonce uint64) {
 	own := r.buildReport()
 	own.purpose, own.nonce = purpose, nonce
-	if r.isLeader() {
-		_, healthyCount := r.countVotersWithout(to)
-		own.hasOtherQuorum = healthyCount >= computeMajority(len(r.membership.voters))
-	}
+	own.isResigning = own.isUnconfirmed && r.now.Monotonic-r.survey.startedAt > confirmationTimeout
 	r.effects.Messages = append(r.effects.Messages, Message{To: to, Parts: encodeReport(own)})
 }
 
@@ -115,10 +112,10 @@ func (r *Replica) receiveReport(received *report) {
 		return
 	}
 	r.survey.latest[node] = received
-	if r.raft != nil && !r.isLeader() && getNode(r.leader) == node && !received.isLeader &&
-		(received.id != r.leader || received.term >= r.state.term || received.isUnconfirmed) {
+	if r.raft != nil && !r.isLeader() && getNode(r.leader) == node && r.contradictsLeader(received) {
 		r.forgetLeader()
 	}
+	r.adoptCommit(received)
 	switch received.purpose {
 	case purposeAnswer:
 		r.survey.answers[node] = received
@@ -136,6 +133,36 @@ func (r *Replica) receiveReport(received *report) {
 		if r.recovery == nil || !r.recovery.isFreezing {
 			r.sendReport(node, purposeAnswer, received.nonce)
 		}
+	}
+}
+
+// contradictsLeader reports whether a report from the leader's node shows that no more messages will
+// come from that leader.
+func (r *Replica) contradictsLeader(received *report) bool {
+	if received.isLeader {
+		return r.isRemovedBy(received)
+	}
+	return received.id != r.leader || received.term >= r.state.term || received.isUnconfirmed
+}
+
+// adoptCommit applies the membership changes that a peer knows to be committed. Without a leader
+// to tell it, a replica could otherwise wait forever for the vote of a removed one.
+func (r *Replica) adoptCommit(received *report) {
+	committed := received.committed
+	if r.leader != raft.None || r.snapshot != nil || received.generation != r.state.generation || received.membership.version <= r.membership.version {
+		return
+	}
+	// Entries of one term come from one leader, so a log that ends in that term is a prefix.
+	committed.index = min(committed.index, r.log.getLastIndex())
+	if committed.index <= r.pipeline.queuedIndex || r.log.getTerm(committed.index) != committed.term {
+		return
+	}
+	isRunning := r.raft != nil
+	r.stopRaft()
+	r.state.commit = max(r.state.commit, committed.index)
+	r.queueCommitted(r.log.getRange(r.pipeline.queuedIndex, r.state.commit))
+	if isRunning {
+		r.startRaft()
 	}
 }
 
