@@ -46,6 +46,10 @@ It prints one result a line, in input order: saved, with the position and chain 
 is not in the log and never will be; or unknown, which may be. A refused or invalid line does not stop
 the others. It stops when the shard has not answered for --timeout.
 
+With --outbox-directory, events are stored there first, also without a network, and each is uploaded
+once. An input that begins like an earlier one gets that one's receipts for the common lines, so put
+a time or an ID in each payload. It stops at an invalid line. Without input it uploads the queue.
+
 It exits with 4 if any outcome is unknown, else with 2 if a line is invalid, else with 3 if one is refused.`,
 		Example: `  echo '{"key":"RCXU1234565","type":"loaded","payload":{"vessel":"Maas"}}' | chainlog append nl/rtm
   chainlog append NLRTM scans.jsonl --outbox-directory outbox --key-file scanner.key
@@ -92,14 +96,19 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 	}
 	if options.isAtomic {
 		events, numbers, err := mergeEntries(inputs)
-		if err != nil || len(events) == 0 {
-			return err
+		if len(numbers) == 0 {
+			return nil
 		}
 		report.atomicNumbers = numbers
-		inputs = slices.Values([]inputEntry{{events: events}})
+		inputs = slices.Values([]inputEntry{{events: events, err: err}})
 	}
 	report.bar = app.newResultProgressBar(-1, "appending")
-	return cmp.Or(streamEntries(ctx, logClient, inputs, &report), report.finish())
+	if options.outboxDirectory != "" {
+		err = appendThroughOutbox(ctx, logClient, options.outboxDirectory, inputs, &report)
+	} else {
+		err = streamEntries(ctx, logClient, inputs, &report)
+	}
+	return cmp.Or(err, report.finish())
 }
 
 // pendingResult is an entry's slot in the output order.

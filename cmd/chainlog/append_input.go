@@ -77,7 +77,7 @@ func mapEPCISDocument(document *epcis.Document) iter.Seq[inputEntry] {
 }
 
 // mergeEntries joins all of the input into one entry, and returns the numbers of its parts. It
-// fails at the first invalid part, and as soon as the entry exceeds a limit.
+// stops with an error at the first invalid part, and as soon as the entry exceeds a limit.
 func mergeEntries(inputs iter.Seq[inputEntry]) (events []entry.Event, numbers []int, err error) {
 	for input := range inputs {
 		events, numbers = append(events, input.events...), append(numbers, input.number)
@@ -85,7 +85,7 @@ func mergeEntries(inputs iter.Seq[inputEntry]) (events []entry.Event, numbers []
 			input.err = (&entry.Entry{Kind: entry.KindEvents, Events: events}).ValidateFields()
 		}
 		if input.err != nil {
-			return nil, nil, fmt.Errorf("%w; with --atomic, nothing was saved", input.err)
+			return nil, numbers, fmt.Errorf("%w; with --atomic, nothing was saved", input.err)
 		}
 	}
 	return events, numbers, nil

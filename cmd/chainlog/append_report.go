@@ -188,6 +188,9 @@ func isAvailabilityFailure(result client.Result) bool {
 // finish returns the command's error, which says what was and was not saved.
 func (r *appendReport) finish() error {
 	_ = r.bar.Finish() // A bar that cannot be drawn does not affect the result.
+	if len(r.failedNumbers) == 0 {
+		return r.tally.getError("")
+	}
 	advice := fmt.Sprintf("Not confirmed as saved: %s %s", r.unit, strings.Join(r.failedNumbers, ", "))
 	if len(r.failedNumbers) < r.tally.counts[client.Refused]+r.tally.counts[client.Unknown] {
 		advice += " and more"

@@ -15,7 +15,7 @@ const (
 	// operationTimeout bounds an operation without --timeout. Copying a long history takes hours.
 	operationTimeout = 7 * 24 * time.Hour
 	// waitNoticeInterval is the time between two notices of what an operation waits for.
-	waitNoticeInterval = 5 * time.Second
+	waitNoticeInterval = 2 * time.Second
 )
 
 // operation is the body of a command whose first argument names a country or one of its shards.
@@ -50,27 +50,26 @@ func (app *application) runOperation(ctx context.Context, country string, argume
 	}
 	ctx, cancel := app.withLongTimeout(ctx, operationTimeout)
 	defer cancel()
-	bar := app.newProgressBar(-1, "working")
-	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
-
-	var mutex sync.Mutex
-	nextNoticeTime := time.Now().Add(waitNoticeInterval)
 	return run(ctx, &operator.Operator{
-		Client: logClient, Country: country,
-		OnWait: func(description string) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if app.isProgressVisible() {
-				bar.Describe("waiting for " + description)
-			} else if time.Now().After(nextNoticeTime) {
-				nextNoticeTime = time.Now().Add(waitNoticeInterval)
-				app.printNotice("waiting for %s", description)
-			}
-		},
+		Client: logClient, Country: country, OnWait: app.newWaitNotifier(),
 		OnMove: func(move operator.Move) {
-			_ = bar.Clear() // As above.
 			app.printResult(move, "moved %s from %s to %s", move.Shard, move.From, move.To)
 			_ = app.flushOutput() // The flush at the end reports the error.
 		},
 	}, arguments)
+}
+
+// newWaitNotifier returns a function, safe for concurrent use, that tells the user what a command
+// waits for: once it has run for waitNoticeInterval, and then at most once in each such interval.
+func (app *application) newWaitNotifier() func(description string) {
+	var mutex sync.Mutex
+	nextNoticeTime := time.Now().Add(waitNoticeInterval)
+	return func(description string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Now().After(nextNoticeTime) {
+			nextNoticeTime = time.Now().Add(waitNoticeInterval)
+			app.printNotice("waiting for %s", description)
+		}
+	}
 }

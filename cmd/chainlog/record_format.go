@@ -85,7 +85,7 @@ func appendEventMembers(line []byte, event *entry.Event) []byte {
 }
 
 func appendJSONString(line []byte, text string) []byte {
-	if strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' || r == '"' || r == '\\' }) {
+	if strings.ContainsFunc(text, func(r rune) bool { return r == '"' || r == '\\' || r == utf8.RuneError || !strconv.IsGraphic(r) }) {
 		encoded, _ := json.Marshal(text) // A string always encodes.
 		return append(line, encoded...)
 	}

@@ -34,7 +34,8 @@ func (s *grantSelector) resolve(ctx context.Context, app *application, pattern s
 		return nil, newUsageError("select a grant with --public-key, or with a --grant above 0")
 	}
 	shards, err := app.resolveShardsAndRegistry(ctx, pattern)
-	if len(shards) > 1 && s.position != 0 {
+	// Only the creator's grant has the same position in every shard.
+	if len(shards) > 1 && s.position > entry.GenesisPosition {
 		return nil, newUsageError("--grant is a position in one shard; use --public-key for %s", pattern)
 	}
 	return shards, err

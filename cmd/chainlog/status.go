@@ -15,13 +15,17 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
 )
 
-// statusTimeout bounds status without --timeout, so that a country that is down delays it little.
-const statusTimeout = 6 * time.Second
+const (
+	// statusTimeout bounds one survey, so that a country that is down delays the others little.
+	statusTimeout      = 6 * time.Second
+	statusWaitTimeout  = 24 * time.Hour
+	statusPollInterval = 200 * time.Millisecond
+)
 
 func init() { registerCommand(groupOperate, newStatusCommand) }
 
 func newStatusCommand(app *application) *cobra.Command {
-	var isCheck bool
+	var isCheck, isWaiting bool
 	command := &cobra.Command{
 		Use:   "status [SHARD]",
 		Short: "Show each shard's leader, position and replicas, and what is wrong",
@@ -31,23 +35,50 @@ each problem with what to do about it. The figures are the nodes' own, and are n
   chainlog status 'nl/*' --check`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			ctx, cancel := app.withLongTimeout(command.Context(), statusTimeout)
-			defer cancel()
-			statuses, err := app.getStatuses(ctx, arguments)
+			getStatuses := app.getStatuses
+			if isWaiting {
+				getStatuses = app.waitUntilHealthy
+			}
+			statuses, err := getStatuses(command.Context(), arguments)
 			if err != nil {
 				return err
 			}
-			if problemCount := app.printStatuses(statuses); isCheck && problemCount > 0 {
+			if problemCount := app.printStatuses(statuses); (isCheck || isWaiting) && problemCount > 0 {
 				return markReported(entry.Errorf(entry.CodeNotReady, "status found %d problems", problemCount), exitFailure)
 			}
 			return nil
 		},
 	}
 	command.Flags().BoolVar(&isCheck, "check", false, "exit with 1 if there is a problem")
+	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem, for at most --timeout (default 24h)")
 	return command
 }
 
+// waitUntilHealthy returns the first statuses without a problem, or else the last ones.
+func (app *application) waitUntilHealthy(ctx context.Context, arguments []string) ([]operator.ShardStatus, error) {
+	waitCtx, cancel := app.withLongTimeout(ctx, statusWaitTimeout)
+	defer cancel()
+	notifyWait := app.newWaitNotifier()
+	for {
+		statuses, err := app.getStatuses(ctx, arguments)
+		if index := slices.IndexFunc(statuses, func(status operator.ShardStatus) bool { return len(status.Problems) > 0 }); index >= 0 {
+			notifyWait(fmt.Sprintf("%s (%s)", statuses[index].Shard, statuses[index].Problems[0].Code))
+		} else if getExitCode(err) == exitFailure {
+			notifyWait("any node to answer")
+		} else {
+			return statuses, err
+		}
+		select {
+		case <-waitCtx.Done():
+			return statuses, err
+		case <-time.After(statusPollInterval):
+		}
+	}
+}
+
 func (app *application) getStatuses(ctx context.Context, arguments []string) ([]operator.ShardStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(app.timeout, statusTimeout))
+	defer cancel()
 	logClient, err := app.openClient()
 	if err != nil {
 		return nil, err

@@ -249,6 +249,9 @@ func (s *survey) addProblems(status *ShardStatus, shard registry.Shard) {
 			add("node_unreachable", fmt.Sprintf("node %s at %s does not answer: %v", replica.Name, replica.node.Address, s.errs[replica.node.Number]),
 				fmt.Sprintf("start it, or if it is lost run 'chainlog node replace %s %s --with NEW_NODE'", s.registry.GetCountry(), replica.Name))
 		}
+		if replica.State != StateUnreachable && !replica.isVoting() && len(replica.report.GetProblems()) == 0 {
+			add("not_voting", fmt.Sprintf("the replica of %s on %s is %s", shard.Name, replica.Name, replica.State), "wait for it before you stop another node")
+		}
 		for _, problem := range slices.Concat(s.reports[replica.node.Number].GetProblems(), replica.report.GetProblems()) {
 			add(problem.Code, fmt.Sprintf("node %s: %s", replica.Name, problem.Message), problem.Remedy)
 		}

@@ -2,14 +2,18 @@ package harness
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/node"
 )
 
 const (
@@ -55,6 +59,40 @@ func CreateCluster(t testing.TB, options devcluster.Options) *Cluster {
 		}
 	})
 	return &Cluster{cluster, t}
+}
+
+// AttachCluster gives access to nodes that the test has started by other means. It has no
+// processes. When the test ends, it checks the logs that match logPattern and deletes the nodes'
+// markers from the default directory.
+func AttachCluster(t testing.TB, configPath, logPattern string) *Cluster {
+	t.Helper()
+	config, err := client.LoadConfig(configPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	logClient, err := client.Open(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	trust, err := client.LoadTrust(config.TrustFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		logClient.Close()
+		// The patterns are valid, and a leftover marker harms no test.
+		logFiles, _ := filepath.Glob(logPattern)
+		for _, logFile := range logFiles {
+			checkLogs(t, []*devcluster.Process{{Name: filepath.Base(logFile), LogFile: logFile}})
+		}
+		for _, registryID := range trust.Countries {
+			markers, _ := filepath.Glob(filepath.Join(node.DefaultMarkerDirectory, fmt.Sprintf("chainlog-%x-*", registryID[:8])))
+			for _, marker := range markers {
+				_ = os.Remove(marker)
+			}
+		}
+	})
+	return &Cluster{&devcluster.Cluster{ConfigPath: configPath, Client: logClient}, t}
 }
 
 func checkLogs(t testing.TB, processes []*devcluster.Process) {

@@ -1,0 +1,218 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	// outboxRetention is how long an outbox recognizes an input that it has finished.
+	outboxRetention = 30 * day
+	// An outbox batch costs a few syncs, and bounds the memory that append uses.
+	maxOutboxBatchEntries = 8192
+	maxOutboxBatchBytes   = 16 << 20
+	// outboxBatchDelay is how long a batch waits for more input.
+	outboxBatchDelay = 5 * time.Millisecond
+	// uploadRetryInterval is how long append only queues after a failed upload.
+	uploadRetryInterval = time.Minute
+	// shardCheckTimeout bounds the check for a mistyped shard, which an offline device cannot make.
+	shardCheckTimeout = time.Second
+)
+
+// outboxIDs names the entries of an input. An ID depends on the entry and on all before it, so a
+// second run recognizes the input, also if it has grown, while equal lines stay distinct.
+type outboxIDs struct {
+	count       uint64
+	firstHash   [sha256.Size]byte
+	runningHash [sha256.Size]byte
+}
+
+func (ids *outboxIDs) computeNextID(events []entry.Event) []byte {
+	hash := sha256.New()
+	hash.Write(ids.runningHash[:])
+	for _, event := range events {
+		for _, field := range [][]byte{[]byte(event.Type), event.Key, event.Payload} {
+			hash.Write(binary.AppendUvarint(nil, uint64(len(field))))
+			hash.Write(field)
+		}
+	}
+	hash.Sum(ids.runningHash[:0])
+	if ids.count++; ids.count == 1 {
+		ids.firstHash = ids.runningHash
+	}
+	// The prefix keeps the IDs of one input adjacent and ascending, which is cheapest to store.
+	return append(binary.BigEndian.AppendUint64(ids.firstHash[:4:4], ids.count), ids.runningHash[:16]...)
+}
+
+// outboxRun is one run of append with an outbox.
+type outboxRun struct {
+	outbox    *client.Outbox
+	logClient *client.Client
+	report    *appendReport
+	ids       outboxIDs
+	// uploadErr is the failure of the last upload, which ended at uploadTime.
+	uploadErr  error
+	uploadTime time.Time
+	// repeatedCount is the number of entries that an earlier run had saved.
+	repeatedCount int
+}
+
+// appendThroughOutbox queues inputs durably, and uploads them after whatever earlier runs queued.
+// It stops at an invalid line, so that a run with the corrected input continues there.
+func appendThroughOutbox(ctx context.Context, logClient *client.Client, directory string, inputs iter.Seq[inputEntry], report *appendReport) (err error) {
+	checkCtx, cancel := context.WithTimeout(ctx, shardCheckTimeout)
+	_, err = logClient.GetShardID(checkCtx, report.shard)
+	cancel()
+	if code := entry.GetCode(err); code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
+		return err
+	}
+	outbox, err := client.OpenOutbox(directory, report.shard)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, outbox.Close()) }()
+	if err := outbox.Prune(time.Now().Add(-outboxRetention)); err != nil {
+		return err
+	}
+	run := outboxRun{outbox: outbox, logClient: logClient, report: report}
+	for batch := range batchInputs(ctx, inputs) {
+		if err := run.appendBatch(ctx, batch); err != nil {
+			return err
+		}
+		if report.isInputUnfinished {
+			break
+		}
+	}
+	if run.repeatedCount > 0 {
+		report.app.printNotice("%d entries were saved by an earlier run with this outbox, and have their original receipts", run.repeatedCount)
+	}
+	switch {
+	case ctx.Err() != nil:
+		report.isInputUnfinished = true
+		return markReported(entry.Errorf(entry.CodeCanceled, "interrupted; run the command again to continue"), exitUnknown)
+	case run.ids.count == 0:
+		return run.uploadQueue(ctx)
+	}
+	return nil
+}
+
+// batchInputs groups the inputs that arrive without a pause, until they or ctx end.
+func batchInputs(ctx context.Context, inputs iter.Seq[inputEntry]) iter.Seq[[]inputEntry] {
+	return func(yield func([]inputEntry) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		arrivals := make(chan inputEntry)
+		// This goroutine can block on its input for ever, so nothing waits for it.
+		go func() {
+			defer close(arrivals)
+			for input := range inputs {
+				select {
+				case arrivals <- input:
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+		for {
+			if batch := receiveBatch(ctx, arrivals); len(batch) == 0 || !yield(batch) {
+				return
+			}
+		}
+	}
+}
+
+func receiveBatch(ctx context.Context, arrivals <-chan inputEntry) (batch []inputEntry) {
+	var pause <-chan time.Time
+	for sizeBytes := 0; len(batch) < maxOutboxBatchEntries && sizeBytes < maxOutboxBatchBytes; pause = time.After(outboxBatchDelay) {
+		select {
+		case input, isOpen := <-arrivals:
+			if !isOpen {
+				return batch
+			}
+			batch = append(batch, input)
+			for _, event := range input.events {
+				sizeBytes += len(event.Payload)
+			}
+		case <-pause:
+			return batch
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return batch
+}
+
+func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
+	var entries []client.OutboxEntry
+	var invalidErr error
+	for _, input := range batch {
+		if invalidErr = cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields()); invalidErr != nil {
+			break
+		}
+		entries = append(entries, client.OutboxEntry{ID: r.ids.computeNextID(input.events), Events: input.events})
+	}
+	if err := r.outbox.Enqueue(entries...); err != nil {
+		return err
+	}
+	uploadedIDs := r.uploadEntries(ctx, entries)
+	for index, queued := range entries {
+		state, err := r.outbox.GetResult(queued.ID)
+		if err != nil {
+			return err
+		}
+		if state.Outcome == client.Unknown && r.uploadErr != nil {
+			state.Err = newQueuedError(r.uploadErr)
+		} else if state.Outcome == client.Saved && !uploadedIDs[string(queued.ID)] {
+			r.repeatedCount++
+		}
+		r.report.printResult(batch[index].number, state.Result)
+	}
+	if invalidErr != nil {
+		r.report.printResult(batch[len(entries)].number, client.Result{Outcome: client.Refused, Err: invalidErr})
+		r.report.isInputUnfinished = true
+	}
+	return r.report.app.flushOutput()
+}
+
+// uploadEntries uploads the queue, unless that failed recently, and reports which of entries it finished.
+func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEntry) map[string]bool {
+	isUploaded := make(map[string]bool, len(entries))
+	if r.uploadErr != nil && time.Since(r.uploadTime) < uploadRetryInterval {
+		return isUploaded
+	}
+	for _, queued := range entries {
+		isUploaded[string(queued.ID)] = false
+	}
+	r.uploadErr = r.outbox.Upload(ctx, r.logClient, func(result client.OutboxResult) {
+		if _, isInBatch := isUploaded[string(result.ID)]; isInBatch {
+			isUploaded[string(result.ID)] = true
+		} else if result.Err != nil {
+			r.report.app.printNotice("warning: an entry with key %q, queued earlier, was refused: %v", result.Events[0].Key, result.Err)
+		}
+	})
+	r.uploadTime = time.Now()
+	return isUploaded
+}
+
+// uploadQueue handles a run without input, whose results are those of the entries queued earlier.
+func (r *outboxRun) uploadQueue(ctx context.Context) error {
+	err := r.outbox.Upload(ctx, r.logClient, func(result client.OutboxResult) {
+		r.report.app.printResultLine(r.report.shard, result.Result, &r.report.tally)
+	})
+	if err != nil {
+		return newQueuedError(err)
+	}
+	return nil
+}
+
+func newQueuedError(cause error) error {
+	return entry.Errorf(entry.CodeOutcomeUnknown, "queued in the outbox; run the command again to upload it (%s)", describeError(cause))
+}

@@ -1,0 +1,222 @@
+package test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func readProjectFile(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(harness.GetModuleRoot(), path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+func findGroups(pattern, text string) (groups []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		groups = append(groups, match[1])
+	}
+	return groups
+}
+
+// requireTools skips the test if a program is missing, except in CI, which installs them all.
+func requireTools(t *testing.T, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil && os.Getenv("CI") == "" {
+			t.Skipf("%s is not installed", name)
+		}
+	}
+}
+
+// documentShell is one bash process that runs a document's examples and stops at the first failure.
+type documentShell struct {
+	t      *testing.T
+	stdin  io.Writer
+	stdout *bufio.Reader
+}
+
+func startDocumentShell(t *testing.T, directory string) *documentShell {
+	requireTools(t, "bash")
+	command := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail")
+	command.Dir, command.Stderr = directory, t.Output()
+	command.Env = append(os.Environ(), "REPOSITORY="+harness.GetModuleRoot(),
+		"PATH="+filepath.Dir(harness.GetExecutable(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
+	// The examples start servers, so the whole process group is ended.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	stdin, stdinErr := command.StdinPipe()
+	stdout, stdoutErr := command.StdoutPipe()
+	if err := errors.Join(stdinErr, stdoutErr, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL), command.Wait() })
+	return &documentShell{t, stdin, bufio.NewReader(stdout)}
+}
+
+// runExamples runs the sh blocks of markdown, and returns what they printed.
+func (s *documentShell) runExamples(markdown string) string {
+	s.t.Helper()
+	const endMarker = "end of the example\n"
+	var output strings.Builder
+	for _, block := range findGroups("(?s)```sh\n(.*?)```", markdown) {
+		fmt.Fprintf(s.stdin, "{\n%s} </dev/null\necho\necho %s", block, endMarker)
+		isDone := make(chan error, 1)
+		go func() {
+			line, err := s.stdout.ReadString('\n')
+			for ; err == nil && line != endMarker; line, err = s.stdout.ReadString('\n') {
+				output.WriteString(line)
+			}
+			isDone <- err
+		}()
+		select {
+		case err := <-isDone:
+			if err != nil {
+				s.t.Fatalf("this example failed:\n%s\nafter printing:\n%s", block, &output)
+			}
+		case <-harness.NewContext(s.t).Done():
+			s.t.Fatalf("this example did not end:\n%s", block)
+		}
+	}
+	return output.String()
+}
+
+// replacePorts moves the document's loopback addresses to free ports.
+func replacePorts(t *testing.T, document string) string {
+	ports := new(devcluster.PortAllocator)
+	t.Cleanup(ports.Close)
+	addresses := make(map[string]string)
+	return regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(document, func(address string) string {
+		if addresses[address] == "" {
+			var err error
+			if addresses[address], err = ports.AllocateAddress(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return addresses[address]
+	})
+}
+
+func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	setup, rest, _ := strings.Cut(replacePorts(t, readProjectFile(t, "docs/operations.md")), "\n## Check the country\n")
+	changes, restoration, _ := strings.Cut(rest, "\n## Back up\n")
+	shell := startDocumentShell(t, directory)
+	shell.runExamples(setup)
+
+	cluster := harness.AttachCluster(t, filepath.Join(directory, "exchange", "config.json"), filepath.Join(directory, "*.log"))
+	loads := []*harness.Load{cluster.StartLoad("nl", 1), cluster.StartLoad("nl/rtm", 2)}
+	for section := range strings.SplitSeq(changes, "\n## ") {
+		shell.runExamples(section)
+		for _, load := range loads {
+			load.WaitForReceipts(10)
+		}
+	}
+	for _, load := range loads {
+		load.StopAndCheck()
+	}
+
+	before := cluster.MustRun("", "read", "nl/rtm").Stdout
+	shell.runExamples(restoration)
+	cluster.MustRun(formatEvents("restored", 1), "append", "nl/rtm")
+	if after := cluster.MustRun("", "read", "nl/rtm").Stdout; !strings.HasPrefix(after, before) || !strings.Contains(after, "restored-0") {
+		t.Error("the restored log does not extend the one that was backed up")
+	}
+}
+
+func TestAPIExamplesRun(t *testing.T) {
+	t.Parallel()
+	requireTools(t, "curl", "jq", "openssl", "basenc")
+	directory := t.TempDir()
+	startDev(t, harness.GetExecutable(t), directory)
+	shell := startDocumentShell(t, directory)
+	connectExamples, grpcExamples, _ := strings.Cut(readProjectFile(t, "docs/api.md"), "\n## gRPC\n")
+	if output := shell.runExamples(connectExamples); !strings.Contains(output, "chainlog/nl/rtm/") {
+		t.Errorf("the examples printed no head:\n%s", output)
+	}
+	if _, err := exec.LookPath("grpcurl"); err == nil || os.Getenv("CI") != "" {
+		shell.runExamples(grpcExamples)
+	}
+}
+
+func TestDocumentsListEveryErrorCodeCommandAndNodeSetting(t *testing.T) {
+	t.Parallel()
+	requireListed := func(path string, names []string, minCount int) {
+		document := readProjectFile(t, path)
+		if len(names) < minCount {
+			t.Errorf("found only %q to look for in %s", names, path)
+		}
+		for _, name := range names {
+			if !strings.Contains(document, "`"+name+"`") && !strings.Contains(document, "`chainlog "+name) {
+				t.Errorf("%s does not list %s", path, name)
+			}
+		}
+	}
+	requireListed("docs/api.md", findGroups(`Code = "(\w+)"`, readProjectFile(t, "entry/errors.go")), 50)
+	requireListed("docs/operations.md", findGroups(`json:"(\w+),omitempty"`, readProjectFile(t, "internal/node/config.go")), 10)
+	_, commandList, _ := strings.Cut(harness.Run(t, "", "--help").Stdout, "Getting started:")
+	commandList, _, _ = strings.Cut(commandList, "Additional Commands:")
+	requireListed("docs/cli.md", findGroups(`(?m)^  (\w+) `, commandList), 30)
+}
+
+func TestAlertsAndDashboardUseExistingMetricsAndRunbooks(t *testing.T) {
+	t.Parallel()
+	alerts, guide := readProjectFile(t, "deploy/alerts.yml"), readProjectFile(t, "docs/operations.md")
+	for _, anchor := range findGroups(`operations\.md#(\S+)`, alerts) {
+		if !strings.Contains(strings.ToLower(guide), "\n## "+strings.ReplaceAll(anchor, "-", " ")+"\n") {
+			t.Errorf("docs/operations.md has no section for runbook %s", anchor)
+		}
+	}
+
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	viewMetricsAddress, err := cluster.Ports.AllocateAddress()
+	if err != nil {
+		t.Fatal(err)
+	}
+	startServer(t, "", harness.GetExecutable(t), "view", "nl/rtm", "--listen", "127.0.0.1:0", "--metrics-listen", viewMetricsAddress, "--config", cluster.ConfigPath)
+	// A replica reports a problem only while it has one.
+	leader := cluster.MustFindLeader("nl/rtm")
+	metrics := scrapeMetrics(t, viewMetricsAddress) + scrapeMetrics(t, leader.MonitoringAddress)
+	for _, node := range cluster.Nodes {
+		if node != leader {
+			node.Kill()
+		}
+	}
+	harness.WaitUntil(t, "the node reports the lost majority", func() bool {
+		return strings.Contains(scrapeMetrics(t, leader.MonitoringAddress), "\nchainlog_shard_problem{")
+	})
+	for _, name := range findGroups(`\b(chainlog_\w+)`, alerts+readProjectFile(t, "deploy/grafana-dashboard.json")+guide) {
+		if name != "chainlog_shard_problem" && !regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(metrics) {
+			t.Errorf("no node or view exports %s", name)
+		}
+	}
+}
+
+func scrapeMetrics(t *testing.T, address string) string {
+	t.Helper()
+	response, err := http.Get("http://" + address + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(body)
+}
