@@ -37,11 +37,12 @@ func FuzzRecordIsOneLineThatKeepsItsEvent(f *testing.F) {
 			t.Fatalf("%q is not JSON: %v", line, err)
 		}
 		event := decoded.Events[0]
-		if event.PayloadBase64 != nil {
+		switch {
+		case event.PayloadBase64 != nil:
 			event.Payload = event.PayloadBase64
-		} else if bytes.ContainsAny(payload, "\r\n") {
+		case bytes.ContainsAny(payload, "\r\n"):
 			return
-		} else {
+		default:
 			payload = bytes.TrimSpace(payload)
 		}
 		if event.Type != eventType || event.Key+string(event.KeyBase64) != string(key) || !bytes.Equal(event.Payload, payload) {

@@ -159,7 +159,7 @@ func (s *ShardStatus) findMissingStep(move Move, newSet registry.ReplicaSet) str
 			return fmt.Sprintf("%s to copy %s below position %d", replica.Name, s.Shard, replica.report.FirstPosition)
 		case replica.isVoting() && slices.Contains(newSet.Nodes, replica.node.Number) && replica.report.ActiveSetIndex != newSet.Index:
 			return fmt.Sprintf("%s to sign heads of %s under the new replica set", replica.Name, s.Shard)
-		case replica.Name == s.Leader && replica.Name == move.From:
+		case replica.State == StateLeader && replica.Name == move.From:
 			return fmt.Sprintf("%s to hand over the leadership of %s", replica.Name, s.Shard)
 		}
 	}
