@@ -81,10 +81,15 @@ func (p *endpointPool) setPreferredNode(shard entry.ShardName, name string) {
 func (p *endpointPool) sortByPreference(shard entry.ShardName, nodes []node) []node {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if index := slices.IndexFunc(nodes, func(server node) bool { return server.Name == p.preferredNodes[shard] }); index > 0 {
+	moveToFront(nodes, p.preferredNodes[shard])
+	return nodes
+}
+
+// moveToFront swaps the node with name, if there is one, with the first.
+func moveToFront(nodes []node, name string) {
+	if index := slices.IndexFunc(nodes, func(server node) bool { return server.Name == name }); index > 0 {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}
-	return nodes
 }
 
 func (p *endpointPool) closeConnections() {

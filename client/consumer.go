@@ -77,7 +77,6 @@ type Batch struct {
 type Consumer struct {
 	client  *Client
 	shard   entry.ShardName
-	shardID entry.Hash
 	options ConsumerOptions
 
 	ctx        context.Context
@@ -89,6 +88,8 @@ type Consumer struct {
 	conflictOnce sync.Once
 	// stream is the current connection, or nil.
 	stream atomic.Pointer[tailStream]
+	// lastTimestamp is that of the last record that matched a head.
+	lastTimestamp atomic.Int64
 	// lastFailure is the error of the latest source, until a source delivers again.
 	lastFailure atomic.Pointer[entry.Error]
 
@@ -110,7 +111,7 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 		return nil, err
 	}
 	consumer := &Consumer{
-		client: c, shard: shard, shardID: route.shardID, options: options,
+		client: c, shard: shard, options: options,
 		heads: headKeeper{receivedSize: state.GetPosition()}, batches: make(chan *Batch, 1), verifier: state,
 	}
 	if err := consumer.heads.loadHead(options.HeadFile, route); err != nil {

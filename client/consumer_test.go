@@ -321,3 +321,14 @@ func TestCompactedLogVerifies(t *testing.T) {
 	consumer, _ := f.newConsumer(client.ConsumerOptions{})
 	requireEqual(t, "cited tombstone", requireRecords(t, consumer, f.Log, 1)[5].Entry.Events[0].ErasedBy, tombstone)
 }
+
+func TestOneInvalidSignatureBesideAValidMajorityIsIgnored(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SetBehavior(alterPages(func(page *api.Page) {
+		head := f.Log.SignHead(f.Log.GetPosition(), f.Country.NodeSigners...)
+		head.Signatures[0].Value[0] ^= 1
+		page.Head = head.Encode()
+	}))
+	consumer, _ := f.newConsumer(client.ConsumerOptions{})
+	requireRecords(t, consumer, f.Log, 1)
+}

@@ -23,6 +23,8 @@ const (
 	lagTimeout = 500 * time.Millisecond
 	// monitorInterval is the pause between two comparisons with a second source.
 	monitorInterval = 500 * time.Millisecond
+	// forkCheckInterval is that pause while the source delivers recent records.
+	forkCheckInterval = 5 * time.Second
 	// headPollTimeout bounds one long poll for a newer head, so an idle shard costs one call in
 	// this period.
 	headPollTimeout = 5 * time.Second
@@ -145,54 +147,74 @@ func (c *Consumer) saveHead() {
 	c.heads.savedSize = head.Size
 }
 
-// monitorHeads compares the Consumer's history with replicas other than its source, in rotation.
+// monitorHeads compares the Consumer's history with the replicas other than its source.
 func (c *Consumer) monitorHeads() {
-	var saveTime time.Time
-	for turn := rand.N(entry.MaxReplicas * entry.MaxReplicas); sleep(c.ctx, monitorInterval); turn++ {
+	var saveTime, compareTime time.Time
+	for turn := rand.N(entry.MaxReplicas * entry.MaxReplicas); sleep(c.ctx, monitorInterval); {
 		if time.Since(saveTime) >= headSaveInterval {
 			c.saveHead()
 			saveTime = time.Now()
 		}
-		route, err := c.client.cluster.resolveShard(c.ctx, c.shard)
-		if err != nil {
+		// A source that delivers recent records does not lag, so only the slower fork check is due.
+		if time.Since(time.UnixMicro(c.lastTimestamp.Load())).Abs() < monitorInterval && time.Since(compareTime) < forkCheckInterval {
 			continue
 		}
-		replicas, sourceName := route.listReplicas(), c.GetSource()
-		others := slices.DeleteFunc(slices.Clone(replicas), func(replica node) bool { return replica.Name == sourceName && len(replicas) > 1 })
-		c.compareWithReplica(c.client.endpoints.getEndpoint(others[turn%len(others)]), replicas)
+		if route, err := c.client.cluster.resolveShard(c.ctx, c.shard); err == nil {
+			compareTime = time.Now()
+			turn++
+			c.compareWithReplicas(route.listReplicas(), turn)
+		}
 	}
 }
 
-// compareWithReplica checks endpoint's present head. If it is the Consumer's own, it waits for the
-// next one, to see whether the source delivers that too.
-func (c *Consumer) compareWithReplica(endpoint Endpoint, replicas []node) {
-	fetchHead := func(minPosition uint64, timeout time.Duration) (proof.Head, error) {
+// observedHead is a verified head and the node that has it.
+type observedHead struct {
+	proof.Head
+	nodeName string
+}
+
+// compareWithReplicas checks the head of the replica whose turn it is. If that is the Consumer's
+// own, it waits until any of them has the next one, to see whether the source delivers it too.
+func (c *Consumer) compareWithReplicas(replicas []node, turn int) {
+	sourceName := c.GetSource()
+	others := slices.DeleteFunc(slices.Clone(replicas), func(replica node) bool { return replica.Name == sourceName && len(replicas) > 1 })
+	observeHead := func(nodes []node, minPosition uint64, timeout time.Duration) (observedHead, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
-		head, _, err := c.client.fetchHead(ctx, endpoint, c.shard, minPosition, false)
-		return head, err
+		return callNodes(ctx, c.client, c.shard, nodes, func(ctx context.Context, endpoint Endpoint) (observedHead, error) {
+			head, _, err := c.client.fetchHead(ctx, endpoint, c.shard, minPosition, false)
+			return observedHead{head, endpoint.Node.Name}, err
+		})
 	}
 	known := c.heads.getLatestHead()
-	observed, err := fetchHead(0, lagTimeout)
+	observed, err := observeHead([]node{others[turn%len(others)]}, 0, lagTimeout)
 	if err == nil && observed.Size == c.heads.getReceivedSize() && (known.Size == 0 || observed.Root == known.Root) {
 		c.saveHead()
-		observed, err = fetchHead(observed.Size+1, headPollTimeout)
+		observed, err = observeHead(others, observed.Size+1, headPollTimeout)
 	}
 	if err != nil {
 		return
 	}
+	// On a busy shard the replica is usually just behind, and has passed known by the next call.
 	if observed.Size < known.Size {
-		c.detectRollback(known, replicas)
+		if _, err := observeHead(others, known.Size, lagTimeout); err != nil {
+			c.detectRollback(known, replicas)
+		}
 	}
-	if known.Size > 0 && c.compareHeads(known, observed) != nil {
-		return
+	if known.Size == 0 || c.compareHeads(known, observed.Head) == nil {
+		c.checkLag(observed)
 	}
-	c.checkLag(observed, endpoint.Node.Name)
+}
+
+// lagError ends a stream whose source trails the named replica.
+type lagError struct {
+	error
+	nodeName string
 }
 
 // checkLag ends the stream if its source, and not the Consumer's own backlog, keeps it from
 // receiving a head as large as observed.
-func (c *Consumer) checkLag(observed proof.Head, nodeName string) {
+func (c *Consumer) checkLag(observed observedHead) {
 	stream := c.stream.Load()
 	if stream == nil || c.options.Node != "" || c.heads.getReceivedSize() >= observed.Size {
 		return
@@ -202,9 +224,9 @@ func (c *Consumer) checkLag(observed proof.Head, nodeName string) {
 		return
 	}
 	endCount, isBusy := stream.getBackpressure()
-	if size := c.heads.getReceivedSize(); size < observed.Size && endCount == startCount && !isBusy && len(c.batches) == 0 {
-		stream.fail(entry.Errorf(entry.CodeUnavailable, "source %s is at position %d, %s after node %s had position %d",
-			stream.source.Name, size, lagTimeout, nodeName, observed.Size))
+	if size := c.heads.getReceivedSize(); size < observed.Size && endCount == startCount && !isBusy {
+		stream.fail(lagError{nodeName: observed.nodeName, error: fmt.Errorf("source %s is at position %d, %s after node %s had position %d",
+			stream.source.Name, size, lagTimeout, observed.nodeName, observed.Size)})
 	}
 }
 

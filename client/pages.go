@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bytes"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -16,15 +14,21 @@ func (t *tailer) verifyPages(pages []*api.Page) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	heads := make([]proof.Head, len(pages))
+	heads, registryPosition := make([]proof.Head, len(pages)), uint64(0)
 	for i, page := range pages {
-		if i > 0 && bytes.Equal(page.GetHead(), pages[i-1].GetHead()) {
-			heads[i] = heads[i-1]
-		} else if heads[i], err = t.client.VerifyHead(t.ctx, t.shard, page.GetHead(), page.GetRegistryPosition()); err != nil {
+		if heads[i], err = proof.ParseHead(page.GetHead()); err != nil {
 			return nil, err
 		}
+		registryPosition = max(registryPosition, page.GetRegistryPosition())
 	}
-	batch := &Batch{Records: make([]Record, len(records)), Head: heads[len(heads)-1], Pages: pages, prepared: verifier.PrepareRecords(t.shardID, records)}
+	snapshot, err := t.client.cluster.getRegistryForHead(t.ctx, t.shard, registryPosition)
+	if err != nil {
+		return nil, err
+	}
+	batch := &Batch{Records: make([]Record, len(records)), Head: heads[len(heads)-1], Pages: pages}
+	if batch.prepared, err = verifier.PrepareRecordsAndHeads(snapshot.state, t.shard, records, heads); err != nil {
+		return nil, err
+	}
 	chain, index := t.chain, 0
 	for i, page := range pages {
 		for end := index + int(page.GetRecordCount()); index < end; index++ {
@@ -43,6 +47,7 @@ func (t *tailer) verifyPages(pages []*api.Page) (*Batch, error) {
 	}
 	t.chain = chain
 	t.heads.advance(batch.Head)
+	t.lastTimestamp.Store(records[len(records)-1].Timestamp)
 	return batch, nil
 }
 

@@ -55,6 +55,8 @@ type tailer struct {
 	// failureTimes holds when each replica last failed. The one that failed longest ago is next.
 	failureTimes map[string]time.Time
 	leaderName   string
+	// aheadName is the replica that was ahead of the last source, and so is the next one.
+	aheadName string
 
 	// These fields count since the last verified page.
 	refusals      map[string]bool
@@ -86,6 +88,8 @@ func (t *tailer) run() {
 		if time.Since(startTime) > t.client.cluster.timeout {
 			t.resetFailureCounts()
 		}
+		lag, _ := errors.AsType[lagError](err)
+		t.aheadName = lag.nodeName
 		if redirect, ok := errors.AsType[redirectError](err); ok && t.redirectCount < maxRedirectCount {
 			t.relays = redirect.relays
 			t.redirectCount++
@@ -130,6 +134,7 @@ func (t *tailer) listReplicas() ([]node, error) {
 		replicas[index], replicas[len(replicas)-1] = replicas[len(replicas)-1], replicas[index]
 	}
 	slices.SortStableFunc(replicas, func(a, b node) int { return t.failureTimes[a.Name].Compare(t.failureTimes[b.Name]) })
+	moveToFront(replicas, t.aheadName)
 	return replicas, nil
 }
 

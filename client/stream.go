@@ -39,7 +39,8 @@ type tailStream struct {
 	err error
 	// blockCount counts the times that the receiver waited for the Consumer.
 	blockCount uint64
-	isBlocked  bool
+	// isAwaitingPages reports that the Consumer has handled all pages and waits for more.
+	isAwaitingPages bool
 }
 
 // idleTimeoutConn fails a Read that receives nothing for timeout, however long a frame takes.
@@ -114,8 +115,10 @@ func (s *tailStream) takePages() ([]*api.Page, error) {
 		if s.err != nil {
 			return nil, s.err
 		}
+		s.isAwaitingPages = true
 		s.changed.Wait()
 	}
+	s.isAwaitingPages = false
 	pages := s.pages
 	s.pages, s.queuedBytes = nil, 0
 	s.changed.Broadcast()
@@ -130,9 +133,7 @@ func (s *tailStream) addPage(page *api.Page, sizeBytes int) error {
 	s.changed.Broadcast()
 	for s.queuedBytes >= maxQueuedBytes && s.err == nil {
 		s.blockCount++
-		s.isBlocked = true
 		s.changed.Wait()
-		s.isBlocked = false
 	}
 	return s.err
 }
@@ -142,7 +143,7 @@ func (s *tailStream) addPage(page *api.Page, sizeBytes int) error {
 func (s *tailStream) getBackpressure() (blockCount uint64, isBusy bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.blockCount, s.isBlocked || len(s.pages) > 0
+	return s.blockCount, !s.isAwaitingPages || len(s.pages) > 0
 }
 
 // frameReceiver is the state of a stream's receiving goroutine.

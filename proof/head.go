@@ -182,8 +182,8 @@ func (h *Head) IsSignedBy(key entry.PublicKey) bool {
 	return h.countSigners([]entry.PublicKey{key}) == 1
 }
 
-// countSigners returns the number of keys that signed the head, using one batch verification.
-func (h *Head) countSigners(keys []entry.PublicKey) int {
+// listSignatureItems returns the signatures that claim to be by keys, in the order of keys.
+func (h *Head) listSignatureItems(keys []entry.PublicKey) []signature.Item {
 	body := h.EncodeBody()
 	items := make([]signature.Item, 0, len(keys))
 	for i := range keys {
@@ -194,6 +194,23 @@ func (h *Head) countSigners(keys []entry.PublicKey) int {
 			}
 		}
 	}
+	return items
+}
+
+// SelectMajority returns unverified signatures by a bare majority of replicaKeys, or nil if the
+// head has too few. If they are all valid, VerifyHead succeeds, so a caller can verify them in a
+// batch of its own and leave only a failure to VerifyHead.
+func (h *Head) SelectMajority(replicaKeys []entry.PublicKey) []signature.Item {
+	items := slices.CompactFunc(h.listSignatureItems(replicaKeys), func(a, b signature.Item) bool { return a.PublicKey == b.PublicKey })
+	if majority := len(replicaKeys)/2 + 1; len(items) >= majority {
+		return items[:majority]
+	}
+	return nil
+}
+
+// countSigners returns the number of keys that signed the head, using one batch verification.
+func (h *Head) countSigners(keys []entry.PublicKey) int {
+	items := h.listSignatureItems(keys)
 	valid := make([]bool, len(items))
 	signature.VerifyBatch(items, valid)
 	count, lastCounted := 0, (*[32]byte)(nil)

@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/signature"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 const (
@@ -38,33 +40,66 @@ func Prepare(shardID entry.Hash, data [][]byte) []Prepared {
 	for i := range data {
 		prepared[i].Data = data[i]
 	}
-	prepareInParallel(shardID, prepared)
+	prepareInParallel(shardID, prepared, nil)
 	return prepared
 }
 
 // PrepareRecords is Prepare for the records' data.
 func PrepareRecords(shardID entry.Hash, records []entry.Record) []Prepared {
+	return prepareRecords(shardID, records, nil)
+}
+
+// PrepareRecordsAndHeads is PrepareRecords for a registered shard, and state.VerifyHead for each
+// of heads. The heads' signatures join the records' batch, which halves the cost of a short page.
+func PrepareRecordsAndHeads(state *registry.State, name entry.ShardName, records []entry.Record, heads []proof.Head) ([]Prepared, error) {
+	var headSignatures extraSignatures
+	isComplete := true
+	for _, head := range heads {
+		items := state.SelectHeadSignatures(name, head)
+		headSignatures.items, isComplete = append(headSignatures.items, items...), isComplete && items != nil
+	}
+	shard, _ := state.GetShard(name)
+	prepared := prepareRecords(shard.ID, records, &headSignatures)
+	if !isComplete || !headSignatures.areValid {
+		for _, head := range heads {
+			if err := state.VerifyHead(name, head); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return prepared, nil
+}
+
+// extraSignatures are verified in the batch of the first entries.
+type extraSignatures struct {
+	items    []signature.Item
+	areValid bool
+}
+
+func prepareRecords(shardID entry.Hash, records []entry.Record, extra *extraSignatures) []Prepared {
 	prepared := make([]Prepared, len(records))
 	for i := range records {
 		prepared[i].Data = records[i].Data
 	}
-	prepareInParallel(shardID, prepared)
+	prepareInParallel(shardID, prepared, extra)
 	return prepared
 }
 
-func prepareInParallel(shardID entry.Hash, prepared []Prepared) {
+func prepareInParallel(shardID entry.Hash, prepared []Prepared, extra *extraSignatures) {
 	workerCount := len(prepared) / minEntriesPerWorker
 	if workerCount > 1 {
 		workerCount = min(workerCount, runtime.GOMAXPROCS(0))
 	}
 	if workerCount <= 1 {
-		PrepareInPlace(shardID, prepared)
+		prepareShare(shardID, prepared, extra)
 		return
 	}
 	var workers sync.WaitGroup
 	groupsPerWorker := (len(prepared)-1)/(workerCount*signatureLanes) + 1
 	for share := range slices.Chunk(prepared, groupsPerWorker*signatureLanes) {
-		workers.Go(func() { PrepareInPlace(shardID, share) })
+		shareExtra := extra
+		workers.Go(func() { prepareShare(shardID, share, shareExtra) })
+		extra = nil
 	}
 	workers.Wait()
 }
@@ -72,12 +107,15 @@ func prepareInParallel(shardID entry.Hash, prepared []Prepared) {
 // PrepareInPlace is Prepare on the calling goroutine, for elements whose Data is set. It
 // overwrites their other fields and reuses their memory, so a caller that recycles the slice
 // allocates almost nothing.
-func PrepareInPlace(shardID entry.Hash, prepared []Prepared) {
+func PrepareInPlace(shardID entry.Hash, prepared []Prepared) { prepareShare(shardID, prepared, nil) }
+
+func prepareShare(shardID entry.Hash, prepared []Prepared, extra *extraSignatures) {
 	batch := signatureBatches.Get().(*signatureBatch)
 	defer signatureBatches.Put(batch)
 	for part := range slices.Chunk(prepared, maxEntriesPerBatch) {
 		decodeAll(shardID, part)
-		batch.verify(part)
+		batch.verify(part, extra)
+		extra = nil
 	}
 }
 
@@ -110,17 +148,24 @@ type signatureBatch struct {
 
 var signatureBatches = sync.Pool{New: func() any { return new(signatureBatch) }}
 
-func (b *signatureBatch) verify(prepared []Prepared) {
+func (b *signatureBatch) verify(prepared []Prepared, extra *extraSignatures) {
 	b.items, b.valid = b.items[:0], b.valid[:0]
 	for i := range prepared {
 		p := &prepared[i]
 		for j := range p.Entry.Signatures {
 			signed := &p.Entry.Signatures[j]
 			b.items = append(b.items, signature.Item{PublicKey: (*[32]byte)(&signed.PublicKey), Message: p.Digest[:], Signature: &signed.Value})
-			b.valid = append(b.valid, false)
 		}
 	}
+	entryItemCount := len(b.items)
+	if extra != nil {
+		b.items = append(b.items, extra.items...)
+	}
+	b.valid = append(b.valid, make([]bool, len(b.items))...)
 	signature.VerifyBatch(b.items, b.valid)
+	if extra != nil {
+		extra.areValid = !slices.Contains(b.valid[entryItemCount:], false)
+	}
 	clear(b.items) // The pool must not keep entries reachable.
 	itemIndex := 0
 	for i := range prepared {

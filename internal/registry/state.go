@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/signature"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -186,6 +187,20 @@ func (s *State) VerifyHead(name entry.ShardName, head proof.Head) error {
 		return entry.Errorf(entry.CodeInvalidHead, "no replica set of %s covers a head of size %d", name, head.Size)
 	}
 	return newestSetErr
+}
+
+// SelectHeadSignatures returns unverified signatures whose validity implies that VerifyHead
+// succeeds, or nil. See proof.Head.SelectMajority.
+func (s *State) SelectHeadSignatures(name entry.ShardName, head proof.Head) []signature.Item {
+	shard := s.shards[name]
+	for _, set := range slices.Backward(shard.ReplicaSets) {
+		if head.Origin == shard.Origin && set.Covers(head.Size) {
+			if items := head.SelectMajority(s.ListReplicaKeys(set)); items != nil {
+				return items
+			}
+		}
+	}
+	return nil
 }
 
 func listSortedValues[K ~string | ~uint16, V any](values map[K]V) []V {
