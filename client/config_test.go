@@ -8,25 +8,27 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 )
 
-func TestClientOpensFromSavedFiles(t *testing.T) {
-	f := newFixture(t, 1)
-	directory, options := t.TempDir(), f.GetClientOptions(nil)
-	path := filepath.Join(directory, "config.json")
+// saveClientFiles writes the administrator's configuration to directory, and returns its path.
+func saveClientFiles(t *testing.T, cluster *fakecluster.Cluster, directory string) string {
+	path, options := filepath.Join(directory, "config.json"), cluster.GetClientOptions(nil)
+	requireNoError(t, os.MkdirAll(directory, 0o700))
 	requireNoError(t, client.SaveTrust(filepath.Join(directory, "trust.json"), options.Trust))
-	requireNoError(t, client.SaveKey(filepath.Join(directory, "scanner.key"), f.scanner.Signers[0]))
+	requireNoError(t, client.SaveKey(filepath.Join(directory, "admin.key"), cluster.Country.AdminSigner))
 	requireNoError(t, client.SaveConfig(path, &client.Config{
-		TrustFile: "trust.json", KeyFile: "scanner.key", Countries: map[string]client.CountryConfig{"nl": {Seeds: options.Seeds["nl"]}},
+		TrustFile: "trust.json", KeyFile: "admin.key", Countries: map[string]client.CountryConfig{"nl": {Seeds: options.Seeds["nl"]}},
 	}))
+	return path
+}
+
+func TestRelativePathsSurviveLoadingAndSaving(t *testing.T) {
+	directory := t.TempDir()
+	path := saveClientFiles(t, fakecluster.Start(t, 1), directory)
 	config, err := client.LoadConfig(path)
 	requireNoError(t, err)
-	opened, err := client.Open(config)
-	requireNoError(t, err)
-	defer opened.Close()
-	_, err = opened.GetRecord(t.Context(), shard, 1)
-	requireNoError(t, err)
-
+	requireEqual(t, "key file", config.KeyFile, filepath.Join(directory, "admin.key"))
 	requireNoError(t, client.SaveConfig(path, config))
 	saved, err := os.ReadFile(path)
 	requireNoError(t, err)
@@ -63,4 +65,27 @@ func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	info, err := os.Stat(path)
 	requireNoError(t, err)
 	requireEqual(t, "mode", info.Mode().Perm(), 0o600)
+}
+
+func TestExamplesRunAgainstACluster(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	t.Chdir(t.TempDir())
+	saveClientFiles(t, cluster, ".chainlog")
+	output, err := os.Create("output")
+	requireNoError(t, err)
+	defer output.Close()
+	stdout := os.Stdout
+	os.Stdout = output
+	for _, runExample := range []func(){Example, ExampleWriter_AppendAsync, ExampleConsumer, ExampleClient_Grant, ExampleOutbox} {
+		runExample()
+	}
+	os.Stdout = stdout
+	printed, err := os.ReadFile("output")
+	requireNoError(t, err)
+	requireEqual(t, "output", string(printed), `true {"vessel":"Maas"}
+map[saved:100]
+101 events
+nl/rtm saved
+gate-7/000123 saved
+`)
 }
