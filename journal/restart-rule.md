@@ -58,6 +58,7 @@ and first freezes the others, durably, so that the old generation cannot resume 
 | Give up the Raft ID when a leader says that it has a majority without it | The leader rebooted a moment later and needed that ID's answer. Found at seed 60,025. The replica now waits until its removal is committed. |
 | Add a removed Raft ID again | Its acknowledgements from before the removal were still in flight, and got a deleted replica promoted. Found at seed 37,407. |
 | Learn commits only from a leader | Of two voters, the removed one knew of its removal and had the longer log; the other did not know and needed its vote. Found at seed 9,820. Reports now carry the commit index. |
+| Treat a sole voter like any other | Its image from just after the founding lists no peer. It learned a floor, restarted, and lowered the floor again with no answer at all: a fork, at seed 103 of a later run. A sole voter now needs answers from the whole placement, never lowers its floor, and confirms by starting a generation. |
 | Freeze without remembering who asked | A frozen learner confirmed itself from the old voters every 50 ms, and the recovery never finished. Found at seed 1,116. |
 | Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |
 | Fixed Raft IDs for the first members | A wiped founder cannot know whether it has used its ID. |

@@ -53,13 +53,7 @@ func (m membership) hasMember(id uint64) bool {
 
 func (m membership) listMembers() []uint64 { return slices.Concat(m.voters, m.learners) }
 
-// listRecentVoters returns the voters of this membership and of the previous one.
-func (m membership) listRecentVoters() []uint64 {
-	if m.removedVoter == 0 {
-		return slices.Clone(m.voters)
-	}
-	return append(slices.Clone(m.voters), m.removedVoter)
-}
+func (m membership) isSoleVoter(id uint64) bool { return len(m.voters) == 1 && m.voters[0] == id }
 
 // deriveNext returns the membership after one change to the member id.
 func (m membership) deriveNext(change raftpb.ConfChangeType, id uint64) membership {

@@ -85,18 +85,29 @@ func (r *Replica) findNewestMembership() membership {
 	return newest
 }
 
+// listCandidateMemberships returns the newest applied membership and those that may have followed it.
+func (r *Replica) listCandidateMemberships() []membership {
+	memberships := []membership{r.findNewestMembership()}
+	for _, p := range r.listGroupReports() {
+		for _, pending := range p.pending {
+			if pending.version > memberships[0].version {
+				memberships = append(memberships, pending)
+			}
+		}
+	}
+	return memberships
+}
+
 // listRequiredVoters returns every Raft ID that can have led, or can still win an election, with a
 // vote or acknowledgement that this replica has forgotten. A mere intersection with every majority
 // is not enough: the forgotten message can complete a majority after the answers were sent.
-func (r *Replica) listRequiredVoters() []uint64 {
-	newest := r.findNewestMembership()
-	ids := newest.listRecentVoters()
-	for _, p := range r.listGroupReports() {
-		for _, pending := range p.pending {
-			if pending.version > newest.version {
-				ids = append(ids, pending.voters...)
-			}
-		}
+func (r *Replica) listRequiredVoters() (ids []uint64) {
+	memberships := r.listCandidateMemberships()
+	for _, m := range memberships {
+		ids = append(ids, m.voters...)
+	}
+	if removed := memberships[0].removedVoter; removed != 0 {
+		ids = append(ids, removed)
 	}
 	return ids
 }
@@ -107,6 +118,24 @@ func (r *Replica) listMissingVoters() []uint64 {
 		answer := r.survey.answers[getNode(id)]
 		return id == r.state.id || answer != nil && answer.id == id && answer.hasLog
 	})
+}
+
+// listMissingNodes returns the nodes whose answers are needed to bound what this replica has lost.
+// A sole voter commits membership changes that no other voter holds, so then the answers lead to the
+// newest membership only if they come from the whole placement.
+func (r *Replica) listMissingNodes() []NodeID {
+	ids := r.listMissingVoters()
+	if slices.ContainsFunc(r.listCandidateMemberships(), func(m membership) bool { return m.isSoleVoter(r.state.id) }) {
+		for _, node := range deleteNode(r.config.Placement.listNodes(), r.config.Node) {
+			if r.survey.answers[node] == nil {
+				ids = append(ids, uint64(node))
+			}
+		}
+	}
+	if r.frozenBy != 0 && r.survey.answers[r.frozenBy] == nil {
+		ids = append(ids, uint64(r.frozenBy))
+	}
+	return listNodesOf(ids)
 }
 
 // findFloor returns the most recent log that a voter reported, or zero if this replica's log is as
@@ -130,11 +159,11 @@ func (r *Replica) findFloor() (floor entryID) {
 
 // confirmDisk makes an unconfirmed replica current once every required voter has answered.
 func (r *Replica) confirmDisk() {
-	if len(r.listMissingVoters()) > 0 || r.frozenBy != 0 && r.survey.answers[r.frozenBy] == nil {
+	if len(r.listMissingNodes()) > 0 {
 		return
 	}
 	r.frozenBy = 0
-	if slices.Equal(r.findNewestMembership().listRecentVoters(), []uint64{r.state.id}) {
+	if r.findNewestMembership().isSoleVoter(r.state.id) {
 		r.confirmSoleVoter()
 		return
 	}
@@ -152,24 +181,22 @@ func (r *Replica) confirmDisk() {
 	r.startRaft()
 }
 
-// confirmSoleVoter handles a disk that lists no other voter. Nobody can bound what it has lost, so
-// the replica asks the whole placement whether the group has moved on, and starts a generation in
-// which no forgotten message is valid.
+// confirmSoleVoter handles a disk that lists no other voter. Nobody can bound what it has lost. Unless
+// an answer shows a loss, it starts a generation, in which no forgotten message is valid.
 func (r *Replica) confirmSoleVoter() {
-	for _, node := range deleteNode(r.config.Placement.listNodes(), r.config.Node) {
-		answer := r.survey.answers[node]
-		if answer == nil || answer.hasLog && (answer.generation > r.state.generation ||
-			answer.generation == r.state.generation && answer.committed.index > r.log.getLastIndex()) {
-			return
-		}
+	hasLost := slices.ContainsFunc(r.listReports(), func(p *report) bool {
+		return p.hasLog && (p.generation > r.state.generation || p.generation == r.state.generation && p.committed.index > r.log.getLastIndex())
+	})
+	if !hasLost {
+		r.startGeneration()
 	}
-	r.startGeneration()
 }
 
 // lowerFloor replaces the floor by that of newer answers. The entries that set it may never have
 // committed, and may be gone from every log.
 func (r *Replica) lowerFloor() {
-	if floor := r.findFloor(); floor.isBefore(r.state.floor) && len(r.listMissingVoters()) == 0 {
+	if floor := r.findFloor(); floor.isBefore(r.state.floor) && len(r.listMissingNodes()) == 0 &&
+		!r.findNewestMembership().isSoleVoter(r.state.id) {
 		r.state.floor = floor
 		r.writeState()
 	}

@@ -95,7 +95,7 @@ func (r *Replica) GetStatus() Status {
 		NeedsRecover:    summary.needsRecover,
 	}
 	if r.isUnconfirmed() {
-		status.WaitingFor = listNodesOf(r.listMissingVoters())
+		status.WaitingFor = r.listMissingNodes()
 	}
 	status.Problem = r.describeProblem(status)
 	return status
@@ -152,7 +152,7 @@ func (r *Replica) describeProblem(status Status) string {
 		return fmt.Sprintf("restored from a backup at position %d; if no other replica has the shard, run `chainlog recover` with the newest known head", r.applied.Position)
 	case status.NeedsRecover:
 		return "too many replicas have lost or cannot confirm their data; run `chainlog recover` to continue from the most recent remaining log"
-	case status.State == StateUnconfirmed:
+	case len(status.WaitingFor) > 0:
 		return fmt.Sprintf("the disk is unconfirmed until nodes %v answer; start them, or run `chainlog recover` if they are gone for good", status.WaitingFor)
 	case status.Leader == 0:
 		return fmt.Sprintf("no leader; a majority of nodes %v must be running and connected", r.config.Placement.listNodes())

@@ -11,8 +11,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 )
 
-// maxEventCount ends a run in which replicas answer each other without end.
-const maxEventCount = 3_000_000
+// maxEventsPerSecond ends a run in which replicas answer each other without end.
+const maxEventsPerSecond = 100_000
 
 // options describes a cluster. The zero value of each field but replicaCount is the product's
 // behaviour on a healthy machine.
@@ -40,7 +40,8 @@ type cluster struct {
 	now     time.Duration
 	events  eventQueue
 	// eventCount orders the events that are due at the same time.
-	eventCount uint64
+	eventCount    uint64
+	rateCheckedAt time.Duration
 
 	// nodes[i] has the NodeID i+1.
 	nodes   []*node
@@ -91,8 +92,11 @@ func newCluster(o options) *cluster {
 }
 
 func (c *cluster) schedule(delay time.Duration, run func()) {
-	if c.eventCount > maxEventCount {
-		c.failf("message storm: the run took more than %d events", maxEventCount)
+	if c.eventCount%maxEventsPerSecond == 0 {
+		if c.now-c.rateCheckedAt < time.Second {
+			c.failf("message storm: %d events within a second", maxEventsPerSecond)
+		}
+		c.rateCheckedAt = c.now
 	}
 	c.eventCount++
 	heap.Push(&c.events, event{dueAt: c.now + delay, order: c.eventCount, run: run})

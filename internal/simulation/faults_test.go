@@ -34,7 +34,12 @@ func newFaultInjector(c *cluster) *faultInjector {
 	for len(f.faults) < 2 {
 		f.faults = slices.DeleteFunc(slices.Clone(all), func(func(*node)) bool { return c.drawChance(0.5) })
 	}
-	if c.drawChance(0.9) {
+	// Images from the founding have the oldest memberships.
+	for range c.random.IntN(4) {
+		c.runFor(c.drawDuration(0, 100*time.Millisecond))
+		f.images[c.nodes[0]] = append(f.images[c.nodes[0]], c.nodes[0].disk)
+	}
+	if c.drawChance(0.85) {
 		c.runUntil(progressTimeout, c.isConverged)
 	}
 	return f

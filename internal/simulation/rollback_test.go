@@ -190,3 +190,21 @@ func TestRebootedReplicaWaitsForAVoterThatMayNotKnowOfItsRemoval(t *testing.T) {
 		s.requireRecovery()
 	})
 }
+
+func TestImageOfTheFounderAloneKeepsItsFloorAcrossRestart(t *testing.T) {
+	runTranscript(t, options{replicaCount: 3}, func(s *transcript) {
+		s.waitUntil("A has two learners", func() bool { return len(s.a.getStatus().Learners) == 2 })
+		image := s.a.disk
+		s.network.isolateNode(s.b)
+		s.appendEntry()
+		s.a.rebootFromImage(image)
+		s.waitUntilState(s.a, replica.StateCurrent)
+		s.network.isolateNode(s.c)
+		s.network.connectPair(s.a, s.b)
+		s.runFor(time.Second)
+		s.a.kill()
+		s.a.start()
+		s.requireNoElection(s.a, s.b)
+		s.requireRecovery()
+	})
+}
