@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"path/filepath"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/backup"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/node/raftlog"
 	"github.com/ridgeway-exchange/chainlog/internal/node/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wal"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -67,6 +70,9 @@ func OpenRestorer(config Config, backupDirectory string, logger *slog.Logger) (_
 	if r.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt}); err != nil {
 		return nil, fmt.Errorf("%w; stop the node first", err)
 	}
+	if err := createMissingLog(config.fillDefaults(), initial, logger); err != nil {
+		return nil, err
+	}
 	registryCopy, err := registrycopy.Open(r.store, initial, logger)
 	if err != nil {
 		return nil, err
@@ -77,6 +83,24 @@ func OpenRestorer(config Config, backupDirectory string, logger *slog.Logger) (_
 		}
 		return registryCopy.ExtendFrom(records, head.Size, head.Encode())
 	})
+}
+
+// createMissingLog creates the empty write-ahead log that the node's first start would, so that
+// Check does not report its absence as damage.
+func createMissingLog(config Config, initial *registry.State, logger *slog.Logger) error {
+	directory := filepath.Join(config.DataDirectory, walDirectory)
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	markerPath, err := getMarkerPath(config, initial)
+	if err != nil {
+		return err
+	}
+	log, err := raftlog.Open(directory, wal.Options{MarkerPath: markerPath}, logger)
+	if err != nil {
+		return err
+	}
+	return log.Close()
 }
 
 // ListShards returns the shards, the registry included, of which the node has a replica in Registry.
