@@ -74,8 +74,9 @@ the case where two of five nodes reboot while a third is down, so they were not 
 - A lost disk followed by a reboot of another replica, before the leader has removed the lost Raft ID,
   needs `recover`. The leader therefore removes a replaced voter first and adds its successor afterwards.
 - A new shard needs all its nodes once.
-- One or two replicas tolerate no lost disk. If a majority returns from old images after a reboot, nothing
-  in the cluster can notice; consumers that hold a newer head do.
+- One or two replicas tolerate no lost disk.
+- Nothing in the cluster notices if, after a reboot, a majority returns from old images, or one node returns
+  from an image of a time when it was the only replica. Consumers that hold a newer head do.
 
 ## Evidence
 

@@ -182,7 +182,15 @@ func (f *faultInjector) corruptWAL(n *node) { f.damageDisk(n, n.corruptWAL) }
 
 func (f *faultInjector) restoreImage(n *node) {
 	if images := f.images[n]; len(images) > 0 {
-		f.damageDisk(n, func() { n.replaceDisk(drawElement(f.cluster, images)) })
+		f.rollBackDisk(n, drawElement(f.cluster, images))
+	}
+}
+
+// rollBackDisk restores image, unless its registry says that the shard has no other replica. Such a
+// node has nobody to ask, which is a documented limit.
+func (f *faultInjector) rollBackDisk(n *node, image disk) {
+	if sets := image.placement.Sets; len(sets[len(sets)-1].Nodes) > 1 {
+		f.damageDisk(n, func() { n.replaceDisk(image) })
 	}
 }
 
@@ -197,7 +205,7 @@ func (f *faultInjector) restoreBehindPartition(n *node) {
 		c.network.isolateNode(laggard)
 	}
 	c.runFor(c.drawDuration(0, time.Second))
-	f.damageDisk(n, func() { n.replaceDisk(image) })
+	f.rollBackDisk(n, image)
 	side := append(slices.Clone(lagging), n)
 	for _, a := range side {
 		for _, b := range side {
