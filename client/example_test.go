@@ -14,11 +14,11 @@ import (
 func openClient() *client.Client {
 	config, err := client.LoadConfig(".chainlog/config.json")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	cl, err := client.Open(config)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	return cl
 }
@@ -32,11 +32,11 @@ func Example() {
 
 	receipt, err := writer.Append(ctx, entry.Event{Type: "loaded", Key: []byte("RCXU1234565"), Payload: []byte(`{"vessel":"Maas"}`)})
 	if err != nil {
-		log.Fatalf("%s: %v", client.GetOutcome(err), err) // refused or unknown
+		log.Panicf("%s: %v", client.GetOutcome(err), err) // refused or unknown
 	}
 	record, err := cl.GetRecord(ctx, receipt.Shard, receipt.Position)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	fmt.Println(record.ChainHash == receipt.ChainHash, string(record.Entry.Events[0].Payload))
 }
@@ -53,11 +53,11 @@ func ExampleWriter_AppendAsync() {
 		events := []entry.Event{{Type: "scanned", Key: fmt.Appendf(nil, "parcel-%d", i)}}
 		// Callbacks run one at a time and in order, so counts needs no lock.
 		if err := writer.AppendAsync(ctx, events, func(result client.Result) { counts[result.Outcome]++ }); err != nil {
-			log.Fatal(err)
+			log.Panic(err)
 		}
 	}
 	if err := writer.Flush(ctx); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	fmt.Println(counts)
 }
@@ -68,11 +68,11 @@ func ExampleConsumer() {
 	defer cl.Close()
 	head, _, err := cl.GetHead(ctx, "nl/rtm", 0)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	consumer, err := cl.NewConsumer(ctx, "nl/rtm", client.ConsumerOptions{HeadFile: "heads/nl-rtm"})
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer consumer.Close()
 
@@ -99,7 +99,7 @@ func ExampleClient_Grant() {
 	defer cl.Close()
 	shards, err := cl.ResolveShards(ctx, "nl/*")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	grant := entry.Grant{
 		PublicKey: entry.GenerateSigner().GetPublicKey(), Subject: "gate-7", Permissions: entry.PermissionAppend,
@@ -115,11 +115,11 @@ func ExampleClient_Grant() {
 func ExampleOutbox() {
 	outbox, err := client.OpenOutbox("outbox", "nl/rtm")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	scan := client.OutboxEntry{ID: []byte("gate-7/000123"), Events: []entry.Event{{Type: "scanned", Key: []byte("RCXU1234565")}}}
 	if err := outbox.Enqueue(scan); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 
 	cl := openClient()
