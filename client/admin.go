@@ -52,6 +52,16 @@ func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entr
 	return slices.DeleteFunc(state.grants, func(grant HeldGrant) bool { return grant.Position == entry.RootGrant }), nil
 }
 
+// FindRevocation returns the position of the entry that revoked key's newest ended grant, or 0 if
+// there is none or a checkpoint has pruned that grant. It needs the permission of ListGrants.
+func (c *Client) FindRevocation(ctx context.Context, shard entry.ShardName, key entry.PublicKey) (uint64, error) {
+	state, err := c.getWriterState(ctx, shard, key)
+	if err != nil {
+		return 0, err
+	}
+	return state.revokedAt, nil
+}
+
 // Grant issues grants, and returns one result for each. A receipt's position identifies the grant.
 //
 // If the Client may read the shard, a key that already holds the same grant gets no second one:

@@ -30,6 +30,10 @@ type writerState struct {
 	grants      []HeldGrant
 	rootStreams []*api.StreamState
 	fetchTime   time.Time
+	// endedGrant is why the key's newest ended grant is not live, and revokedAt the position of its
+	// revocation. Both are zero if the shard knows no such grant.
+	endedGrant *entry.Error
+	revokedAt  uint64
 }
 
 // session is a run of consecutive sequence numbers that one writer uses on one stream.
@@ -136,7 +140,7 @@ func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended 
 			}
 		}
 	}
-	return HeldGrant{}, cmp.Or(refusal, ended.latestVerdict, entry.Errorf(entry.CodeUnknownGrant,
+	return HeldGrant{}, cmp.Or(refusal, ended.latestVerdict, s.endedGrant, entry.Errorf(entry.CodeUnknownGrant,
 		"key %s has no usable grant in shard %s: it was never granted, or its grant is revoked or expired; ask for one with 'chainlog grant'",
 		s.publicKey, s.shard))
 }
@@ -152,6 +156,10 @@ func (c *Client) fetchWriterState(ctx context.Context, endpoint Endpoint, shard 
 		return nil, err
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: publicKey, rootStreams: response.Msg.GetRootStreams(), fetchTime: time.Now()}
+	if ended := response.Msg.GetEndedGrant(); ended != nil {
+		state.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
+		state.revokedAt = response.Msg.GetRevokedAt()
+	}
 	for _, grant := range response.Msg.GetGrants() {
 		state.grants = append(state.grants, HeldGrant{Position: grant.GetPosition(), streams: grant.GetStreams(), Grant: entry.Grant{
 			PublicKey: publicKey, Subject: grant.GetSubject(), Permissions: entry.Permissions(grant.GetPermissions()),

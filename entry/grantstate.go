@@ -35,6 +35,17 @@ func NewRootState(roots Roots) GrantState {
 // IsLive reports whether the grant is neither revoked nor expired at timestamp.
 func (s *GrantState) IsLive(timestamp int64) bool { return s.RevokedAt == 0 && !s.IsExpired(timestamp) }
 
+// CheckLive returns the reason why the grant is not live at timestamp, or nil.
+func (s *GrantState) CheckLive(timestamp int64) *Error {
+	switch {
+	case s.RevokedAt != 0:
+		return Errorf(CodeGrantRevoked, "grant %d was revoked at position %d", s.Position, s.RevokedAt)
+	case s.IsExpired(timestamp):
+		return Errorf(CodeGrantExpired, "grant %d expired at %s", s.Position, FormatTimestamp(s.ExpiresAt))
+	}
+	return nil
+}
+
 // AppendEncoding appends the canonical encoding of s to buffer.
 func (s *GrantState) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, s.Position)

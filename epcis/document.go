@@ -19,6 +19,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -28,6 +29,11 @@ import (
 
 // MaxDocumentBytes is the size of the largest document that ReadDocument accepts.
 const MaxDocumentBytes = 256 << 20
+
+var (
+	standardTypes = []string{"ObjectEvent", "AggregationEvent", "TransactionEvent", "AssociationEvent", "TransformationEvent"}
+	actions       = []string{"ADD", "OBSERVE", "DELETE"}
+)
 
 // LogEvent is one event to append.
 type LogEvent struct {
@@ -152,8 +158,12 @@ func parseEvent(data json.RawMessage) (*eventFields, []member, error) {
 	if err := json.Unmarshal(data, fields); err != nil {
 		return nil, nil, describeTypeError(err)
 	}
-	if fields.Type == "" {
-		return nil, nil, errors.New(`it has no type, such as "ObjectEvent"`)
+	// A misspelled type or action would change the meaning: "delete" would pack, not unpack.
+	if !slices.Contains(standardTypes, fields.Type) && !strings.Contains(fields.Type, ":") {
+		return nil, nil, fmt.Errorf("type is %q; expected one of %v, or the URI of an extension", fields.Type, standardTypes)
+	}
+	if fields.Action != "" && !slices.Contains(actions, fields.Action) {
+		return nil, nil, fmt.Errorf("action is %q; expected one of %v", fields.Action, actions)
 	}
 	if _, err := time.Parse(time.RFC3339, fields.EventTime); err != nil {
 		return nil, nil, fmt.Errorf("eventTime is %q; expected an RFC 3339 time, such as 2026-03-01T08:00:00Z", fields.EventTime)

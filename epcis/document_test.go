@@ -123,6 +123,8 @@ func TestInvalidDocumentNamesTheCause(t *testing.T) {
 		`{"key":"k","type":"loaded"}`:                        `type is "loaded"`,
 		`{"type":"EPCISDocument"}`:                           "no eventList",
 		string(wrapEvent(`"action":"ADD"`)):                  "event 1 of eventList: it names no object",
+		string(wrapEvent(`"action":"delete"`)):               `action is "delete"`,
+		string(wrapEvent(`"type":"objectevent"`)):            `type is "objectevent"`,
 		string(wrapEvent(`"epcList":"a"`)):                   "epcList is a JSON string",
 		string(wrapEvent(`"epcList":["a",""]`)):              "element 2 of epcList",
 		string(wrapEvent(`"epcList":["a"],"epclist":["b"]`)): "appears twice",
@@ -187,4 +189,17 @@ func FuzzAcceptedDocumentGivesValidPayloads(f *testing.F) {
 			}
 		}
 	})
+}
+
+func BenchmarkParseFacts(b *testing.B) {
+	document, err := ReadDocument(bytes.NewReader(readJourney(b)))
+	if err != nil {
+		b.Fatal(err)
+	}
+	event := slices.Collect(document.MapEvent(2))[0]
+	key := []byte(event.Key)
+	b.ReportAllocs()
+	for b.Loop() {
+		ParseFacts(key, event.Payload)
+	}
 }

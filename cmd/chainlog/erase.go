@@ -135,7 +135,9 @@ func parseKeyLine(line []byte) (key string, err error) {
 		err = json.Unmarshal(line, &struct {
 			Key *string `json:"key"`
 		}{&key})
-	case bytes.ContainsAny(line, ",;\t\r"):
+	case bytes.ContainsRune(line, '\r'):
+		return "", errors.New("it has a bare CR; save the file with LF or CRLF line endings")
+	case bytes.ContainsAny(line, ",;\t"):
 		return "", errors.New("it has a comma, semicolon or tab, like a row of a table; keep only the key, or write it as a JSON string")
 	default:
 		key = string(line)

@@ -87,15 +87,8 @@ func (s *grantSelector) appendRevocation(ctx context.Context, logClient *client.
 		return logClient.AppendEntries(ctx, shard, entries...)
 	}
 	// The key has no live grant whatever fails here, so an error only omits the receipt.
-	state, err := logClient.GetVerifier(ctx, shard)
-	if err != nil {
-		return nil
-	}
-	var revokedAt uint64
-	for _, grant := range state.ListGrantsOf(s.publicKey) {
-		revokedAt = max(revokedAt, grant.RevokedAt)
-	}
-	if revokedAt == 0 {
+	revokedAt, err := logClient.FindRevocation(ctx, shard, s.publicKey)
+	if err != nil || revokedAt == 0 {
 		return nil
 	}
 	record, err := logClient.GetRecord(ctx, shard, revokedAt)

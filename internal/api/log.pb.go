@@ -10,11 +10,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -568,7 +569,11 @@ type GetWriterStateResponse struct {
 	// The key's live grants, in order of position.
 	Grants []*WriterGrant `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The streams of the root keys (grant 0) that hold entries.
-	RootStreams   []*StreamState `protobuf:"bytes,4,rep,name=root_streams,json=rootStreams,proto3" json:"root_streams,omitempty"`
+	RootStreams []*StreamState `protobuf:"bytes,4,rep,name=root_streams,json=rootStreams,proto3" json:"root_streams,omitempty"`
+	// Why the key's newest ended grant is not live; absent once a checkpoint has pruned it.
+	EndedGrant *Error `protobuf:"bytes,5,opt,name=ended_grant,json=endedGrant,proto3" json:"ended_grant,omitempty"`
+	// The position of the entry that revoked that grant, or 0.
+	RevokedAt     uint64 `protobuf:"varint,6,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +634,20 @@ func (x *GetWriterStateResponse) GetRootStreams() []*StreamState {
 		return x.RootStreams
 	}
 	return nil
+}
+
+func (x *GetWriterStateResponse) GetEndedGrant() *Error {
+	if x != nil {
+		return x.EndedGrant
+	}
+	return nil
+}
+
+func (x *GetWriterStateResponse) GetRevokedAt() uint64 {
+	if x != nil {
+		return x.RevokedAt
+	}
+	return 0
 }
 
 type WriterGrant struct {
@@ -2223,12 +2242,16 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xbe\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x92\x02\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
 	"\x06grants\x18\x03 \x03(\v2\x18.chainlog.v1.WriterGrantR\x06grants\x12;\n" +
-	"\froot_streams\x18\x04 \x03(\v2\x18.chainlog.v1.StreamStateR\vrootStreams\"\xec\x01\n" +
+	"\froot_streams\x18\x04 \x03(\v2\x18.chainlog.v1.StreamStateR\vrootStreams\x123\n" +
+	"\vended_grant\x18\x05 \x01(\v2\x12.chainlog.v1.ErrorR\n" +
+	"endedGrant\x12\x1d\n" +
+	"\n" +
+	"revoked_at\x18\x06 \x01(\x04R\trevokedAt\"\xec\x01\n" +
 	"\vWriterGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12 \n" +
 	"\vpermissions\x18\x02 \x01(\rR\vpermissions\x12#\n" +
@@ -2418,38 +2441,39 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	2,  // 4: chainlog.v1.GetLeaderResponse.leader:type_name -> chainlog.v1.LeaderHint
 	10, // 5: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
 	11, // 6: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
-	11, // 7: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	16, // 8: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	19, // 9: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	19, // 10: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	19, // 11: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	28, // 12: chainlog.v1.TailRequest.relay_offer:type_name -> chainlog.v1.RelayOffer
-	29, // 13: chainlog.v1.TailRedirect.relays:type_name -> chainlog.v1.Relay
-	3,  // 14: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	6,  // 15: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	8,  // 16: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	12, // 17: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	14, // 18: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	17, // 19: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	20, // 20: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	22, // 21: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	24, // 22: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	26, // 23: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	4,  // 24: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	7,  // 25: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	9,  // 26: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	13, // 27: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	15, // 28: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	18, // 29: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	21, // 30: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	23, // 31: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	25, // 32: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	27, // 33: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	24, // [24:34] is the sub-list for method output_type
-	14, // [14:24] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 7: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
+	11, // 8: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	16, // 9: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	19, // 10: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	19, // 11: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	19, // 12: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	28, // 13: chainlog.v1.TailRequest.relay_offer:type_name -> chainlog.v1.RelayOffer
+	29, // 14: chainlog.v1.TailRedirect.relays:type_name -> chainlog.v1.Relay
+	3,  // 15: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	6,  // 16: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	8,  // 17: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	12, // 18: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	14, // 19: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	17, // 20: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	20, // 21: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	22, // 22: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	24, // 23: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	26, // 24: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	4,  // 25: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	7,  // 26: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	9,  // 27: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	13, // 28: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	15, // 29: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	18, // 30: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	21, // 31: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	23, // 32: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	25, // 33: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	27, // 34: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }

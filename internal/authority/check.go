@@ -50,15 +50,10 @@ func (s *State) Authenticate(e *entry.Entry, timestamp int64) (*Grant, *entry.Er
 }
 
 func checkLive(grant *Grant, position uint64, timestamp int64) *entry.Error {
-	switch {
-	case grant == nil:
+	if grant == nil {
 		return entry.Errorf(entry.CodeUnknownGrant, "there is no grant at position %d, or it ended before the last checkpoint", position)
-	case grant.RevokedAt != 0:
-		return entry.Errorf(entry.CodeGrantRevoked, "grant %d was revoked at position %d", position, grant.RevokedAt)
-	case grant.IsExpired(timestamp):
-		return entry.Errorf(entry.CodeGrantExpired, "grant %d expired at %s", position, entry.FormatTimestamp(grant.ExpiresAt))
 	}
-	return nil
+	return grant.CheckLive(timestamp)
 }
 
 // CheckSequence checks that the entry is the next one of its stream.

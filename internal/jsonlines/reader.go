@@ -144,6 +144,8 @@ func (r *Reader) parseEvent(line []byte) (entry.Event, error) {
 		return entry.Event{}, errors.New("the JSON object is incomplete; write each event on one line")
 	case err != nil:
 		return entry.Event{}, fmt.Errorf("%s; each line must be %s", strings.TrimPrefix(err.Error(), "json: "), lineFormat)
+	case r.decoder.InputOffset() != endOffset && bytes.ContainsRune(line, '\r'):
+		return entry.Event{}, errors.New("its objects are separated by a bare CR; save the file with LF or CRLF line endings")
 	case r.decoder.InputOffset() != endOffset:
 		return entry.Event{}, errors.New("text follows the JSON object; write one event a line, without a comma")
 	case members.Payload.count > 1:

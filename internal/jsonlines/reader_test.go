@@ -69,6 +69,7 @@ func TestBadLineIsReportedByNumberAndSkipped(t *testing.T) {
 		{`{"key":"k","type":`, "incomplete", entry.CodeInvalidArgument},
 		{`{'key':'k'}`, "invalid character", entry.CodeInvalidArgument},
 		{firstLine + ",", "text follows", entry.CodeInvalidArgument},
+		{firstLine + "\r" + firstLine, "bare CR", entry.CodeInvalidArgument},
 		{firstLine + firstLine, "text follows", entry.CodeInvalidArgument},
 		{`{"key":"k","type":"t","paylod":1}`, `unknown field "paylod"`, entry.CodeInvalidArgument},
 		{`{"type":"t","payload":1}`, `"key" is missing`, entry.CodeInvalidArgument},

@@ -88,6 +88,8 @@ func (s *Shard) GetWriterState(ctx context.Context, caller transport.Peer, key e
 				Position: grant.Position, Permissions: uint32(grant.Permissions), TypePrefixes: grant.TypePrefixes,
 				Expiry: grant.ExpiresAt, Depth: uint32(grant.Depth), Streams: encodeStreams(grant), Subject: grant.Subject,
 			})
+		} else {
+			response.EndedGrant, response.RevokedAt = transport.EncodeError(grant.CheckLive(now)), grant.RevokedAt
 		}
 	}
 	return response, nil
