@@ -34,25 +34,32 @@ type Shipment struct {
 // position that the answer reflects. It waits and is refused like [view.View.Get].
 // A GS1 identifier is found in any of its spellings.
 func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (shipment *Shipment, position uint64, err error) {
-	_, err = v.ReadAt(ctx, view.Positions{shard: minPosition}, func(reader *view.Reader) error {
+	row, err := v.Get(ctx, shard, []byte(key), minPosition)
+	normalized := epcis.NormalizeIdentifier(key)
+	var own state
+	if err = cmp.Or(err, own.decodeState(row.State)); err != nil || !row.Found && normalized == key {
+		return nil, row.Position, err
+	}
+	if facts := own.sumUpdates(math.MaxUint64); row.Found && facts.packedAt == 0 {
+		return newShipment(&own, &facts), row.Position, nil
+	}
+	// The answer depends on several rows, which must be read at one position.
+	positions, err := v.ReadAt(ctx, view.Positions{shard: row.Position}, func(reader *view.Reader) error {
+		var own state
 		row := reader.Get(shard, []byte(key))
 		if !row.Found {
-			row = reader.Get(shard, []byte(epcis.NormalizeIdentifier(key)))
+			row = reader.Get(shard, []byte(normalized))
 		}
-		if position = row.Position; row.Found {
-			shipment, err = resolveShipment(reader, shard, row.State)
+		facts, err := resolveFacts(reader, shard, row.State, math.MaxUint64, maxNestingDepth)
+		if err = cmp.Or(err, own.decodeState(row.State)); err == nil && row.Found {
+			shipment = newShipment(&own, &facts)
 		}
 		return err
 	})
-	return shipment, position, err
+	return shipment, positions[shard], err
 }
 
-func resolveShipment(reader *view.Reader, shard entry.ShardName, encoded []byte) (*Shipment, error) {
-	var own state
-	if err := own.decodeState(encoded); err != nil {
-		return nil, err
-	}
-	facts, err := resolveFacts(reader, shard, encoded, math.MaxUint64, maxNestingDepth)
+func newShipment(own *state, facts *update) *Shipment {
 	shipment := &Shipment{
 		Holder: string(facts.holder), IsOnCustomsHold: facts.hold == holdStarted,
 		EventCount: own.eventCount, LastPosition: own.lastPosition, LastType: string(own.lastType), LastPayload: own.lastPayload,
@@ -60,7 +67,7 @@ func resolveShipment(reader *view.Reader, shard entry.ShardName, encoded []byte)
 	if facts.unpackedAt == 0 {
 		shipment.Container = string(facts.container)
 	}
-	return shipment, err
+	return shipment
 }
 
 // resolveFacts returns the facts of an encoded state as of a position, together

@@ -137,27 +137,34 @@ func getResidentBytes(b *testing.B) float64 {
 	return float64(residentPages * os.Getpagesize())
 }
 
-// measureReads reports the latency of Get while the view applies 40,000 events/s and background runs in a loop.
-func (l *syntheticLog) measureReads(b *testing.B, name string, background func(context.Context)) {
-	ctx, cancel := context.WithTimeout(b.Context(), 5*time.Second)
+// runLoad applies 40,000 events/s for 5 s, and meanwhile calls background in a loop.
+func (l *syntheticLog) runLoad(background func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() {
-		for ticks := time.Tick(time.Millisecond); ctx.Err() == nil; <-ticks {
-			l.appendEvents(40, func(int) int { return rand.IntN(*rowCount) })
-		}
-	})
 	group.Go(func() {
 		for ctx.Err() == nil {
 			background(ctx)
 		}
 	})
+	for ticks := time.Tick(time.Millisecond); ctx.Err() == nil; <-ticks {
+		l.appendEvents(40, func(int) int { return rand.IntN(*rowCount) })
+	}
+}
+
+// measureReads reports the latency of Get, for keys with even numbers, while work runs.
+func (l *syntheticLog) measureReads(b *testing.B, name string, work func()) {
+	ctx, cancel := context.WithCancel(b.Context())
+	go func() {
+		defer cancel()
+		work()
+	}()
 	// Reads follow a schedule, so one stall counts against every read that it delays.
 	const readInterval = 20 * time.Microsecond
 	var latencies []time.Duration
 	for scheduled := time.Now(); ctx.Err() == nil; scheduled = scheduled.Add(readInterval) {
-		key := getKey(rand.IntN(*rowCount))
+		key := getKey(rand.IntN(*rowCount) &^ 1)
 		for time.Now().Before(scheduled) {
 			continue
 		}
@@ -168,6 +175,7 @@ func (l *syntheticLog) measureReads(b *testing.B, name string, background func(c
 	}
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[len(latencies)/2].Nanoseconds())/1e3, name+"-read-p50-µs")
+	b.ReportMetric(float64(latencies[len(latencies)*9/10].Nanoseconds())/1e3, name+"-read-p90-µs")
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Nanoseconds())/1e3, name+"-read-p99-µs")
 }
 
@@ -184,12 +192,16 @@ func BenchmarkCustodyRows(b *testing.B) {
 	}
 	b.ReportMetric((getResidentBytes(b)-baseline-float64(contentBytes))/rows, "overhead-B/row")
 
-	l.measureReads(b, "plain", func(ctx context.Context) { <-ctx.Done() })
-	l.measureReads(b, "gc", func(context.Context) { runtime.GC(); time.Sleep(100 * time.Millisecond) })
-	l.measureReads(b, "snapshot", func(ctx context.Context) { _, _ = l.view.ComputeDigest(ctx, benchmarkShard, 0) })
+	// Without a writer, the latency above that of one Get is the machine's scheduling noise.
+	l.measureReads(b, "idle", func() { time.Sleep(5 * time.Second) })
+	l.measureReads(b, "plain", func() { l.runLoad(func(ctx context.Context) { <-ctx.Done() }) })
+	l.measureReads(b, "gc", func() { l.runLoad(func(context.Context) { runtime.GC(); time.Sleep(100 * time.Millisecond) }) })
+	l.measureReads(b, "snapshot", func() {
+		l.runLoad(func(ctx context.Context) { _, _ = l.view.ComputeDigest(ctx, benchmarkShard, 0) })
+	})
 
 	l.applyTime = 0
-	l.eraseOddKeys()
+	l.measureReads(b, "erasure", l.eraseOddKeys)
 	b.ReportMetric(float64(l.applyTime.Nanoseconds())/(rows/2), "ns/erased-key")
 	halvedBytes := getResidentBytes(b) - baseline
 	_ = l.view.Close()

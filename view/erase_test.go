@@ -165,3 +165,17 @@ func TestErasingLastEventRemovesKey(t *testing.T) {
 		t.Errorf("row = %+v, expected no key and the digest of an empty view", row)
 	}
 }
+
+func TestStubbedEventStaysOutOfHistoryFromLaggingReplica(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.admin.AppendEvent("plain", "k", "e1"), f.admin.AppendEvent("plain", "k", "e2")
+	f.admin.AppendEvent("plain", "k", "e3")
+	uncompacted := f.listHistory("k")
+	f.admin.EraseEvent("k", second, 0)
+	tombstone := f.admin.EraseEvent("k", first, 0)
+	f.openView(&faultySource{Source: f.Shard, falseHistories: [][]client.Record{uncompacted}, filterRecords: func(record *client.Record) {
+		if record.Position == first {
+			*record = withStub([]client.Record{*record}, 0, tombstone)[0]
+		}
+	}}, Options{}).requireState("e3;")
+}

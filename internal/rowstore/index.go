@@ -27,12 +27,13 @@ func newLocation(class int, index uint32) location {
 func (l location) getClass() int    { return int(l >> slabIndexBits) }
 func (l location) getIndex() uint32 { return uint32(l & (maxSlabRecordCount - 1)) }
 
-func (f fingerprint) getTag() uint64 { return uint64(f) & (1<<tagBits - 1) }
+func (f fingerprint) getTableIndex() int { return int(f >> tagBits) }
+func (f fingerprint) getTag() uint64     { return uint64(f) & (1<<tagBits - 1) }
 
 func packSlot(f fingerprint, l location) uint64 { return f.getTag()<<locationBits | uint64(l) }
 
 // table is one part of the hash index, with linear probing. The index is split
-// into many tables so that resizing one blocks readers only briefly.
+// into many tables so that resizing one is brief and blocks few readers.
 type table struct {
 	blocks    [][]byte
 	capacity  int

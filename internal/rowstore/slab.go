@@ -1,5 +1,10 @@
 package rowstore
 
+import (
+	"slices"
+	"sync"
+)
+
 // Size classes step by fineStep up to fineLimit and by coarseStep up to
 // coarseLimit. Larger records are in oversizeClass.
 const (
@@ -36,18 +41,20 @@ type slab struct {
 	recordCount   uint32
 	// residentCount is the highest recordCount since memory was last released.
 	residentCount uint32
-	blocks        [][]byte
+	// Readers use blocks, so its length changes only under blocksMutex.
+	blocks      [][]byte
+	blocksMutex *sync.RWMutex
 }
 
-func newSlab(class int) slab {
+func newSlab(class int, blocksMutex *sync.RWMutex) slab {
 	if class == oversizeClass {
-		return slab{slotsPerBlock: 1}
+		return slab{slotsPerBlock: 1, blocksMutex: blocksMutex}
 	}
 	slotSize := class * fineStep
 	if slotSize > fineLimit {
 		slotSize = fineLimit + (class-fineLimit/fineStep)*coarseStep
 	}
-	return slab{slotSize: uint32(slotSize), slotsPerBlock: uint32(blockSize / slotSize)}
+	return slab{slotSize: uint32(slotSize), slotsPerBlock: uint32(blockSize / slotSize), blocksMutex: blocksMutex}
 }
 
 func (s *slab) getRecord(index uint32) record {
@@ -68,39 +75,50 @@ func (s *slab) appendRecord(recordSize int) uint32 {
 	s.recordCount++
 	s.residentCount = max(s.residentCount, s.recordCount)
 	if s.slotSize == 0 {
-		s.blocks = append(s.blocks, make([]byte, recordSize))
+		s.setBlocks(append(s.blocks, make([]byte, recordSize)))
 	} else if int(index/s.slotsPerBlock) == len(s.blocks) {
-		s.blocks = append(s.blocks, allocateBlock())
+		s.setBlocks(append(s.blocks, allocateBlock()))
 	}
 	return index
 }
 
-// removeRecord overwrites the record at index, and reports whether the last
-// record, whose index was the new recordCount, moved there.
-func (s *slab) removeRecord(index uint32) (moved bool) {
-	s.recordCount--
-	last := s.recordCount
-	if s.slotSize == 0 {
-		clear(s.blocks[index])
-		s.blocks[index] = s.blocks[last]
-		s.blocks[last] = nil
-		s.blocks = s.blocks[:last]
-		return index != last
+func (s *slab) setBlocks(blocks [][]byte) {
+	s.blocksMutex.Lock()
+	defer s.blocksMutex.Unlock()
+	s.blocks = blocks
+}
+
+// copyLastRecord overwrites the unreferenced record at index with the last one.
+func (s *slab) copyLastRecord(index uint32) {
+	if s.slotSize != 0 {
+		copy(s.getRecord(index), s.getRecord(s.recordCount-1))
+		return
 	}
-	lastRecord := s.getRecord(last)
-	copy(s.getRecord(index), lastRecord)
-	clear(lastRecord)
+	clear(s.blocks[index])
+	s.blocks[index] = slices.Clone(s.blocks[s.recordCount-1])
+}
+
+// removeLastRecord overwrites and removes the last record, which is unreferenced.
+func (s *slab) removeLastRecord() {
+	s.recordCount--
+	clear(s.getRecord(s.recordCount))
+	if s.slotSize == 0 {
+		s.blocks[s.recordCount] = nil
+		s.setBlocks(s.blocks[:s.recordCount])
+		return
+	}
 	if unusedCount := s.residentCount - s.recordCount; unusedCount > 4 && unusedCount*s.slotSize > maxUnusedBytes {
 		s.releaseUnused()
 	}
-	return index != last
 }
 
 // releaseUnused returns the memory after the last record to the kernel.
 func (s *slab) releaseUnused() {
 	blockCount := (s.recordCount + s.slotsPerBlock - 1) / s.slotsPerBlock
 	freeBlocks(s.blocks[blockCount:])
-	s.blocks = s.blocks[:blockCount]
+	if int(blockCount) < len(s.blocks) {
+		s.setBlocks(s.blocks[:blockCount])
+	}
 	if tailCount := s.recordCount % s.slotsPerBlock; tailCount != 0 {
 		releaseBlockTail(s.blocks[blockCount-1], int(tailCount*s.slotSize))
 	}

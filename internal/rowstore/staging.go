@@ -9,6 +9,8 @@ const (
 	// MaxPrefetchCount is the largest number of key hashes for one call of Prefetch.
 	MaxPrefetchCount = 32
 
+	// maxStagedCount is the number of changes from which IsStagingFull is true.
+	maxStagedCount = 64
 	// maxRetainedStagingBytes bounds the staging buffer that is kept between commits.
 	maxRetainedStagingBytes = 1 << 20
 )
@@ -88,9 +90,9 @@ func (s *Store) StageDeletion(keyHash entry.KeyHash) {
 }
 
 // IsStagingFull reports whether the writer should commit at the next entry
-// boundary, to keep the time for which a commit blocks readers short.
+// boundary, while the staged rows are still in the CPU's cache.
 func (s *Store) IsStagingFull() bool {
-	return len(s.staging.changes) >= rowsPerLock || len(s.staging.buffer) >= maxRetainedStagingBytes/4
+	return len(s.staging.changes) >= maxStagedCount || len(s.staging.buffer) >= maxRetainedStagingBytes/4
 }
 
 // VisitStaged calls visit with the committed and the staged row of each staged
@@ -110,11 +112,13 @@ func (s *Store) VisitStaged(visit func(committed, staged *snapshot.Row)) {
 	}
 }
 
-// Commit publishes the staged changes and position to readers, atomically.
+// Commit publishes the staged changes and position to readers, atomically. While
+// it copies the changes into the slabs, readers look in the staging area first.
 func (s *Store) Commit(position uint64) {
 	s.captureMutex.Lock()
-	s.readMutex.Lock()
+	defer s.captureMutex.Unlock()
 	s.commitCount++
+	s.setReadState(position, true)
 	for index := range s.staging.changes {
 		change := &s.staging.changes[index]
 		if change.deletesOld {
@@ -124,10 +128,14 @@ func (s *Store) Commit(position uint64) {
 			s.putRow(&change.row, change.page)
 		}
 	}
-	s.position = position
-	s.readMutex.Unlock()
-	s.captureMutex.Unlock()
+	s.setReadState(position, false)
 	s.staging.clearRows()
+}
+
+func (s *Store) setReadState(position uint64, isStagingVisible bool) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	s.position, s.isStagingVisible = position, isStagingVisible
 }
 
 // Prefetch loads the index slots and records of keyHashes into the CPU's cache.

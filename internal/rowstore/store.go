@@ -4,8 +4,9 @@
 // pages list them by first event for snapshots and expiry. Removed content is
 // overwritten, and its memory returns to the kernel, at once.
 //
-// One goroutine, the writer, stages changes and commits them atomically. Readers
-// wait only while a commit copies the staged rows, and never for a Capture.
+// One goroutine, the writer, stages changes and commits them atomically. It does
+// that work outside the locks that readers take: a record is written before the
+// index refers to it, and overwritten only after the index has ceased to.
 package rowstore
 
 import (
@@ -17,7 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
-// rowsPerLock bounds the work that expiry and captures do in one critical section.
+// rowsPerLock bounds the work that a capture does in one critical section.
 const rowsPerLock = 64
 
 // Store is a set of rows at a position. ReadRow, GetUsage and StartCapture are
@@ -26,21 +27,27 @@ type Store struct {
 	seed    maphash.Seed
 	staging staging
 
-	// captureMutex excludes captures from commits. It is locked before readMutex.
+	// captureMutex excludes captures from all changes, and is locked before the other mutexes.
 	captureMutex sync.Mutex
 	captures     []*Capture
 	commitCount  uint64
+	rowCount     int
+	pages        map[uint32]*page
+	growingPage  *page
 
-	// The writer changes the fields below only while it holds both mutexes.
+	// readMutex guards the next three fields and the lengths of the slabs' block lists.
 	readMutex sync.RWMutex
 	position  uint64
 	// expiredThrough hides expired rows from readers while they are being removed.
 	expiredThrough uint32
-	rowCount       int
-	slabs          [classCount]slab
-	tables         [tableCount]table
-	pages          map[uint32]*page
-	growingPage    *page
+	// isStagingVisible is set while a commit is under way, and the staging area is read-only.
+	isStagingVisible bool
+	slabs            [classCount]slab
+
+	// Each of tableMutexes guards one table and the records that it refers to. Readers
+	// lock it after readMutex; the writer holds one at a time, and not with readMutex.
+	tableMutexes [tableCount]sync.RWMutex
+	tables       [tableCount]table
 }
 
 // New returns an empty Store at position 0. Clear frees its memory.
@@ -48,7 +55,7 @@ func New() *Store {
 	s := &Store{seed: maphash.MakeSeed(), pages: map[uint32]*page{}}
 	s.staging.indexes = map[entry.KeyHash]int{}
 	for class := 1; class < classCount; class++ {
-		s.slabs[class] = newSlab(class)
+		s.slabs[class] = newSlab(class, &s.readMutex)
 	}
 	return s
 }
@@ -58,7 +65,15 @@ func New() *Store {
 func (s *Store) ReadRow(keyHash entry.KeyHash) (row snapshot.Row, found bool, position uint64) {
 	s.readMutex.RLock()
 	defer s.readMutex.RUnlock()
-	if !s.lookUpRow(keyHash, &row) || isExpired(row.Expiry, s.expiredThrough) {
+	tableMutex := &s.tableMutexes[s.getFingerprint(keyHash).getTableIndex()]
+	tableMutex.RLock()
+	defer tableMutex.RUnlock()
+	if s.isStagingVisible {
+		found = s.GetRow(keyHash, &row)
+	} else {
+		found = s.lookUpRow(keyHash, &row)
+	}
+	if !found || isExpired(row.Expiry, s.expiredThrough) {
 		return snapshot.Row{}, false, s.position
 	}
 	return row.Clone(), true, s.position
@@ -98,15 +113,6 @@ func (s *Store) RemoveExpired(position uint64, now uint32, onRemove func(*snapsh
 	s.readMutex.Unlock()
 
 	var row snapshot.Row
-	expired := make([]entry.KeyHash, 0, rowsPerLock)
-	removeCollected := func() {
-		s.readMutex.Lock()
-		defer s.readMutex.Unlock()
-		for _, keyHash := range expired {
-			s.deleteRow(keyHash)
-		}
-		expired = expired[:0]
-	}
 	for number, p := range s.pages {
 		if p.minExpiry > now {
 			continue
@@ -120,12 +126,9 @@ func (s *Store) RemoveExpired(position uint64, now uint32, onRemove func(*snapsh
 			}
 			s.findMember(number, p, index).decodeRow(&row)
 			onRemove(&row)
-			if expired = append(expired, row.KeyHash); len(expired) == rowsPerLock {
-				removeCollected()
-			}
+			s.deleteRow(row.KeyHash)
 		}
 	}
-	removeCollected()
 }
 
 // Clear removes every row, frees the memory and returns to position 0. Open captures fail.
@@ -155,7 +158,14 @@ func (s *Store) getFingerprint(keyHash entry.KeyHash) fingerprint {
 	return fingerprint(maphash.Comparable(s.seed, keyHash))
 }
 
-func (s *Store) getTable(f fingerprint) *table { return &s.tables[f>>tagBits] }
+func (s *Store) getTable(f fingerprint) *table { return &s.tables[f.getTableIndex()] }
+
+// changeTable calls change with the table of f, locked against readers.
+func (s *Store) changeTable(f fingerprint, change func(*table)) {
+	s.tableMutexes[f.getTableIndex()].Lock()
+	defer s.tableMutexes[f.getTableIndex()].Unlock()
+	change(s.getTable(f))
+}
 
 func (s *Store) getRecord(l location) record { return s.slabs[l.getClass()].getRecord(l.getIndex()) }
 
@@ -184,7 +194,7 @@ func (s *Store) putRow(row *snapshot.Row, newPage uint32) {
 		p, memberIndex := s.addMember(newPage, f)
 		added := newLocation(class, s.slabs[class].appendRecord(size))
 		s.getRecord(added).encodeRow(row, newPage, memberIndex)
-		s.getTable(f).insertSlot(packSlot(f, added))
+		s.changeTable(f, func(t *table) { t.insertSlot(packSlot(f, added)) })
 		p.setExpiry(memberIndex, row.Expiry)
 		p.version = s.commitCount
 		s.rowCount++
@@ -199,12 +209,12 @@ func (s *Store) putRow(row *snapshot.Row, newPage uint32) {
 		p.setExpiry(memberIndex, row.Expiry)
 	}
 	if class == old.getClass() && class != oversizeClass {
-		oldRecord.encodeRow(row, number, memberIndex)
+		s.changeTable(f, func(*table) { oldRecord.encodeRow(row, number, memberIndex) })
 		return
 	}
 	added := newLocation(class, s.slabs[class].appendRecord(size))
 	s.getRecord(added).encodeRow(row, number, memberIndex)
-	s.getTable(f).setSlot(slotIndex, packSlot(f, added))
+	s.changeTable(f, func(t *table) { t.setSlot(slotIndex, packSlot(f, added)) })
 	s.removeRecord(old)
 }
 
@@ -217,7 +227,7 @@ func (s *Store) deleteRow(keyHash entry.KeyHash) {
 	oldRecord := s.getRecord(old)
 	s.savePreimage(oldRecord.getPage(), keyHash, oldRecord)
 	s.removeMember(oldRecord.getPage(), oldRecord.getMemberIndex())
-	s.getTable(f).removeSlot(slotIndex)
+	s.changeTable(f, func(t *table) { t.removeSlot(slotIndex) })
 	s.removeRecord(old)
 	s.rowCount--
 }
@@ -226,12 +236,11 @@ func (s *Store) deleteRow(keyHash entry.KeyHash) {
 // the slot of the record that moves into the hole.
 func (s *Store) removeRecord(hole location) {
 	records := &s.slabs[hole.getClass()]
-	if !records.removeRecord(hole.getIndex()) {
-		return
+	if last := newLocation(hole.getClass(), records.recordCount-1); last != hole {
+		records.copyLastRecord(hole.getIndex())
+		f := s.getFingerprint(s.getRecord(hole).getKeyHash())
+		_, slotIndex, _ := s.getTable(f).findLocation(f, func(candidate location) bool { return candidate == last })
+		s.changeTable(f, func(t *table) { t.setSlot(slotIndex, packSlot(f, hole)) })
 	}
-	source := newLocation(hole.getClass(), records.recordCount)
-	f := s.getFingerprint(s.getRecord(hole).getKeyHash())
-	t := s.getTable(f)
-	_, slotIndex, _ := t.findLocation(f, func(candidate location) bool { return candidate == source })
-	t.setSlot(slotIndex, packSlot(f, hole))
+	records.removeLastRecord()
 }

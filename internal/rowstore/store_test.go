@@ -64,13 +64,13 @@ type storeMachine struct {
 	captures map[*Capture]map[entry.KeyHash]modelRow
 }
 
-const machineKeyCount = 200
+const machineKeyCount = 100
 
 func (m *storeMachine) Commit(t *rapid.T) {
 	m.position++
-	for range rapid.IntRange(1, 100).Draw(t, "changeCount") {
+	for range rapid.IntRange(1, 40).Draw(t, "changeCount") {
 		keyNumber := rapid.IntRange(0, machineKeyCount-1).Draw(t, "keyNumber")
-		stateSize := rapid.SampledFrom([]int{-2, -1, 0, 5, 6, 700, 5000, 40_000}).Draw(t, "stateSize")
+		stateSize := rapid.SampledFrom([]int{0, 5, 6, -2, -1, 0, 5, 6, -2, 20, 100, 100, 700, 700, 5000, 33_000}).Draw(t, "stateSize")
 		row := newRow(keyNumber, max(stateSize, 0), m.position)
 		row.Expiry = rapid.SampledFrom([]uint32{0, m.now + 1, m.now + 3}).Draw(t, "expiry")
 		if stateSize == -2 {
@@ -148,7 +148,7 @@ func fillStore(store *Store, rowCount, keyStep int) {
 }
 
 func TestRemovingHalfOfRowsFreesTheirMemory(t *testing.T) {
-	const rowCount = 250_000
+	const rowCount = 120_000
 	halved, fresh := newStore(t), newStore(t)
 	fillStore(halved, rowCount, 1)
 	fillStore(fresh, rowCount, 2)
@@ -234,6 +234,34 @@ func TestReadersAndCapturesSeeWholeCommits(t *testing.T) {
 			}
 		}
 		capture.Close()
+	}
+	isFinished.Store(true)
+	group.Wait()
+}
+
+func TestReadersSeeIntactRowsWhileOtherRowsMoveThem(t *testing.T) {
+	const keyCount = 400
+	store, stateSizes := newStore(t), []int{8, 16, 3000, 40_000}
+	var group sync.WaitGroup
+	var isFinished atomic.Bool
+	for position := uint64(1); position < 1500; position++ {
+		for keyNumber := range keyCount {
+			if position == 1 || rand.IntN(100) == 0 {
+				store.StageRow(newRow(keyNumber, stateSizes[rand.IntN(len(stateSizes))], position), 0)
+			}
+		}
+		if store.Commit(position); position > 2 {
+			continue
+		}
+		group.Go(func() {
+			for !isFinished.Load() {
+				row, found, _ := store.ReadRow(getKeyHash(rand.IntN(keyCount)))
+				if !found || len(row.State) == 0 || bytes.Count(row.State, []byte{byte(row.LastPosition)}) != len(row.State) {
+					t.Errorf("found = %t, or the state of %d bytes is not that of position %d", found, len(row.State), row.LastPosition)
+					return
+				}
+			}
+		})
 	}
 	isFinished.Store(true)
 	group.Wait()

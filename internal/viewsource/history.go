@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// historyPageLimit is the server's maximum for one FindRecords call.
-	historyPageLimit = 10_000
+	// historyPageLimit keeps one FindRecords call so short that no second replica is asked as well.
+	historyPageLimit = 2000
 	// requestTimeout bounds one request to a chosen replica.
 	requestTimeout = 30 * time.Second
 
