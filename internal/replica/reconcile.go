@@ -103,7 +103,7 @@ func (r *Replica) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) 
 		}
 	}
 	for _, id := range m.learners {
-		if r.isCaughtUp(id) {
+		if r.canPromote(id) {
 			return raftpb.ConfChangeAddNode, id
 		}
 	}
@@ -116,6 +116,14 @@ func (r *Replica) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) 
 		}
 	}
 	return raftpb.ConfChangeUpdateNode, r.state.id
+}
+
+// canPromote reports whether a learner is caught up and has applied the current membership. An older
+// one would let a delayed report convince it that it has been removed.
+func (r *Replica) canPromote(id uint64) bool {
+	follower := r.leadership.getFollower(id)
+	appliedIndex := min(follower.match, follower.commit)
+	return r.isCaughtUp(id) && appliedIndex >= r.leadership.changeIndex && r.log.getTerm(appliedIndex) == r.state.term
 }
 
 // canRemoveVoter reports whether the other voters are enough for receipts, and a majority of them is
