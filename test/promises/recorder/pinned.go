@@ -1,0 +1,109 @@
+package recorder
+
+import (
+	"context"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/test/promises/history"
+	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
+)
+
+// PinnedWriter appends to one node whoever leads, and never retries. A client.Writer leaves a
+// deposed leader at once, and so cannot show what that node would acknowledge.
+type PinnedWriter struct {
+	shard       *Shard
+	description *history.Writer
+	conn        *transport.Conn
+	sender      taskGroup
+	receiver    sync.WaitGroup
+
+	mutex sync.Mutex
+	// pending holds when each unanswered entry was sent, by number.
+	pending map[uint64]int64
+}
+
+// StartPinnedWriter connects to a node and appends rate entries a second. ctx bounds only the start.
+func (s *Shard) StartPinnedWriter(ctx context.Context, nodeName string, rate, payloadBytes int) (*PinnedWriter, error) {
+	keyClient, grant, err := s.grantNewKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := s.client.GetEndpoint(ctx, s.Name.GetCountry(), nodeName)
+	if err != nil {
+		return nil, err
+	}
+	target := transport.Target{Address: endpoint.Node.Address, PublicKey: endpoint.Node.PublicKey}
+	conn, err := transport.Dial(ctx, keyClient.GetCertificate(), target, transport.ProtocolAppend)
+	if err != nil {
+		return nil, err
+	}
+	description := s.registerWriter(history.Writer{KeyCount: rate, PayloadBytes: payloadBytes})
+	w := &PinnedWriter{shard: s, description: description, conn: conn, pending: map[uint64]int64{}}
+	w.sender.ctx, w.sender.cancel = context.WithCancel(context.Background())
+	w.receiver.Go(w.receiveResults)
+	w.sender.Go(func() {
+		callAtRate(w.sender.ctx, float64(rate), func(number uint64) bool {
+			e := entry.Entry{Kind: entry.KindEvents, Grant: grant, Sequence: number + 1, Events: buildEvents(description, number)}
+			e.Sign(s.id, keyClient.GetSigner())
+			w.mutex.Lock()
+			w.pending[number] = s.GetTime()
+			w.mutex.Unlock()
+			request := &api.AppendRequest{Shard: string(s.Name), FirstId: number, Entries: [][]byte{e.Encode()}}
+			return conn.WriteMessage(transport.FrameAppendRequest, request) == nil
+		})
+	})
+	return w, nil
+}
+
+// receiveResults returns when the connection ends, and records the unanswered entries as unknown.
+func (w *PinnedWriter) receiveResults() {
+	for {
+		var response api.AppendResponse
+		if w.conn.ReadMessage(transport.FrameAppendResponse, &response) != nil {
+			break
+		}
+		for _, answer := range response.Results {
+			result := history.Result{Outcome: history.Unknown, Code: answer.GetError().GetCode(), Position: answer.Position}
+			switch answer.Outcome {
+			case api.Outcome_OUTCOME_SAVED:
+				result.Outcome, result.ChainHash = history.Saved, spec.Hash(answer.ChainHash)
+			case api.Outcome_OUTCOME_REFUSED:
+				result.Outcome = history.Refused
+			}
+			w.completeEntry(answer.Id, result)
+		}
+	}
+	w.conn.Close()
+	w.sender.stopTasks()
+	for number := range w.pending {
+		w.completeEntry(number, history.Result{Outcome: history.Unknown})
+	}
+	w.shard.closeWriter(w.description)
+}
+
+func (w *PinnedWriter) completeEntry(number uint64, result history.Result) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.shard.recordAppend(w.description, number, w.pending[number], result)
+	delete(w.pending, number)
+}
+
+// CountPending returns the number of entries that were sent and have no result.
+func (w *PinnedWriter) CountPending() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.pending)
+}
+
+// Stop stops sending, and waits for the remaining answers until ctx or the connection ends.
+func (w *PinnedWriter) Stop(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() { w.conn.Close() })()
+	w.sender.stopTasks()
+	for w.CountPending() > 0 && sleep(ctx, pollInterval) { //nolint:revive // The condition does the waiting.
+	}
+	w.conn.Close()
+	w.receiver.Wait()
+}
