@@ -148,6 +148,9 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 		for _, shard := range report.Shards {
 			app.printResult(shard, "%s: %s", shard.Shard, formatSummary(shard.Summary))
 		}
+		for _, host := range report.ViewHosts {
+			app.printResult(host, "%s on %s: %s", host.Shard, host.Host, formatLatencies(host.Latencies))
+		}
 		for _, second := range report.Timeline {
 			app.printResult(second, "second %d of %s: %s", second.Second, cmp.Or(second.Shard, "all shards"), formatLatencies(second.Latencies))
 		}

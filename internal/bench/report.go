@@ -39,6 +39,13 @@ type SecondReport struct {
 	Latencies
 }
 
+// HostReport covers the slowest view of one shard on one host.
+type HostReport struct {
+	Host  string          `json:"host"`
+	Shard entry.ShardName `json:"shard"`
+	Latencies
+}
+
 // RestartReport covers the views that started under load.
 type RestartReport struct {
 	ViewCount int `json:"view_count"`
@@ -82,6 +89,8 @@ type Report struct {
 	Erasure    *ErasureReport `json:"erasure,omitempty"`
 
 	Shards []ShardReport `json:"-"`
+	// ViewHosts has the visible latency of the busiest shard on each host, in a run on several machines.
+	ViewHosts []HostReport `json:"-"`
 	// Timeline has each second for all shards, and for the busiest.
 	Timeline []SecondReport `json:"-"`
 }
@@ -160,6 +169,7 @@ func mergeResults(plan *Plan, results []*workerResult) *Report {
 		b.addShard(index, writers[index], views[index])
 		b.compareDigests(plan.Shards[index].Name, views[index])
 	}
+	b.addViewHosts(writers[0], views[0])
 	for index, second := range b.timeline {
 		b.Timeline = append(b.Timeline, SecondReport{Second: index, Latencies: second.getLatencies()})
 	}
@@ -217,6 +227,22 @@ func (b *reportBuilder) addShard(index int, writers []*writerResult, views []*vi
 	b.MaxReceiptGap = max(b.MaxReceiptGap, shard.MaxReceiptGap)
 	b.ErrorCount += shard.ErrorCount
 	b.Shards = append(b.Shards, shard)
+}
+
+func (b *reportBuilder) addViewHosts(writers []*writerResult, views []*viewResult) {
+	for index, view := range views {
+		if view.Host == "" {
+			return
+		}
+		latencies, visibility := newLatencyHistograms(), newVisibility(views[index:index+1])
+		for _, writer := range writers {
+			for _, sample := range writer.Samples {
+				latencies.ack.addLatency(time.Duration(sample.AckMicroseconds)*time.Microsecond, 1)
+				latencies.visible.addLatency(visibility.getLatency(sample), 1)
+			}
+		}
+		b.ViewHosts = append(b.ViewHosts, HostReport{Host: view.Host, Shard: b.plan.Shards[0].Name, Latencies: latencies.getLatencies()})
+	}
 }
 
 // visibility holds when each view task served each sample.

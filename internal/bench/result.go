@@ -61,6 +61,7 @@ type sample struct {
 // viewResult covers a view task.
 type viewResult struct {
 	ShardIndex int
+	Host       string
 	// VisibleDeltas[i] is the time at which the slowest view served sample FirstIndex+i,
 	// less that of the sample before it, in microseconds.
 	FirstIndex    uint64

@@ -142,6 +142,10 @@ func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
 	}
 	source := newEventSource(&r.plan.Workload, r.shard.Keys)
 	for seconds := source.drawInterval(rate) - r.plan.Warmup.Seconds(); seconds < r.plan.Duration.Seconds(); seconds += source.drawInterval(rate) {
+		// The load rises evenly over the first half of the warmup.
+		if source.random.Float64()*r.plan.Warmup.Seconds()/2 > seconds+r.plan.Warmup.Seconds() {
+			continue
+		}
 		events, scheduledAt := source.generateEntry(), time.Duration(seconds*float64(time.Second))
 		for wait := scheduledAt - r.clock.getElapsed(); wait > 0 && ctx.Err() == nil; wait = scheduledAt - r.clock.getElapsed() {
 			sleepPrecisely(min(wait, maxSleep))

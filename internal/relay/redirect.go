@@ -3,7 +3,9 @@ package relay
 import (
 	"cmp"
 	"container/list"
+	"hash/maphash"
 	"math"
+	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -31,8 +33,27 @@ const (
 	settleTime = time.Second
 )
 
+var rankSeed = maphash.MakeSeed()
+
+// host identifies a subscriber's machine. On loopback, where a whole cluster
+// shares one address, each subscriber stands for a machine of its own.
+type host struct {
+	address netip.Addr
+	key     entry.PublicKey
+}
+
+func getHost(peer transport.Peer) host {
+	if peer.Address.IsLoopback() {
+		return host{key: peer.PublicKey}
+	}
+	return host{address: peer.Address}
+}
+
 // subscriber is what a server knows about one tail stream.
 type subscriber struct {
+	host host
+	// isLocal is set if the stream stays on this machine, and so takes nothing from the budget.
+	isLocal bool
 	// offer and relay are set if the subscriber offered to relay.
 	offer          *api.RelayOffer
 	relay          *api.Relay
@@ -53,10 +74,12 @@ type subscriber struct {
 	demand float64
 }
 
-func newSubscriber(request *api.TailRequest, peer transport.Peer) *subscriber {
+func newSubscriber(request *api.TailRequest, conn *transport.Conn) *subscriber {
 	created := &subscriber{
+		host:           getHost(conn.Peer),
+		isLocal:        getHost(conn.Peer).address == conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
 		offer:          request.RelayOffer,
-		relay:          resolveOffer(request.RelayOffer, peer),
+		relay:          resolveOffer(request.RelayOffer, conn.Peer),
 		refuseRedirect: request.RefuseRedirect,
 		failedRelays:   request.FailedRelays,
 		from:           request.FromPosition,
@@ -92,8 +115,6 @@ type audience struct {
 	// bytesPerSecond is the rate at which the feed grows.
 	bytesPerSecond float64
 	measuredBytes  uint64
-	// rotation spreads redirects evenly over the relays.
-	rotation int
 }
 
 // measureDemand updates the rates of the feed and its subscribers, and returns the subscribers' sum.
@@ -104,7 +125,7 @@ func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Du
 	for element := a.subscribers.Front(); element != nil; element = element.Next() {
 		subscriber := element.Value.(*subscriber)
 		sentBytes := subscriber.sentBytes.Load()
-		if now.Sub(subscriber.subscribedAt) >= settleTime {
+		if now.Sub(subscriber.subscribedAt) >= settleTime && !subscriber.isLocal {
 			subscriber.demand = float64(sentBytes-subscriber.measuredBytes) / elapsed.Seconds()
 		}
 		subscriber.measuredBytes = sentBytes
@@ -113,7 +134,12 @@ func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Du
 	return total
 }
 
-// chooseRelays returns the relays to which candidate can be redirected, or nil to keep it.
+// chooseRelays returns the relays to which candidate can be redirected, the best first, or nil to keep it.
+//
+// A relay on the candidate's own host is the best, because that stream crosses no
+// network. The others are ranked by rendezvous hashing of the candidate's host, which
+// spreads hosts evenly and sends the subscribers of one host down the same branch,
+// where they find each other.
 func (a *audience) chooseRelays(candidate *subscriber, state feedState) []*api.Relay {
 	if candidate.refuseRedirect {
 		return nil
@@ -121,27 +147,39 @@ func (a *audience) chooseRelays(candidate *subscriber, state feedState) []*api.R
 	const typicalRecordBytes = 1024
 	recordBytes := max(1, (state.addedBytes+typicalRecordBytes)/(state.addedRecords+1))
 	from := candidate.next.Load()
-	var holders []*api.Relay
+	var holders []*subscriber
 	for _, other := range a.relays {
 		if other != candidate && other.holdsPosition(from, recordBytes) && !slices.Contains(candidate.failedRelays, other.relay.Address) {
-			holders = append(holders, other.relay)
+			holders = append(holders, other)
 		}
 	}
-	if len(holders) == 0 || (candidate.relay != nil && len(holders) < minFanOut) {
+	getRank := func(relay *subscriber) uint64 {
+		if relay.host == candidate.host {
+			return 0
+		}
+		return 1 | maphash.Comparable(rankSeed, [2]host{candidate.host, relay.host})
+	}
+	slices.SortStableFunc(holders, func(a, b *subscriber) int { return cmp.Compare(getRank(a), getRank(b)) })
+	if len(holders) == 0 || (candidate.relay != nil && len(holders) < minFanOut && holders[0].host != candidate.host) {
 		return nil
 	}
-	a.rotation++
-	start := a.rotation % len(holders)
-	return slices.Concat(holders[start:], holders[:start])[:min(len(holders), maxRedirectChoices)]
+	var relays []*api.Relay
+	for _, holder := range holders[:min(len(holders), maxRedirectChoices)] {
+		relays = append(relays, holder.relay)
+	}
+	return relays
 }
 
 // admitSubscriber adds candidate to the feed and returns nil, or returns the relays to redirect it to.
 func (s *Server) admitSubscriber(feed *Feed, candidate *subscriber, state feedState) []*api.Relay {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	candidate.demand = feed.audience.bytesPerSecond
-	if candidate.from+catchUpLag < state.position {
-		candidate.demand = max(candidate.demand, s.budget*catchUpShare)
+	switch {
+	case candidate.isLocal:
+	case candidate.from+catchUpLag < state.position:
+		candidate.demand = max(feed.audience.bytesPerSecond, s.budget*catchUpShare)
+	default:
+		candidate.demand = feed.audience.bytesPerSecond
 	}
 	if s.demand+candidate.demand > s.budget && candidate.demand >= s.budget*minRedirectShare {
 		if relays := feed.audience.chooseRelays(candidate, state); relays != nil {
@@ -174,8 +212,25 @@ func (s *Server) removeSubscriberLocked(feed *Feed, removed *subscriber) {
 	}
 }
 
+// listInSheddingOrder returns first the subscribers whose host an older relay
+// already serves, and then the others. Each part starts with the newest.
+func (a *audience) listInSheddingOrder() []*subscriber {
+	var first, second []*subscriber
+	hasRelay := map[host]bool{}
+	for element := a.subscribers.Front(); element != nil; element = element.Next() {
+		if candidate := element.Value.(*subscriber); hasRelay[candidate.host] {
+			first = append(first, candidate)
+		} else {
+			second, hasRelay[candidate.host] = append(second, candidate), candidate.relay != nil
+		}
+	}
+	order := slices.Concat(second, first)
+	slices.Reverse(order)
+	return order
+}
+
 // shedSubscribers brings the demand back to the budget after the load has risen.
-// It starts with the busiest feeds, and within a feed with the newest subscribers.
+// It starts with the busiest feeds.
 func (s *Server) shedSubscribers(now time.Time) {
 	if s.demand <= s.budget*shedThreshold {
 		return
@@ -190,10 +245,8 @@ func (s *Server) shedSubscribers(now time.Time) {
 	var shed []func()
 	for _, feed := range feeds {
 		state := feed.getState()
-		for element := feed.audience.subscribers.Back(); element != nil && s.demand > s.budget; {
-			candidate := element.Value.(*subscriber)
-			element = element.Prev()
-			if now.Sub(candidate.subscribedAt) < settleTime || candidate.demand < s.budget*minRedirectShare {
+		for _, candidate := range feed.audience.listInSheddingOrder() {
+			if s.demand <= s.budget || now.Sub(candidate.subscribedAt) < settleTime || candidate.demand < s.budget*minRedirectShare {
 				continue
 			}
 			if relays := feed.audience.chooseRelays(candidate, state); relays != nil {

@@ -17,8 +17,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
-// DefaultRetentionBytes holds about a second of a busy shard.
-const DefaultRetentionBytes = 32 << 20
+// DefaultRetentionBytes holds about two seconds of a busy shard.
+const DefaultRetentionBytes = 64 << 20
 
 // Options configures a Relay. A zero field selects its default.
 type Options struct {

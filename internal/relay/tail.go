@@ -37,7 +37,7 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	if request.FromPosition <= state.tombstonePosition {
 		return feed.newRangeError(request.FromPosition)
 	}
-	subscriber := newSubscriber(request, conn.Peer)
+	subscriber := newSubscriber(request, conn)
 	stream := tailStream{
 		server: s, feed: feed, subscriber: subscriber, conn: conn,
 		compress: request.Compress, staleThrough: state.lastCached,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -220,9 +221,10 @@ func TestSourceOverBudgetRedirectsToItsRelays(t *testing.T) {
 		subscriber.expectRecordsThrough(100, "body")
 	}
 	source.server.maintainFeeds(time.Now().Add(2*settleTime), time.Second)
-	shedTo := map[string]bool{subscribers[2].expectRedirect(): true, subscribers[3].expectRedirect(): true}
-	if !shedTo["127.0.0.1:1"] || !shedTo["127.0.0.1:2"] {
-		t.Fatalf("the newest subscribers went to %v, expected one to each of the two oldest", shedTo)
+	for _, subscriber := range subscribers[2:] {
+		if address := subscriber.expectRedirect(); address != "127.0.0.1:1" && address != "127.0.0.1:2" {
+			t.Fatalf("a new subscriber went to %s, expected one of the two oldest", address)
+		}
 	}
 	if address := source.subscribe(&api.TailRequest{FromPosition: 1, FailedRelays: []string{"127.0.0.1:1"}}).expectRedirect(); address != "127.0.0.1:2" {
 		t.Fatalf("redirected to %s, expected the relay that has not failed", address)
@@ -245,5 +247,24 @@ func TestStalledSubscriberDelaysNoOther(t *testing.T) {
 	}
 	if source.feed.pageBytes > 1<<20 {
 		t.Fatalf("the feed holds %d bytes, above its retention", source.feed.pageBytes)
+	}
+}
+
+func TestRedirectsSpreadHostsAndPreferOwnHost(t *testing.T) {
+	newRelay := func(hostNumber int) *subscriber {
+		address := netip.AddrFrom4([4]byte{192, 0, 2, byte(hostNumber)})
+		return &subscriber{host: host{address: address}, relay: &api.Relay{Address: address.String()}, offer: &api.RelayOffer{}}
+	}
+	relays := audience{relays: []*subscriber{newRelay(0), newRelay(1)}}
+	counts := map[string]int{}
+	for hostNumber := range 250 {
+		chosen := relays.chooseRelays(newRelay(hostNumber), feedState{})[0].Address
+		if again := relays.chooseRelays(newRelay(hostNumber), feedState{})[0].Address; again != chosen || (hostNumber < 2 && chosen != newRelay(hostNumber).relay.Address) {
+			t.Fatalf("two subscribers of host %d went to %s and %s", hostNumber, chosen, again)
+		}
+		counts[chosen]++
+	}
+	if counts["192.0.2.0"] < 60 || counts["192.0.2.1"] < 60 {
+		t.Fatalf("250 hosts went to %v, expected about half to each relay", counts)
 	}
 }
