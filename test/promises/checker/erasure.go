@@ -22,7 +22,8 @@ func (c *shardChecker) checkStub(source string, stub history.Stub) {
 // checkErasures checks the tombstones' receipts, and that the final log lacks exactly their content.
 func (c *shardChecker) checkErasures() {
 	for _, erasure := range c.Erasures {
-		if erasure.Outcome == history.Saved && !(c.log.hasReceipt(erasure.Result) && slices.Contains(c.log.tombstones[erasure.Position], erasure.Target)) {
+		isInLog := c.log.hasReceipt(erasure.Result) && slices.Contains(c.log.tombstones[erasure.Position], erasure.Target)
+		if erasure.Outcome == history.Saved && !isInLog {
 			c.reportViolation(DurableReceipt, "the log has no tombstone for %x with the receipt (%d, %x)", erasure.Target.KeyHash, erasure.Position, erasure.ChainHash)
 		}
 	}

@@ -1,0 +1,114 @@
+package promises
+
+import (
+	"flag"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
+)
+
+var (
+	seedFlag   = flag.Uint64("seed", 1, "seed of the order, targets and durations of faults")
+	roundsFlag = flag.Int("rounds", 1, "how many times a campaign injects each of its faults")
+	rateFlag   = flag.Int("rate", 150, "appends a second to each shard during a campaign")
+	faultsFlag = flag.String("faults", "", "regular expression that selects a campaign's faults by name")
+)
+
+// campaign injects faults into a cluster under the full load.
+type campaign struct {
+	*fixture
+	random *rand.Rand
+	// images holds the directory of an earlier copy of each node's disk.
+	images map[*devcluster.Process]string
+}
+
+// fault returns after it has ended, with every process running and every link open.
+type fault struct {
+	name   string
+	inject func(*campaign)
+}
+
+func newFullLoad(relays ...string) recorder.LoadOptions {
+	return recorder.LoadOptions{
+		Seed: *seedFlag, WriterCount: 3, Rate: *rateFlag, KeyCount: 2 * *rateFlag, PayloadBytes: 150,
+		// Some faults outlast this timeout, so that all three outcomes occur.
+		AppendTimeout:   outageDuration * 3 / 4,
+		ConsumeReplicas: true, ConsumerLifetime: 700 * time.Millisecond, Relays: relays,
+		ReadInterval: 60 * time.Millisecond, EraseInterval: 200 * time.Millisecond, ForgeInterval: time.Second,
+		CheckpointInterval: 2 * time.Second, CompactInterval: 1500 * time.Millisecond,
+	}
+}
+
+// runCampaign injects each fault once a round, in a seeded order.
+func runCampaign(f *fixture, faults []fault) {
+	c := &campaign{fixture: f, random: rand.New(rand.NewPCG(*seedFlag, 0)), images: map[*devcluster.Process]string{}}
+	selection := regexp.MustCompile(*faultsFlag)
+	faults = slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool { return !selection.MatchString(candidate.name) })
+	for round := range *roundsFlag {
+		for _, index := range c.random.Perm(len(faults)) {
+			c.logStep("seed %d, round %d: %s", *seedFlag, round, faults[index].name)
+			faults[index].inject(c)
+			c.expectAvailability()
+			c.waitUntilHealthy()
+		}
+	}
+}
+
+// logStep logs with the time format of the nodes' logs.
+func (c *campaign) logStep(format string, arguments ...any) {
+	c.t.Helper()
+	c.t.Logf("%s "+format, append([]any{time.Now().Format("15:04:05.000")}, arguments...)...)
+}
+
+func pickOne[T any](c *campaign, choices []T) T { return choices[c.random.IntN(len(choices))] }
+
+func (c *campaign) flipCoin() bool { return c.random.IntN(2) == 0 }
+
+// sleepUpTo waits for a seeded time, which varies the state that the next step meets.
+func (c *campaign) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(c.random.Int64N(int64(limit))))
+}
+
+// pickReplica returns the leader of mainShard half of the time, and otherwise a follower.
+func (c *campaign) pickReplica() *devcluster.Process {
+	leader, followers := c.findRoles()
+	target := pickOne(c, append(followers, leader, leader))
+	c.logStep("  target %s, leader %s", target.Name, leader.Name)
+	return target
+}
+
+func TestPromisesHoldUnderSeededFaults(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, fixtureOptions{
+		Options:    devcluster.Options{Shards: []entry.ShardName{mainShard, "nl/ams", "de/ham"}, NodeCount: 4, ViewCount: 2},
+		hasProxies: true,
+	})
+	relay := startLyingRelay(f)
+	// One view reads through the lying relay, and the brief consumers fall back to it.
+	f.Views[0].Command = append(f.Views[0].Command, "--relay", relay.address)
+	f.startLoad(newFullLoad(relay.address, f.Views[0].Address))
+	runCampaign(f, slices.Concat(processFaults, networkFaults, storageFaults))
+	requiredCounts := []string{"saved", "delivered", "heads", "view_reads", "compared_digests", "key_reads", "scanned_markers"}
+	if *faultsFlag == "" {
+		requiredCounts = append(requiredCounts, "outages", "forgeries", "erased_events", "delivered_stubs", "checkpoints", "restored_digests")
+	}
+	requireNoViolation(t, f.finishHistory(), requiredCounts...)
+	t.Logf("the relay's lies: %v", relay.countLies())
+}
+
+func TestPromisesHoldUnderSeededDiskFailures(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, fixtureOptions{
+		Options:        devcluster.Options{Shards: []entry.ShardName{mainShard, "nl/ams"}, ViewCount: 2},
+		isInstrumented: true,
+	})
+	f.startLoad(newFullLoad())
+	runCampaign(f, diskFailures)
+	requireNoViolation(t, f.finishHistory(), "saved", "delivered", "view_reads", "scanned_markers")
+}

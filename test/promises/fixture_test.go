@@ -1,0 +1,266 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/node"
+	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
+	"github.com/ridgeway-exchange/chainlog/test/promises/history"
+	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
+)
+
+// mainShard is the shard at which faults are aimed.
+const mainShard entry.ShardName = "nl/rtm"
+
+// outageDuration is how long a shard without a majority is watched for receipts. It is longer than
+// an election takes.
+const outageDuration = time.Second
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// plainLoad has writers and the consumers of each replica, and nothing else.
+var plainLoad = recorder.LoadOptions{
+	WriterCount: 2, Rate: 200, KeyCount: 100, PayloadBytes: 100, AppendTimeout: client.DefaultTimeout, ConsumeReplicas: true,
+}
+
+// fixture is a cluster with a recorder.
+type fixture struct {
+	*harness.Cluster
+	t *testing.T
+	// network is nil unless the nodes are behind proxies.
+	network  *network
+	recorder *recorder.Recorder
+	// shard records mainShard.
+	shard *recorder.Shard
+	load  *recorder.Load
+}
+
+type fixtureOptions struct {
+	devcluster.Options
+	hasProxies bool
+	// isInstrumented selects the build of getInstrumentedExecutable, in which defect may be switched on.
+	isInstrumented bool
+	defect         string
+}
+
+// startFixture starts a cluster, whose first shard must be mainShard.
+func startFixture(t *testing.T, options fixtureOptions) *fixture {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip("fault injection needs /proc")
+	}
+	f := &fixture{t: t}
+	if options.hasProxies {
+		f.network = newNetwork(t)
+	}
+	options.ConfigureNode = func(config *node.Config) {
+		config.ScrubInterval = node.Duration(5 * time.Second)
+		if f.network != nil {
+			config.ListenAddress = f.network.addProxy(config.Name, config.ListenAddress)
+		}
+	}
+	f.Cluster = harness.CreateCluster(t, options.Options)
+	if f.network != nil {
+		f.network.setNodes(f.Nodes)
+	}
+	if options.isInstrumented {
+		for _, process := range f.Nodes {
+			process.Command = slices.Concat([]string{"env", "DEFECT=" + options.defect, getInstrumentedExecutable(t)}, process.Command[1:])
+		}
+	}
+	f.requireNoError("start the cluster", f.StartProcesses(f.newContext()))
+	config, err := client.LoadConfig(f.ConfigPath)
+	f.requireNoError("load the configuration", err)
+	logFile, err := os.Create(filepath.Join(f.Directory, "recorder.log"))
+	f.requireNoError("create the recorder's log", err)
+	var patterns []string
+	for _, shard := range f.Shards {
+		patterns = append(patterns, string(shard))
+	}
+	f.recorder, err = recorder.New(f.newContext(), config, patterns, slog.New(slog.NewTextHandler(logFile, nil)))
+	f.requireNoError("create the recorder", err)
+	f.shard = f.recorder.ListShards()[0]
+	t.Cleanup(func() {
+		f.recorder.Close()
+		logFile.Close()
+		f.keepFilesOfFailedTest()
+	})
+	f.waitUntilHealthy()
+	return f
+}
+
+// keepFilesOfFailedTest copies the cluster's directory to the one that go test's -artifacts flag keeps.
+func (f *fixture) keepFilesOfFailedTest() {
+	if f.t.Failed() {
+		for _, process := range slices.Concat(f.Nodes, f.Views) {
+			process.Kill()
+		}
+		f.requireNoError("keep the cluster's files", os.CopyFS(filepath.Join(f.t.ArtifactDir(), "cluster"), os.DirFS(f.Directory)))
+	}
+}
+
+func (f *fixture) newContext() context.Context { return harness.NewContext(f.t) }
+
+func (f *fixture) requireNoError(operation string, err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatalf("%s: %v", operation, err)
+	}
+}
+
+func (f *fixture) startLoad(options recorder.LoadOptions) {
+	f.t.Helper()
+	var err error
+	f.load, err = f.recorder.StartLoad(f.newContext(), options)
+	f.requireNoError("start the load", err)
+	f.t.Cleanup(f.load.Abort)
+	f.expectAvailability()
+}
+
+// listReplicas returns the nodes of a shard's open replica sets.
+func (f *fixture) listReplicas(shard entry.ShardName) []*devcluster.Process {
+	f.t.Helper()
+	registry, err := f.Client.GetCachedRegistry(f.newContext(), shard.GetCountry())
+	f.requireNoError("get the registry", err)
+	var replicas []*devcluster.Process
+	for _, replica := range registry.ListReplicaNodes(shard) {
+		replicas = append(replicas, f.GetNode(replica.Name))
+	}
+	return replicas
+}
+
+// findRoles returns the leader and the followers of mainShard.
+func (f *fixture) findRoles() (leader *devcluster.Process, followers []*devcluster.Process) {
+	f.t.Helper()
+	leader = f.MustFindLeader(mainShard)
+	return leader, excludeNodes(f.listReplicas(mainShard), leader)
+}
+
+func excludeNodes(nodes []*devcluster.Process, excluded ...*devcluster.Process) []*devcluster.Process {
+	return slices.DeleteFunc(slices.Clone(nodes), func(process *devcluster.Process) bool { return slices.Contains(excluded, process) })
+}
+
+// expectAvailability waits for receipts from each shard that has a majority without the unavailable
+// nodes. For every other shard it records an outage.
+func (f *fixture) expectAvailability(unavailable ...*devcluster.Process) {
+	f.t.Helper()
+	from, minEndTime := f.recorder.GetTime(), time.Now().Add(outageDuration)
+	for _, shard := range f.recorder.ListShards() {
+		if replicas := f.listReplicas(shard.Name); 2*len(excludeNodes(replicas, unavailable...)) > len(replicas) {
+			if err := shard.WaitForReceipts(f.newContext()); err != nil {
+				f.t.Fatalf("%v\n%s", err, f.Run("", "status").Stdout)
+			}
+			continue
+		}
+		time.Sleep(time.Until(minEndTime))
+		defer shard.RecordOutage(from)
+	}
+}
+
+// waitUntilHealthy returns once every replica of every shard and registry votes.
+func (f *fixture) waitUntilHealthy() {
+	f.t.Helper()
+	ctx := f.newContext()
+	for _, country := range f.Client.ListCountries() {
+		for err := f.checkHealth(ctx, country); err != nil; err = f.checkHealth(ctx, country) {
+			if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
+				f.t.Fatalf("wait until every replica votes: %v\n%s", err, f.Run("", "status").Stdout)
+			}
+		}
+	}
+}
+
+func (f *fixture) checkHealth(ctx context.Context, country string) error {
+	statuses, err := operator.GetCountryStatus(ctx, f.Client, country)
+	for _, status := range statuses {
+		for _, replica := range status.Replicas {
+			if status.Leader == "" || replica.State != operator.StateLeader && replica.State != operator.StateFollower {
+				return fmt.Errorf("%s has the status %+v", status.Shard, status)
+			}
+		}
+	}
+	return err
+}
+
+// finishHistory ends the load on a healed cluster, and returns the history with every final observation.
+func (f *fixture) finishHistory() history.History {
+	f.load.Stop(f.newContext())
+	f.recorder.Finish(f.newContext(), func(shard *recorder.Shard, position uint64) {
+		registry, err := f.Client.GetRegistry(f.newContext(), shard.Name.GetCountry())
+		if err != nil {
+			f.t.Errorf("get the registry: %v", err)
+			return
+		}
+		replicas := registry.ListReplicaNodes(shard.Name)
+		for _, process := range slices.Concat(f.Nodes, f.Views) {
+			// The directory also holds the process's log.
+			shard.ScanDirectory(filepath.Dir(process.DataDirectory), history.Scan{
+				Location: process.Name, Country: process.Country, CompactedPosition: position,
+				IsReplica: slices.ContainsFunc(replicas, func(replica entry.Node) bool { return replica.Name == process.Name }),
+			})
+		}
+	})
+	return f.recorder.TakeHistory()
+}
+
+// finishWithLogOnly is finishHistory for a cluster of which only a majority is expected to work.
+func (f *fixture) finishWithLogOnly() history.History {
+	f.load.Abort()
+	f.recorder.FinishWithLogOnly(f.newContext())
+	return f.recorder.TakeHistory()
+}
+
+// requireNoViolation checks h, and returns the report of mainShard. Each of requiredCounts names a
+// type of observation that mainShard must have, so that its check has examined something.
+func requireNoViolation(t *testing.T, h history.History, requiredCounts ...string) *checker.Report {
+	t.Helper()
+	var mainReport *checker.Report
+	for _, report := range checker.Check(h) {
+		t.Logf("%s: longest receipt gap %d ms, checked %v", report.Shard, report.MaxReceiptGapMilliseconds, report.Counts)
+		for promise, violations := range report.Violations {
+			t.Errorf("%s has %d violations of %s:", report.Shard, violations.Count, promise)
+			for _, example := range violations.Examples {
+				t.Log(example)
+			}
+		}
+		if report.Shard == string(mainShard) {
+			mainReport = report
+		}
+	}
+	for _, name := range requiredCounts {
+		if mainReport.Counts[name] == 0 {
+			t.Errorf("the count %q of %s is 0", name, mainShard)
+		}
+	}
+	if t.Failed() {
+		t.FailNow()
+	}
+	return mainReport
+}
+
+// requireViolation fails the test unless h violates promise in mainShard.
+func requireViolation(t *testing.T, h history.History, promise checker.Promise) {
+	t.Helper()
+	report := checker.Check(history.History{string(mainShard): h[string(mainShard)]})[0]
+	violations := report.Violations[promise]
+	if violations == nil {
+		for other, violations := range report.Violations {
+			t.Logf("%s: %v", other, violations.Examples)
+		}
+		t.Fatalf("the checker found no violation of %s in %v", promise, report.Counts)
+	}
+	t.Logf("%d violations of %s, such as: %s", violations.Count, promise, violations.Examples[0])
+}

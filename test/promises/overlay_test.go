@@ -1,0 +1,94 @@
+package promises
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+const (
+	// overlayDirectory mirrors the module, with the files that the instrumented build adds.
+	overlayDirectory = "testdata/overlay"
+	// substitutionsPath lists the changes that call them, at most one for each file of the module.
+	substitutionsPath = "testdata/substitutions.json"
+)
+
+var instrumentedBuild struct {
+	once sync.Once
+	err  error
+}
+
+// getInstrumentedExecutable returns a chainlog whose write-ahead log has a disk that can fail, and in
+// which the environment variable DEFECT switches one deliberate defect on. The product has no such switch.
+func getInstrumentedExecutable(t *testing.T) string {
+	t.Helper()
+	path := harness.GetExecutable(t) + "-instrumented"
+	instrumentedBuild.once.Do(func() { instrumentedBuild.err = buildWithOverlay(path, t.TempDir()) })
+	if instrumentedBuild.err != nil {
+		t.Fatalf("build the instrumented chainlog: %v", instrumentedBuild.err)
+	}
+	return path
+}
+
+func buildWithOverlay(outputPath, temporaryDirectory string) error {
+	replacements, err := applySubstitutions(temporaryDirectory)
+	if err != nil {
+		return err
+	}
+	err = fs.WalkDir(os.DirFS(overlayDirectory), ".", func(path string, file fs.DirEntry, err error) error {
+		if err == nil && !file.IsDir() {
+			replacements[path], err = filepath.Abs(filepath.Join(overlayDirectory, path))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replacements}) // Strings always encode.
+	overlayPath := filepath.Join(temporaryDirectory, "overlay.json")
+	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
+		return err
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", harness.IsRaceEnabled()), "-overlay", overlayPath, "-o", outputPath, "./cmd/chainlog")
+	build.Dir = harness.GetModuleRoot()
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w; if the product has changed, adapt %s and %s\n%s", err, substitutionsPath, overlayDirectory, output)
+	}
+	return nil
+}
+
+// applySubstitutions writes the changed files to directory, and returns their paths by path in the module.
+func applySubstitutions(directory string) (map[string]string, error) {
+	encoded, err := os.ReadFile(substitutionsPath)
+	if err != nil {
+		return nil, err
+	}
+	var substitutions []struct{ File, Old, New string }
+	if err := json.Unmarshal(encoded, &substitutions); err != nil {
+		return nil, err
+	}
+	replacements := make(map[string]string)
+	for index, substitution := range substitutions {
+		source, err := os.ReadFile(filepath.Join(harness.GetModuleRoot(), substitution.File))
+		if err != nil {
+			return nil, err
+		}
+		if count := strings.Count(string(source), substitution.Old); count != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, expected once; adapt %s", substitution.File, substitution.Old, count, substitutionsPath)
+		}
+		replacements[substitution.File] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
+		changed := strings.Replace(string(source), substitution.Old, substitution.New, 1)
+		if err := os.WriteFile(replacements[substitution.File], []byte(changed), 0o600); err != nil {
+			return nil, err
+		}
+	}
+	return replacements, nil
+}
