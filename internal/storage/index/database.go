@@ -70,6 +70,7 @@ func (d *Database) openPebble() (err error) {
 		CacheSize:             blockCacheBytes,
 		MemTableSize:          memTableBytes,
 		MaxOpenFiles:          maxOpenFiles,
+		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 100,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(pebble.DataCorruptionInfo) { d.damaged.Store(true) },

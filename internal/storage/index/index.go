@@ -16,7 +16,7 @@ import (
 const (
 	manifestVersion = 1
 	// flushPostingCount is the number of postings in memory that starts a flush.
-	flushPostingCount = 1 << 16
+	flushPostingCount = 1 << 18
 )
 
 // Index is the lookup data of one contiguous range of a shard's records. It is
@@ -233,13 +233,6 @@ func (x *Index) flush(options *pebble.WriteOptions) error {
 		x.storedTreeSize = treeSize
 		x.startMerges()
 	})
-}
-
-// sortPostings returns a sorted copy of postings without duplicates.
-func sortPostings(postings []Posting) []Posting {
-	sorted := slices.Clone(postings)
-	slices.SortFunc(sorted, comparePostings)
-	return slices.Compact(sorted)
 }
 
 // Close stops background work. Postings added after the last Sync may be lost.
