@@ -13,18 +13,16 @@ import (
 )
 
 const (
-	chunkBytes = 1 << 20
 	// maxBufferedBytes bounds one shard's unwritten records; past it, Append waits.
 	maxBufferedBytes = 64 << 20
-	// cachedTailBytes of a shard's newest records stay in the page cache for its consumers.
-	cachedTailBytes    = 16 << 20
-	writeRetryInterval = 100 * time.Millisecond
+	// Up to maxWrittenChunkCount large chunks stay in memory, until the shard has
+	// written none for writtenChunkLifetime.
+	maxWrittenChunkCount = 8
+	writtenChunkLifetime = time.Second
+	writeRetryInterval   = 100 * time.Millisecond
 )
 
-var (
-	chunkPool    = sync.Pool{New: func() any { return new(chunk) }}
-	postingsPool = sync.Pool{New: func() any { return new(index.Postings) }}
-)
+var postingsPool = sync.Pool{New: func() any { return new(index.Postings) }}
 
 // append buffers consecutive records and indexes them in memory.
 func (l *recordLog) append(records []Record) error {
@@ -75,11 +73,13 @@ func (l *recordLog) append(records []Record) error {
 // bufferRecord adds record to the last chunk. The caller holds l.mutex.
 func (l *recordLog) bufferRecord(record *Record) {
 	if l.frozenCount == len(l.chunks) {
-		created := chunkPool.Get().(*chunk)
-		created.reset(record.Position)
-		l.chunks = append(l.chunks, created)
+		l.chunks = append(l.chunks, &chunk{first: record.Position})
+		if l.frozenCount > 0 || len(l.writtenChunks) > 0 {
+			l.chunks[l.frozenCount] = newLargeChunk(record.Position)
+		}
 	}
 	current := l.chunks[len(l.chunks)-1]
+	current.enlarge()
 	start := len(current.slots)
 	current.slots = l.codec.appendSlot(current.slots, record)
 	current.finishSlot(record.ChainHash)
@@ -151,12 +151,7 @@ func (l *recordLog) writeFrozenChunks() error {
 		if err := l.writeChunk(written); err != nil {
 			return l.setWriteError(err)
 		}
-		l.mutex.Lock()
-		l.chunks, l.frozenCount = slices.Delete(l.chunks, 0, 1), l.frozenCount-1
-		l.writtenPosition, l.bufferedBytes = written.getLast(), l.bufferedBytes-len(written.slots)
-		l.bufferDrained.Broadcast()
-		l.mutex.Unlock()
-		chunkPool.Put(written)
+		l.markWritten()
 	}
 	return l.setWriteError(nil)
 }
@@ -172,30 +167,55 @@ func (l *recordLog) writeChunk(source *chunk) (err error) {
 			}
 		}
 	}
-	previousSize := l.tail.size
 	if err := l.tail.writeChunk(source); err != nil {
 		return err
 	}
 	l.tailSize = l.tail.size
-	isComplete := l.tail.position == l.tail.segment.last
-	if previousSize < cachedTailBytes && (isComplete || l.tailSize >= cachedTailBytes) && l.tail.segment.first > l.base+1 {
-		l.dropSegmentCache(l.getSegment(l.tail.segment.first - 1))
+	if l.tail.position < l.tail.segment.last {
+		return nil
 	}
-	if l.tailSize > cachedTailBytes {
-		l.tail.records.DropCache(l.tailSize - cachedTailBytes)
+	if first := l.tail.segment.first; first > l.base+1 {
+		l.dropSegmentCache(l.getSegment(first - 1))
 	}
-	if isComplete {
-		return l.syncTail()
+	return l.syncTail()
+}
+
+// markWritten moves the first unwritten chunk to the written ones. Only large
+// chunks bypass the page cache, so only they stay in memory for tailing readers.
+func (l *recordLog) markWritten() {
+	l.mutex.Lock()
+	written := l.chunks[0]
+	l.chunks, l.frozenCount = slices.Delete(l.chunks, 0, 1), l.frozenCount-1
+	l.writtenPosition, l.bufferedBytes = written.getLast(), l.bufferedBytes-len(written.slots)
+	l.bufferDrained.Broadcast()
+	if len(written.slots) < minDirectBytes {
+		l.mutex.Unlock()
+		written.release()
+		return
 	}
-	if len(source.slots) < chunkBytes {
-		return nil // An fsync follows.
+	l.writtenChunks = append(l.writtenChunks, written)
+	if l.releaseTimer == nil {
+		l.releaseTimer = time.AfterFunc(writtenChunkLifetime, func() { l.releaseWrittenChunks(0) })
 	}
-	return l.tail.records.StartWriteback(l.tailSize)
+	l.releaseTimer.Reset(writtenChunkLifetime)
+	l.mutex.Unlock()
+	l.releaseWrittenChunks(maxWrittenChunkCount)
+}
+
+// releaseWrittenChunks drops all but the newest keptCount written chunks from memory.
+func (l *recordLog) releaseWrittenChunks(keptCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := max(0, len(l.writtenChunks)-keptCount)
+	for _, written := range l.writtenChunks[:count] {
+		written.release()
+	}
+	l.writtenChunks = slices.Delete(l.writtenChunks, 0, count)
 }
 
 func (f *logFiles) dropSegmentCache(source segment) {
 	if file, err := f.files.OpenForRead(source.name + recordsSuffix); err == nil {
-		file.DropCache(0)
+		file.DropCache()
 		_ = file.Close() // It was not written.
 	}
 }

@@ -146,6 +146,13 @@ func BenchmarkLookups(b *testing.B) {
 	}{
 		{"Open", func() { requireNoError(b, l.store.Close()); l.open(Options{}) }},
 		{"GetRecord", func() { must(l.shard.GetRecord(pickPosition())) }},
+		{"Get1000Records", func() {
+			positions := []uint64{1 + l.random.Uint64N(count/2)}
+			for len(positions) < 1000 {
+				positions = append(positions, positions[len(positions)-1]+1+l.random.Uint64N(100))
+			}
+			must(l.shard.GetRecords(positions, math.MaxInt))
+		}},
 		{"FindKey", func() { must(l.shard.FindKey(l.hashKey(l.random.Uint64N(l.keyCount)), 1, count, 1000)) }},
 		{"FindSequence", func() {
 			must(l.shard.FindSequence(l.random.Uint64N(benchmarkWriterCount), 0, 1+l.random.Uint64N(count/benchmarkWriterCount)))

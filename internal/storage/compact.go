@@ -28,9 +28,6 @@ const (
 const (
 	maxWasteDivisor = 16
 	maxJournalBytes = 16 << 20
-	pageBytes       = 4096
-	// maxReadGap is the number of unaffected records that one read may span.
-	maxReadGap = 8
 )
 
 // CompactionStats describes the work of one Compact call.
@@ -62,6 +59,7 @@ func (l *recordLog) eraseBodies(ctx context.Context, erasures *erasureSet, maxTo
 	if err := l.writeBuffer(false); err != nil {
 		return err
 	}
+	l.releaseWrittenChunks(0)
 	c := compaction{l, erasures, maxTombstone, stats}
 	candidates, err := c.findCandidates(tombstones, last)
 	if err != nil {
@@ -192,10 +190,7 @@ func (c *compaction) planPatches(ctx context.Context, source segment, positions 
 	defer readBatchPool.Put(batch)
 	patches = []patch{{Size: headerBytes}}
 	for journalBytes := 0; len(positions) > 0 && journalBytes < maxJournalBytes; {
-		from, to := positions[0], positions[0]
-		for i := 1; i < min(len(positions), maxBatchRecordCount) && positions[i] <= to+maxReadGap; i++ {
-			to = positions[i]
-		}
+		from, to := positions[0], findSpanEnd(positions)
 		if err := l.readFiles(batch, from, to, maxBatchBytes); err != nil {
 			return nil, nil, err
 		}

@@ -51,7 +51,3 @@ type failingFile struct {
 }
 
 func (f failingFile) Sync() error { return f.store.setFailure(f.File.Sync()) }
-
-func (f failingFile) StartWriteback(size int64) error {
-	return f.store.setFailure(f.File.StartWriteback(size))
-}

@@ -39,10 +39,11 @@ type File interface {
 	io.Closer
 	GetSize() (int64, error)
 	Sync() error
-	// StartWriteback hints that the bytes below size will not change before Sync.
-	StartWriteback(size int64) error
-	// DropCache hints that the bytes below size, or all if it is 0, will not be read soon.
-	DropCache(size int64)
+	// WriteUncached is WriteAt for bytes beyond the end of the file that will not be
+	// read soon. offset, and the address and length of data, are multiples of 4,096.
+	WriteUncached(data []byte, offset int64) error
+	// DropCache hints that the file will not be read soon.
+	DropCache()
 }
 
 // localFileStore is a FileStore in a directory of a file system.
@@ -103,8 +104,3 @@ func (f localFile) GetSize() (int64, error) {
 }
 
 func (f localFile) Sync() error { return f.SyncData() }
-
-func (f localFile) StartWriteback(size int64) error {
-	_, err := f.SyncTo(size)
-	return err
-}

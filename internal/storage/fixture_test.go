@@ -241,6 +241,16 @@ func (h *history) checkShard(t *testing.T, shard *Shard) {
 		}
 		from += uint64(count)
 	}
+	var positions []uint64
+	for position, step := first, uint64(0); position <= last; position, step = position+step, (step+5)%12 {
+		positions = append(positions, position)
+	}
+	positions = append(positions, first)
+	if !slices.EqualFunc(must(shard.GetRecords(positions, math.MaxInt)), positions, func(record entry.Record, position uint64) bool {
+		return record.Position == position && bytes.Equal(record.Data, expected[position-first].Data)
+	}) {
+		t.Fatalf("the records at positions %v differ from the history", positions)
+	}
 	h.checkIndexes(t, shard, expected)
 	root := must(proof.ComputeRoot(last, h.ReadSubtree))
 	if actual := must(shard.GetRoot(last)); actual != root {

@@ -9,6 +9,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
@@ -100,7 +101,9 @@ type recordLog struct {
 	chainHash       entry.Hash
 	writtenPosition uint64
 	chunks          []*chunk // the records above writtenPosition
-	frozenCount     int      // the number of leading chunks that take no more records
+	writtenChunks   []*chunk // copies of some of the newest written records
+	releaseTimer    *time.Timer
+	frozenCount     int // the number of leading chunks that take no more records
 	bufferedBytes   int
 	isWriterRunning bool
 	spaceErr        error // ErrNoSpace until a write succeeds

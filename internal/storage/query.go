@@ -32,6 +32,12 @@ func (s *Shard) GetRecord(position uint64) (entry.Record, error) {
 	return useLog(s, func(log *recordLog) (entry.Record, error) { return log.getRecord(position) })
 }
 
+// GetRecords returns the records at a prefix of positions, which is fastest if
+// they ascend. It stops after the record with which their data reaches maxBytes.
+func (s *Shard) GetRecords(positions []uint64, maxBytes int) ([]entry.Record, error) {
+	return useLog(s, func(log *recordLog) ([]entry.Record, error) { return log.getRecords(positions, maxBytes) })
+}
+
 // GetChainHash returns the chain hash at position, from GetFirstPosition-1 on. At position 0 it is the shard ID.
 func (s *Shard) GetChainHash(position uint64) (entry.Hash, error) {
 	return useLog(s, func(log *recordLog) (entry.Hash, error) { return log.getChainHash(position) })

@@ -18,6 +18,8 @@ type readBatch struct {
 	records []storedRecord
 	rows    []row
 	slots   []byte
+	// files, if set, keeps the last segment open from one read to the next.
+	files *openFileCache
 }
 
 var readBatchPool = sync.Pool{New: func() any { return new(readBatch) }}
@@ -37,6 +39,10 @@ func (f *logFiles) readRows(rows []row, source segment, from, to uint64) ([]row,
 // readFiles fills batch with at least one record from position from on, damaged
 // or not. It stops after to, after maxBytes, or at the end of the segment.
 func (f *logFiles) readFiles(batch *readBatch, from, to uint64, maxBytes int) (err error) {
+	if batch.files != nil {
+		cached := *f
+		cached.files, f = batch.files, &cached
+	}
 	source := f.getSegment(from)
 	to = min(to, source.last, from+maxBatchRecordCount-1)
 	batch.rows = batch.rows[:0]
@@ -102,13 +108,17 @@ func (f *logFiles) newDamageError(stored *storedRecord) error {
 }
 
 // findChunk returns the chunk with position and the index of its row, or nil if
-// the position is in the files. The caller holds l.mutex.
+// the position is only in the files. The caller holds l.mutex.
 func (l *recordLog) findChunk(position uint64) (*chunk, int, error) {
 	if position <= l.base || position > l.position {
 		return nil, 0, fmt.Errorf("position %d is outside the range %d to %d: %w", position, l.base+1, l.position, ErrNotStored)
 	}
-	for _, candidate := range slices.Backward(l.chunks) {
-		if candidate.first <= position {
+	candidates := l.chunks
+	if position <= l.writtenPosition {
+		candidates = l.writtenChunks
+	}
+	for _, candidate := range slices.Backward(candidates) {
+		if candidate.first <= position && position <= candidate.getLast() {
 			return candidate, int(position - candidate.first), nil
 		}
 	}
@@ -149,14 +159,17 @@ func (l *recordLog) readVisible(batch *readBatch, lastTombstone, from, to uint64
 	if err := l.readStored(batch, from, to, maxBytes); err != nil {
 		return err
 	}
-	if lastTombstone = min(lastTombstone, l.erasures.getLastPosition()); lastTombstone > from {
-		for i := range batch.records {
-			if stored := &batch.records[i]; stored.isIntact() && stored.Position < lastTombstone {
-				stored.Data, _ = l.erasures.eraseEvents(l.codec.shardID, &stored.Record, lastTombstone)
-			}
-		}
+	lastTombstone = min(lastTombstone, l.erasures.getLastPosition())
+	for i := range batch.records {
+		l.hideErased(&batch.records[i], lastTombstone)
 	}
 	return nil
+}
+
+func (l *recordLog) hideErased(stored *storedRecord, lastTombstone uint64) {
+	if stored.isIntact() && stored.Position < lastTombstone {
+		stored.Data, _ = l.erasures.eraseEvents(l.codec.shardID, &stored.Record, lastTombstone)
+	}
 }
 
 // scanBatches calls visit for batches of the visible records from to to, damaged
@@ -226,18 +239,6 @@ func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page
 		}
 	}
 	return page, count, nil
-}
-
-func (l *recordLog) getRecord(position uint64) (record entry.Record, err error) {
-	err = l.scanBatches(position, position, func(batch *readBatch) error {
-		if stored := &batch.records[0]; !stored.isIntact() {
-			return l.newDamageError(stored)
-		}
-		record = batch.records[0].Record
-		record.Data = slices.Clone(record.Data)
-		return nil
-	})
-	return record, err
 }
 
 // readChainHashes returns the chain hashes of the positions from to to.

@@ -118,6 +118,7 @@ func (r *repair) replaceRange(ctx context.Context, positions Range, fetch Fetch)
 	if err := errors.Join(err, l.writeBuffer(false)); err != nil {
 		return err
 	}
+	l.releaseWrittenChunks(0)
 	// Rows inside the range may be lost, so the first pass proves the chain hash at
 	// the end of each segment, against which the second checks what it installs.
 	start := fetchedChain{fetch: fetch, hasher: chainHasher{shardID: l.codec.shardID}, position: before, chainHash: beforeHash, to: to}

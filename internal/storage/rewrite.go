@@ -64,16 +64,16 @@ func (l *recordLog) rewriteSegment(ctx context.Context, source segment, rewrite 
 	if isTail && writer.position < source.last {
 		l.tailSize = writer.size
 	} else {
-		writer.records.DropCache(0)
+		writer.records.DropCache()
 	}
 	return writer.size + source.getRowOffset(writer.position+1), nil
 }
 
 // copyRecords passes the written records that writer lacks through rewrite.
 func (l *recordLog) copyRecords(writer *segmentWriter, rewrite slotRewriter, throttle func(byteCount int) error) error {
-	batch, output := readBatchPool.Get().(*readBatch), chunkPool.Get().(*chunk)
+	batch, output := readBatchPool.Get().(*readBatch), newLargeChunk(0)
 	defer readBatchPool.Put(batch)
-	defer chunkPool.Put(output)
+	defer output.release()
 	for last := min(l.getWrittenPosition(), writer.segment.last); writer.position < last; {
 		if err := l.readFiles(batch, writer.position+1, last, maxBatchBytes); err != nil {
 			return err
@@ -85,9 +85,6 @@ func (l *recordLog) copyRecords(writer *segmentWriter, rewrite slotRewriter, thr
 			}
 		}
 		if err := writer.writeChunk(output); err != nil {
-			return err
-		}
-		if err := writer.records.StartWriteback(writer.size); err != nil {
 			return err
 		}
 		if err := throttle(len(batch.slots) + len(output.slots)); err != nil {

@@ -27,7 +27,7 @@ const (
 	// minBodyBytes is the length of key and payload below which a stub can be
 	// longer than the body that it replaces.
 	minBodyBytes = 37
-	maxSlotBytes = entry.MaxEncodedBytes + entry.MaxEvents*minBodyBytes + 64
+	maxSlotBytes = entry.MaxEncodedBytes + entry.MaxEvents*minBodyBytes + 2*pageBytes
 )
 
 // segment identifies the two files of the positions first to last.
@@ -199,9 +199,13 @@ func openSegmentWriter(files FileStore, codec *segmentCodec, target segment, pos
 }
 
 // writeChunk appends source. After an error it can be called again with the same chunk.
-func (w *segmentWriter) writeChunk(source *chunk) error {
+func (w *segmentWriter) writeChunk(source *chunk) (err error) {
+	data, isAligned := source.padSlots(w.size)
 	w.encodedRows = w.encodedRows[:0]
 	for i, value := range source.rows {
+		if i == len(source.rows)-1 {
+			value.slotEnd = int64(len(data))
+		}
 		if value.chainHash == (entry.Hash{}) {
 			value = row{}
 		} else {
@@ -209,13 +213,18 @@ func (w *segmentWriter) writeChunk(source *chunk) error {
 		}
 		w.encodedRows = w.codec.appendRow(w.encodedRows, source.first+uint64(i), value)
 	}
-	if _, err := w.records.WriteAt(source.slots, w.size); err != nil {
+	if isAligned {
+		err = w.records.WriteUncached(data, w.size)
+	} else {
+		_, err = w.records.WriteAt(data, w.size)
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := w.table.WriteAt(w.encodedRows, w.segment.getRowOffset(source.first)); err != nil {
 		return err
 	}
-	w.position, w.size = source.getLast(), w.size+int64(len(source.slots))
+	w.position, w.size = source.getLast(), w.size+int64(len(data))
 	return nil
 }
 
@@ -227,22 +236,6 @@ func (w *segmentWriter) close() {
 	_ = w.records.Close() // Sync reports what Close would.
 	_ = w.table.Close()
 }
-
-// chunk is consecutive slots of one segment in memory.
-type chunk struct {
-	first uint64
-	slots []byte
-	rows  []row // slotEnd is an offset in slots; a zero chain hash is written as a damaged row
-}
-
-func (c *chunk) getLast() uint64 { return c.first + uint64(len(c.rows)) - 1 }
-
-// finishSlot makes the bytes appended since the last call the slot of the next position.
-func (c *chunk) finishSlot(chainHash entry.Hash) {
-	c.rows = append(c.rows, row{chainHash: chainHash, slotEnd: int64(len(c.slots))})
-}
-
-func (c *chunk) reset(first uint64) { c.first, c.slots, c.rows = first, c.slots[:0], c.rows[:0] }
 
 // getEventGrowth returns the most bytes by which erasing event lengthens its frame.
 func getEventGrowth(event *entry.Event) int {

@@ -208,3 +208,28 @@ func TestReadersSeeNoErasedBodyDuringAppendsAndCompaction(t *testing.T) {
 	workers.Wait()
 	h.checkShard(t, shard)
 }
+
+// Large records on a real file system take the paths with padding, direct I/O and written chunks in memory.
+func TestBusyShardIsErasedInFilesAndInMemory(t *testing.T) {
+	h, directory := newHistory(t, 1), t.TempDir()
+	for i := range 1500 {
+		h.writers[0].AppendEvent("scan", fmt.Sprint("key-", i%2, i/1490), fmt.Sprintf("marker-%d;", i)+strings.Repeat("x", 3000+i))
+	}
+	store := must(Open(directory, Options{segmentHeight: 10}))
+	defer store.Close() //nolint:errcheck // The test ends.
+	shard := h.openShard(t, store)
+	for _, key := range []string{"key-0 1", "key-1 0"} {
+		requireNoError(t, h.syncTo(shard, h.Admin.EraseKey(key)))
+		if stats := must(shard.Compact(t.Context())); stats.ErasedRecordCount == 0 {
+			t.Fatalf("erasing %s did %+v", key, stats)
+		}
+		for _, expected := range h.listVisibleRecords(h.GetPosition()) {
+			if !bytes.Equal(must(shard.GetRecord(expected.Position)).Data, expected.Data) {
+				t.Fatalf("the record at position %d differs from the history", expected.Position)
+			}
+		}
+	}
+	if damage := must(shard.Scrub(t.Context(), allPositions)); !damage.IsEmpty() {
+		t.Fatalf("the scrub found %+v", damage)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 // BenchmarkWriteModes compares ways to write chunks to a file. Run it with -benchtime 2000x.
 func BenchmarkWriteModes(b *testing.B) {
+	const cachedTailBytes = 16 << 20
 	for _, mode := range []string{"growing-cache", "dropping-cache", "direct"} {
 		b.Run(mode, func(b *testing.B) {
 			flags := os.O_CREATE | os.O_WRONLY

@@ -153,7 +153,11 @@ func (x *Index) Add(first, last uint64, postings *Postings) {
 	x.position = last
 	postingCount := 0
 	for table := range postings {
-		x.postings[table] = append(x.postings[table], postings[table]...)
+		held := x.postings[table]
+		if len(held)+len(postings[table]) > cap(held) {
+			held = slices.Grow(held, 2*len(held)) // append would grow by a quarter, and copy five times as much.
+		}
+		x.postings[table] = append(held, postings[table]...)
 		postingCount += len(x.postings[table])
 	}
 	if postingCount >= flushPostingCount && !x.flushing && !x.closed.Load() {

@@ -1,0 +1,16 @@
+package storage
+
+import "golang.org/x/sys/unix"
+
+func (f localFile) DropCache() {
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // Only a hint.
+}
+
+// WriteUncached uses direct I/O; see journal/segment-format.md. A file system
+// without it refuses the flag, and the write goes through the page cache.
+func (f localFile) WriteUncached(data []byte, offset int64) error {
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	defer unix.FcntlInt(f.Fd(), unix.F_SETFL, 0) //nolint:errcheck // Clearing the flag is never refused.
+	_, err := f.WriteAt(data, offset)
+	return err
+}
