@@ -85,7 +85,7 @@ func (h readHandler) GetCheckpoint(ctx context.Context, request *connect.Request
 	position, err := shard.store.FindCheckpoint(cmp.Or(request.Msg.MaxPosition, head.size))
 	if err == nil && position != 0 {
 		if response.State, err = shard.store.GetCheckpoint(position); err == nil {
-			response.Record, err = shard.readRecord(head.size, position, true)
+			response.Record, err = shard.readRecord(head.size, position)
 		}
 	}
 	if err != nil {
@@ -98,8 +98,12 @@ func (h readHandler) GetCheckpoint(ctx context.Context, request *connect.Request
 func (s *Shard) readRecords(ctx context.Context, treeSize uint64, positions []uint64, withProofs bool) ([]*api.ProvedRecord, error) {
 	records := make([]*api.ProvedRecord, 0, len(positions))
 	read := func() (byteCount int, err error) {
-		for _, position := range positions {
-			record, err := s.readRecord(treeSize, position, withProofs)
+		stored, err := s.store.GetRecords(positions, maxResponseBytes)
+		if err != nil {
+			return 0, err
+		}
+		for i := range stored {
+			record, err := s.proveRecord(treeSize, stored[i], withProofs)
 			if err != nil {
 				return 0, err
 			}
@@ -119,11 +123,16 @@ func (s *Shard) readRecords(ctx context.Context, treeSize uint64, positions []ui
 	return records, s.convertError(err)
 }
 
-func (s *Shard) readRecord(treeSize, position uint64, withProof bool) (*api.ProvedRecord, error) {
+func (s *Shard) readRecord(treeSize, position uint64) (*api.ProvedRecord, error) {
 	record, err := s.store.GetRecord(position)
 	if err != nil {
 		return nil, err
 	}
+	return s.proveRecord(treeSize, record, true)
+}
+
+func (s *Shard) proveRecord(treeSize uint64, record entry.Record, withProof bool) (_ *api.ProvedRecord, err error) {
+	position := record.Position
 	proved := &api.ProvedRecord{Position: position, Timestamp: record.Timestamp, Entry: record.Data}
 	if !withProof {
 		return proved, nil
