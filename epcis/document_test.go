@@ -117,17 +117,18 @@ func TestKeysFallBackWithoutAnInstance(t *testing.T) {
 
 func TestInvalidDocumentNamesTheCause(t *testing.T) {
 	for document, expected := range map[string]string{
-		"{\n\"type\":\n}":                                    "line 3",
-		`<epcis:EPCISDocument/>`:                             "is XML",
-		"{\"type\":\"\xff\"}":                                "not valid UTF-8",
-		`{"key":"k","type":"loaded"}`:                        `type is "loaded"`,
-		`{"type":"EPCISDocument"}`:                           "no eventList",
-		string(wrapEvent(`"action":"ADD"`)):                  "event 1 of eventList: it names no object",
-		string(wrapEvent(`"action":"delete"`)):               `action is "delete"`,
-		string(wrapEvent(`"type":"objectevent"`)):            `type is "objectevent"`,
-		string(wrapEvent(`"epcList":"a"`)):                   "epcList is a JSON string",
-		string(wrapEvent(`"epcList":["a",""]`)):              "element 2 of epcList",
-		string(wrapEvent(`"epcList":["a"],"epclist":["b"]`)): "appears twice",
+		"{\n\"type\":\n}":                                          "line 3",
+		`<epcis:EPCISDocument/>`:                                   "is XML",
+		"{\"type\":\"\xff\"}":                                      "not valid UTF-8",
+		`{"key":"k","type":"loaded"}`:                              `type is "loaded"`,
+		`{"type":"EPCISDocument"}`:                                 "no eventList",
+		string(wrapEvent(`"action":"ADD"`)):                        "event 1 of eventList: it names no object",
+		string(wrapEvent(`"action":"delete"`)):                     `action is "delete"`,
+		string(wrapEvent(`"type":"objectevent"`)):                  `type is "objectevent"`,
+		string(wrapEvent(`"epcList":["a"],"bizstep":"receiving"`)): `must be spelled "bizStep"`,
+		string(wrapEvent(`"epcList":"a"`)):                         "epcList is a JSON string",
+		string(wrapEvent(`"epcList":["a",""]`)):                    "element 2 of epcList",
+		string(wrapEvent(`"epcList":["a"],"epclist":["b"]`)):       "appears twice",
 		string(bytes.Replace(wrapEvent(`"epcList":["a"]`), []byte("2026-03-01T"), []byte("01/03/2026 "), 1)): "RFC 3339",
 	} {
 		if _, err := ReadDocument(strings.NewReader(document)); err == nil || !strings.Contains(err.Error(), expected) {

@@ -3,6 +3,7 @@ package epcis
 import "strings"
 
 // eventFields are the members of an EPCIS event that decide its keys, its type and its facts.
+// Decoding them checks their JSON types.
 type eventFields struct {
 	Type               string     `json:"type"`
 	EventTime          string     `json:"eventTime"`

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
-	"fmt"
+	"strconv"
 	"time"
+
+	"github.com/tidwall/gjson"
 )
 
 // Packing says how an event changes whether its key is inside a container.
@@ -50,45 +51,84 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 	if !bytes.Contains(payload, []byte(`Time"`)) || !bytes.Contains(payload, []byte(`"eventTime"`)) {
 		return Facts{}, false
 	}
-	var fields eventFields
-	if json.Unmarshal(payload, &fields) != nil || fields.Type == "" {
-		return Facts{}, false
-	}
-	eventTime, err := time.Parse(time.RFC3339, fields.EventTime)
-	if err != nil {
+	fields := readFactFields(payload)
+	eventTime, err := time.Parse(time.RFC3339, fields.eventTime)
+	if err != nil || fields.eventType == "" {
 		return Facts{}, false
 	}
 	facts := Facts{
-		IsErrorDeclaration: fields.ErrorDeclaration != nil,
-		Location:           NormalizeIdentifier(fields.BizLocation.ID),
-		Disposition:        normalizeTerm(fields.Disposition),
+		IsErrorDeclaration: fields.isErrorDeclaration,
+		Location:           NormalizeIdentifier(fields.location),
+		Disposition:        normalizeTerm(fields.disposition),
 	}
-	step := normalizeTerm(fields.BizStep)
-	switch destination := findPossessingParty(fields.DestinationList); step {
+	step := normalizeTerm(fields.step)
+	switch destination := findPossessingParty(fields.destinations, "destination"); step {
 	case "accepting", "consigning", "receiving":
 		facts.Holder = destination
 	case "shipping":
-		facts.Holder, facts.Recipient = findPossessingParty(fields.SourceList), destination
+		facts.Holder, facts.Recipient = findPossessingParty(fields.sources, "source"), destination
 	default:
 		facts.Recipient = destination
 	}
-	facts.setPacking(NormalizeIdentifier(string(key)), &fields)
+	facts.setPacking(key, &fields)
 
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %d %t", eventTime.UnixNano(), []string{
-		fields.Type, fields.Action, step, facts.Holder, facts.Recipient, facts.Container, facts.Location, facts.Disposition,
-	}, facts.Packing, facts.UnpacksAll))
+	summary := binary.BigEndian.AppendUint64(make([]byte, 0, 512), uint64(eventTime.UnixNano()))
+	summary = strconv.AppendBool(append(summary, byte(facts.Packing)), facts.UnpacksAll)
+	for _, text := range []string{fields.eventType, fields.action, step, facts.Holder, facts.Recipient, facts.Container, facts.Location, facts.Disposition} {
+		summary = append(binary.AppendUvarint(summary, uint64(len(text))), text...)
+	}
+	digest := sha256.Sum256(summary)
 	facts.Fingerprint = binary.BigEndian.Uint64(digest[:])
 	return facts, true
 }
 
-func (facts *Facts) setPacking(key string, fields *eventFields) {
-	if (fields.Type != "AggregationEvent" && fields.Type != "AssociationEvent") || fields.ParentID == "" {
+// factFields are the members of an event that its facts depend on. A member of the wrong JSON
+// type counts as absent.
+type factFields struct {
+	eventType, eventTime, action, step, disposition, parent, location string
+	sources, destinations                                             gjson.Result
+	isErrorDeclaration, hasChildren                                   bool
+}
+
+// readFactFields makes one pass without reflection, since every view runs it on every event.
+func readFactFields(payload []byte) (fields factFields) {
+	for name, value := range gjson.ParseBytes(payload).ForEach {
+		switch name.Str {
+		case "type":
+			fields.eventType = value.Str
+		case "eventTime":
+			fields.eventTime = value.Str
+		case "action":
+			fields.action = value.Str
+		case "bizStep":
+			fields.step = value.Str
+		case "disposition":
+			fields.disposition = value.Str
+		case "parentID":
+			fields.parent = value.Str
+		case "bizLocation":
+			fields.location = value.Get("id").Str
+		case "sourceList":
+			fields.sources = value
+		case "destinationList":
+			fields.destinations = value
+		case "errorDeclaration":
+			fields.isErrorDeclaration = value.IsObject()
+		case "childEPCs", "childQuantityList":
+			fields.hasChildren = fields.hasChildren || value.Get("0").Exists()
+		}
+	}
+	return fields
+}
+
+func (facts *Facts) setPacking(key []byte, fields *factFields) {
+	if (fields.eventType != "AggregationEvent" && fields.eventType != "AssociationEvent") || fields.parent == "" {
 		return
 	}
-	isDelete := fields.Action == "DELETE"
-	switch parent := NormalizeIdentifier(fields.ParentID); {
-	case parent == key:
-		facts.UnpacksAll = isDelete && len(fields.ChildEPCs) == 0 && len(fields.ChildQuantityList) == 0
+	isDelete := fields.action == "DELETE"
+	switch parent := NormalizeIdentifier(fields.parent); {
+	case parent == NormalizeIdentifier(string(key)):
+		facts.UnpacksAll = isDelete && !fields.hasChildren
 	case isDelete:
 		facts.Container, facts.Packing = parent, Unpacked
 	default:
@@ -96,11 +136,12 @@ func (facts *Facts) setPacking(key string, fields *eventFields) {
 	}
 }
 
-func findPossessingParty(endpoints []endpoint) string {
-	for _, endpoint := range endpoints {
-		if normalizeTerm(endpoint.Type) == "possessing_party" {
-			// An element has only one of the two members.
-			return NormalizeIdentifier(endpoint.Source + endpoint.Destination)
+// findPossessingParty searches a sourceList or destinationList, whose elements name the party in
+// the member memberName.
+func findPossessingParty(list gjson.Result, memberName string) string {
+	for _, element := range list.ForEach {
+		if normalizeTerm(element.Get("type").Str) == "possessing_party" {
+			return NormalizeIdentifier(element.Get(memberName).Str)
 		}
 	}
 	return ""

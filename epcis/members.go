@@ -51,6 +51,9 @@ func parseMembers(object []byte) ([]member, error) {
 		if fieldIndex >= 0 && seenFields[fieldIndex] {
 			return nil, fmt.Errorf("member %q appears twice", name)
 		}
+		if fieldIndex >= 0 && eventFieldList[fieldIndex].Tag.Get("json") != name {
+			return nil, fmt.Errorf("member %q must be spelled %q", name, eventFieldList[fieldIndex].Tag.Get("json"))
+		}
 		seenFields[fieldIndex] = true
 		var value json.RawMessage
 		if err := decoder.Decode(&value); err != nil {

@@ -18,11 +18,12 @@ import (
 )
 
 // startCommand starts argv in directory, and returns it with its standard output. The end of the
-// test kills it.
+// test interrupts it.
 func startCommand(t *testing.T, directory string, argv ...string) (*exec.Cmd, *bufio.Reader) {
 	t.Helper()
 	command := exec.CommandContext(harness.NewContext(t), argv[0], argv[1:]...)
 	command.Dir, command.Stderr = directory, t.Output()
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, harness.Timeout
 	stdout, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()

@@ -53,7 +53,7 @@ type documentShell struct {
 
 func startDocumentShell(t *testing.T, directory string) *documentShell {
 	requireTools(t, "bash")
-	command := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail")
+	command := exec.Command("bash", "-euo", "pipefail")
 	command.Dir, command.Stderr = directory, t.Output()
 	command.Env = append(os.Environ(), "REPOSITORY="+harness.GetModuleRoot(),
 		"PATH="+filepath.Dir(harness.GetExecutable(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
@@ -64,7 +64,8 @@ func startDocumentShell(t *testing.T, directory string) *documentShell {
 	if err := errors.Join(stdinErr, stdoutErr, command.Start()); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _, _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL), command.Wait() })
+	t.Cleanup(func() { _, _ = syscall.Kill(-command.Process.Pid, syscall.SIGTERM), command.Wait() })
+	fmt.Fprintln(stdin, `trap 'kill -KILL $(jobs -p) 2>/dev/null || true; wait' EXIT`)
 	return &documentShell{t, stdin, bufio.NewReader(stdout)}
 }
 

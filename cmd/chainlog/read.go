@@ -128,8 +128,7 @@ func getVerifiedPosition(consumer *client.Consumer) (position uint64) {
 	return position
 }
 
-// printRecords formats on all cores, since checking that a payload is JSON costs as much as
-// verifying its entry.
+// printRecords formats on all cores, as the consumer verifies.
 func (app *application) printRecords(records []client.Record) {
 	appendRecord := appendRecordText
 	if app.isJSON {

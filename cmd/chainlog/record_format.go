@@ -14,6 +14,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonlines"
 )
 
 // timestampLayout has a fixed width, so that timestamps also sort as text.
@@ -73,7 +74,7 @@ func appendEventMembers(line []byte, event *entry.Event) []byte {
 	}
 	line = append(line, `,"payload":`...)
 	switch payload := event.Payload; {
-	case !utf8.Valid(payload) || !json.Valid(payload):
+	case !jsonlines.IsValid(payload):
 		return append(base64.StdEncoding.AppendEncode(append(line, `null,"payload_base64":"`...), payload), '"')
 	case bytes.ContainsRune(payload, '\n') || bytes.ContainsRune(payload, '\r'):
 		buffer := bytes.NewBuffer(line)

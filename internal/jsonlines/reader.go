@@ -4,6 +4,7 @@ package jsonlines
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -73,36 +75,21 @@ func (s *LineScanner) ReadLine() ([]byte, error) {
 func (s *LineScanner) GetLineNumber() int { return s.lineNumber }
 
 // Reader reads one event from each line.
-type Reader struct {
-	*LineScanner
-	line    bytes.Reader
-	decoder *json.Decoder // reads line
-}
+type Reader struct{ *LineScanner }
 
 // NewReader returns a reader of the events in source.
-func NewReader(source io.Reader) *Reader {
-	reader := &Reader{LineScanner: NewLineScanner(source)}
-	reader.resetDecoder()
-	return reader
-}
-
-func (r *Reader) resetDecoder() {
-	r.decoder = json.NewDecoder(&r.line)
-	// An unknown member would be neither signed nor stored.
-	r.decoder.DisallowUnknownFields()
-}
+func NewReader(source io.Reader) Reader { return Reader{NewLineScanner(source)} }
 
 // ReadEvent returns the next event, which is within the limits of an entry, or io.EOF. The
 // payload is the bytes of the line's value as written, or null if the line has none. Any other
 // error is an *entry.Error that names the line, and the next call continues after that line.
-func (r *Reader) ReadEvent() (entry.Event, error) {
+func (r Reader) ReadEvent() (entry.Event, error) {
 	line, err := r.ReadLine()
 	if err != nil {
 		return entry.Event{}, err
 	}
-	event, err := r.parseEvent(line)
+	event, err := parseEvent(line)
 	if err != nil {
-		r.resetDecoder()
 		return entry.Event{}, entry.Errorf(entry.CodeInvalidArgument, "line %d: %v", r.lineNumber, err)
 	}
 	if err := (&entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{event}}).ValidateFields(); err != nil {
@@ -112,77 +99,76 @@ func (r *Reader) ReadEvent() (entry.Event, error) {
 	return event, nil
 }
 
-// memberValue keeps a value as written, and counts the members that have its name.
-type memberValue struct {
-	data  []byte
-	count int
+// IsValid is json.Valid at several times its speed, and also requires UTF-8.
+func IsValid(data []byte) bool {
+	// gjson recurses without a limit, so input that could nest deeply goes to encoding/json.
+	const maxNestingDepth = 10000
+	if len(data) > maxNestingDepth && bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) > maxNestingDepth {
+		return utf8.Valid(data) && json.Valid(data)
+	}
+	return utf8.Valid(data) && gjson.ValidBytes(data)
 }
 
-// UnmarshalJSON implements json.Unmarshaler.
-func (v *memberValue) UnmarshalJSON(data []byte) error {
-	v.data = bytes.Clone(data)
-	v.count++
-	return nil
-}
-
-func (r *Reader) parseEvent(line []byte) (entry.Event, error) {
+// explainInvalidLine returns why line is not one JSON object.
+func explainInvalidLine(line []byte) error {
 	if !utf8.Valid(line) {
-		return entry.Event{}, errors.New("it is not valid UTF-8; save the file as UTF-8")
+		return errors.New("it is not valid UTF-8; save the file as UTF-8")
 	}
 	if line[0] != '{' {
-		return entry.Event{}, fmt.Errorf("it is not a JSON object; each line must be %s", lineFormat)
+		return fmt.Errorf("it is not a JSON object; each line must be %s", lineFormat)
 	}
-	var members struct {
-		Key     memberValue `json:"key"`
-		Type    memberValue `json:"type"`
-		Payload memberValue `json:"payload"`
-	}
-	r.line.Reset(line)
-	endOffset := r.decoder.InputOffset() + int64(len(line))
-	switch err := r.decoder.Decode(&members); {
+	switch err := json.NewDecoder(bytes.NewReader(line)).Decode(new(json.RawMessage)); {
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		return entry.Event{}, errors.New("the JSON object is incomplete; write each event on one line")
+		return errors.New("the JSON object is incomplete; write each event on one line")
 	case err != nil:
-		return entry.Event{}, fmt.Errorf("%s; each line must be %s", strings.TrimPrefix(err.Error(), "json: "), lineFormat)
-	case r.decoder.InputOffset() != endOffset && bytes.ContainsRune(line, '\r'):
-		return entry.Event{}, errors.New("its objects are separated by a bare CR; save the file with LF or CRLF line endings")
-	case r.decoder.InputOffset() != endOffset:
-		return entry.Event{}, errors.New("text follows the JSON object; write one event a line, without a comma")
-	case members.Payload.count > 1:
-		return entry.Event{}, errors.New(`"payload" appears twice`)
-	case members.Payload.count == 0:
-		members.Payload.data = []byte("null")
+		return err
+	case bytes.ContainsRune(line, '\r'):
+		return errors.New("its objects are separated by a bare CR; save the file with LF or CRLF line endings")
 	}
-	key, err := members.Key.decodeText("key")
-	if err != nil {
-		return entry.Event{}, err
-	}
-	eventType, err := members.Type.decodeText("type")
-	if err != nil {
-		return entry.Event{}, err
-	}
-	return entry.Event{Type: eventType, Key: []byte(key), Payload: members.Payload.data}, nil
+	return errors.New("text follows the JSON object; write one event a line, without a comma")
 }
 
-// decodeText returns the value of a member that must appear once, as a string that is not empty.
-func (v *memberValue) decodeText(name string) (string, error) {
-	switch {
-	case v.count == 0:
-		return "", fmt.Errorf("%q is missing; each line must be %s", name, lineFormat)
-	case v.count > 1:
-		return "", fmt.Errorf("%q appears twice", name)
-	case v.data[0] != '"' || len(v.data) == len(`""`):
-		return "", fmt.Errorf("%q is %.40s; it must be a string in quotes, and not empty", name, v.data)
-	case !bytes.ContainsRune(v.data, '\\'):
-		return string(v.data[1 : len(v.data)-1]), nil
+func parseEvent(line []byte) (entry.Event, error) {
+	if line[0] != '{' || !IsValid(line) {
+		return entry.Event{}, explainInvalidLine(line)
 	}
-	var text string
-	if err := json.Unmarshal(v.data, &text); err != nil {
-		return "", err
+	var key, eventType, payload gjson.Result
+	for name, value := range gjson.ParseBytes(line).ForEach {
+		var member *gjson.Result
+		switch name.Str {
+		case "key":
+			member = &key
+		case "type":
+			member = &eventType
+		case "payload":
+			member = &payload
+		default:
+			// It would be neither signed nor stored.
+			return entry.Event{}, fmt.Errorf("unknown member %.40q; each line must be %s", name.Str, lineFormat)
+		}
+		if member.Exists() {
+			return entry.Event{}, fmt.Errorf("%q appears twice", name.Str)
+		}
+		*member = value
+	}
+	keyText, keyErr := decodeText("key", key)
+	typeText, typeErr := decodeText("type", eventType)
+	return entry.Event{Type: typeText, Key: []byte(keyText), Payload: []byte(cmp.Or(payload.Raw, "null"))}, cmp.Or(keyErr, typeErr)
+}
+
+// decodeText returns a member's value, which must be a string that is not empty.
+func decodeText(name string, value gjson.Result) (text string, err error) {
+	switch {
+	case !value.Exists():
+		return "", fmt.Errorf("%q is missing; each line must be %s", name, lineFormat)
+	case value.Type != gjson.String || value.Raw == `""`:
+		return "", fmt.Errorf("%q is %.40s; it must be a string in quotes, and not empty", name, value.Raw)
+	case !strings.ContainsRune(value.Raw, '\\'):
+		return strings.Clone(value.Str), nil
 	}
 	// Decoding turns an unpaired surrogate into U+FFFD, which would merge distinct keys.
-	if strings.ContainsRune(text, utf8.RuneError) {
-		return "", fmt.Errorf("%q is %.40s, which has an invalid Unicode escape", name, v.data)
+	if json.Unmarshal([]byte(value.Raw), &text) != nil || strings.ContainsRune(text, utf8.RuneError) {
+		return "", fmt.Errorf("%q is %.40s, which has an invalid Unicode escape", name, value.Raw)
 	}
 	return text, nil
 }

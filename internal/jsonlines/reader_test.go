@@ -1,6 +1,8 @@
 package jsonlines
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -71,7 +74,7 @@ func TestBadLineIsReportedByNumberAndSkipped(t *testing.T) {
 		{firstLine + ",", "text follows", entry.CodeInvalidArgument},
 		{firstLine + "\r" + firstLine, "bare CR", entry.CodeInvalidArgument},
 		{firstLine + firstLine, "text follows", entry.CodeInvalidArgument},
-		{`{"key":"k","type":"t","paylod":1}`, `unknown field "paylod"`, entry.CodeInvalidArgument},
+		{`{"key":"k","type":"t","paylod":1}`, `unknown member "paylod"`, entry.CodeInvalidArgument},
 		{`{"type":"t","payload":1}`, `"key" is missing`, entry.CodeInvalidArgument},
 		{`{"key":7,"type":"t"}`, `"key" is 7`, entry.CodeInvalidArgument},
 		{`{"key":"k","type":""}`, `"type" is ""`, entry.CodeInvalidArgument},
@@ -100,13 +103,28 @@ func TestReadErrorYieldsNoPartialLine(t *testing.T) {
 	}
 }
 
-func FuzzPayloadIsASubstringOfItsLine(f *testing.F) {
+func FuzzReaderAgreesWithTheStandardLibrary(f *testing.F) {
 	f.Add(firstLine)
 	f.Add(secondLine)
+	f.Add(`{"k\u0065y":"a\u0000\/","payload":-0.1E+2 ,"type":"\ud83d\udea2"}`)
+	f.Add(`{"key":"k","type":"t","payload":` + strings.Repeat("[", 10001) + strings.Repeat("]", 10001) + `}`)
 	f.Fuzz(func(t *testing.T, line string) {
-		event, err := NewReader(strings.NewReader("\n\n\n" + line)).ReadEvent()
-		if err == nil && string(event.Payload) != "null" && !strings.Contains(line, string(event.Payload)) {
-			t.Errorf("payload %q is not in line %q", event.Payload, line)
+		if expected := utf8.ValidString(line) && json.Valid([]byte(line)); IsValid([]byte(line)) != expected {
+			t.Fatalf("IsValid(%q) is %t", line, !expected)
+		}
+		if line = strings.TrimSpace(line); line == "" {
+			return
+		}
+		event, err := parseEvent([]byte(line))
+		if err != nil {
+			return
+		}
+		expected := struct {
+			Key, Type string
+			Payload   json.RawMessage
+		}{Payload: []byte("null")}
+		if err := json.Unmarshal([]byte(line), &expected); err != nil || string(event.Key) != expected.Key || event.Type != expected.Type || !bytes.Equal(event.Payload, expected.Payload) {
+			t.Errorf("%q gave %q, %q and %q; expected %q (%v)", line, event.Key, event.Type, event.Payload, expected, err)
 		}
 	})
 }
