@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
@@ -14,11 +16,13 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/verifier"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 const (
 	benchmarkSignerCount  = 2000
 	benchmarkPayloadBytes = 700
+	benchmarkKeyCount     = 50_000
 )
 
 // startPageServer serves the records after position start from frames that are encoded beforehand,
@@ -52,37 +56,64 @@ func startPageServer(b *testing.B, log *logtest.Log, start, pageSize uint64, pac
 	return transporttest.StartServer(b, entry.GenerateSigner(), nil, map[transport.Protocol]transport.StreamHandler{transport.ProtocolTail: serve}).Address
 }
 
-// BenchmarkConsumer reports the time per entry, including the source's TLS encryption. A live
-// source sends a page only after the Consumer has returned the one before.
+// startBenchmarkCluster returns a cluster whose log has benchmarkSignerCount grants, followed by
+// entryCount events that they sign in turn. Its replicas serve only the grants.
+func startBenchmarkCluster(b *testing.B, entryCount uint64) *fakecluster.Cluster {
+	cluster := fakecluster.Start(b, 3)
+	var writers []*logtest.Writer
+	for i := range benchmarkSignerCount {
+		writers = append(writers, cluster.Log.AddWriter(fmt.Sprint("writer", i), entry.PermissionAppend))
+	}
+	cluster.SetBehavior(fakecluster.Behavior{MaxPosition: cluster.Log.GetPosition()})
+	payload := fmt.Sprintf(`{"holder":"carrier","note":%q}`, strings.Repeat("x", benchmarkPayloadBytes-30))
+	for i := range entryCount {
+		writers[i%benchmarkSignerCount].AppendEvent("scan", fmt.Sprint("key", i%benchmarkKeyCount), payload)
+	}
+	return cluster
+}
+
+// measureEntries runs read repeatedly, and reports the wall time and the process's CPU time for
+// each of its entryCount entries. Both include the source's TLS encryption and system calls.
+func measureEntries(b *testing.B, entryCount uint64, read func()) {
+	getCPUTime := func() int64 {
+		var usage syscall.Rusage
+		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	read() // This fills the cache of the signers' keys.
+	startTime := getCPUTime()
+	for b.Loop() {
+		read()
+	}
+	totalCount := float64(uint64(b.N) * entryCount)
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/totalCount, "ns/entry")
+	b.ReportMetric(float64(getCPUTime()-startTime)/totalCount, "cpu-ns/entry")
+}
+
+// BenchmarkConsumer reads pages of several sizes. A live source sends a page only after the
+// Consumer has returned the one before.
 func BenchmarkConsumer(b *testing.B) {
 	for _, test := range []struct {
 		isLive               bool
 		pageSize, entryCount uint64
-	}{{false, 1024, 100_000}, {true, 32, 50_000}, {true, 1, 4000}} {
+	}{{false, 1024, 100_000}, {false, 1, 20_000}, {true, 32, 50_000}, {true, 1, 4000}} {
 		b.Run(fmt.Sprintf("live=%t/page=%d", test.isLive, test.pageSize), func(b *testing.B) {
-			cluster := fakecluster.Start(b, 3)
-			var writers []*logtest.Writer
-			for i := range benchmarkSignerCount {
-				writers = append(writers, cluster.Log.AddWriter(fmt.Sprint("writer", i), entry.PermissionAppend))
-			}
-			start, state := cluster.Log.GetPosition(), cluster.Log.CopyVerifier().EncodeState()
-			for i := range test.entryCount {
-				writers[i%benchmarkSignerCount].AppendEvent("scan", fmt.Sprint("key", i), strings.Repeat("x", benchmarkPayloadBytes))
-			}
-			// The replicas only answer the comparisons of heads.
-			cluster.SetBehavior(fakecluster.Behavior{MaxPosition: start, IsIsolated: true})
+			cluster := startBenchmarkCluster(b, test.entryCount)
+			start := cluster.Log.GetPosition() - test.entryCount
+			state := cluster.Log.Fork(start).CopyVerifier().EncodeState()
 			var pace chan struct{}
 			if test.isLive {
 				pace = make(chan struct{}, 1)
 			}
 			options := client.ConsumerOptions{Relays: []string{startPageServer(b, cluster.Log, start, test.pageSize, pace)}}
 			reader := cluster.NewClient(cluster.Country.AdminSigner)
-			for b.Loop() {
+			measureEntries(b, test.entryCount, func() {
 				var err error
 				options.Start, err = verifier.Restore(state)
 				requireNoError(b, err)
 				consumer, err := reader.NewConsumer(b.Context(), shard, options)
 				requireNoError(b, err)
+				defer consumer.Close()
 				for options.Start.GetPosition() < start+test.entryCount {
 					if test.isLive {
 						pace <- struct{}{}
@@ -90,9 +121,21 @@ func BenchmarkConsumer(b *testing.B) {
 					_, err := consumer.Next(b.Context())
 					requireNoError(b, err)
 				}
-				consumer.Close()
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(uint64(b.N)*test.entryCount), "ns/entry")
+			})
 		})
 	}
+}
+
+// BenchmarkViewCatchUp replays a log into the custody view. Run it with -cpu 1 for one core's rate.
+func BenchmarkViewCatchUp(b *testing.B) {
+	cluster := startBenchmarkCluster(b, 4*benchmarkKeyCount)
+	options := view.Options{IgnoreSnapshots: true, Relays: []string{startPageServer(b, cluster.Log, 0, 1024, nil)}}
+	reader := cluster.NewClient(cluster.Country.AdminSigner)
+	measureEntries(b, cluster.Log.GetPosition(), func() {
+		replayed, err := view.Open(b.Context(), reader, custody.NewDefinition(), []entry.ShardName{shard}, options)
+		requireNoError(b, err)
+		_, err = replayed.Get(b.Context(), shard, []byte("key0"), cluster.Log.GetPosition())
+		requireNoError(b, err)
+		requireNoError(b, replayed.Close())
+	})
 }
