@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 	"syscall"
 	"testing"
@@ -129,7 +130,7 @@ func BenchmarkConsumer(b *testing.B) {
 // BenchmarkViewCatchUp replays a log into the custody view. Run it with -cpu 1 for one core's rate.
 func BenchmarkViewCatchUp(b *testing.B) {
 	cluster := startBenchmarkCluster(b, 4*benchmarkKeyCount)
-	options := view.Options{IgnoreSnapshots: true, Relays: []string{startPageServer(b, cluster.Log, 0, 1024, nil)}}
+	options := view.Options{IgnoreSnapshots: true, Logger: slog.New(slog.DiscardHandler), Relays: []string{startPageServer(b, cluster.Log, 0, 1024, nil)}}
 	reader := cluster.NewClient(cluster.Country.AdminSigner)
 	measureEntries(b, cluster.Log.GetPosition(), func() {
 		replayed, err := view.Open(b.Context(), reader, custody.NewDefinition(), []entry.ShardName{shard}, options)

@@ -63,7 +63,7 @@ type Batch struct {
 	Records []Record
 	// Head is a majority-signed head that covers the records.
 	Head proof.Head
-	// Pages are the verified pages as received, for a relay to pass on.
+	// Pages are the verified pages as received, if ConsumerOptions.RelayOffer is set.
 	Pages []*api.Page
 
 	prepared []verifier.Prepared

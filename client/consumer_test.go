@@ -56,9 +56,15 @@ var recordEdits = map[string]func([]entry.Record) []entry.Record{
 // returns only the true log, which it must get from a replica.
 func (f *fixture) requireLieIsDiscarded(lie fakecluster.Behavior, expected entry.Code) {
 	f.t.Helper()
+	f.requireLieIsDiscardedBy(nil, lie, expected)
+	f.requireLieIsDiscardedBy(&client.RelayOffer{ID: 1}, lie, expected)
+}
+
+func (f *fixture) requireLieIsDiscardedBy(offer *client.RelayOffer, lie fakecluster.Behavior, expected entry.Code) {
+	f.t.Helper()
 	liar := f.StartUnregisteredNode("liar")
 	liar.SetBehavior(lie)
-	consumer, alarms := f.newConsumer(client.ConsumerOptions{Relays: []string{liar.Target.Address}})
+	consumer, alarms := f.newConsumer(client.ConsumerOptions{Relays: []string{liar.Target.Address}, RelayOffer: offer})
 	requireRecords(f.t, consumer, f.Log, 1)
 	consumer.Close()
 	if !alarms.contains(expected) {
@@ -130,6 +136,14 @@ func TestEditedRecordsAreDiscarded(t *testing.T) {
 	}
 }
 
+// alterOnlyPage returns the behavior of a source that sends one altered page and stops, so that no
+// later page proves its records.
+func alterOnlyPage(alter func(*api.Page)) fakecluster.Behavior {
+	behavior := alterPages(alter)
+	behavior.MaxPageCount = 1
+	return behavior
+}
+
 func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
 	f := newFixture(t, 3)
 	appendEvents(f.scanner, 98)
@@ -141,13 +155,9 @@ func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
 		})
 	}
 	for i := range f.Log.ProveConsistency(8, f.Log.GetPosition()) {
-		f.requireLieIsDiscarded(alterPages(func(page *api.Page) {
-			if page.FirstPosition == 1 {
-				page.ConsistencyProof[i][31] ^= 1
-			}
-		}), entry.CodeChainMismatch)
+		f.requireLieIsDiscarded(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof[i][31] ^= 1 }), entry.CodeChainMismatch)
 	}
-	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.ConsistencyProof = nil }), entry.CodeChainMismatch)
+	f.requireLieIsDiscarded(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof = nil }), entry.CodeChainMismatch)
 	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.ConsistencyProof = [][]byte{{1}} }), entry.CodeInvalidProof)
 	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.FirstPosition++ }), entry.CodeChainMismatch)
 	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.RecordCount = 1 << 31 }), entry.CodeChainMismatch)

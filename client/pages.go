@@ -14,24 +14,29 @@ func (t *tailer) verifyPages(pages []*api.Page) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	heads, registryPosition := make([]proof.Head, len(pages)), uint64(0)
-	for i, page := range pages {
+	// The last head covers all the records. A relay passes each page on, so it checks every head.
+	checkedPages := pages[len(pages)-1:]
+	batch := &Batch{Records: make([]Record, len(records))}
+	if t.options.RelayOffer != nil {
+		checkedPages, batch.Pages = pages, pages
+	}
+	heads, registryPosition := make([]proof.Head, len(checkedPages)), uint64(0)
+	for i, page := range checkedPages {
 		if heads[i], err = proof.ParseHead(page.GetHead()); err != nil {
 			return nil, err
 		}
-		registryPosition = max(registryPosition, page.GetRegistryPosition())
+		batch.Head, registryPosition = heads[i], max(registryPosition, page.GetRegistryPosition())
 	}
 	snapshot, err := t.client.cluster.getRegistryForHead(t.ctx, t.shard, registryPosition)
 	if err != nil {
 		return nil, err
 	}
-	batch := &Batch{Records: make([]Record, len(records)), Head: heads[len(heads)-1], Pages: pages}
 	if batch.prepared, err = verifier.PrepareRecordsAndHeads(snapshot.state, t.shard, records, heads); err != nil {
 		return nil, err
 	}
 	chain, index := t.chain, 0
-	for i, page := range pages {
-		for end := index + int(page.GetRecordCount()); index < end; index++ {
+	for i, page := range checkedPages {
+		for endPosition := page.GetFirstPosition() + uint64(page.GetRecordCount()); chain.GetPosition()+1 < endPosition; index++ {
 			prepared := &batch.prepared[index]
 			batch.Records[index] = Record{Record: records[index], Entry: &prepared.Entry, ChainHash: chain.Append(prepared, records[index].Timestamp)}
 		}

@@ -61,6 +61,8 @@ type Behavior struct {
 	HeadSigners []*entry.Signer
 	// PageSize is the number of records in a page. The default is 64.
 	PageSize uint64
+	// MaxPageCount, if not 0, limits the pages of each tail stream.
+	MaxPageCount int
 	// IsPaused holds all requests and pages. IsDown refuses and closes connections.
 	IsPaused, IsDown bool
 	// IsIsolated makes the node unable to confirm heads or to name a leader.

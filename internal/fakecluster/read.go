@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -91,7 +92,7 @@ func (n *Node) serveTail(ctx context.Context, conn *transport.Conn) error {
 	n.requests = append(n.requests, &request)
 	n.mutex.Unlock()
 	var statusTime time.Time
-	for next := request.GetFromPosition(); ; {
+	for next, pageCount := request.GetFromPosition(), 0; ; {
 		if err := n.waitUntilRunning(ctx); err != nil {
 			return err
 		}
@@ -108,7 +109,8 @@ func (n *Node) serveTail(ctx context.Context, conn *transport.Conn) error {
 			if statusTime, err = time.Now(), served.authorize(conn.Peer); err == nil {
 				err = conn.WriteMessage(transport.FrameTailStatus, status)
 			}
-		case next <= served.size:
+		case next <= served.size && pageCount < cmp.Or(served.behavior.MaxPageCount, math.MaxInt):
+			pageCount++
 			page := served.buildPage(next)
 			next += uint64(page.GetRecordCount())
 			n.alterMessage(page)
