@@ -64,6 +64,20 @@ entries, with one copy per frame and without signatures or I/O, on one core of a
 
 At 400,000 entries/s that is 0.15 core for the whole group. Proposals are what costs, not entries.
 
+The limit on uncommitted proposals, in the simulation: 1,200 Poisson arrivals at 10,000/s, with a round trip and
+an fsync of up to 1 ms each.
+
+| Limit | Receipt p50 | p99 | Proposals |
+|---|---|---|---|
+| 1 | 2.24 ms | 3.16 ms | 86 |
+| **2** | 2.08 ms | 2.83 ms | 151 |
+| 4 | 2.07 ms | 2.74 ms | 276 |
+| none | 1.87 ms | 2.46 ms | 1,200 |
+
+Each proposal also costs every replica a head signature and its check, so 4 doubles the fixed cost for 0.1 ms.
+The same comparison on real processes was inconclusive: other load on the machine moved p99 by more than 2x
+between equal runs.
+
 Receipt gaps in the simulation, with a round trip and an fsync of up to 1 ms each, three seeds:
 
 | Fault of the leader | Gap |
@@ -73,8 +87,13 @@ Receipt gaps in the simulation, with a round trip and an fsync of up to 1 ms eac
 | Paused, powered off or cut off | 316-364 ms |
 | Can send but not receive | 304-348 ms |
 
+On real processes at 40,000/s, on an oversubscribed machine, one run each of `chainlog bench --rate 40000
+--duration 6s --leader-signal KILL` and `STOP` gave gaps of 124 ms and 327 ms.
+
 ## What went wrong
 
+- When a follower has lost acknowledged entries, the library answers each rejection with the same append at
+  once. With duplicated messages that grew without bound. The leader now ignores such a rejection.
 - A replica whose registry lacked the newest replica set signed heads under the previous one, which had ended
   (seed 8,343). The active set is now part of the Raft membership, and a replica that does not know it
   publishes nothing.

@@ -47,17 +47,20 @@ and first freezes the others, durably, so that the old generation cannot resume 
 
 ## Options that failed
 
+Seeds refer to the simulation as it was at the time.
+
 | Option | What broke it |
 |---|---|
 | Ask only enough peers to intersect every majority (3 of 4 with five replicas) | The forgotten message is still at the leader and can complete a majority *after* those peers have answered. `TestForgottenAcknowledgementCannotCompleteALostMajority` loses a receipt under this rule. With three replicas both rules ask both peers. |
 | Take the match index from the leader's answer | An acknowledgement in flight raises it later. A heartbeat then commits whatever the old image holds at that index. |
 | Take the floor from every answer, learners included | A leader replicates before its own fsync, so after a power loss a learner can hold the most recent log. It cannot campaign, and nobody else may. Found by the 10th random seed. The floor now comes from voters, and a leader appends nothing while a membership change is pending, so whoever acknowledges as a voter knows that it is one. |
 | Keep the floor until the log reaches it | The entries behind it may never commit and vanish from every log. A later complete set of answers replaces it. |
-| A marker that holds a sequence number | A restored image resets the marker to a lower number, after which a *second* image from the old history passes. Found at seed 4,798. The marker holds a random token of the last sync. |
+| A marker that holds a sequence number | A restored image resets the marker to a lower number, after which a *second* image from the old history passes. Found at seed 4,798, in the simulation's model of the marker. The WAL's marker holds a random token of the last sync. |
 | Give up the Raft ID as soon as the leader has removed it | Other rebooted replicas still needed that ID's answer, and the shard asked for `recover` with all disks intact. Found at seed 2,514. |
 | Give up the Raft ID when a leader says that it has a majority without it | The leader rebooted a moment later and needed that ID's answer. Found at seed 60,025. The replica now waits until its removal is committed. |
 | Add a removed Raft ID again | Its acknowledgements from before the removal were still in flight, and got a deleted replica promoted. Found at seed 37,407. |
 | Learn commits only from a leader | Of two voters, the removed one knew of its removal and had the longer log; the other did not know and needed its vote. Found at seed 9,820. Reports now carry the commit index. |
+| Promote a learner as soon as its log is close | It had not applied its own addition, so a delayed report convinced it that it was removed, after it had become a voter. Found at seed 6,562. |
 | Treat a sole voter like any other | Its image from just after the founding lists no peer. It learned a floor, restarted, and lowered the floor again with no answer at all: a fork, at seed 103 of a later run. A sole voter now needs answers from the whole placement, never lowers its floor, and confirms by starting a generation. |
 | Freeze without remembering who asked | A frozen learner confirmed itself from the old voters every 50 ms, and the recovery never finished. Found at seed 1,116. |
 | Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |

@@ -84,6 +84,15 @@ func checkAppend(m *raftpb.Message) error {
 			return fmt.Errorf("entry %d has term %d, expected %d to %d", e.GetIndex(), e.GetTerm(), previousTerm, m.GetTerm())
 		}
 		previousTerm = e.GetTerm()
+		switch e.GetType() {
+		case raftpb.EntryNormal:
+		case raftpb.EntryConfChangeV2:
+			if _, _, err := decodeChange(e.GetData()); err != nil {
+				return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
+			}
+		default:
+			return fmt.Errorf("entry %d has the unsupported type %s", e.GetIndex(), e.GetType())
+		}
 	}
 	return nil
 }
