@@ -154,7 +154,8 @@ func findAttesterGrant(stream viewsource.Stream, key entry.PublicKey) (position 
 }
 
 // compareAttestation raises one alarm for each recent checkpoint at which two
-// attestations of this view version differ.
+// attestations of this view version differ. Only views that attest do, so that a
+// whole fleet does not fetch the manifests.
 func (a *attester) compareAttestation(record *client.Record) {
 	if a == nil {
 		return
@@ -169,7 +170,7 @@ func (a *attester) compareAttestation(record *client.Record) {
 		if len(a.firstAttestations) > comparedCheckpointCount {
 			delete(a.firstAttestations, slices.Min(slices.Collect(maps.Keys(a.firstAttestations))))
 		}
-	} else if first != nil && first.ManifestHash != attest.ManifestHash {
+	} else if first != nil && first.ManifestHash != attest.ManifestHash && findAttesterGrant(a.stream, a.shard.source.GetPublicKey()) != 0 {
 		a.firstAttestations[attest.Checkpoint] = nil
 		a.group.Go(func() {
 			a.shard.raiseAlarm(entry.Errorf(entry.CodeInvalidSnapshot,

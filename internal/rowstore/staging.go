@@ -48,7 +48,10 @@ func (s *staging) copyBytes(data []byte) []byte {
 }
 
 func (s *staging) clearRows() {
-	clear(s.indexes)
+	// Clearing a map takes time in proportion to the largest size that it has had.
+	if clear(s.indexes); len(s.changes) > 2*maxStagedCount {
+		s.indexes = map[entry.KeyHash]int{}
+	}
 	clear(s.changes)
 	clear(s.buffer)
 	s.changes, s.buffer = s.changes[:0], s.buffer[:0]
