@@ -73,8 +73,8 @@ func NewHeadCollector(config HeadConfig) *HeadCollector {
 func (c *HeadCollector) SetPlacement(placement Placement, activeSet uint64, keys map[NodeID]entry.PublicKey) HeadEffects {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasChanged := activeSet > c.activeSet || len(placement.Sets) != len(c.placement.Sets) || !slices.Equal(placement.listNodes(), c.placement.listNodes())
-	c.placement, c.activeSet, c.keys = placement, max(c.activeSet, activeSet), keys
+	hasChanged := activeSet != c.activeSet || len(placement.Sets) != len(c.placement.Sets) || !slices.Equal(placement.listNodes(), c.placement.listNodes())
+	c.placement, c.activeSet, c.keys = placement, activeSet, keys
 	if !hasChanged {
 		return HeadEffects{}
 	}

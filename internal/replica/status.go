@@ -65,7 +65,7 @@ func (r *Replica) summarizeStatus() statusSummary {
 		term:              r.state.term,
 		leader:            r.leader,
 		membershipVersion: r.membership.version,
-		activeSet:         max(r.membership.activeSet, r.config.Placement.getActiveSet(0).Number),
+		activeSet:         r.getActiveSetNumber(),
 		state:             r.getState(),
 		acceptsAppends:    r.acceptsAppends(),
 		canServe:          r.canServe(),
@@ -99,6 +99,16 @@ func (r *Replica) GetStatus() Status {
 	}
 	status.Problem = r.describeProblem(status)
 	return status
+}
+
+// getActiveSetNumber takes every source of records into account: a replica that holds a position
+// after a set's end must know that the set has been superseded.
+func (r *Replica) getActiveSetNumber() uint64 {
+	number := max(r.config.Placement.getActiveSet(0).Number, r.membership.activeSet, r.applied.membership.activeSet)
+	if r.snapshot != nil {
+		number = max(number, r.snapshot.point.membership.activeSet)
+	}
+	return number
 }
 
 func (r *Replica) getState() State {
