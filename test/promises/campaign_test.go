@@ -99,7 +99,9 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 		requiredCounts = append(requiredCounts, "outages", "forgeries", "erased_events", "delivered_stubs", "checkpoints", "restored_digests")
 	}
 	requireNoViolation(t, f.finishHistory(), requiredCounts...)
-	t.Logf("the relay's lies: %v", relay.countLies())
+	if counts := relay.countLies(); *faultsFlag == "" && len(counts) != len(lies) {
+		t.Errorf("the relay sent only %v, expected each of its %d lies", counts, len(lies))
+	}
 }
 
 func TestPromisesHoldUnderSeededDiskFailures(t *testing.T) {

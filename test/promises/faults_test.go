@@ -16,6 +16,7 @@ var processFaults = []fault{
 	{"pause one node", (*campaign).pauseOneNode},
 	{"stop one node gracefully", (*campaign).stopOneNode},
 	{"reboot one node", (*campaign).rebootOneNode},
+	{"kill nodes during checkpoints", (*campaign).killDuringCheckpoints},
 	{"kill a majority", (*campaign).killMajority},
 	{"reboot a country", (*campaign).rebootCountry},
 	{"overlap brief faults", (*campaign).overlapBriefFaults},
@@ -61,6 +62,20 @@ func (c *campaign) pauseOneNode() {
 	c.expectAvailability(target)
 	c.sleepUpTo(maxFaultDuration)
 	c.requireNoError("resume", target.Resume())
+}
+
+func (c *campaign) killDuringCheckpoints() {
+	for range 3 {
+		target, ctx, done := c.pickReplica(), c.newContext(), make(chan error, 1)
+		go func() {
+			_, err := c.Client.CreateCheckpoint(ctx, mainShard)
+			done <- err
+		}()
+		c.sleepUpTo(10 * time.Millisecond)
+		target.Kill()
+		c.MustStart(target)
+		c.requireNoError("create a checkpoint", <-done)
+	}
 }
 
 // killMajority kills two replicas, and expects appends to resume once one of them is back.
@@ -156,8 +171,9 @@ func (c *campaign) restartViews() {
 
 func (c *campaign) isolateLeader() {
 	leader, _ := c.findRoles()
-	pinned, err := c.shard.StartPinnedWriter(c.newContext(), leader.Name, *rateFlag, 0)
+	pinned, err := c.shard.ConnectPinnedWriter(c.newContext(), leader.Name)
 	c.requireNoError("connect to the leader", err)
+	pinned.Start(*rateFlag, 0)
 	c.network.separateNodes(leader.Name, listNames(c.Nodes)...)
 	c.healAfterReceipts(leader)
 	pinned.Stop(c.newContext())

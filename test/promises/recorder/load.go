@@ -126,18 +126,24 @@ func (s *Shard) WaitForReceipts(ctx context.Context) error {
 	return nil
 }
 
+// WaitForConsumers returns once each consumer of the load has every entry acknowledged before the call.
+func (s *Shard) WaitForConsumers(ctx context.Context) error {
+	head, err := s.waitForConfirmedHead(ctx)
+	if err != nil {
+		return err
+	}
+	if err := waitForAll(ctx, s, s.consumedPositions, func(position uint64) bool { return position >= head.Size }); err != nil {
+		return fmt.Errorf("a consumer of %s has not reached position %d: %w", s.Name, head.Size, err)
+	}
+	return nil
+}
+
 // Stop ends the load once the faults have ended. It records a failure unless every writer saves
 // again, and every consumer then catches up, before ctx ends.
 func (l *Load) Stop(ctx context.Context) {
 	l.forEachShard(func(s *Shard) { s.recordFailure("append after the last fault", s.WaitForReceipts(ctx)) })
 	l.operations.stopTasks()
-	l.forEachShard(func(s *Shard) {
-		head, err := s.waitForConfirmedHead(ctx)
-		if err == nil {
-			err = waitForAll(ctx, s, s.consumedPositions, func(position uint64) bool { return position >= head.Size })
-		}
-		s.recordFailure(fmt.Sprintf("wait for every consumer to reach position %d", head.Size), err)
-	})
+	l.forEachShard(func(s *Shard) { s.recordFailure("consume after the last fault", s.WaitForConsumers(ctx)) })
 	l.consumers.stopTasks()
 }
 

@@ -16,6 +16,8 @@ import (
 type PinnedWriter struct {
 	shard       *Shard
 	description *history.Writer
+	signer      *entry.Signer
+	grant       uint64
 	conn        *transport.Conn
 	sender      taskGroup
 	receiver    sync.WaitGroup
@@ -25,8 +27,8 @@ type PinnedWriter struct {
 	pending map[uint64]int64
 }
 
-// StartPinnedWriter connects to a node and appends rate entries a second. ctx bounds only the start.
-func (s *Shard) StartPinnedWriter(ctx context.Context, nodeName string, rate, payloadBytes int) (*PinnedWriter, error) {
+// ConnectPinnedWriter opens an append stream to a node under a new grant. Start and Stop must follow.
+func (s *Shard) ConnectPinnedWriter(ctx context.Context, nodeName string) (*PinnedWriter, error) {
 	keyClient, grant, err := s.grantNewKey(ctx)
 	if err != nil {
 		return nil, err
@@ -40,22 +42,26 @@ func (s *Shard) StartPinnedWriter(ctx context.Context, nodeName string, rate, pa
 	if err != nil {
 		return nil, err
 	}
-	description := s.registerWriter(history.Writer{KeyCount: rate, PayloadBytes: payloadBytes})
-	w := &PinnedWriter{shard: s, description: description, conn: conn, pending: map[uint64]int64{}}
+	return &PinnedWriter{shard: s, signer: keyClient.GetSigner(), grant: grant, conn: conn, pending: map[uint64]int64{}}, nil
+}
+
+// Start begins to append rate entries a second.
+func (w *PinnedWriter) Start(rate, payloadBytes int) {
+	s := w.shard
+	w.description = s.registerWriter(history.Writer{KeyCount: rate, PayloadBytes: payloadBytes})
 	w.sender.ctx, w.sender.cancel = context.WithCancel(context.Background())
 	w.receiver.Go(w.receiveResults)
 	w.sender.Go(func() {
 		callAtRate(w.sender.ctx, float64(rate), func(number uint64) bool {
-			e := entry.Entry{Kind: entry.KindEvents, Grant: grant, Sequence: number + 1, Events: buildEvents(description, number)}
-			e.Sign(s.id, keyClient.GetSigner())
+			e := entry.Entry{Kind: entry.KindEvents, Grant: w.grant, Sequence: number + 1, Events: buildEvents(w.description, number)}
+			e.Sign(s.id, w.signer)
 			w.mutex.Lock()
 			w.pending[number] = s.GetTime()
 			w.mutex.Unlock()
 			request := &api.AppendRequest{Shard: string(s.Name), FirstId: number, Entries: [][]byte{e.Encode()}}
-			return conn.WriteMessage(transport.FrameAppendRequest, request) == nil
+			return w.conn.WriteMessage(transport.FrameAppendRequest, request) == nil
 		})
 	})
-	return w, nil
 }
 
 // receiveResults returns when the connection ends, and records the unanswered entries as unknown.

@@ -208,3 +208,9 @@ func convertResult(result client.Result) history.Result {
 	}
 	return converted
 }
+
+// GetLatestEvent returns the first event of the saved append with the highest position, which must exist.
+func (s *Shard) GetLatestEvent() history.Event {
+	latest := s.getLatest()
+	return latest.writer.BuildEvents(latest.number)[0]
+}
