@@ -149,7 +149,7 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 		}
 		r.printResult(pending.number, pending.result)
 		if isAvailabilityFailure(pending.result) {
-			stopSending(entry.Errorf(entry.CodeUnavailable, "not sent, because %s did not save %s %d in time", r.shard, r.unit, pending.number))
+			stopSending(entry.Errorf(entry.CodeUnavailable, "not sent, because %s did not save %s %d in time; see 'chainlog status'", r.shard, r.unit, pending.number))
 		}
 	}
 	for drainCtx.Err() == nil {

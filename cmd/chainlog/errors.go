@@ -61,7 +61,12 @@ func describeError(err error) *entry.Error {
 	case errors.Is(err, context.Canceled):
 		code = entry.CodeCanceled
 	}
-	return &entry.Error{Code: code, Message: strings.ReplaceAll(err.Error(), string(code)+": ", "")}
+	message := strings.ReplaceAll(err.Error(), string(code)+": ", "")
+	// A network error says only what failed. Advice follows a semicolon in other messages.
+	if code == entry.CodeUnavailable && !strings.Contains(message, ";") {
+		message += "; check that the servers run and that the configuration has their addresses"
+	}
+	return &entry.Error{Code: code, Message: message}
 }
 
 func getExitCode(err error) int {

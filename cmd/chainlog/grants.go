@@ -32,7 +32,8 @@ type grantLine struct {
 }
 
 func newGrantsCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var minPosition uint64
+	command := &cobra.Command{
 		Use:   "grants SHARD",
 		Short: "Print the delegation tree",
 		Long: `Prints a shard's grants, each below its issuer. A revoked or expired grant is listed until the next
@@ -46,6 +47,10 @@ checkpoint; 'chainlog read' shows the whole history.`,
 				return err
 			}
 			for _, shard := range shards {
+				// This warns, or refuses, if the shard has no majority.
+				if _, err := app.getCurrentHead(ctx, shard, minPosition); err != nil {
+					return err
+				}
 				state, err := app.logClient.GetVerifier(ctx, shard)
 				if err != nil {
 					return err
@@ -56,6 +61,8 @@ checkpoint; 'chainlog read' shows the whole history.`,
 			return nil
 		},
 	}
+	addMinPositionFlag(command, &minPosition)
+	return command
 }
 
 func (app *application) printGrantTree(state *verifier.Verifier) {
