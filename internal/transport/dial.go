@@ -70,26 +70,23 @@ func (t Target) newTLSConfig(certificate *tls.Certificate) *tls.Config {
 func Dial(ctx context.Context, certificate *tls.Certificate, target Target, protocol Protocol) (*Conn, error) {
 	config := target.newTLSConfig(certificate)
 	config.NextProtos = []string{string(protocol)}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: config}
-	conn, err := dialer.DialContext(ctx, "tcp", target.Address)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", target.Address)
 	if err != nil {
 		return nil, err
 	}
-	tlsConn := conn.(*tls.Conn)
-	state := tlsConn.ConnectionState()
-	if state.NegotiatedProtocol != string(protocol) {
-		conn.Close()
-		return nil, fmt.Errorf("the server at %s does not offer protocol %s", target.Address, protocol)
+	tlsConn := tls.Client(&socket{Conn: conn}, config)
+	err = tlsConn.HandshakeContext(ctx)
+	if err == nil && tlsConn.ConnectionState().NegotiatedProtocol != string(protocol) {
+		err = fmt.Errorf("the server at %s does not offer protocol %s", target.Address, protocol)
 	}
-	return NewConn(unblockedConn{tlsConn}, newPeer(&state, conn.RemoteAddr().String())), nil
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return newTLSStream(tlsConn), nil
 }
-
-// unblockedConn closes without the TLS close alert, whose write can block for
-// seconds on a paused peer. Frames carry their length, so truncation still shows.
-type unblockedConn struct{ *tls.Conn }
-
-// Close closes the TCP connection.
-func (c unblockedConn) Close() error { return c.NetConn().Close() }
 
 // NewHTTPClient returns a client with its own HTTP/2 connection to target, for
 // requests under target.GetURL(). Release it with CloseIdleConnections.

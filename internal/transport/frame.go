@@ -4,12 +4,14 @@
 package transport
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
@@ -107,6 +109,11 @@ type Conn struct {
 	// MaxFrameBytes limits the payloads that ReadFrame accepts.
 	MaxFrameBytes int
 
+	socket *socket
+	// rawConn is nil unless the socket has a file descriptor.
+	rawConn    syscall.RawConn
+	writeMutex sync.Mutex
+
 	header       [FrameHeaderBytes]byte
 	payload      []byte
 	decompressed []byte
@@ -114,7 +121,22 @@ type Conn struct {
 
 // NewConn returns a framed stream over conn that accepts frames up to MaxMessageBytes.
 func NewConn(conn net.Conn, peer Peer) *Conn {
-	return &Conn{Conn: conn, Peer: peer, MaxFrameBytes: MaxMessageBytes}
+	buffered := &socket{Conn: conn, isBuffered: true}
+	return &Conn{Conn: buffered, Peer: peer, MaxFrameBytes: MaxMessageBytes, socket: buffered}
+}
+
+// newTLSStream is NewConn for a TLS connection over a socket, after its handshake.
+func newTLSStream(tlsConn *tls.Conn) *Conn {
+	state := tlsConn.ConnectionState()
+	conn := &Conn{Conn: tlsConn, Peer: newPeer(&state, tlsConn.RemoteAddr().String()), MaxFrameBytes: MaxMessageBytes, socket: tlsConn.NetConn().(*socket)}
+	conn.socket.mutex.Lock()
+	defer conn.socket.mutex.Unlock()
+	conn.socket.isBuffered = true
+	if tcpConn, ok := conn.socket.Conn.(*net.TCPConn); ok {
+		// It fails only for a nil connection.
+		conn.rawConn, _ = tcpConn.SyscallConn()
+	}
+	return conn
 }
 
 // ReadFrame returns the next frame, whose payload is valid until the next call.
@@ -225,14 +247,22 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // WriteMessage sends message as one frame.
 func (c *Conn) WriteMessage(frameType FrameType, message proto.Message) error {
+	_, err := writeEncoded(frameType, message, c.Write)
+	return err
+}
+
+// TryWriteMessage is TryWrite for one message.
+func (c *Conn) TryWriteMessage(frameType FrameType, message proto.Message) (isSent bool, err error) {
+	return writeEncoded(frameType, message, c.TryWrite)
+}
+
+func writeEncoded[T any](frameType FrameType, message proto.Message, write func([]byte) (T, error)) (result T, err error) {
 	buffer := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
-	var err error
 	if *buffer, err = AppendFrame((*buffer)[:0], frameType, message); err != nil {
-		return err
+		return result, err
 	}
-	_, err = c.Write(*buffer)
-	return err
+	return write(*buffer)
 }
 
 // WriteError sends err as an error frame, which ends the stream for the reader.

@@ -52,7 +52,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	err := server.ServeTLS(listener, "", "")
+	err := server.ServeTLS(socketListener{listener}, "", "")
 	cancel()
 	streamLock.Lock()
 	defer streamLock.Unlock()
@@ -93,8 +93,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 }
 
 func serveStream(ctx context.Context, tlsConn *tls.Conn, handler StreamHandler) {
-	state := tlsConn.ConnectionState()
-	conn := NewConn(unblockedConn{tlsConn}, newPeer(&state, tlsConn.RemoteAddr().String()))
+	conn := newTLSStream(tlsConn)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	var coded *entry.Error
