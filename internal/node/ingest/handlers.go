@@ -37,8 +37,7 @@ func ServeStream(ctx context.Context, conn *transport.Conn, budget *Budget, find
 	if err != nil {
 		return err
 	}
-	stream := &responseStream{conn: conn}
-	source := newWriter(queue, stream.writeResults)
+	source := newWriter(queue, streamSink{conn})
 	for {
 		source.admit(&request)
 		source.waitUntilBelow(maxWriterBytes)
@@ -124,50 +123,62 @@ func newRequestTooLongError() *entry.Error {
 	return entry.Errorf(entry.CodeLimitExceeded, "an append request has more than %d entries; split it", MaxRequestEntries)
 }
 
-// responseStream writes the results of one append stream.
-type responseStream struct {
-	conn          *transport.Conn
-	deadlineSetAt time.Time
-}
+// streamSink is the resultSink of an append stream. After an error it closes the stream.
+type streamSink struct{ conn *transport.Conn }
 
-func (s *responseStream) writeResults(results []*api.AppendResult) {
-	var err error
-	// Moving the deadline costs a timer update, so it is not done for every response.
-	if now := time.Now(); now.Sub(s.deadlineSetAt) > transferTimeout/2 {
-		s.deadlineSetAt = now
-		err = s.conn.SetWriteDeadline(now.Add(transferTimeout))
-	}
+func (s streamSink) send(results []*api.AppendResult) (isSent bool) {
 	for chunk := range slices.Chunk(results, MaxRequestEntries) {
-		if err == nil {
-			err = s.conn.WriteMessage(transport.FrameAppendResponse, &api.AppendResponse{Results: chunk})
+		var err error
+		if isSent, err = s.conn.TryWriteMessage(transport.FrameAppendResponse, &api.AppendResponse{Results: chunk}); err != nil {
+			s.conn.Close()
+			return true
 		}
 	}
-	if err != nil {
-		s.conn.Close()
-	}
+	return isSent
 }
+
+func (s streamSink) waitUntilSent() {
+	timeout := time.AfterFunc(transferTimeout, func() { s.conn.Close() })
+	defer timeout.Stop()
+	// A failed write closes the stream, which its reader reports.
+	_, _ = s.conn.Write(nil)
+}
+
+// responseSink is the resultSink of a Connect request.
+type responseSink struct {
+	firstID        uint64
+	results        []*api.AppendResult
+	remainingCount int
+	// isComplete is closed when every result has arrived.
+	isComplete chan struct{}
+}
+
+func (s *responseSink) send(results []*api.AppendResult) (isSent bool) {
+	for _, result := range results {
+		s.results[result.Id-s.firstID] = result
+	}
+	if s.remainingCount -= len(results); s.remainingCount == 0 {
+		close(s.isComplete)
+	}
+	return true
+}
+
+func (*responseSink) waitUntilSent() {}
 
 // Append answers one Connect request, with the results in the order of its entries.
 func (q *Queue) Append(ctx context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
 	if len(request.Entries) > MaxRequestEntries {
 		return nil, newRequestTooLongError()
 	}
-	response := &api.AppendResponse{Results: make([]*api.AppendResult, len(request.Entries))}
-	if len(request.Entries) == 0 {
-		return response, nil
+	count := len(request.Entries)
+	if count == 0 {
+		return &api.AppendResponse{}, nil
 	}
-	done, remainingCount := make(chan struct{}), len(request.Entries)
-	newWriter(q, func(results []*api.AppendResult) {
-		for _, result := range results {
-			response.Results[result.Id-request.FirstId] = result
-		}
-		if remainingCount -= len(results); remainingCount == 0 {
-			close(done)
-		}
-	}).admit(request)
+	sink := &responseSink{firstID: request.FirstId, results: make([]*api.AppendResult, count), remainingCount: count, isComplete: make(chan struct{})}
+	newWriter(q, sink).admit(request)
 	select {
-	case <-done:
-		return response, nil
+	case <-sink.isComplete:
+		return &api.AppendResponse{Results: sink.results}, nil
 	case <-ctx.Done():
 		return nil, entry.Errorf(entry.CodeOutcomeUnknown, "the request ended before shard %s answered: %v; send the same entries again", q.name, ctx.Err())
 	}

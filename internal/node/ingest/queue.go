@@ -25,6 +25,11 @@ const (
 	// maxSubmittedBytes bounds what the replica holds. The replica is first in, first out, so any
 	// longer backlog waits here, where a quiet writer passes a flooding one.
 	maxSubmittedBytes = 16 << 20
+	// maxSmallBatches is how many batches the replica may hold before entries wait for a result, or
+	// until fullBatchBytes have gathered. Without that, a busy shard would check signatures one or two
+	// at a time, only for the entries to wait in the replica.
+	maxSmallBatches = 2
+	fullBatchBytes  = 256 << 10
 	// maxQueueDelay is how long an entry may wait for its turn before it is refused.
 	maxQueueDelay = time.Second
 	// overloadRetryDelay is the retry hint of an `overloaded` refusal.
@@ -61,14 +66,18 @@ type Queue struct {
 	budget  *Budget
 	// observeLatency receives the time from the arrival to the result of one entry per response.
 	observeLatency func(time.Duration)
-	// pendingBytes is the shard's part of the budget, and submittedBytes the replica's part of that.
-	pendingBytes, submittedBytes atomic.Int64
-	hasWork                      wakeup.Signal
+	// pendingBytes is the shard's part of the budget.
+	pendingBytes atomic.Int64
+	hasWork      wakeup.Signal
 
 	mutex sync.Mutex
 	// active lists the writers with waiting entries, the next to be served first.
-	active   []*writer
-	isClosed bool
+	active       []*writer
+	waitingBytes int64
+	// submittedBytes and submittedBatchCount count what the replica holds.
+	submittedBytes      int64
+	submittedBatchCount int
+	isClosed            bool
 }
 
 // NewQueue returns the queue of a shard. Call Run to process it.
@@ -77,7 +86,7 @@ func NewQueue(name entry.ShardName, shardID entry.Hash, shard Shard, budget *Bud
 }
 
 // Run checks and submits the waiting entries until ctx ends, and then refuses the rest. A batch is
-// whatever arrived during the previous one, so no timer delays a lone append.
+// whatever arrived while the pipeline was full, so no timer delays a lone append.
 func (q *Queue) Run(ctx context.Context) {
 	var batch []*attempt
 	for {
@@ -87,7 +96,7 @@ func (q *Queue) Run(ctx context.Context) {
 			q.close()
 			return
 		}
-		for ctx.Err() == nil && q.submittedBytes.Load() < maxSubmittedBytes {
+		for ctx.Err() == nil {
 			if batch = q.takeBatch(batch[:0]); len(batch) == 0 {
 				break
 			}
@@ -99,10 +108,29 @@ func (q *Queue) Run(ctx context.Context) {
 
 func (q *Queue) close() {
 	q.mutex.Lock()
-	q.isClosed = true
+	var waiting []*attempt
+	for _, source := range q.active {
+		waiting = append(waiting, source.waiting...)
+	}
+	q.active, q.isClosed = nil, true
 	q.mutex.Unlock()
-	for batch := q.takeBatch(nil); len(batch) > 0; batch = q.takeBatch(nil) {
-		refuseAll(batch, q.newClosedError())
+	refuseAll(waiting, q.newClosedError())
+}
+
+// isBatchDueLocked reports whether waiting entries should be submitted now.
+func (q *Queue) isBatchDueLocked() bool {
+	return len(q.active) > 0 && q.submittedBytes < maxSubmittedBytes && (q.submittedBatchCount < maxSmallBatches || q.waitingBytes >= fullBatchBytes)
+}
+
+// countSubmitted adds to what the replica holds, and wakes Run if that makes a batch due.
+func (q *Queue) countSubmitted(byteCount int64, batchCount int) {
+	q.mutex.Lock()
+	q.submittedBytes += byteCount
+	q.submittedBatchCount += batchCount
+	isDue := q.isBatchDueLocked()
+	q.mutex.Unlock()
+	if isDue {
+		q.hasWork.Notify()
 	}
 }
 
@@ -130,15 +158,25 @@ func (q *Queue) enqueue(source *writer, attempts []*attempt) {
 	} else {
 		source.waiting = append(source.waiting, attempts...)
 	}
+	for _, added := range attempts {
+		q.waitingBytes += added.chargedBytes
+	}
+	isDue := q.isBatchDueLocked()
 	q.mutex.Unlock()
-	q.hasWork.Notify()
+	if isDue {
+		q.hasWork.Notify()
+	}
 }
 
-// takeBatch appends waiting attempts to batch, round-robin over the writers.
+// takeBatch appends waiting attempts to batch, round-robin over the writers, if a batch is due.
 func (q *Queue) takeBatch(batch []*attempt) []*attempt {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for batchBytes := int64(0); len(q.active) > 0 && batchBytes < maxBatchBytes; {
+	if !q.isBatchDueLocked() {
+		return batch
+	}
+	var batchBytes int64
+	for len(q.active) > 0 && batchBytes < maxBatchBytes {
 		source := q.active[0]
 		q.active[0], q.active = nil, q.active[1:]
 		count := 0
@@ -152,6 +190,7 @@ func (q *Queue) takeBatch(batch []*attempt) []*attempt {
 			source.waiting = nil
 		}
 	}
+	q.waitingBytes -= batchBytes
 	return batch
 }
 
@@ -189,7 +228,8 @@ func (q *Queue) submitBatch(batch []*attempt) {
 	}
 	finishAttempts(invalid)
 	if len(submissions) > 0 {
-		q.submittedBytes.Add(submittedBytes)
+		submissions[len(submissions)-1].Tag.(*attempt).endsBatch = true
+		q.countSubmitted(submittedBytes, 1)
 		q.shard.Submit(submissions)
 	}
 }
@@ -217,11 +257,12 @@ func (q *Queue) Complete(results []replica.Result, failures []replica.Failure) {
 		}
 	}
 	var finishedBytes int64
+	var batchCount int
 	for _, pending := range finished {
-		finishedBytes += pending.chargedBytes
+		if finishedBytes += pending.chargedBytes; pending.endsBatch {
+			batchCount++
+		}
 	}
-	if remaining := q.submittedBytes.Add(-finishedBytes); remaining+finishedBytes >= maxSubmittedBytes {
-		q.hasWork.Notify()
-	}
+	q.countSubmitted(-finishedBytes, -batchCount)
 	finishAttempts(finished)
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,12 @@ const (
 	// maxWriterBytes is the pending size at which a stream's next request is left unread, so that
 	// TCP slows a fast writer down before the budget refuses it.
 	maxWriterBytes = 6 << 20
+	// maxShareCost bounds the work of one delivering goroutine, in units of one encoded result,
+	// where a system call costs writeCost. It is about 0.2 ms.
+	maxShareCost = 768
+	writeCost    = 64
+	// maxInlineResults is how many results are sent sooner than a goroutine could be woken.
+	maxInlineResults = 2
 	// outcomeRejected marks a rejection that may yet turn out to be a duplicate of a saved entry.
 	outcomeRejected = api.Outcome_OUTCOME_UNSPECIFIED
 )
@@ -26,15 +33,23 @@ type attempt struct {
 	arrivedAt time.Time
 	// chargedBytes is the attempt's part of the budget.
 	chargedBytes int64
-	outcome      api.Outcome
-	result       replica.Result
+	// endsBatch marks the last attempt that a batch submitted.
+	endsBatch bool
+	outcome   api.Outcome
+	result    replica.Result
+}
+
+// resultSink takes results to a client. Its calls do not overlap.
+type resultSink interface {
+	// send does not block. If it returns false, waitUntilSent is the next call.
+	send(results []*api.AppendResult) (isSent bool)
+	waitUntilSent()
 }
 
 // writer is the unit of fairness: an append stream, or one Connect request.
 type writer struct {
 	queue *Queue
-	// deliver sends results to the client. Its calls do not overlap.
-	deliver func([]*api.AppendResult)
+	sink  resultSink
 	// waiting belongs to Queue.mutex.
 	waiting []*attempt
 
@@ -47,8 +62,8 @@ type writer struct {
 	isDelivering bool
 }
 
-func newWriter(queue *Queue, deliver func([]*api.AppendResult)) *writer {
-	created := &writer{queue: queue, deliver: deliver}
+func newWriter(queue *Queue, sink resultSink) *writer {
+	created := &writer{queue: queue, sink: sink}
 	created.hasDelivered.L = &created.mutex
 	return created
 }
@@ -110,41 +125,91 @@ func refuseAll(attempts []*attempt, reason *entry.Error) {
 	finishAttempts(attempts)
 }
 
-// finishAttempts hands attempts, which have their outcomes, to their writers.
+// finishAttempts hands attempts, which have their outcomes, to their writers. It does not block.
+// One goroutine delivers to many writers, because waking one for each would cost more than the write.
 func finishAttempts(attempts []*attempt) {
-	for len(attempts) > 0 {
+	isSmall := len(attempts) <= maxInlineResults
+	var share []*writer
+	for shareCost := 0; len(attempts) > 0; {
 		target, count := attempts[0].writer, 1
 		for count < len(attempts) && attempts[count].writer == target {
 			count++
 		}
 		target.mutex.Lock()
 		target.finished = append(target.finished, attempts[:count]...)
-		// A goroutine exists only while there are results, so an idle connection costs none, and a
-		// client that does not read blocks only its own.
 		if !target.isDelivering {
 			target.isDelivering = true
-			go target.deliverFinished()
+			share = append(share, target)
+			shareCost += writeCost + count
 		}
 		target.mutex.Unlock()
-		attempts = attempts[count:]
+		if attempts = attempts[count:]; shareCost >= maxShareCost {
+			go deliverShare(share)
+			share, shareCost = nil, 0
+		}
+	}
+	if isSmall {
+		deliverShare(share)
+	} else if len(share) > 0 {
+		go deliverShare(share)
 	}
 }
 
-func (w *writer) deliverFinished() {
+// deliverShare sends the results of writers in turn. A writer whose client is slow, or whose
+// results need the disk, continues on a goroutine of its own.
+func deliverShare(writers []*writer) {
+	for _, w := range writers {
+		attempts := w.takeFinished()
+		if slices.ContainsFunc(attempts, func(finished *attempt) bool { return finished.outcome == outcomeRejected }) {
+			go w.deliverRest(attempts)
+			continue
+		}
+		if byteCount, isSent := w.sendResults(attempts); !isSent {
+			go func() {
+				w.sink.waitUntilSent()
+				w.deliverRest(w.completeDelivery(byteCount))
+			}()
+		} else if attempts = w.completeDelivery(byteCount); len(attempts) > 0 {
+			go w.deliverRest(attempts)
+		}
+	}
+}
+
+// deliverRest delivers attempts, and all that finish meanwhile.
+func (w *writer) deliverRest(attempts []*attempt) {
+	for len(attempts) > 0 {
+		byteCount, isSent := w.sendResults(attempts)
+		if !isSent {
+			w.sink.waitUntilSent()
+		}
+		attempts = w.completeDelivery(byteCount)
+	}
+}
+
+func (w *writer) takeFinished() []*attempt {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.finished) > 0 {
-		attempts := w.finished
-		w.finished = nil
-		w.mutex.Unlock()
-		results, byteCount := w.queue.buildResults(attempts)
-		w.queue.charge(-byteCount)
-		w.deliver(results)
-		w.mutex.Lock()
-		w.pendingBytes -= byteCount
-		w.hasDelivered.Signal()
-	}
-	w.isDelivering = false
+	attempts := w.finished
+	w.finished = nil
+	return attempts
+}
+
+// sendResults returns the budget of attempts, even if the client does not read their results.
+func (w *writer) sendResults(attempts []*attempt) (byteCount int64, isSent bool) {
+	results, byteCount := w.queue.buildResults(attempts)
+	w.queue.charge(-byteCount)
+	return byteCount, w.sink.send(results)
+}
+
+// completeDelivery returns the attempts that have finished since, or ends the delivery.
+func (w *writer) completeDelivery(byteCount int64) []*attempt {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pendingBytes -= byteCount
+	w.hasDelivered.Signal()
+	attempts := w.finished
+	w.finished, w.isDelivering = nil, len(attempts) > 0
+	return attempts
 }
 
 // buildResults returns the wire form of finished attempts, and the bytes that they were charged.
@@ -175,7 +240,7 @@ func (q *Queue) buildResults(attempts []*attempt) ([]*api.AppendResult, int64) {
 }
 
 // resolveRejection decides the outcome of an attempt that the verifier rejected. It may read from
-// disk, so it runs on the writer's goroutine and not on the shard's.
+// disk, so it runs on a goroutine that serves only this writer.
 func (q *Queue) resolveRejection(rejected *attempt) {
 	resolved, err := q.shard.ResolveDuplicate(rejected.result)
 	switch {
