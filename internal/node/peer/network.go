@@ -130,7 +130,7 @@ func (n *Network) ListPeers() iter.Seq[uint16] { return maps.Keys(*n.links.Load(
 // Send queues message for a peer without blocking.
 func (n *Network) Send(peer uint16, message Message) {
 	if target := (*n.links.Load())[peer]; target != nil {
-		if queue := target.queue.Load(); queue != nil && !queue.add(message) {
+		if queue := target.queue.Load(); queue != nil && !queue.send(message) {
 			n.handler.HandleOverflow(peer)
 		}
 	}
@@ -191,14 +191,14 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 	}
 	ctx, cancel := context.WithCancel(target.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	queue := newSendQueue()
+	queue := newSendQueue(conn)
 	target.queue.Store(queue)
 	n.handler.HandleConnect(target.Number)
 
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		defer cancel()
-		writeMessages(ctx, conn, queue)
+		queue.runWriter(ctx)
 	})
 	err := n.readMessages(target.Number, conn)
 	target.queue.Store(nil)
@@ -206,30 +206,6 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 	writer.Wait()
 	n.handler.HandleDisconnect(target.Number)
 	return err
-}
-
-// writeMessages sends what queue receives until ctx ends or a write fails.
-func writeMessages(ctx context.Context, conn *transport.Conn, queue *sendQueue) {
-	var messages []Message
-	var buffer []byte
-	for {
-		if messages = queue.take(messages[:0]); len(messages) == 0 {
-			select {
-			case <-queue.hasMessages:
-				continue
-			case <-ctx.Done():
-				return
-			}
-		}
-		buffer = buffer[:0]
-		for _, message := range messages {
-			buffer = message.appendFrame(buffer)
-		}
-		clear(messages)
-		if _, err := conn.Write(buffer); err != nil {
-			return
-		}
-	}
 }
 
 func (n *Network) readMessages(peer uint16, conn *transport.Conn) error {

@@ -109,7 +109,7 @@ func TestOnlyListedKeysWithValidCertificatesConnect(t *testing.T) {
 }
 
 func TestFullGroupsNeitherExcludeNorDelayAQuietOne(t *testing.T) {
-	queue, parts := newSendQueue(), [][]byte{make([]byte, 1<<20)}
+	queue, parts := newSendQueue(nil), [][]byte{make([]byte, 1<<20)}
 	const busyGroupCount = 4
 	for group := range uint64(busyGroupCount) {
 		for isAccepted := true; isAccepted; {

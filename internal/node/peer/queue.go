@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"context"
 	"encoding/binary"
 	"sync"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
@@ -17,6 +19,11 @@ const (
 	maxQueueBytes = 128 << 20
 	// maxWriteBytes is the soft limit of one write to the connection.
 	maxWriteBytes = 256 << 10
+	// A message of at most maxInlineBytes, on a connection that has been idle for minInlineIdleTime,
+	// is written by its sender, which costs less than waking the writer. On a busier connection the
+	// writer's delay lets messages share a system call.
+	maxInlineBytes    = 32 << 10
+	minInlineIdleTime = 100 * time.Microsecond
 	// groupBytes is the size of the group number that starts each frame's payload.
 	groupBytes = 8
 )
@@ -56,6 +63,13 @@ type groupQueue struct {
 type sendQueue struct {
 	// hasMessages is signalled by every add.
 	hasMessages wakeup.Signal
+	conn        *transport.Conn
+	// writeMutex is held from taking messages until they are sent.
+	writeMutex sync.Mutex
+	// writtenAt, hasUnsentBytes and buffer belong to writeMutex.
+	writtenAt      time.Time
+	hasUnsentBytes bool
+	buffer         []byte
 
 	mutex  sync.Mutex
 	groups map[uint64]*groupQueue
@@ -64,8 +78,65 @@ type sendQueue struct {
 	byteCount int
 }
 
-func newSendQueue() *sendQueue {
-	return &sendQueue{hasMessages: wakeup.NewSignal(), groups: map[uint64]*groupQueue{}}
+func newSendQueue(conn *transport.Conn) *sendQueue {
+	return &sendQueue{conn: conn, hasMessages: wakeup.NewSignal(), groups: map[uint64]*groupQueue{}}
+}
+
+// send writes or queues message without blocking, or returns false if a limit is reached.
+func (q *sendQueue) send(message Message) bool {
+	return message.countBytes() <= maxInlineBytes && q.writeInline(message) || q.add(message)
+}
+
+// writeInline writes message if the connection is idle.
+func (q *sendQueue) writeInline(message Message) bool {
+	if !q.writeMutex.TryLock() {
+		return false
+	}
+	defer q.writeMutex.Unlock()
+	q.mutex.Lock()
+	isEmpty := len(q.active) == 0
+	q.mutex.Unlock()
+	if !isEmpty || q.hasUnsentBytes || time.Since(q.writtenAt) < minInlineIdleTime {
+		return false
+	}
+	q.buffer = message.appendFrame(q.buffer[:0])
+	isSent, err := q.conn.TryWrite(q.buffer)
+	q.writtenAt, q.hasUnsentBytes = time.Now(), !isSent
+	if err != nil {
+		q.conn.Close()
+	} else if !isSent {
+		q.hasMessages.Notify()
+	}
+	return true
+}
+
+// runWriter sends the queued messages until ctx ends or a write fails.
+func (q *sendQueue) runWriter(ctx context.Context) {
+	var messages []Message
+	for {
+		q.writeMutex.Lock()
+		messages, q.buffer = q.take(messages[:0]), q.buffer[:0]
+		for _, message := range messages {
+			q.buffer = message.appendFrame(q.buffer)
+		}
+		clear(messages)
+		var err error
+		if len(messages) > 0 || q.hasUnsentBytes {
+			_, err = q.conn.Write(q.buffer)
+			q.writtenAt, q.hasUnsentBytes = time.Now(), false
+		}
+		q.writeMutex.Unlock()
+		if err != nil {
+			return
+		}
+		if len(messages) == 0 {
+			select {
+			case <-q.hasMessages:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
 }
 
 // add queues message, or returns false if a limit is reached.
