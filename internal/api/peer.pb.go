@@ -84,7 +84,7 @@ func (x *FetchRecordsRequest) GetToPosition() uint64 {
 
 type FetchRecordsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The records' encodings, concatenated.
+	// The records' encodings, concatenated and compressed as one S2 block.
 	Records       []byte `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

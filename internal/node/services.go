@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
@@ -110,9 +111,10 @@ func (s *peerService) FetchRecords(ctx context.Context, request *connect.Request
 		return nil, err
 	}
 	var response api.FetchRecordsResponse
-	err = s.reads.RunBulk(ctx, func() (_ int, err error) {
-		response.Records, _, err = hosted.GetStore().ReadRecords(request.Msg.FromPosition, to, fetchPageBytes)
-		return len(response.Records), err
+	err = s.reads.RunBulk(ctx, func() (int, error) {
+		page, _, err := hosted.GetStore().ReadRecords(request.Msg.FromPosition, to, fetchPageBytes)
+		response.Records = s2.Encode(nil, page)
+		return len(page), err
 	})
 	hosted.ReportError(err)
 	return respond(&response, err)

@@ -87,11 +87,19 @@ func AppendFrame(buffer []byte, frameType FrameType, message proto.Message) ([]b
 // CompressFrame returns the compressed form of one encoded frame, or frame
 // itself if compression saves less than an eighth. ReadFrame accepts both.
 func CompressFrame(frame []byte) []byte {
+	var scratch []byte
+	return CompressFrameInto(&scratch, frame)
+}
+
+// CompressFrameInto is CompressFrame with the result in scratch, which it grows.
+func CompressFrameInto(scratch *[]byte, frame []byte) []byte {
 	payload := frame[FrameHeaderBytes:]
 	if len(payload) < minCompressedBytes {
 		return frame
 	}
-	compressed := make([]byte, FrameHeaderBytes+s2.MaxEncodedLen(len(payload)))
+	maxLength := FrameHeaderBytes + s2.MaxEncodedLen(len(payload))
+	*scratch = slices.Grow((*scratch)[:0], maxLength)
+	compressed := (*scratch)[:maxLength]
 	BeginFrame(compressed[:0], FrameType(frame[FrameHeaderBytes-1])|compressedFlag)
 	length := len(s2.Encode(compressed[FrameHeaderBytes:], payload))
 	if length > len(payload)-len(payload)/8 {
@@ -159,6 +167,26 @@ func (c *Conn) ReadFrame() (FrameType, []byte, error) {
 		return 0, nil, err
 	}
 	return frameType, payload, nil
+}
+
+// ReadOwnedFrame is ReadFrame with a new payload, which the caller may keep. It reserves a declared
+// length at once, so it is for authenticated peers.
+func (c *Conn) ReadOwnedFrame() (FrameType, []byte, error) {
+	frameType, length, err := c.ReadHeader()
+	if err != nil {
+		return 0, nil, err
+	}
+	if frameType&compressedFlag == 0 {
+		payload := make([]byte, length)
+		_, err := io.ReadFull(c.Conn, payload)
+		return frameType, payload, err
+	}
+	payload, err := c.readPayload(length)
+	if err == nil {
+		payload, err = c.decompress(payload)
+		c.decompressed = nil
+	}
+	return frameType &^ compressedFlag, payload, err
 }
 
 // ReadHeader begins a frame for a caller that reads the payload's length bytes

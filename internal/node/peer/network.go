@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
-	"io"
 	"iter"
 	"log/slog"
 	"maps"
@@ -191,7 +190,7 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 	}
 	ctx, cancel := context.WithCancel(target.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	queue := newSendQueue(conn)
+	queue := newSendQueue(conn, !conn.Peer.Address.IsLoopback())
 	target.queue.Store(queue)
 	n.handler.HandleConnect(target.Number)
 
@@ -218,16 +217,12 @@ func (n *Network) readMessages(peer uint16, conn *transport.Conn) error {
 				return err
 			}
 		}
-		frameType, length, err := conn.ReadHeader()
+		frameType, payload, err := conn.ReadOwnedFrame()
 		if err != nil {
 			return err
 		}
-		if length < groupBytes {
-			return entry.Errorf(entry.CodeMalformedFrame, "peer frame payload has %d bytes, expected at least %d", length, groupBytes)
-		}
-		payload := make([]byte, length)
-		if _, err := io.ReadFull(conn, payload); err != nil {
-			return err
+		if len(payload) < groupBytes {
+			return entry.Errorf(entry.CodeMalformedFrame, "peer frame payload has %d bytes, expected at least %d", len(payload), groupBytes)
 		}
 		if err := n.handler.HandleMessage(peer, frameType, binary.BigEndian.Uint64(payload), payload[groupBytes:]); err != nil {
 			return err

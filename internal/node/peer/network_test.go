@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -109,7 +110,7 @@ func TestOnlyListedKeysWithValidCertificatesConnect(t *testing.T) {
 }
 
 func TestFullGroupsNeitherExcludeNorDelayAQuietOne(t *testing.T) {
-	queue, parts := newSendQueue(nil), [][]byte{make([]byte, 1<<20)}
+	queue, parts := newSendQueue(nil, false), [][]byte{make([]byte, 1<<20)}
 	const busyGroupCount = 4
 	for group := range uint64(busyGroupCount) {
 		for isAccepted := true; isAccepted; {
@@ -128,5 +129,28 @@ func TestFullGroupsNeitherExcludeNorDelayAQuietOne(t *testing.T) {
 	}
 	if index := slices.IndexFunc(sent, func(message Message) bool { return message.Group == 99 }); index != busyGroupCount {
 		t.Fatalf("the quiet group's message has index %d, expected %d", index, busyGroupCount)
+	}
+}
+
+func TestMessagesStayInOrderAcrossInlineQueuedAndCompressedWrites(t *testing.T) {
+	senderEnd, receiverEnd := net.Pipe()
+	defer receiverEnd.Close()
+	queue, receiver := newSendQueue(transport.NewConn(senderEnd, transport.Peer{}), true), transport.NewConn(receiverEnd, transport.Peer{})
+	var payloads [][]byte
+	for i, length := range []int{10, minCompressedBytes, 10, 4 * maxInlineBytes, 10} {
+		payloads = append(payloads, bytes.Repeat([]byte{byte(i)}, length))
+		queue.send(Message{Type: transport.FramePeerBase, Group: 1, Parts: payloads[i:]})
+	}
+	go queue.runWriter(t.Context())
+	var received [][]byte
+	for range payloads {
+		frameType, payload, err := receiver.ReadOwnedFrame()
+		if err != nil || frameType != transport.FramePeerBase {
+			t.Fatalf("received a frame of type %d with error %v", frameType, err)
+		}
+		received = append(received, payload[groupBytes:])
+	}
+	if !slices.EqualFunc(received, payloads, bytes.Equal) {
+		t.Fatal("the received payloads differ from the sent ones")
 	}
 }

@@ -24,6 +24,8 @@ const (
 	// writer's delay lets messages share a system call.
 	maxInlineBytes    = 32 << 10
 	minInlineIdleTime = 100 * time.Microsecond
+	// minCompressedBytes is the size from which a frame has enough entries to share their headers.
+	minCompressedBytes = 4 << 10
 	// groupBytes is the size of the group number that starts each frame's payload.
 	groupBytes = 8
 )
@@ -44,15 +46,6 @@ func (m Message) countBytes() int {
 	return byteCount
 }
 
-func (m Message) appendFrame(buffer []byte) []byte {
-	start := len(buffer)
-	buffer = binary.BigEndian.AppendUint64(transport.BeginFrame(buffer, m.Type), m.Group)
-	for _, part := range m.Parts {
-		buffer = append(buffer, part...)
-	}
-	return transport.EndFrame(buffer, start)
-}
-
 // groupQueue holds one group's messages in order.
 type groupQueue struct {
 	messages  []Message
@@ -64,12 +57,14 @@ type sendQueue struct {
 	// hasMessages is signalled by every add.
 	hasMessages wakeup.Signal
 	conn        *transport.Conn
+	// shouldCompress is false on loopback, where bytes cost less than compressing them.
+	shouldCompress bool
 	// writeMutex is held from taking messages until they are sent.
 	writeMutex sync.Mutex
-	// writtenAt, hasUnsentBytes and buffer belong to writeMutex.
-	writtenAt      time.Time
-	hasUnsentBytes bool
-	buffer         []byte
+	// writtenAt, hasUnsentBytes and the buffers belong to writeMutex.
+	writtenAt       time.Time
+	hasUnsentBytes  bool
+	buffer, scratch []byte
 
 	mutex  sync.Mutex
 	groups map[uint64]*groupQueue
@@ -78,8 +73,8 @@ type sendQueue struct {
 	byteCount int
 }
 
-func newSendQueue(conn *transport.Conn) *sendQueue {
-	return &sendQueue{conn: conn, hasMessages: wakeup.NewSignal(), groups: map[uint64]*groupQueue{}}
+func newSendQueue(conn *transport.Conn, shouldCompress bool) *sendQueue {
+	return &sendQueue{conn: conn, shouldCompress: shouldCompress, hasMessages: wakeup.NewSignal(), groups: map[uint64]*groupQueue{}}
 }
 
 // send writes or queues message without blocking, or returns false if a limit is reached.
@@ -99,7 +94,8 @@ func (q *sendQueue) writeInline(message Message) bool {
 	if !isEmpty || q.hasUnsentBytes || time.Since(q.writtenAt) < minInlineIdleTime {
 		return false
 	}
-	q.buffer = message.appendFrame(q.buffer[:0])
+	q.buffer = q.buffer[:0]
+	q.encodeMessage(message)
 	isSent, err := q.conn.TryWrite(q.buffer)
 	q.writtenAt, q.hasUnsentBytes = time.Now(), !isSent
 	if err != nil {
@@ -117,7 +113,7 @@ func (q *sendQueue) runWriter(ctx context.Context) {
 		q.writeMutex.Lock()
 		messages, q.buffer = q.take(messages[:0]), q.buffer[:0]
 		for _, message := range messages {
-			q.buffer = message.appendFrame(q.buffer)
+			q.encodeMessage(message)
 		}
 		clear(messages)
 		var err error
@@ -181,4 +177,17 @@ func (q *sendQueue) take(messages []Message) []Message {
 		messages = append(messages, message)
 	}
 	return messages
+}
+
+// encodeMessage appends message to q.buffer as a frame.
+func (q *sendQueue) encodeMessage(message Message) {
+	start := len(q.buffer)
+	q.buffer = binary.BigEndian.AppendUint64(transport.BeginFrame(q.buffer, message.Type), message.Group)
+	for _, part := range message.Parts {
+		q.buffer = append(q.buffer, part...)
+	}
+	frame := transport.EndFrame(q.buffer, start)[start:]
+	if q.shouldCompress && len(frame) >= minCompressedBytes {
+		q.buffer = append(q.buffer[:start], transport.CompressFrameInto(&q.scratch, frame)...)
+	}
 }

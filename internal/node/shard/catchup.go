@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -16,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -57,6 +59,13 @@ func (s *Shard) catchUp(snapshot replica.Snapshot) error {
 		return err
 	}
 	target := snapshot.Point.Position
+	// The leader's links carry the Raft traffic, so a follower that has the records is asked first.
+	for _, node := range s.env.GetRegistry().ListReplicaNodes(s.name) {
+		if node.Number != snapshot.Source && s.env.Monitor.GetPeer(node.Number).IsAlive && s.heads.collector.GetSignedSize(node.Number) >= target && node.Number != s.env.Self {
+			snapshot.Source = node.Number
+			break
+		}
+	}
 	if target-state.GetPosition() > s.env.MaxReplayedRecords {
 		checkpoint, err := s.fetchCheckpoint(snapshot.Source, state.GetPosition()+2, target)
 		if err != nil {
@@ -173,12 +182,23 @@ func (s *Shard) fetchRecords(ctx context.Context, preferred replica.NodeID, from
 		if err != nil {
 			return err
 		}
-		if records, err = entry.DecodeRecords(from, response.Msg.Records); err == nil && (len(records) == 0 || uint64(len(records)) > to-from+1) {
+		page, err := decompressPage(response.Msg.Records)
+		if err != nil {
+			return err
+		}
+		if records, err = entry.DecodeRecords(from, page); err == nil && (len(records) == 0 || uint64(len(records)) > to-from+1) {
 			return fmt.Errorf("received %d records for positions %d to %d", len(records), from, to)
 		}
 		return err
 	})
 	return records, err
+}
+
+func decompressPage(block []byte) ([]byte, error) {
+	if length, err := s2.DecodedLen(block); err == nil && length > transport.MaxMessageBytes {
+		return nil, fmt.Errorf("received a page of %d bytes, above the limit of %d", length, transport.MaxMessageBytes)
+	}
+	return s2.Decode(nil, block)
 }
 
 // fetchCheckpoint returns the state before the last checkpoint in a range, or nil if there is none.

@@ -197,7 +197,7 @@ func (s *Shard) describePeerState(current replica.Status, node replica.NodeID) s
 func (s *Shard) listProblems(current replica.Status) []*api.Problem {
 	var problems []*api.Problem
 	if current.Problem != "" {
-		problem := &api.Problem{Code: "not_ready", Message: current.Problem}
+		problem := &api.Problem{Code: "not_ready", Message: current.Problem, Remedy: "wait; the replica catches up by itself"}
 		switch {
 		case current.NeedsRecover:
 			problem.Code, problem.Remedy = "needs_recover", fmt.Sprintf("run `chainlog recover %s`", s.name)
