@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -252,12 +253,21 @@ func (c *cluster) findLeader(name entry.ShardName) (leader *testNode, followers 
 		if leader == nil {
 			return fmt.Errorf("no leader among %d replicas", len(followers))
 		}
+		replicas := append([]*testNode{leader}, followers...)
+		for _, node := range replicas {
+			node.running.preferLeader(node.running.shards.Load().byName[name], leader.Number)
+		}
+		// Two round trips from each replica flush a request for the leadership, and the leader's answer.
+		for _, node := range slices.Repeat(replicas, 2) {
+			if _, err := node.running.shards.Load().byName[name].ConfirmPosition(c.t.Context()); err != nil {
+				return err
+			}
+			if status := node.getStatus(name); status.Leader != leader.Name {
+				return fmt.Errorf("node %s has status %v", node.Name, status)
+			}
+		}
 		return nil
 	})
-	for _, node := range append([]*testNode{leader}, followers...) {
-		node.running.preferLeader(node.running.shards.Load().byName[name], leader.Number)
-	}
-	leader.waitForStatus(c.t, name, "leads", func(status *api.ShardStatus) bool { return status.State == "leader" })
 	return leader, followers
 }
 
