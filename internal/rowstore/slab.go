@@ -43,10 +43,10 @@ type slab struct {
 	residentCount uint32
 	// Readers use blocks, so its length changes only under blocksMutex.
 	blocks      [][]byte
-	blocksMutex *sync.RWMutex
+	blocksMutex sync.Locker
 }
 
-func newSlab(class int, blocksMutex *sync.RWMutex) slab {
+func newSlab(class int, blocksMutex sync.Locker) slab {
 	if class == oversizeClass {
 		return slab{slotsPerBlock: 1, blocksMutex: blocksMutex}
 	}

@@ -36,7 +36,7 @@ type Store struct {
 	growingPage  *page
 
 	// readMutex guards the next three fields and the lengths of the slabs' block lists.
-	readMutex sync.RWMutex
+	readMutex spinningMutex
 	position  uint64
 	// expiredThrough hides expired rows from readers while they are being removed.
 	expiredThrough uint32
@@ -46,7 +46,7 @@ type Store struct {
 
 	// Each of tableMutexes guards one table and the records that it refers to. Readers
 	// lock it after readMutex; the writer holds one at a time, and not with readMutex.
-	tableMutexes [tableCount]sync.RWMutex
+	tableMutexes [tableCount]spinningMutex
 	tables       [tableCount]table
 }
 
