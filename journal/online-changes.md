@@ -39,6 +39,10 @@ and only if the port is under a minute old and the key holds a grant in the coun
 A leader that is cut off keeps its claim until its next quorum check. `status` asks every node, and names a leader only
 if its term is the highest among the voting replicas and a majority of them answered.
 
+Planning a move from one survey was wrong. Marking a node as draining makes it hand over its leaderships, and in one of
+five runs of the operations guide the next survey fell into such a transfer and refused the move with `no_quorum`.
+Planning now surveys again for up to 5 s before it believes that a shard has no leader, and so does `recover`.
+
 ## Ports of test clusters
 
 Asking the kernel for a free port and closing it loses the port to an outgoing connection, or to a parallel test, while a

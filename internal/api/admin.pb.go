@@ -7,11 +7,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -893,7 +894,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x10CreateCheckpoint\x12$.chainlog.v1.CreateCheckpointRequest\x1a%.chainlog.v1.CreateCheckpointResponse\x12D\n" +
 	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12D\n" +
 	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12e\n" +
-	"\x12TransferLeadership\x12&.chainlog.v1.TransferLeadershipRequest\x1a'.chainlog.v1.TransferLeadershipResponseB4Z2github.com/ridgeway-exchange/chainlog/internal/apib\x06proto3"
+	"\x12TransferLeadership\x12&.chainlog.v1.TransferLeadershipRequest\x1a'.chainlog.v1.TransferLeadershipResponseB8Z6github.com/ridgeway-exchange/chainlog/internal/api;apib\x06proto3"
 
 var (
 	file_chainlog_v1_admin_proto_rawDescOnce sync.Once

@@ -46,11 +46,7 @@ func (o *Operator) MoveReplica(ctx context.Context, move Move) error {
 	if err := o.finishOpenMove(ctx, move.Shard); err != nil || move.From == "" {
 		return err
 	}
-	survey, err := surveyCountry(ctx, o.Client, o.Country)
-	if err != nil {
-		return err
-	}
-	shard, err := findShard(survey.registry, move.Shard)
+	survey, shard, err := o.surveyShardAfterElections(ctx, move.Shard)
 	if err != nil {
 		return err
 	}
@@ -172,7 +168,7 @@ func (s *ShardStatus) findMissingStep(move Move, newSet registry.ReplicaSet) str
 // CancelMove ends the newer of the shard's two open replica sets, if it has two. It refuses once
 // the new replica votes, because heads may then rest on its signature.
 func (o *Operator) CancelMove(ctx context.Context, name entry.ShardName) error {
-	survey, shard, err := surveyShard(ctx, o.Client, name)
+	survey, shard, err := o.surveyShardAfterElections(ctx, name)
 	if err != nil {
 		return err
 	}

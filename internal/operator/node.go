@@ -58,7 +58,9 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 // or to any if that is empty. It changes nothing unless every replica has somewhere safe to go.
 // The node itself may be down.
 func (o *Operator) DrainNode(ctx context.Context, name, successor string) error {
-	survey, err := surveyCountry(ctx, o.Client, o.Country)
+	survey, err := o.surveyAfterElections(ctx, func(state *registry.State, shard registry.Shard) bool {
+		return slices.Contains(listNames(state.ListReplicaNodes(shard.Name)), name)
+	})
 	if err != nil {
 		return err
 	}

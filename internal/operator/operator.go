@@ -12,8 +12,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 )
 
-// pollInterval is the time between two checks of a condition that an operation waits for.
-const pollInterval = 100 * time.Millisecond
+const (
+	// pollInterval is the time between two checks of a condition that an operation waits for.
+	pollInterval = 100 * time.Millisecond
+	// electionTimeout outlasts several elections on a busy machine.
+	electionTimeout = 5 * time.Second
+)
 
 // Operator changes one country. Its client's key needs the configure permission in the registry.
 type Operator struct {
@@ -44,6 +48,34 @@ func (o *Operator) waitUntil(ctx context.Context, check func() (string, error)) 
 		case <-time.After(pollInterval):
 		}
 	}
+}
+
+// surveyAfterElections surveys the country, and again for up to electionTimeout while a selected
+// shard has no leader. A leadership transfer must not pass for a lost majority.
+func (o *Operator) surveyAfterElections(ctx context.Context, isSelected func(*registry.State, registry.Shard) bool) (result *survey, _ error) {
+	deadline := time.Now().Add(electionTimeout)
+	err := o.waitUntil(ctx, func() (_ string, err error) {
+		if result, err = surveyCountry(ctx, o.Client, o.Country); err != nil || time.Now().After(deadline) {
+			return "", err
+		}
+		for _, shard := range result.registry.ListShards() {
+			if isSelected(result.registry, shard) && result.getShardStatus(shard).Leader == "" {
+				return fmt.Sprintf("a leader of %s", shard.Name), nil
+			}
+		}
+		return "", nil
+	})
+	return result, err
+}
+
+// surveyShardAfterElections is surveyAfterElections for one shard, which must exist.
+func (o *Operator) surveyShardAfterElections(ctx context.Context, name entry.ShardName) (*survey, registry.Shard, error) {
+	survey, err := o.surveyAfterElections(ctx, func(_ *registry.State, shard registry.Shard) bool { return shard.Name == name })
+	if err != nil {
+		return nil, registry.Shard{}, err
+	}
+	shard, err := findShard(survey.registry, name)
+	return survey, shard, err
 }
 
 // findNode returns the current registry, and its node with name.

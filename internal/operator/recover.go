@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -19,6 +20,16 @@ func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, known
 	status, err := GetShardStatus(ctx, o.Client, name)
 	if err != nil || status.Leader != "" {
 		return "", err
+	}
+	// Unless a replica asks for recovery, the shard may only be between two leaders.
+	if !slices.ContainsFunc(status.Problems, func(problem Problem) bool { return problem.Code == "needs_recover" || problem.Code == "unconfirmed" }) {
+		survey, shard, err := o.surveyShardAfterElections(ctx, name)
+		if err != nil {
+			return "", err
+		}
+		if status = survey.getShardStatus(shard); status.Leader != "" {
+			return "", nil
+		}
 	}
 	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
 	for _, replica := range status.Replicas {
