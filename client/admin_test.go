@@ -141,3 +141,18 @@ func TestSubmitRetriesAnUnknownOutcomeAtTheNewLeader(t *testing.T) {
 	f.requireReceipt(f.client.Submit(t.Context(), shard, data)[0], "once")
 	f.requirePayloads("once")
 }
+
+func TestSubmittedEntryWithADelayedCopyIsNotRefusedForAGap(t *testing.T) {
+	f := newFixture(t, 1)
+	isDelayed := false
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		if isDelayed {
+			return handle(data)
+		}
+		isDelayed = true
+		return newUnknownResult()
+	})
+	data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: 2})
+	requireEqual(t, "outcome with a delayed copy", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
+	requireCode(t, f.client.Submit(t.Context(), shard, data)[0].Err, entry.CodeSequenceGap)
+}

@@ -19,6 +19,8 @@ const (
 	hedgeDelay = 300 * time.Millisecond
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
+	// maxRetryHint keeps one faulty answer from stopping a Writer for good.
+	maxRetryHint = 30 * time.Second
 )
 
 // node is a server and how to authenticate it.
@@ -243,7 +245,7 @@ func (b *backoff) reset() { b.delay = 0 }
 // getNextDelay returns the delay before retrying after failure. A server's hint is a minimum.
 func (b *backoff) getNextDelay(failure *entry.Error) time.Duration {
 	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
-	delay := max(b.delay, failure.RetryAfter)
+	delay := max(b.delay, min(failure.RetryAfter, maxRetryHint))
 	return delay + rand.N(delay/2)
 }
 

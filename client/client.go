@@ -183,6 +183,18 @@ func (c *Client) ResolveShards(ctx context.Context, pattern string) ([]entry.Sha
 	return names, nil
 }
 
+// ResolveWriteShard returns the shard that takes the events of port: its own if it has one, and
+// otherwise its country's. With an error it returns port.
+func (c *Client) ResolveWriteShard(ctx context.Context, port entry.ShardName) (entry.ShardName, error) {
+	_, err := c.GetShardID(ctx, port)
+	if countryShard := entry.ShardName(port.GetCountry()); entry.GetCode(err) == entry.CodeUnknownShard && port != countryShard {
+		if _, err := c.GetShardID(ctx, countryShard); err == nil {
+			return countryShard, nil
+		}
+	}
+	return port, err
+}
+
 // withTimeout returns a context that also ends when c is closed, and that has the default timeout
 // if ctx has no deadline.
 func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

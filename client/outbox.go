@@ -33,6 +33,8 @@ var (
 	queueBucket = []byte("queue/1")
 	// entriesBucket maps an ID to an encoded outboxRecord.
 	entriesBucket = []byte("entries/1")
+	// shardBucket maps the shard's name to the ID that it had at the first upload.
+	shardBucket = []byte("shard/1")
 )
 
 // OutboxEntry is events to append atomically.
@@ -133,7 +135,8 @@ func createBuckets(tx *bbolt.Tx) error {
 	}
 	_, queueErr := tx.CreateBucket(queueBucket)
 	_, entriesErr := tx.CreateBucket(entriesBucket)
-	return cmp.Or(queueErr, entriesErr)
+	_, shardErr := tx.CreateBucket(shardBucket)
+	return cmp.Or(queueErr, entriesErr, shardErr)
 }
 
 func (o *Outbox) convertError(err error) error {

@@ -188,3 +188,18 @@ func TestOutboxRefusesBadInputASecondProcessAndDamage(t *testing.T) {
 	requireCode(t, openOutbox(t, directory).Upload(t.Context(), f.client, nil), entry.CodeCorruptData)
 	f.requirePayloads()
 }
+
+func TestOutboxRefusesARecreatedShard(t *testing.T) {
+	f := newFixture(t, 1)
+	outbox := openOutbox(t, t.TempDir())
+	enqueuePayloads(t, outbox, "p")
+	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+
+	recreated := fakecluster.StartWithoutShards(t, 1)
+	genesis, _, err := entry.BuildGenesis(entry.Genesis{
+		Name: shard, Roots: recreated.Country.Roots, Creator: entry.Grant{Subject: "creator", Permissions: entry.PermissionAppend},
+	}, recreated.Country.AdminSigner)
+	requireNoError(t, err)
+	recreated.Country.Configure(entry.CreateShard{Genesis: genesis, Nodes: []uint16{1}})
+	requireCode(t, outbox.Upload(t.Context(), recreated.NewClient(nil), nil), entry.CodeInvalidConfiguration)
+}

@@ -229,7 +229,7 @@ func (p *pipeline) endSession() {
 		pending.isAmbiguous, pending.failure = false, nil
 	}
 	p.waiting = slices.Concat(p.numbered, p.waiting)
-	p.session, p.numbered = nil, nil
+	p.session, p.numbered, p.lastFailure = nil, nil, nil
 }
 
 // releaseTrailingSequences frees the last numbers for reuse if their entries were refused and have

@@ -21,6 +21,10 @@ func TestShardNamesResolveInEverySpelling(t *testing.T) {
 	}
 	_, err := f.client.ResolveShards(t.Context(), "nl/ams")
 	requireCode(t, err, entry.CodeUnknownShard)
+	f.CreateShard("nl")
+	fallback, err := f.client.ResolveWriteShard(t.Context(), "nl/ams")
+	requireNoError(t, err)
+	requireEqual(t, "shard of a port without its own", fallback, "nl")
 	f.CreateShard("nl/ams")
 	shards, err := f.client.ResolveShards(t.Context(), "nl/ams")
 	requireNoError(t, err)

@@ -51,14 +51,20 @@ type idleTimeoutConn struct {
 
 // Read implements io.Reader.
 func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
-		return 0, err
+	// A pause of this process expires one deadline even though data has arrived, so it takes two.
+	for range 2 {
+		if err := c.SetReadDeadline(time.Now().Add(c.timeout / 2)); err != nil {
+			return 0, err
+		}
+		count, err := c.Conn.Read(buffer)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		if count > 0 {
+			return count, nil
+		}
 	}
-	count, err := c.Conn.Read(buffer)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = entry.Errorf(entry.CodeTimeout, "the source at %s sent nothing for %s", c.RemoteAddr(), c.timeout)
-	}
-	return count, err
+	return 0, entry.Errorf(entry.CodeTimeout, "the source at %s sent nothing for %s", c.RemoteAddr(), c.timeout)
 }
 
 func (c *Consumer) openStream(from source, request *api.TailRequest, silenceTimeout time.Duration) (*tailStream, error) {

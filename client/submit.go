@@ -45,7 +45,9 @@ func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[
 		case s.refusal == nil:
 			result = newFailedResult(cause, s.isAmbiguous[i])
 		case i == firstIndex:
-			result = newFailedResult(s.refusal, s.isAmbiguous[i] && classifyRefusal(s.refusal.Code) == refusalInvalidNow)
+			// After a gap or a verdict that depends on the state, a delayed copy can still be saved.
+			isFinal := s.refusal.Code != entry.CodeSequenceGap && classifyRefusal(s.refusal.Code) != refusalInvalidNow
+			result = newFailedResult(s.refusal, s.isAmbiguous[i] && !isFinal)
 		default:
 			result = newFailedResult(entry.Errorf(entry.CodeSequenceGap, "entry %d was refused before this one: %v", firstIndex, s.refusal), s.isAmbiguous[i])
 		}

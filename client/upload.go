@@ -53,6 +53,9 @@ type upload struct {
 func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResult)) error {
 	o.uploadMutex.Lock()
 	defer o.uploadMutex.Unlock()
+	if err := o.checkShardID(ctx, c); err != nil {
+		return err
+	}
 	u := upload{Outbox: o, client: c, onResult: onResult}
 	for {
 		batch, err := u.readBatch()
@@ -68,6 +71,27 @@ func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResu
 			return err
 		}
 	}
+}
+
+// checkShardID binds the outbox to one shard, because its receipts and signatures mean nothing in
+// another shard of the same name.
+func (o *Outbox) checkShardID(ctx context.Context, c *Client) error {
+	shardID, err := c.GetShardID(ctx, o.shard)
+	if err != nil {
+		return err
+	}
+	var storedID []byte
+	err = o.database.View(func(tx *bbolt.Tx) error {
+		storedID = bytes.Clone(tx.Bucket(shardBucket).Get([]byte(o.shard)))
+		return nil
+	})
+	if err == nil && storedID == nil {
+		err = o.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put([]byte(o.shard), shardID[:]) })
+	} else if err == nil && !bytes.Equal(storedID, shardID[:]) {
+		return entry.Errorf(entry.CodeInvalidConfiguration, "outbox %s belongs to the shard with ID %x, but %s has ID %s in this cluster; use another directory",
+			o.database.Path(), storedID, o.shard, shardID)
+	}
+	return o.convertError(err)
 }
 
 // readBatch returns all signed entries if there are any, and otherwise the next unsigned ones.

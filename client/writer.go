@@ -28,7 +28,7 @@ const (
 	eventOverheadBytes = 160
 )
 
-// WriterOptions configures a Writer. The zero value selects the defaults.
+// WriterOptions configures a Writer. A field that is not positive selects its default.
 type WriterOptions struct {
 	// Timeout bounds all attempts of one entry together. The default is the Client's timeout.
 	Timeout time.Duration
@@ -74,9 +74,9 @@ type Writer struct {
 
 // NewWriter returns a Writer for shard. It connects on first use; Close releases it.
 func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer {
-	options.Timeout = cmp.Or(options.Timeout, c.cluster.timeout)
-	options.MaxPendingEntries = cmp.Or(options.MaxPendingEntries, DefaultMaxPendingEntries)
-	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	options.Timeout = cmp.Or(max(options.Timeout, 0), c.cluster.timeout)
+	options.MaxPendingEntries = cmp.Or(max(options.MaxPendingEntries, 0), DefaultMaxPendingEntries)
+	options.MaxPendingBytes = cmp.Or(max(options.MaxPendingBytes, 0), DefaultMaxPendingBytes)
 	w := &Writer{
 		client: c, shard: shard, options: options, leaders: &c.cluster.getShard(shard).leaders,
 		timeoutError: newTimeoutError(shard),

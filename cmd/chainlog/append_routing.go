@@ -15,21 +15,10 @@ const (
 	grantPollInterval = 100 * time.Millisecond
 )
 
-// resolveWriteShard returns shard, or its country's shard if the port has none of its own.
-func resolveWriteShard(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entry.ShardName, error) {
-	_, err := logClient.GetShardID(ctx, shard)
-	if countryShard := entry.ShardName(shard.GetCountry()); entry.GetCode(err) == entry.CodeUnknownShard && shard != countryShard {
-		if _, err := logClient.GetShardID(ctx, countryShard); err == nil {
-			return countryShard, nil
-		}
-	}
-	return shard, err
-}
-
-// connectWriter returns a writer for the result of resolveWriteShard. The caller closes it, even
+// connectWriter returns a writer for the result of ResolveWriteShard. The caller closes it, even
 // after an error. While a port opens, it waits up to timeout for the key's grant to be carried over.
 func connectWriter(ctx context.Context, logClient *client.Client, shard entry.ShardName, timeout time.Duration) (*client.Writer, error) {
-	shard, err := resolveWriteShard(ctx, logClient, shard)
+	shard, err := logClient.ResolveWriteShard(ctx, shard)
 	writer := logClient.NewWriter(shard, client.WriterOptions{})
 	if err != nil {
 		return writer, err

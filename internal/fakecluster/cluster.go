@@ -89,6 +89,13 @@ type Node struct {
 
 // Start serves Shard from nodeCount nodes until the test ends. The first node leads.
 func Start(t testing.TB, nodeCount int) *Cluster {
+	c := StartWithoutShards(t, nodeCount)
+	c.Log = c.CreateShard(Shard)
+	return c
+}
+
+// StartWithoutShards is Start for a country that has only its registry.
+func StartWithoutShards(t testing.TB, nodeCount int) *Cluster {
 	listeners, addresses := make([]net.Listener, nodeCount), make([]string, nodeCount)
 	for i := range listeners {
 		listeners[i] = transporttest.Listen(t)
@@ -96,7 +103,6 @@ func Start(t testing.TB, nodeCount int) *Cluster {
 	}
 	c := &Cluster{t: t, Country: logtest.NewCountry(t, "nl", addresses...), term: 1, indexes: map[*logtest.Log]*sequenceIndex{}}
 	c.logs = map[entry.ShardName]*logtest.Log{c.Country.Registry.Name: c.Country.Registry}
-	c.Log = c.CreateShard(Shard)
 	for i, registered := range c.Country.GetRegistry().ListNodes() {
 		c.Nodes = append(c.Nodes, c.startNode(registered.Name, c.Country.NodeSigners[i], listeners[i]))
 	}
