@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -341,4 +343,26 @@ func TestOneInvalidSignatureBesideAValidMajorityIsIgnored(t *testing.T) {
 	}))
 	consumer, _ := f.newConsumer(client.ConsumerOptions{})
 	requireRecords(t, consumer, f.Log, 1)
+}
+
+func TestConsumerLeavesASourceThatIsSlowerThanTheShardGrows(t *testing.T) {
+	f := newFixture(t, 3)
+	relay := f.StartUnregisteredNode("relay")
+	// Each page has one record under the newest head, and three more arrive while it is sent.
+	var mutex sync.Mutex
+	slow := alterPages(func(*api.Page) {
+		time.Sleep(50 * time.Millisecond)
+		mutex.Lock()
+		defer mutex.Unlock()
+		appendEvents(f.scanner, 3)
+	})
+	slow.PageSize = 1
+	relay.SetBehavior(slow)
+	// The replicas seem to be behind, so comparing heads cannot be what ends the stream.
+	f.SetBehavior(fakecluster.Behavior{MaxPosition: 1})
+	consumer, _ := f.newConsumer(client.ConsumerOptions{Relays: []string{relay.Target.Address}})
+	fakecluster.WaitUntil(t, "a replica is the source", func() bool {
+		_, _ = consumer.Next(withTimeout(t, time.Millisecond)) // Only the source matters here.
+		return strings.HasPrefix(consumer.GetSource(), "nl-")
+	})
 }

@@ -7,9 +7,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// initialWindow is the number of entries in flight after a failure. The window grows by one for
-// each saved entry, so the work that a failure wastes is proportional to the progress before it.
-const initialWindow = 16
+// The window limits the entries in flight. A failure wastes all of them, so the window then
+// shrinks, and grows again with each saved entry.
+const (
+	// restartWindow applies after a failure other than overload. It doubles in each round trip.
+	restartWindow = 16
+	// After overload the window is half of what was unsaved, and grows by this much per entry.
+	overloadWindowGrowth = 0.25
+)
 
 // pendingEntry is an entry between AppendAsync and its callback.
 type pendingEntry struct {
@@ -56,9 +61,10 @@ type pipeline struct {
 	sendIndex     int
 
 	inFlightCount int
-	window        int
+	window        float64
+	isOverloaded  bool
 	hasFailed     bool
-	// lastFailure is the latest error since the last saved entry.
+	// lastFailure is the latest transient error since the last saved entry. It explains a timeout.
 	lastFailure *entry.Error
 }
 
@@ -86,7 +92,7 @@ func (p *pipeline) getNextAction() action {
 		return actionWait
 	case p.hasFailed:
 		return actionRecover
-	case p.inFlightCount >= p.window:
+	case p.isWindowFull():
 		return actionWait
 	case p.sendIndex < len(p.numbered):
 		return actionSend
@@ -101,6 +107,8 @@ func (p *pipeline) getNextAction() action {
 	return actionWait
 }
 
+func (p *pipeline) isWindowFull() bool { return p.inFlightCount >= int(p.window) }
+
 // startSession replaces the session. There must be no numbered entries.
 func (p *pipeline) startSession(next *session) {
 	p.session, p.firstSequence = next, next.firstSequence
@@ -109,7 +117,7 @@ func (p *pipeline) startSession(next *session) {
 // takeBatch marks the next entries as in flight, and appends them to batch with their headers.
 // Their sequence numbers are consecutive.
 func (p *pipeline) takeBatch(batch []entry.Entry, maxCount, maxBytes int) []entry.Entry {
-	for !p.hasFailed && len(batch) < maxCount && maxBytes > 0 && p.inFlightCount < p.window {
+	for !p.hasFailed && len(batch) < maxCount && maxBytes > 0 && !p.isWindowFull() {
 		if p.sendIndex == len(p.numbered) && !p.numberNextEntry() {
 			break
 		}
@@ -155,20 +163,30 @@ func (p *pipeline) handleResult(sequence uint64, result Result) bool {
 	pending := p.numbered[index]
 	pending.isInFlight = false
 	p.inFlightCount--
-	if result.Outcome != Saved {
-		pending.failure = entry.AsError(result.Err)
+	failure := entry.AsError(result.Err)
+	switch {
+	case result.Outcome == Saved:
+		if !pending.hasResult() {
+			pending.result = result
+		}
+		p.lastFailure = nil
+		if p.isOverloaded {
+			p.window += overloadWindowGrowth
+		} else {
+			p.window++
+		}
+	case pending.hasResult() && failure.Code == entry.CodeSequenceConflict:
+		// A filler lost the number, usually to the entry that it stands for. If it lost to another
+		// session, the next entry fails too.
+	default:
+		pending.failure, p.hasFailed = failure, true
 		pending.isAmbiguous = pending.isAmbiguous || result.Outcome == Unknown
-		p.hasFailed = true
-		if pending.failure.Code != entry.CodeSequenceGap || p.lastFailure == nil {
-			p.lastFailure = pending.failure
+		if isRetriable(failure.Code) {
+			p.lastFailure = failure
 		}
 		return true
 	}
-	if !pending.hasResult() {
-		pending.result = result
-	}
-	pending.isSequenceUsed, p.lastFailure = true, nil
-	p.window++
+	pending.isSequenceUsed = true
 	p.dropUsedSequences()
 	return true
 }
@@ -197,24 +215,22 @@ func (p *pipeline) handleDisconnect(cause *entry.Error) {
 // judged with all its predecessors in place, and rewinds to resend. It returns that failure if
 // it is transient, so that the sender backs off.
 func (p *pipeline) recoverFromFailure() *entry.Error {
-	p.hasFailed, p.sendIndex, p.window = false, 0, initialWindow
+	unsavedCount := p.sendIndex
+	p.hasFailed, p.sendIndex, p.window, p.isOverloaded = false, 0, restartWindow, false
 	if len(p.numbered) == 0 || p.numbered[0].failure == nil {
 		return nil
 	}
 	first := p.numbered[0]
 	failure, class := first.failure, classifyRefusal(first.failure.Code)
 	switch {
-	case class == refusalSequenceTaken && first.hasResult() && failure.Code == entry.CodeSequenceConflict:
-		// The entry that this filler stands for may have won the number. If another session did,
-		// the next entry fails too.
-		first.isSequenceUsed = true
-		p.dropUsedSequences()
 	case class == refusalSequenceTaken || class == refusalGrantEnded:
 		p.endSession()
 	case class != refusalTransient && !first.hasResult():
 		first.result = newFailedResult(failure, first.isAmbiguous && class == refusalInvalidNow)
-		p.lastFailure = nil
 	default:
+		if failure.Code == entry.CodeOverloaded {
+			p.window, p.isOverloaded = float64(max(unsavedCount/2, 1)), true
+		}
 		p.releaseTrailingSequences()
 		return failure
 	}
@@ -229,7 +245,7 @@ func (p *pipeline) endSession() {
 		pending.isAmbiguous, pending.failure = false, nil
 	}
 	p.waiting = slices.Concat(p.numbered, p.waiting)
-	p.session, p.numbered, p.lastFailure = nil, nil, nil
+	p.session, p.numbered = nil, nil
 }
 
 // releaseTrailingSequences frees the last numbers for reuse if their entries were refused and have

@@ -170,7 +170,7 @@ func (m *pipelineModel) finish(t *rapid.T) {
 
 func TestOutcomesMatchTheLogUnderAnySchedule(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &pipelineModel{pipeline: pipeline{window: initialWindow}, streams: map[uint8][]modelSlot{}, invalid: map[string]bool{}}
+		m := &pipelineModel{pipeline: pipeline{window: restartWindow}, streams: map[uint8][]modelSlot{}, invalid: map[string]bool{}}
 		for range 5 {
 			t.Repeat(m.listActions())
 		}

@@ -39,7 +39,9 @@ type appendConnection struct {
 // sender is the goroutine of a Writer that connects, signs and writes. It owns its fields.
 type sender struct {
 	*Writer
-	backoff backoff
+	// backoff grows while the same sequence number, failedSequence, keeps failing.
+	backoff        backoff
+	failedSequence uint64
 	// leader is the target of the latest attempt.
 	leader      *leader
 	state       *writerState
@@ -105,7 +107,8 @@ func (s *sender) recoverFromFailure() {
 		classifyRefusal(numbered[0].failure.Code) == refusalGrantEnded {
 		s.endedGrants.add(s.pipeline.session.grant.Position, numbered[0].failure)
 	}
-	if s.pipeline.window > initialWindow {
+	if s.pipeline.firstSequence != s.failedSequence {
+		s.failedSequence = s.pipeline.firstSequence
 		s.backoff.reset()
 	}
 	failure := s.pipeline.recoverFromFailure()

@@ -55,6 +55,7 @@ type tailer struct {
 	// failureTimes holds when each replica last failed. The one that failed longest ago is next.
 	failureTimes map[string]time.Time
 	leaderName   string
+	backlog      backlogMeter
 	// aheadName is the replica that was ahead of the last source, and so is the next one.
 	aheadName string
 
@@ -200,11 +201,14 @@ func (t *tailer) consumeSource(from source) error {
 	t.stream.Store(stream)
 	defer t.stream.Store(nil)
 	defer stream.close()
+	t.backlog.restart()
 	for {
+		waitStart := time.Now()
 		pages, err := stream.takePages()
 		if err != nil {
 			return err
 		}
+		waitEnd := time.Now()
 		batch, err := t.verifyPages(pages)
 		if err != nil {
 			return err
@@ -214,6 +218,10 @@ func (t *tailer) consumeSource(from source) error {
 		case t.batches <- batch:
 		case <-t.ctx.Done():
 			return context.Cause(t.ctx)
+		}
+		position, endPosition := t.chain.GetPosition(), max(batch.Head.Size, stream.sourcePosition.Load())
+		if t.backlog.isFallingBehind(waitStart, waitEnd, position, endPosition-position) && t.options.Node == "" {
+			return entry.Errorf(entry.CodeUnavailable, "source %s sends more slowly than the shard grows: position %d of %d", from.Name, position, endPosition)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -30,6 +31,9 @@ type tailStream struct {
 	conn   *transport.Conn
 	// stopClosing detaches the stream from the Consumer's context.
 	stopClosing func() bool
+
+	// sourcePosition is the last position that the source has said it can serve.
+	sourcePosition atomic.Uint64
 
 	mutex       sync.Mutex // guards the fields below
 	changed     sync.Cond
@@ -182,8 +186,11 @@ func (r *frameReceiver) receiveFrame() error {
 
 func (r *frameReceiver) handleStatus(payload []byte) error {
 	var status api.TailStatus
-	if err := transport.DecodeFrame(payload, &status); err != nil || r.offer == nil {
+	if err := transport.DecodeFrame(payload, &status); err != nil {
 		return err
+	}
+	if r.stream.sourcePosition.Store(status.GetPosition()); r.offer == nil {
+		return nil
 	}
 	path := status.GetUpstreamPath()
 	if slices.Contains(path, r.offer.ID) {

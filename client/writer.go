@@ -81,7 +81,7 @@ func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer
 		client: c, shard: shard, options: options, leaders: &c.cluster.getShard(shard).leaders,
 		timeoutError: newTimeoutError(shard),
 		wakeSender:   make(chan struct{}, 1),
-		pipeline:     pipeline{window: options.MaxPendingEntries},
+		pipeline:     pipeline{window: float64(options.MaxPendingEntries)},
 	}
 	w.ctx, w.cancel = context.WithCancelCause(c.ctx)
 	w.goroutines.Go((&sender{Writer: w}).run)

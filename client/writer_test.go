@@ -412,3 +412,26 @@ func TestWriterNamesTheCauseOfARefusal(t *testing.T) {
 	}
 	f.requirePayloads()
 }
+
+func TestOverloadIsTheCauseOfATimeoutAfterAFillerLostItsNumber(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.newWriter(client.WriterOptions{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		if hasPayload(decoded, "next") {
+			return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeOverloaded, RetryAfter: time.Hour})
+		}
+		result := handle(data)
+		if hasPayload(decoded, "lost") {
+			cancel()
+			return newUnknownResult()
+		}
+		return result
+	})
+	_, err := writer.Append(ctx, newEvent("lost"))
+	requireCode(t, err, entry.CodeOutcomeUnknown)
+	_, err = writer.Append(withTimeout(t, 3*shortTimeout), newEvent("next"))
+	requireCode(t, err, entry.CodeOverloaded)
+	f.requirePayloads("lost")
+}
