@@ -79,11 +79,15 @@ func (p *endpointPool) setPreferredNode(shard entry.ShardName, name string) {
 	p.preferredNodes[shard] = name
 }
 
-// sortByPreference moves the node that last answered for shard to the front.
-func (p *endpointPool) sortByPreference(shard entry.ShardName, nodes []node) []node {
+func (p *endpointPool) getPreferredNode(shard entry.ShardName) string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	moveToFront(nodes, p.preferredNodes[shard])
+	return p.preferredNodes[shard]
+}
+
+// sortByPreference moves the node that last answered for shard to the front.
+func (p *endpointPool) sortByPreference(shard entry.ShardName, nodes []node) []node {
+	moveToFront(nodes, p.getPreferredNode(shard))
 	return nodes
 }
 

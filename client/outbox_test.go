@@ -203,3 +203,23 @@ func TestOutboxRefusesARecreatedShard(t *testing.T) {
 	recreated.Country.Configure(entry.CreateShard{Genesis: genesis, Nodes: []uint16{1}})
 	requireCode(t, outbox.Upload(t.Context(), recreated.NewClient(nil), nil), entry.CodeInvalidConfiguration)
 }
+
+func TestOutboxReusesTheSpaceOfSavedEntries(t *testing.T) {
+	f := newFixture(t, 1)
+	directory, payload := t.TempDir(), string(make([]byte, 1500))
+	outbox := openOutbox(t, directory)
+	const roundCount, entryCount = 20, 50
+	for round := range roundCount {
+		var entries []client.OutboxEntry
+		for i := range entryCount {
+			entries = append(entries, client.OutboxEntry{ID: []byte{byte(round), byte(i)}, Events: []entry.Event{newEvent(payload)}})
+		}
+		requireNoError(t, outbox.Enqueue(entries...))
+		requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	}
+	info, err := os.Stat(filepath.Join(directory, "nl.rtm.outbox"))
+	requireNoError(t, err)
+	if payloadBytes := int64(roundCount * entryCount * len(payload)); info.Size() > payloadBytes {
+		t.Fatalf("the file has %d bytes, expected fewer than the %d of the uploaded payloads", info.Size(), payloadBytes)
+	}
+}

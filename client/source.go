@@ -56,8 +56,8 @@ type tailer struct {
 	failureTimes map[string]time.Time
 	leaderName   string
 	backlog      backlogMeter
-	// aheadName is the replica that was ahead of the last source, and so is the next one.
-	aheadName string
+	// nextName, if set, is a replica that is known to be better than the last source.
+	nextName string
 
 	// These fields count since the last verified page.
 	refusals      map[string]bool
@@ -90,7 +90,7 @@ func (t *tailer) run() {
 			t.resetFailureCounts()
 		}
 		lag, _ := errors.AsType[lagError](err)
-		t.aheadName = lag.nodeName
+		t.nextName = lag.nodeName
 		if redirect, ok := errors.AsType[redirectError](err); ok && t.redirectCount < maxRedirectCount {
 			t.relays = redirect.relays
 			t.redirectCount++
@@ -135,7 +135,7 @@ func (t *tailer) listReplicas() ([]node, error) {
 		replicas[index], replicas[len(replicas)-1] = replicas[len(replicas)-1], replicas[index]
 	}
 	slices.SortStableFunc(replicas, func(a, b node) int { return t.failureTimes[a.Name].Compare(t.failureTimes[b.Name]) })
-	moveToFront(replicas, t.aheadName)
+	moveToFront(replicas, t.nextName)
 	return replicas, nil
 }
 
@@ -154,6 +154,10 @@ func (t *tailer) handleSourceFailure(failed source, failure *entry.Error, replic
 	}
 	if failure.Code == entry.CodeTimeout {
 		t.silenceCount++
+		// Another silent replica would cost another timeout, so one that has answered a call is next.
+		if name := t.client.endpoints.getPreferredNode(t.shard); t.failureTimes[name].IsZero() && name != failed.Name {
+			t.nextName = name
+		}
 	}
 	if failed.isRelay {
 		t.failedRelays = append(t.failedRelays[max(0, len(t.failedRelays)+1-maxFailedRelays):], failed.Address)

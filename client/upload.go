@@ -202,7 +202,8 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 		for i := range batch {
 			if batch[i].record.outcome != Unknown {
 				batch[i].record.finishTime = now
-				err = cmp.Or(err, queue.Delete(batch[i].queueKey))
+				// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
+				err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(batch[i].id))
 			}
 			err = cmp.Or(err, records.Put(batch[i].id, batch[i].record.encode()))
 		}
