@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -106,6 +107,7 @@ type Feed struct {
 	// addedBytes and addedRecords count every page ever added.
 	addedBytes, addedRecords uint64
 
+	subscriberCount atomic.Int64
 	// audience belongs to Server.mutex.
 	audience audience
 }

@@ -100,7 +100,7 @@ func (s *Server) GetStatistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for feed := range s.feeds {
-		statistics.SubscriberCount += feed.audience.subscribers.Len()
+		statistics.SubscriberCount += int(feed.subscriberCount.Load())
 	}
 	return statistics
 }

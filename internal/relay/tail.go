@@ -18,6 +18,12 @@ const (
 	maxRequestBytes = 64 << 10
 	// writeTimeout disconnects a subscriber that has stopped reading.
 	writeTimeout = time.Minute
+	// maxWritesPerSecond is a feed's target for all its live subscribers together. Each
+	// write costs both sides a system call and a wakeup, and the subscriber a head's signatures.
+	maxWritesPerSecond = 2000
+	// minSlotInterval and maxSlotInterval bound the delay that this target adds.
+	minSlotInterval = 2 * time.Millisecond
+	maxSlotInterval = 20 * time.Millisecond
 )
 
 // ServeTail serves one tail stream from the feed that findFeed returns for the requested shard.
@@ -49,6 +55,8 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 		return stream.sendRedirect(relays)
 	}
 	defer s.removeSubscriber(feed, subscriber)
+	feed.subscriberCount.Add(1)
+	defer feed.subscriberCount.Add(-1)
 
 	// A subscriber sends nothing more, so this read ends when it disconnects.
 	ctx, cancel := context.WithCancel(ctx)
@@ -110,6 +118,8 @@ func (t *tailStream) run(ctx context.Context) error {
 			}
 			if t.subscriber.next.Load() <= state.position {
 				ready = closedChannel
+			} else {
+				t.waitForNextSlot()
 			}
 		}
 		select {
@@ -122,6 +132,16 @@ func (t *tailStream) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// waitForNextSlot paces a subscriber that has caught up, so that a feed's writes
+// per second stay bounded however many subscribers it has. The slots are the same
+// for all of them, so they share one page for each. A page on a quiet shard never waits.
+func (t *tailStream) waitForNextSlot() {
+	if interval := min(time.Duration(t.feed.subscriberCount.Load())*time.Second/maxWritesPerSecond, maxSlotInterval); interval >= minSlotInterval {
+		now := time.Now()
+		time.Sleep(now.Truncate(interval).Add(interval).Sub(now))
 	}
 }
 
