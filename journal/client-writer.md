@@ -1,0 +1,47 @@
+# The Writer: exactly once with a pipeline
+
+## Problem
+
+A Writer has thousands of signed entries in flight, each with a gapless sequence number. Any attempt
+can be lost, delayed past its retry, or refused, and another process may hold the same key. `refused`
+must still mean that the entry is never saved, and no entry may be saved twice or out of order.
+
+## Recovery
+
+| Option | Result |
+|---|---|
+| React to each answer as it arrives | Rejected on paper: a verdict on entry n+1 says nothing while n is unresolved, and every gap answer would start its own resend. |
+| Stop at the first failure, drain, act only on the first unresolved entry, resend (go-back-N) | Chosen. It is one state machine without I/O (`client/pipeline.go`). |
+| Renumber the successors of a refused entry | Rejected: it signs the whole window again, and one wrong "never proposed" from a node would duplicate events. With a filler the same fault only mislabels one outcome. |
+
+A property test runs the state machine against a model shard with loss, reordering, late copies,
+expiry and a rival process. 100,000 schedules passed. `Submit`, which is separate, had a bug that
+review found: a gap was reported as `refused` although an earlier copy was unanswered.
+
+Two details keep bad input from taking a position. Event types and permissions are checked against
+the grant before an entry gets a number, and a refused number with no successor is reused.
+
+## Finding the next leader
+
+A paused leader keeps its connections open, so only the followers can tell. An always-on long poll
+would add three connections to each of 20,000 devices. Instead one tracker per process and shard
+starts polling after 100 ms without an answer, which is before any election can end, and stops a
+second after the last stall. It takes a lower term once the current leader has failed: otherwise one
+hint with a huge term, or a restored cluster, would pin it for good.
+
+## Overload
+
+The first version restarted every failure with a window of 16, and handled a filler that lost its
+number to its own entry as a failure. On a link about 10% slower than the load, with 3,200 Writers,
+49,000 timeouts were reported with the cause `sequence_conflict`, and each lost filler cost a round
+of resends. A lost filler now counts as success, and `overloaded` halves the window.
+
+## Cost
+
+With 2,000 Writers in one process at 40,000 entries/s, on a machine shared with other work, the load
+generator used 120 µs of CPU per entry: signing and hashing 21, the write with TLS 24, the read with
+TLS and decoding 20, the Go scheduler 24, and the rest in event generation and garbage collection.
+Every connection is cold in the cache when its turn comes.
+
+Signing and writing on the caller's goroutine was not built. A blocking `Append` already hands its
+core to the sender, and `AppendAsync` would lose its batching and could block on a paused leader.
