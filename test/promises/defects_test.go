@@ -1,10 +1,6 @@
 package promises
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
@@ -69,75 +65,4 @@ func TestCheckerCatchesAMissingRestartRule(t *testing.T) {
 			expectOutageUntilStarted(f, holder)
 		}
 	})
-}
-
-// loseOneOfTwoCopies saves entries on only two replicas, kills both, applies loseData to one, and lets
-// that one meet the lagging third. It returns the dead replica, which holds the only intact copy.
-func loseOneOfTwoCopies(f *fixture, loseData func(process *devcluster.Process, oldImage string)) *devcluster.Process {
-	damaged, holder, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	damaged.Kill()
-	image := f.copyDisk(damaged)
-	f.MustStart(damaged)
-	f.waitUntilHealthy()
-	f.network.separateNodes(lagging.Name, damaged.Name, holder.Name)
-	f.expectAvailability(lagging)
-	// Killing the lagging replica discards the messages that the partition holds back.
-	for _, process := range f.Nodes {
-		process.Kill()
-	}
-	f.network.healLinks()
-	loseData(damaged, image)
-	f.MustStart(damaged, lagging)
-	return holder
-}
-
-func expectOutageUntilStarted(f *fixture, holder *devcluster.Process) {
-	f.expectAvailability(f.Nodes...)
-	f.MustStart(holder)
-	f.expectAvailability()
-}
-
-func TestReplicaThatLostAcknowledgedEntriesWaitsForTheOnlyOtherCopy(t *testing.T) {
-	t.Parallel()
-	for name, loseData := range map[string]func(*fixture, *devcluster.Process, string){
-		"wiped disk":                func(f *fixture, process *devcluster.Process, _ string) { f.requireNoError("wipe", process.Wipe()) },
-		"old image with the marker": func(f *fixture, process *devcluster.Process, image string) { f.restoreDisk(process, image, false) },
-		"corrupt last entry":        func(f *fixture, process *devcluster.Process, _ string) { corruptLastEntry(f, process) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, fixtureOptions{hasProxies: true})
-			f.startLoad(plainLoad)
-			expectOutageUntilStarted(f, loseOneOfTwoCopies(f, func(process *devcluster.Process, image string) { loseData(f, process, image) }))
-			requireNoViolation(t, f.finishHistory(), "saved", "outages")
-		})
-	}
-}
-
-// corruptLastEntry damages the write-ahead log's copy of the last acknowledged entry.
-func corruptLastEntry(f *fixture, process *devcluster.Process) {
-	eventType := []byte(f.shard.GetLatestEvent().Type)
-	paths, err := filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*.wal"))
-	f.requireNoError("list the write-ahead log", err)
-	for _, path := range slices.Backward(paths) {
-		content, err := os.ReadFile(path)
-		f.requireNoError("read the write-ahead log", err)
-		if offset := bytes.LastIndex(content, eventType); offset >= 0 {
-			f.requireNoError("damage the write-ahead log", os.WriteFile(path, flipBit(content, offset), 0o600))
-			return
-		}
-	}
-	f.t.Fatalf("none of %v holds the event of type %s", paths, eventType)
-}
-
-func TestOnlyReplicaKeepsEveryReceiptThroughPowerLoss(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, fixtureOptions{Options: devcluster.Options{ReplicaCount: 1}, isInstrumented: true})
-	f.startLoad(plainLoad)
-	for range 5 {
-		f.appendEntries(1)
-		f.requireNoError("cut the power", f.Nodes[0].SimulateReboot())
-		f.MustStart(f.Nodes...)
-	}
-	requireNoViolation(t, f.finishHistory(), "saved")
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -223,32 +224,24 @@ func (f *fixture) finishWithLogOnly() history.History {
 	return f.recorder.TakeHistory()
 }
 
-// requireNoViolation checks h, and returns the report of mainShard. Each of requiredCounts names a
-// type of observation that mainShard must have, so that its check has examined something.
-func requireNoViolation(t *testing.T, h history.History, requiredCounts ...string) *checker.Report {
+// requireNoViolation checks h. Each of requiredCounts names a type of observation that mainShard must
+// have, so that its check has examined something.
+func requireNoViolation(t *testing.T, h history.History, requiredCounts ...string) {
 	t.Helper()
-	var mainReport *checker.Report
 	for _, report := range checker.Check(h) {
 		t.Logf("%s: longest receipt gap %d ms, checked %v", report.Shard, report.MaxReceiptGapMilliseconds, report.Counts)
 		for promise, violations := range report.Violations {
-			t.Errorf("%s has %d violations of %s:", report.Shard, violations.Count, promise)
-			for _, example := range violations.Examples {
-				t.Log(example)
+			t.Errorf("%s has %d violations of %s:\n%s", report.Shard, violations.Count, promise, strings.Join(violations.Examples, "\n"))
+		}
+		for _, name := range requiredCounts {
+			if report.Shard == string(mainShard) && report.Counts[name] == 0 {
+				t.Errorf("the count %q of %s is 0", name, mainShard)
 			}
-		}
-		if report.Shard == string(mainShard) {
-			mainReport = report
-		}
-	}
-	for _, name := range requiredCounts {
-		if mainReport.Counts[name] == 0 {
-			t.Errorf("the count %q of %s is 0", name, mainShard)
 		}
 	}
 	if t.Failed() {
 		t.FailNow()
 	}
-	return mainReport
 }
 
 // requireViolation fails the test unless h violates promise in mainShard.

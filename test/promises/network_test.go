@@ -1,10 +1,7 @@
 package promises
 
 import (
-	"fmt"
 	"net"
-	"os"
-	"strings"
 	"sync"
 	"testing"
 
@@ -53,6 +50,7 @@ func (n *network) addProxy(name, publicAddress string) string {
 		n.t.Fatal(err)
 	}
 	n.t.Cleanup(func() { listener.Close() })
+	requireSocketLookup(n.t, listener)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go n.forwardConnection(conn, name)
@@ -107,7 +105,7 @@ func (n *network) forwardConnection(conn net.Conn, name string) {
 	if err != nil {
 		return
 	}
-	// Finding the caller is slow, and only a partition needs it.
+	// Only a partition needs to know the caller.
 	getCaller := sync.OnceValue(func() string { return findCaller(conn, nodes) })
 	go n.copyBytes(backend, conn, func() link { return link{getCaller(), name} })
 	n.copyBytes(conn, backend, func() link { return link{name, getCaller()} })
@@ -138,29 +136,6 @@ func (n *network) waitUntilOpen(getLink func() link) {
 	for n.blocked[direction] {
 		n.changed.Wait()
 	}
-}
-
-// findCaller returns the name of the node that holds the other end of a loopback connection, or clients.
-func findCaller(conn net.Conn, nodes []*devcluster.Process) string {
-	const inodeIndex = 6 // among the fields after the two addresses
-	callerPort, proxyPort := conn.RemoteAddr().(*net.TCPAddr).Port, conn.LocalAddr().(*net.TCPAddr).Port
-	table, _ := os.ReadFile("/proc/self/net/tcp") // Without it no partition cuts a node off, and the checker reports that.
-	_, row, found := strings.Cut(string(table), fmt.Sprintf(" 0100007F:%04X 0100007F:%04X ", callerPort, proxyPort))
-	if !found {
-		return clients
-	}
-	row, _, _ = strings.Cut(row, "\n")
-	socket := fmt.Sprintf("socket:[%s]", strings.Fields(row)[inodeIndex])
-	for _, process := range nodes {
-		directory := fmt.Sprintf("/proc/%d/fd/", process.GetPID())
-		descriptors, _ := os.ReadDir(directory) // A node that is down has none.
-		for _, descriptor := range descriptors {
-			if target, _ := os.Readlink(directory + descriptor.Name()); target == socket {
-				return process.Name
-			}
-		}
-	}
-	return clients
 }
 
 func listNames(nodes []*devcluster.Process) []string {

@@ -74,8 +74,8 @@ func rollBackEveryReplica(t *testing.T, isRebooted bool) *rollback {
 	return r
 }
 
-// requireConflict returns the conflict that stops consumer, and fails the test if it returns a record first.
-func (r *rollback) requireConflict(consumer *client.Consumer) *client.ConflictError {
+// requireConflict returns the evidence file of the conflict that must stop consumer before any new record.
+func (r *rollback) requireConflict(consumer *client.Consumer) string {
 	r.t.Helper()
 	lastPosition, err := r.readUntil(consumer, r.lostPosition+1)
 	conflict, isConflict := errors.AsType[*client.ConflictError](err)
@@ -85,7 +85,7 @@ func (r *rollback) requireConflict(consumer *client.Consumer) *client.ConflictEr
 	if _, err := os.Stat(conflict.EvidenceFile); err != nil {
 		r.t.Fatalf("the conflict %v left no evidence: %v", conflict, err)
 	}
-	return conflict
+	return conflict.EvidenceFile
 }
 
 func TestConsumersStopWithEvidenceWhenEveryReplicaRebootsFromAnOldImage(t *testing.T) {
@@ -96,10 +96,10 @@ func TestConsumersStopWithEvidenceWhenEveryReplicaRebootsFromAnOldImage(t *testi
 
 	// Nothing on the nodes shows the rollback, so they append, and their log passes the lost one.
 	r.appendEntries(20)
-	conflict := r.requireConflict(r.openConsumer(r.headFile))
-	result := harness.Run(t, "", "verify", conflict.EvidenceFile, "--trust", r.TrustPath, "--json").RequireExitCode(t, 0)
+	evidenceFile := r.requireConflict(r.openConsumer(r.headFile))
+	result := harness.Run(t, "", "verify", evidenceFile, "--trust", r.TrustPath, "--json").RequireExitCode(t, 0)
 	if verdict := harness.DecodeLine[struct{ Fork, Valid bool }](t, result); !verdict.Fork || !verdict.Valid {
-		t.Errorf("the evidence of %v does not prove a fork: %s", conflict, result)
+		t.Errorf("the evidence does not prove a fork: %s", result)
 	}
 }
 
