@@ -106,8 +106,6 @@ func (l *recordLog) startWriter() {
 			l.writeMutex.Unlock()
 			if err != nil {
 				time.Sleep(writeRetryInterval)
-			} else {
-				_ = l.extendTree() // Readers compute missing nodes, and report what prevents that.
 			}
 		}
 	})
@@ -188,6 +186,7 @@ func (l *recordLog) markWritten() {
 	l.chunks, l.frozenCount = slices.Delete(l.chunks, 0, 1), l.frozenCount-1
 	l.writtenPosition, l.bufferedBytes = written.getLast(), l.bufferedBytes-len(written.slots)
 	l.bufferDrained.Broadcast()
+	l.startTreeBuilder()
 	if len(written.slots) < minDirectBytes {
 		l.mutex.Unlock()
 		written.release()
@@ -256,7 +255,7 @@ func (l *recordLog) sync(state *logState, position uint64) error {
 	if err := l.writeBuffer(true); err != nil {
 		return err
 	}
-	_ = l.extendTree() // As in startWriter.
+	_ = l.extendTree() // As in startTreeBuilder.
 	if err := l.index.Sync(); err != nil && !errors.Is(err, index.ErrIncomplete) {
 		return err
 	}

@@ -131,6 +131,7 @@ func BenchmarkAppend(b *testing.B) {
 	b.StopTimer()
 	b.ReportMetric(count/b.Elapsed().Seconds(), "records/s")
 	b.ReportMetric(float64(getCPUTime()-start-generating)/count, "cpu-ns/record")
+	time.Sleep(min(b.Elapsed(), 10*time.Second)) // Merges and Pebble's compactions free their inputs.
 	b.ReportMetric(l.getDirectoryBytes(shardsDirectory)/count-float64(16+16+*benchmarkPayloadBytes), "segment-overhead-B/record")
 	b.ReportMetric(l.getDirectoryBytes(indexDirectory)/count, "index-B/record")
 }

@@ -265,8 +265,11 @@ func (h *history) checkShard(t *testing.T, shard *Shard) {
 	}
 }
 
+// checkIndexes looks up a sample of the sequence numbers and keys, which varies with the
+// last position. Under the race detector, Pebble records a stack trace for each lookup.
 func (h *history) checkIndexes(t *testing.T, shard *Shard, records []entry.Record) {
 	t.Helper()
+	isSampled := func(number uint64) bool { return (number+records[len(records)-1].Position)%10 == 0 }
 	keyPositions, kindPositions := map[entry.KeyHash][]uint64{}, map[entry.Kind][]uint64{}
 	for _, record := range records {
 		position, verdict := record.Position, h.GetVerdict(record.Position)
@@ -283,7 +286,7 @@ func (h *history) checkIndexes(t *testing.T, shard *Shard, records []entry.Recor
 				keyPositions[target.KeyHash] = append(keyPositions[target.KeyHash], position)
 			}
 		}
-		if decoded.Sequence != 0 {
+		if decoded.Sequence != 0 && isSampled(position) {
 			if actual := must(shard.FindSequence(decoded.Grant, decoded.Stream, decoded.Sequence)); actual != position {
 				t.Fatalf("FindSequence returned %d, expected %d", actual, position)
 			}
@@ -296,6 +299,9 @@ func (h *history) checkIndexes(t *testing.T, shard *Shard, records []entry.Recor
 	}
 	first := records[0].Position
 	for keyHash, expected := range keyPositions {
+		if !isSampled(expected[0]) {
+			continue
+		}
 		if actual := must(shard.FindKey(keyHash, first, math.MaxUint64, math.MaxInt)); !slices.Equal(actual, slices.Compact(expected)) {
 			t.Fatalf("FindKey returned %v, expected %v", actual, expected)
 		}

@@ -95,18 +95,19 @@ type recordLog struct {
 	// or erasures shrinks. A reader holds it until it has applied erasures.
 	fileMutex sync.RWMutex
 
-	mutex           sync.Mutex
-	bufferDrained   sync.Cond
-	position        uint64
-	chainHash       entry.Hash
-	writtenPosition uint64
-	chunks          []*chunk // the records above writtenPosition
-	writtenChunks   []*chunk // copies of some of the newest written records
-	releaseTimer    *time.Timer
-	frozenCount     int // the number of leading chunks that take no more records
-	bufferedBytes   int
-	isWriterRunning bool
-	spaceErr        error // ErrNoSpace until a write succeeds
+	mutex                sync.Mutex
+	bufferDrained        sync.Cond
+	position             uint64
+	chainHash            entry.Hash
+	writtenPosition      uint64
+	chunks               []*chunk // the records above writtenPosition
+	writtenChunks        []*chunk // copies of some of the newest written records
+	releaseTimer         *time.Timer
+	frozenCount          int // the number of leading chunks that take no more records
+	bufferedBytes        int
+	isTreeBuilderRunning bool
+	isWriterRunning      bool
+	spaceErr             error // ErrNoSpace until a write succeeds
 }
 
 // openLog recovers the files of a log to state, or creates them.
@@ -131,6 +132,9 @@ func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logS
 	if err := l.loadErasures(state.CompactedPosition); err != nil {
 		return nil, errors.Join(err, l.close())
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startTreeBuilder()
 	return l, nil
 }
 

@@ -233,3 +233,19 @@ func TestBusyShardIsErasedInFilesAndInMemory(t *testing.T) {
 		t.Fatalf("the scrub found %+v", damage)
 	}
 }
+
+func TestTreeNodesCatchUpWithoutAReader(t *testing.T) {
+	const recordCount = 3 * treeStepLeafCount
+	options := newTestOptions(vfs.Default)
+	directory := t.TempDir()
+	options.Files, options.segmentHeight = nil, 0
+	store := must(Open(directory, options))
+	defer store.Close() //nolint:errcheck // The test ends.
+	shard := must(store.OpenShard("nl/rtm", entry.Hash{1}))
+	records := make([]Record, recordCount)
+	for i := range records {
+		records[i] = Record{Record: entry.Record{Position: uint64(i + 1)}, ChainHash: entry.Hash{1}, Rejected: true}
+	}
+	requireNoError(t, shard.Append(records))
+	waitUntil(t, func() bool { return shard.log.index.GetTreeSize() == recordCount })
+}

@@ -72,7 +72,7 @@ func (l *recordLog) readLeafHashes(from, to uint64) ([]entry.Hash, error) {
 }
 
 // extendTree adds the nodes of at most treeStepLeafCount more leaves to the
-// index, so that after a reset of the index each call makes bounded progress.
+// index, so that its memory is bounded after a reset of the index.
 func (l *recordLog) extendTree() error {
 	l.treeMutex.Lock()
 	defer l.treeMutex.Unlock()
@@ -90,6 +90,25 @@ func (l *recordLog) extendTree() error {
 	}
 	l.index.AddNodes(oldSize, newSize, nodes)
 	return nil
+}
+
+// startTreeBuilder adds the nodes of the written records to the index in the
+// background. The caller holds l.mutex.
+func (l *recordLog) startTreeBuilder() {
+	hasWork := func() bool { return l.index.GetTreeSize()+TileWidth <= l.writtenPosition && l.lifetime.Err() == nil }
+	if l.isTreeBuilderRunning || !hasWork() {
+		return
+	}
+	l.isTreeBuilderRunning = true
+	l.background.Go(func() {
+		for isRunning := true; isRunning; {
+			err := l.extendTree() // Readers compute missing nodes, and report what prevents that.
+			l.mutex.Lock()
+			isRunning = err == nil && hasWork()
+			l.isTreeBuilderRunning = isRunning
+			l.mutex.Unlock()
+		}
+	})
 }
 
 // prepareTree checks that the log has size leaves, and leaves readSubtree at
