@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/node"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -246,4 +247,28 @@ func TestNodesEraseWithoutTheCompactCommand(t *testing.T) {
 		files := findMarkerFiles(t, cluster.Directory)
 		return len(files["MARKER-erased-payload"]) == 0 && len(files["MARKER-kept-payload"]) >= len(cluster.Nodes)
 	})
+}
+
+func TestResentErasedEntryGetsItsOriginalReceiptAndReachesNoDisk(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), harness.NewContext(t)
+	signer := cluster.Client.GetSigner()
+	shardID, idErr := cluster.Client.GetShardID(ctx, "nl/rtm")
+	grants, grantsErr := cluster.Client.ListGrants(ctx, "nl/rtm", signer.GetPublicKey())
+	if err := errors.Join(idErr, grantsErr); err != nil {
+		t.Fatal(err)
+	}
+	signed := entry.Entry{
+		Kind: entry.KindEvents, Grant: grants[0].Position, Sequence: 1,
+		Events: []entry.Event{entry.NewEvent("scanned", []byte("MARKER-erased-key"), []byte("MARKER-erased-payload"))},
+	}
+	signed.Sign(shardID, signer)
+	original := cluster.Client.Submit(ctx, "nl/rtm", signed.Encode())[0]
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "MARKER-erased-key")
+	cluster.MustRun("", "compact", "nl/rtm")
+	if resent := cluster.Client.Submit(ctx, "nl/rtm", signed.Encode())[0]; original.Err != nil || resent != original {
+		t.Fatalf("the entry gave %+v, and after its erasure %+v", original, resent)
+	}
+	appendMarker(t, cluster, "kept", "kept") // Its receipt follows every earlier write of the leader.
+	requireNoMarkers(t, cluster.Directory, "MARKER-erased-key", "MARKER-erased-payload")
 }

@@ -15,7 +15,7 @@ const anyTombstone = proof.MaxSize
 
 // ErasureBacklog describes the tombstones that readers already see applied, but the files do not.
 type ErasureBacklog struct {
-	// TargetCount is the number of targets. Each takes about 100 bytes of memory.
+	// TargetCount is the number of targets. Each takes about 140 bytes of memory.
 	TargetCount int
 	// FirstPosition and LastPosition are the oldest and newest tombstone, or 0.
 	FirstPosition, LastPosition uint64

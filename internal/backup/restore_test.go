@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"bytes"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// storeRecords writes records as a run does, with head as the end of the last complete run.
+func storeRecords(t *testing.T, b *Backup, log *logtest.Log, records []entry.Record, head proof.Head) {
+	shard, _, err := b.openShard(log.Name, log.ID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	u, prepared := &update{shard: shard, progress: progress{Head: &head}}, verifier.PrepareRecords(log.ID, records)
+	for i, record := range records {
+		verdict := log.GetVerdict(record.Position)
+		must(u.appendRecords([]client.Record{{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[i].Entry, State: verdict.State}}))
+	}
+	must(0, u.sync())
+	must(0, shard.Close())
+}
+
+func TestRestoreAcceptsOnlyWhatTheGenesisJustifies(t *testing.T) {
+	log := logtest.NewLog(t)
+	writer := log.AddWriter("scanner", entry.PermissionAppend)
+	erased, kept := writer.AppendEvent("scan", "erased", "erased payload"), writer.AppendEvent("scan", "kept", "kept payload")
+	log.AppendCheckpoint()
+	tombstone := log.Admin.EraseKey("erased")
+	head := log.GetHead()
+	log.Admin.EraseKey("kept") // Only an interrupted run has copied this.
+	records := log.ListRecords(1, log.GetPosition())
+	replaceData := func(data []byte) []entry.Record {
+		altered := slices.Clone(records)
+		altered[kept-1].Data = data
+		return altered
+	}
+	withheld, _ := entry.EraseEvents(log.ID, records[kept-1].Data, func(int, entry.KeyHash) uint64 { return tombstone })
+
+	for name, test := range map[string]struct {
+		records  []entry.Record
+		head     proof.Head
+		expected entry.Code
+	}{
+		"interrupted run":  {records, head, ""},
+		"minority head":    {records, log.SignHead(head.Size, log.Country.NodeSigners[0]), entry.CodeInvalidHead},
+		"altered payload":  {replaceData(bytes.Replace(records[kept-1].Data, []byte("kept payload"), []byte("fake payload"), 1)), head, entry.CodeChainMismatch},
+		"withheld payload": {replaceData(withheld), head, entry.CodeInvalidStub},
+	} {
+		t.Run(name, func(t *testing.T) {
+			registryLog := log.Country.Registry
+			b := must(Create(t.TempDir(), "nl", registryLog.ID, slog.Default()))
+			defer b.Close() //nolint:errcheck // The test ends.
+			storeRecords(t, b, registryLog, registryLog.ListRecords(1, registryLog.GetPosition()), registryLog.GetHead())
+			storeRecords(t, b, log, test.records, test.head)
+			store := must(storage.Open(t.TempDir(), storage.Options{}))
+			defer store.Close() //nolint:errcheck // The test ends.
+			target := must(store.OpenShard(log.Name, log.ID))
+			restored, err := b.RestoreShard(t.Context(), must(b.VerifyRegistry("nl", registryLog.ID)), log.Name, target, func(int) {})
+			if entry.GetCode(err) != test.expected {
+				t.Fatalf("RestoreShard returned %v, expected code %q", err, test.expected)
+			}
+			if err != nil {
+				return
+			}
+			stub := must(entry.Decode(must(target.GetRecord(erased)).Data)).Events[0]
+			if restored.ComputeRoot() != head.Root || stub.ErasedBy != tombstone || !bytes.Equal(must(target.GetRecord(kept)).Data, records[kept-1].Data) {
+				t.Fatalf("restored to position %d with the erased event as %+v", restored.GetPosition(), stub)
+			}
+		})
+	}
+}
