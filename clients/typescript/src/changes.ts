@@ -1,0 +1,116 @@
+import { type Decoder, KEY_SIZE } from "./encoding.js";
+import { ChainlogError } from "./errors.js";
+
+/** A registered node. */
+export interface RegisteredNode {
+  number: number;
+  name: string;
+  address: string;
+  key: Buffer;
+  failureDomain: string;
+  isDraining: boolean;
+}
+
+/** A witness's name and Ed25519 public key. */
+export interface Witness {
+  name: string;
+  key: Buffer;
+}
+
+/** One change of a registry. */
+export type Change =
+  | { type: "putNode"; node: RegisteredNode }
+  | { type: "removeNode"; number: number }
+  | { type: "addCa" | "removeCa"; certificate: Buffer }
+  | { type: "putWitness"; witness: Witness; url: string }
+  | { type: "removeWitness"; name: string }
+  | { type: "setNetworks"; networks: { address: Buffer; prefixLength: number }[] }
+  | { type: "createShard"; genesis: Buffer; nodes: number[] }
+  | { type: "addReplicaSet"; shard: string; nodes: number[]; start: bigint }
+  | { type: "endReplicaSet"; shard: string; index: number; end: bigint };
+
+/** Matches canonical shard names. */
+export const SHARD_NAME_PATTERN = /^[a-z]{2}(\/([a-z0-9][a-z0-9-]{0,31}|_registry))?$/;
+
+/** Returns the country of a shard. */
+export const getCountry = (shard: string): string => shard.slice(0, 2);
+
+/** Returns the name of the registry of a shard or a country. */
+export const getRegistryName = (shard: string): string => `${getCountry(shard)}/_registry`;
+
+/** Decodes a `text` that must be a shard name. */
+export function decodeShardName(decoder: Decoder): string {
+  const name = decoder.readText();
+  decoder.ensure(SHARD_NAME_PATTERN.test(name), "invalid shard name");
+  return name;
+}
+
+function decodeName(decoder: Decoder): string {
+  const name = decoder.readText(1, 256);
+  decoder.ensure(/^[!-*,-~]+$/.test(name), "name has a '+' or a character outside '!' to '~'");
+  return name;
+}
+
+function decodeNodeNumber(decoder: Decoder): number {
+  const number = decoder.readUint16();
+  decoder.ensure(number !== 0, "node number 0");
+  return number;
+}
+
+function decodeNodes(decoder: Decoder): number[] {
+  const nodes = decoder.readList(() => decoder.readUint16(), 1, 7);
+  decoder.ensure(new Set(nodes).size === nodes.length, "repeated node number");
+  return nodes;
+}
+
+function decodeNetwork(decoder: Decoder) {
+  const address = decoder.readBytes();
+  const prefixLength = decoder.readUint8();
+  decoder.ensure([4, 16].includes(address.length) && prefixLength <= address.length * 8, "invalid network");
+  return { address, prefixLength };
+}
+
+function decodeNode(decoder: Decoder): RegisteredNode {
+  return {
+    number: decodeNodeNumber(decoder),
+    name: decodeName(decoder),
+    address: decoder.readText(1, 256),
+    key: decoder.readFixed(KEY_SIZE),
+    failureDomain: decoder.readText(1, 256),
+    isDraining: decoder.readBool(),
+  };
+}
+
+/** Decodes a `change`. */
+export function decodeChange(decoder: Decoder): Change {
+  const type = decoder.readUint8();
+  switch (type) {
+    case 1:
+      return { type: "putNode", node: decodeNode(decoder) };
+    case 2:
+      return { type: "removeNode", number: decoder.readUint16() };
+    case 3:
+    case 4:
+      return { type: type === 3 ? "addCa" : "removeCa", certificate: decoder.readBytes() };
+    case 5: {
+      const witness = { name: decodeName(decoder), key: decoder.readFixed(KEY_SIZE) };
+      return { type: "putWitness", witness, url: decoder.readText(1, 256) };
+    }
+    case 6:
+      return { type: "removeWitness", name: decodeName(decoder) };
+    case 7:
+      return { type: "setNetworks", networks: decoder.readList(() => decodeNetwork(decoder), 0, 1000) };
+    case 8:
+      return { type: "createShard", genesis: decoder.readBytes(), nodes: decodeNodes(decoder) };
+    case 9: {
+      const shard = decodeShardName(decoder);
+      return { type: "addReplicaSet", shard, nodes: decodeNodes(decoder), start: decoder.readVarint() };
+    }
+    case 10: {
+      const shard = decodeShardName(decoder);
+      return { type: "endReplicaSet", shard, index: decoder.readUint32(), end: decoder.readVarint() };
+    }
+    default:
+      throw new ChainlogError("malformed_entry", `unknown change type ${type}`);
+  }
+}

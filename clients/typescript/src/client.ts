@@ -1,0 +1,121 @@
+import { getCountry, SHARD_NAME_PATTERN } from "./changes.js";
+import { Country } from "./country.js";
+import { ensure } from "./errors.js";
+import { type Head, verifyHead } from "./head.js";
+import type { SigningKey } from "./keys.js";
+import { decodePage, type HashedRecord } from "./record.js";
+import type { Registry } from "./registry.js";
+import { Replay } from "./replay.js";
+import { createInitialState } from "./state.js";
+import { getRegistryId, type Trust } from "./trust.js";
+import type { JudgedRecord } from "./verifier.js";
+import { type AppendResult, submitEntry, Writer } from "./writer.js";
+
+const DEFAULT_TIMEOUT_MS = 10_000;
+
+/** The configuration of a Client. */
+export interface ClientOptions {
+  trust: Trust;
+  /** Addresses (`HOST:PORT`) of nodes, by country. They are not trusted. */
+  seeds: Record<string, string[]>;
+  /** Signs entries and authenticates reads. */
+  key: SigningKey;
+  /** The deadline of one append, or of one page of a read, with all its retries. The default is 10,000. */
+  timeoutMs?: number;
+}
+
+/** Appends to and reads from shards through the HTTP API, and verifies everything that it returns from the log. */
+export class Client {
+  private readonly countries = new Map<string, Country>();
+  private readonly timeoutMs: number;
+
+  constructor(private readonly options: ClientOptions) {
+    this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+  }
+
+  /** Returns the verified registry of `shard`'s country. */
+  async getRegistry(shard: string): Promise<Registry> {
+    return this.getCountry(shard).getRegistry(shard, this.createDeadline());
+  }
+
+  /** Returns a writer. Concurrent writers with one key should have different streams, from 0 to 255. */
+  createWriter(shard: string, stream = 0): Writer {
+    return new Writer(this.getCountry(shard), this.options.key, shard, stream, this.timeoutMs);
+  }
+
+  /** Sends the entry of an `unknown` result again. If it was saved, the result is its original receipt. */
+  async submitEntry(shard: string, entry: Buffer): Promise<AppendResult> {
+    const result = await submitEntry(this.getCountry(shard), shard, entry, this.createDeadline());
+    // The earlier attempt is unanswered, so a refusal of this one settles nothing.
+    return result.outcome === "refused" ? { outcome: "unknown", error: result.error, entry } : result;
+  }
+
+  /** Returns a valid head that covers every entry acknowledged before the call. It needs a majority. */
+  async getHead(shard: string): Promise<Head> {
+    const country = this.getCountry(shard);
+    const signal = this.createDeadline();
+    return country.callReplicas(shard, signal, async (endpoint) => {
+      const response = await endpoint.callMethod("ReadService/GetHead", { shard, confirm: true }, signal);
+      ensure(response.confirmed, "no_quorum", `no majority confirmed the head of ${shard}`);
+      return country.verifyServedHead(shard, response, signal);
+    });
+  }
+
+  /**
+   * Yields every record from the genesis to at least the head of `getHead`, each with its verdict. The log must extend
+   * `knownHeads`. A tombstone follows its stubs, so stubs and known heads are confirmed only when the iteration ends.
+   */
+  async *readShard(shard: string, knownHeads: readonly string[] = []): AsyncGenerator<JudgedRecord, void> {
+    let head = await this.getHead(shard);
+    const registered = (await this.getRegistry(shard)).getShard(shard);
+    const replay = new Replay(createInitialState(registered.id));
+    for (const note of knownHeads) replay.expectHead(verifyHead(note, registered));
+    while (replay.position < head.size) {
+      replay.expectHead(head);
+      while (replay.position < head.size) {
+        for (const record of await this.fetchPage(shard, replay, head.size)) yield replay.applyRecord(record);
+      }
+      // A compaction during the read can produce a stub whose tombstone is after the head.
+      if (replay.firstPendingClaim) head = await this.getHead(shard);
+    }
+    replay.checkComplete();
+  }
+
+  /** Closes the connections. Call it after the last operation has finished. */
+  close(): void {
+    for (const country of this.countries.values()) country.close();
+  }
+
+  private async fetchPage(shard: string, replay: Replay, toPosition: bigint): Promise<HashedRecord[]> {
+    const country = this.getCountry(shard);
+    const signal = this.createDeadline();
+    const fromPosition = replay.position + 1n;
+    return country.callReplicas(shard, signal, async (endpoint) => {
+      const request = { shard, fromPosition, toPosition, minPosition: toPosition };
+      const { page } = await endpoint.callMethod("ReadService/Read", request, signal);
+      const head = await country.verifyServedHead(shard, page, signal);
+      const records = replay.hashRecords(decodePage(page.records, fromPosition));
+      const chainHashes = records.map(({ chainHash }) => chainHash);
+      const isSigned = records.length > 0 && replay.isSignedExtension(chainHashes, head, page.consistencyProof);
+      ensure(isSigned, "chain_mismatch", `the page of ${shard} does not hash to its head`, fromPosition);
+      return records;
+    });
+  }
+
+  private createDeadline(): AbortSignal {
+    return AbortSignal.timeout(this.timeoutMs);
+  }
+
+  private getCountry(shard: string): Country {
+    const detail = `shard is ${JSON.stringify(shard)}, expected a canonical name such as nl/rtm`;
+    ensure(SHARD_NAME_PATTERN.test(shard), "invalid_argument", detail);
+    const { trust, seeds, key } = this.options;
+    const name = getCountry(shard);
+    const addresses = seeds[name];
+    getRegistryId(trust, shard);
+    ensure(addresses?.length, "unknown_country", `seeds has no address for the country ${name}`);
+    const country = this.countries.get(name) ?? new Country(name, trust, addresses, key);
+    this.countries.set(name, country);
+    return country;
+  }
+}

@@ -1,0 +1,170 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
+import { getRegistryName, type RegisteredNode } from "./changes.js";
+import { ChainlogError, ensure } from "./errors.js";
+import { type Head, parseHead, verifyHead } from "./head.js";
+import type { SigningKey } from "./keys.js";
+import { decodePage, type LogRecord } from "./record.js";
+import type { Registry } from "./registry.js";
+import { Endpoint } from "./transport.js";
+import { type Trust, verifyRegistry } from "./trust.js";
+
+/** The codes of a request that can succeed later or on another replica. */
+const TRANSIENT_CODES = new Set([
+  ...["not_leader", "no_quorum", "not_ready", "overloaded", "unavailable", "range_unavailable", "unknown_shard"],
+  ...["position_not_reached", "outcome_unknown", "timeout", "canceled", "closed", "internal"],
+]);
+/** The codes of a response that fails verification. Each other replica is asked once. */
+const FAULTY_SOURCE_CODES = new Set(["invalid_head", "chain_mismatch", "corrupt_data"]);
+const MIN_BACKOFF_MS = 25;
+const MAX_BACKOFF_MS = 500;
+/** Bounds the memory that an unauthenticated seed can consume. */
+const MAX_REGISTRY_SIZE = 64 << 20;
+
+/** Waits for `durationMs`, or until `signal` aborts. */
+export async function sleepUntilAborted(durationMs: number, signal: AbortSignal): Promise<void> {
+  await sleep(durationMs, undefined, { signal }).catch(() => undefined);
+}
+
+/** A country's verified registry, and the connections to its nodes. */
+export class Country {
+  private registry: Registry | undefined;
+  private records: readonly LogRecord[] = [];
+  private readonly endpoints = new Map<string, Endpoint>();
+  /** The name of the node to call first, by shard. */
+  private readonly preferredNodes = new Map<string, string>();
+
+  constructor(
+    private readonly name: string,
+    private readonly trust: Trust,
+    private readonly seeds: readonly string[],
+    private readonly key: SigningKey,
+  ) {}
+
+  /** Returns a registry that lists `shard` and has at least `minPosition` records, fetching it if necessary. */
+  async getRegistry(shard: string, signal: AbortSignal, minPosition = 0n): Promise<Registry> {
+    const getSufficientRegistry = () => {
+      const { registry } = this;
+      ensure(registry, "unavailable", `no node served the registry of ${this.name}`);
+      registry.getShard(shard);
+      ensure(this.records.length >= minPosition, "not_ready", `no node served registry position ${minPosition}`);
+      return registry;
+    };
+    if (this.registry?.hasShard(shard) && this.records.length >= minPosition) return this.registry;
+    for (;;) {
+      try {
+        return await this.fetchFromAnySource(signal, getSufficientRegistry);
+      } catch (error) {
+        if (!(error instanceof ChainlogError) || error.code !== "unavailable") throw error;
+        await sleepUntilAborted(MAX_BACKOFF_MS, signal);
+        if (signal.aborted) throw error;
+      }
+    }
+  }
+
+  /** Verifies a head from a node whose copy of the registry is at `registryPosition`. */
+  async verifyServedHead(
+    shard: string,
+    served: { head: string; registryPosition: bigint },
+    signal: AbortSignal,
+  ): Promise<Head> {
+    const registry = await this.getRegistry(shard, signal, served.registryPosition);
+    return verifyHead(served.head, registry.getShard(shard));
+  }
+
+  /** Makes the next attempt for `shard` go to `nodeName`, if that node is a replica. */
+  preferNode(shard: string, nodeName: string): void {
+    this.preferredNodes.set(shard, nodeName);
+  }
+
+  /** Runs `attempt` on one replica after another, until it succeeds, its error is final, or `signal` aborts. */
+  async callReplicas<T>(shard: string, signal: AbortSignal, attempt: (endpoint: Endpoint) => Promise<T>): Promise<T> {
+    const faultyNodes = new Set<string>();
+    let integrityError: ChainlogError | undefined;
+    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(backoffMs * 2, MAX_BACKOFF_MS)) {
+      const registry = await this.getRegistry(shard, signal);
+      const remaining = registry.getReplicas(shard).filter(({ name }) => !faultyNodes.has(name));
+      let lastError = integrityError;
+      for (let node; (node = this.takePreferredNode(shard, remaining)) && !signal.aborted;) {
+        try {
+          const result = await attempt(this.getEndpoint(node, registry));
+          this.preferNode(shard, node.name);
+          return result;
+        } catch (error) {
+          if (!(error instanceof ChainlogError)) throw error;
+          if (FAULTY_SOURCE_CODES.has(error.code)) {
+            faultyNodes.add(node.name);
+            integrityError = error;
+          } else if (!TRANSIENT_CODES.has(error.code)) throw error;
+          if (this.preferredNodes.get(shard) === node.name) this.preferredNodes.delete(shard);
+          lastError = error;
+        }
+      }
+      if (integrityError && registry.getReplicas(shard).every(({ name }) => faultyNodes.has(name)))
+        throw integrityError;
+      await sleepUntilAborted(backoffMs * (0.5 + Math.random() / 2), signal);
+      // The shard may have moved. If no source answers, the next round uses the registry that is known.
+      await this.fetchFromAnySource(signal, () => undefined).catch(() => undefined);
+      if (signal.aborted) {
+        throw (
+          integrityError ?? new ChainlogError("timeout", `${shard}: ${lastError?.message ?? "no attempt was made"}`)
+        );
+      }
+    }
+  }
+
+  close(): void {
+    for (const endpoint of this.endpoints.values()) endpoint.close();
+    this.endpoints.clear();
+  }
+
+  private takePreferredNode(shard: string, nodes: RegisteredNode[]): RegisteredNode | undefined {
+    const index = nodes.findIndex(({ name }) => name === this.preferredNodes.get(shard));
+    return nodes.splice(Math.max(index, 0), 1)[0];
+  }
+
+  private getEndpoint(node: RegisteredNode, registry: Registry): Endpoint {
+    const identity =
+      [node.key, ...registry.caCertificates].map((bytes) => bytes.toString("base64")).join() + node.address;
+    const endpoint =
+      this.endpoints.get(identity) ?? Endpoint.createAuthenticated(node, registry.caCertificates, this.key);
+    this.endpoints.set(identity, endpoint);
+    return endpoint;
+  }
+
+  /** Updates the registry from all seeds and nodes at once, until `getResult` does not throw after an update. */
+  private async fetchFromAnySource<T>(signal: AbortSignal, getResult: () => T): Promise<T> {
+    const addresses = new Set([...this.seeds, ...(this.registry?.currentNodes.map(({ address }) => address) ?? [])]);
+    const endpoints = [...addresses].map((address) => Endpoint.createAnonymous(address));
+    try {
+      return await Promise.any(endpoints.map((endpoint) => this.fetchRegistry(endpoint, signal).then(getResult)));
+    } catch (error) {
+      const errors = (error as AggregateError).errors as ChainlogError[];
+      throw errors.find(({ code }) => code !== "unavailable") ?? errors[0] ?? error;
+    } finally {
+      for (const endpoint of endpoints) endpoint.close();
+    }
+  }
+
+  /** Fetches the records after the known ones, so that the registry can neither shrink nor fork. */
+  private async fetchRegistry(endpoint: Endpoint, signal: AbortSignal): Promise<void> {
+    const shard = getRegistryName(this.name);
+    let records = this.records;
+    for (let fetchedSize = 0; ;) {
+      const fromPosition = BigInt(records.length + 1);
+      const { page } = await endpoint.callMethod("ReadService/Read", { shard, fromPosition }, signal);
+      const { size } = parseHead(page.head);
+      if (this.registry && size <= this.records.length) return;
+      fetchedSize += page.records.length;
+      ensure(page.records.length > 0, "chain_mismatch", `${shard} has no record below its head`, fromPosition);
+      ensure(fetchedSize <= MAX_REGISTRY_SIZE, "limit_exceeded", `${shard} exceeds ${MAX_REGISTRY_SIZE} bytes`);
+      records = records.concat(decodePage(page.records, fromPosition));
+      if (records.length < size) continue;
+      const isExtension = isDeepStrictEqual(records.slice(0, this.records.length), this.records);
+      ensure(isExtension, "fork_detected", `two sources serve different records of ${shard}`);
+      this.registry = verifyRegistry(this.trust, shard, { records, head: page.head });
+      this.records = records;
+      return;
+    }
+  }
+}

@@ -1,0 +1,212 @@
+import {
+  decodeGrantFields,
+  decodeRoots,
+  decodeSingleKey,
+  type GrantFields,
+  isAscending,
+  type KeySet,
+} from "./authority.js";
+import { type Change, decodeChange, decodeShardName, getRegistryName } from "./changes.js";
+import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
+import { ChainlogError } from "./errors.js";
+import { SIGNATURE_SIZE } from "./signature.js";
+
+/** The size in bytes of an event's salt. */
+export const SALT_SIZE = 16;
+/** The size in bytes of an event key's hash. */
+export const KEY_HASH_SIZE = 16;
+/** The version byte of an entry. */
+export const ENTRY_VERSION = 1;
+/** The bit of the kind byte that marks an entry as continuing its session. */
+export const CONTINUES_FLAG = 0x80;
+const MAX_ENTRY_SIZE = 1 << 20;
+const MAX_LIST_LENGTH = 1000;
+
+/** An event with its content. */
+export interface EventBody {
+  type: string;
+  salt: Buffer;
+  key: Buffer;
+  payload: Buffer;
+}
+
+/** An event whose content is absent. `erasedBy` is the position of the tombstone that it cites. */
+export interface EventStub {
+  type: string;
+  erasedBy: bigint;
+  keyHash: Buffer;
+  commitment: Buffer;
+}
+
+/** What a tombstone erases: one event, or every earlier event of the key if `position` is 0. */
+export interface Target {
+  keyHash: Buffer;
+  position: bigint;
+  index: number;
+}
+
+/** The fields of a genesis. */
+export interface Genesis {
+  kind: "genesis";
+  shard: string;
+  nonce: Buffer;
+  roots: KeySet;
+  creator: GrantFields;
+  changes: Change[];
+}
+
+/** The kind of an entry, with its fields. */
+export type Fields =
+  | { kind: "events"; events: (EventBody | EventStub)[] }
+  | Genesis
+  | { kind: "grant"; grant: GrantFields }
+  | { kind: "revoke"; target: bigint }
+  | { kind: "rotate"; target: bigint; keySet: KeySet }
+  | { kind: "tombstone"; targets: Target[] }
+  | { kind: "attest"; checkpointPosition: bigint; viewName: string; viewVersion: number; manifestHash: Buffer }
+  | { kind: "checkpoint"; stateHash: Buffer; grantCount: bigint; grantsRoot: Buffer }
+  | { kind: "configure"; changes: Change[] };
+
+/** The values of an entry's header. */
+export interface Header {
+  grant: bigint;
+  stream: number;
+  sequence: bigint;
+  session: number;
+  continues: boolean;
+}
+
+/** A decoded entry. Its buffers share memory with `data`. */
+export interface Entry extends Header {
+  data: Buffer;
+  encodedHeader: Buffer;
+  encodedFields: Buffer;
+  fields: Fields;
+  signatures: { key: Buffer; signature: Buffer }[];
+}
+
+/** Reports whether an event's content is absent. */
+export const isStub = (event: EventBody | EventStub): event is EventStub => "erasedBy" in event;
+
+function decodeEvents(decoder: Decoder): { fields: Fields; stubSize: number } {
+  let stubSize = 0;
+  const decodeEvent = (): EventBody | EventStub => {
+    const type = decoder.readText(0, 128);
+    const startOffset = decoder.offset;
+    const erasedBy = decoder.readVarint();
+    if (erasedBy === 0n) {
+      return {
+        type,
+        salt: decoder.readFixed(SALT_SIZE),
+        key: decoder.readBytes(1, 1024),
+        payload: decoder.readBytes(),
+      };
+    }
+    const stub = {
+      type,
+      erasedBy,
+      keyHash: decoder.readFixed(KEY_HASH_SIZE),
+      commitment: decoder.readFixed(HASH_SIZE),
+    };
+    stubSize += decoder.offset - startOffset;
+    return stub;
+  };
+  const events = decoder.readList(decodeEvent, 0, MAX_LIST_LENGTH);
+  return { fields: { kind: "events", events }, stubSize };
+}
+
+function decodeGenesis(decoder: Decoder): Genesis {
+  const shard = decodeShardName(decoder);
+  const maxChangeCount = shard === getRegistryName(shard) ? MAX_LIST_LENGTH : 0;
+  return {
+    kind: "genesis",
+    shard,
+    nonce: decoder.readFixed(16),
+    roots: decodeRoots(decoder),
+    creator: decodeGrantFields(decoder),
+    changes: decoder.readList(() => decodeChange(decoder), 0, maxChangeCount),
+  };
+}
+
+function decodeTarget(decoder: Decoder): Target {
+  const keyHash = decoder.readFixed(KEY_HASH_SIZE);
+  const position = decoder.readVarint();
+  const index = decoder.readUint16();
+  decoder.ensure(index < MAX_LIST_LENGTH && (position !== 0n || index === 0), `target index ${index}`);
+  return { keyHash, position, index };
+}
+
+function decodeControlFields(decoder: Decoder, kind: number): Fields {
+  switch (kind) {
+    case 2:
+      return decodeGenesis(decoder);
+    case 3:
+      return { kind: "grant", grant: decodeGrantFields(decoder) };
+    case 4: {
+      const target = decoder.readVarint();
+      decoder.ensure(target !== 0n, "revocation of grant 0");
+      return { kind: "revoke", target };
+    }
+    case 5: {
+      const target = decoder.readVarint();
+      return { kind: "rotate", target, keySet: target === 0n ? decodeRoots(decoder) : decodeSingleKey(decoder) };
+    }
+    case 6:
+      return { kind: "tombstone", targets: decoder.readList(() => decodeTarget(decoder), 1, MAX_LIST_LENGTH) };
+    case 7:
+      return {
+        kind: "attest",
+        checkpointPosition: decoder.readVarint(),
+        viewName: decoder.readText(1, 256),
+        viewVersion: decoder.readUint32(),
+        manifestHash: decoder.readFixed(HASH_SIZE),
+      };
+    case 8:
+      return {
+        kind: "checkpoint",
+        stateHash: decoder.readFixed(HASH_SIZE),
+        grantCount: decoder.readVarint(),
+        grantsRoot: decoder.readFixed(HASH_SIZE),
+      };
+    case 9:
+      return { kind: "configure", changes: decoder.readList(() => decodeChange(decoder), 1, MAX_LIST_LENGTH) };
+    default:
+      throw new ChainlogError("malformed_entry", `unknown kind ${kind}`);
+  }
+}
+
+function decodeSignatures(decoder: Decoder, kind: Fields["kind"], grant: bigint): Entry["signatures"] {
+  const decodeSignature = () => ({ key: decoder.readFixed(KEY_SIZE), signature: decoder.readFixed(SIGNATURE_SIZE) });
+  if (kind === "checkpoint") return decoder.readList(decodeSignature, 0, 0);
+  const signatures = decoder.readList(decodeSignature, 1, kind === "genesis" || grant !== 0n ? 1 : 16);
+  decoder.ensure(isAscending(signatures.map(({ key }) => key)), "signature keys are not strictly ascending");
+  return signatures;
+}
+
+/** Decodes an entry, or throws `malformed_entry`. It checks no signature. */
+export function decodeEntry(data: Buffer): Entry {
+  const decoder = new Decoder(data, "malformed_entry");
+  decoder.ensure(decoder.readUint8() === ENTRY_VERSION, `version is not ${ENTRY_VERSION}`);
+  const kindByte = decoder.readUint8();
+  const kind = kindByte & ~CONTINUES_FLAG;
+  const header: Header = {
+    continues: kind !== kindByte,
+    grant: decoder.readVarint(),
+    stream: decoder.readUint8(),
+    sequence: decoder.readVarint(),
+    session: decoder.readUint32(),
+  };
+  const encodedHeader = data.subarray(0, decoder.offset);
+  const { fields, stubSize } =
+    kind === 1 ? decodeEvents(decoder) : { fields: decodeControlFields(decoder, kind), stubSize: 0 };
+  const encodedFields = data.subarray(encodedHeader.length, decoder.offset);
+  if (fields.kind === "genesis" || fields.kind === "checkpoint") {
+    decoder.ensure(!Object.values(header).some(Boolean), `nonzero header field in a ${fields.kind}`);
+  } else {
+    decoder.ensure(header.sequence !== 0n, "sequence 0");
+  }
+  const signatures = decodeSignatures(decoder, fields.kind, header.grant);
+  decoder.ensureEnd();
+  decoder.ensure(data.length - stubSize <= MAX_ENTRY_SIZE, `entry exceeds ${MAX_ENTRY_SIZE} bytes`);
+  return { ...header, data, encodedHeader, encodedFields, fields, signatures };
+}

@@ -1,0 +1,167 @@
+import { existsSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { z } from "zod";
+import { Decoder, HASH_SIZE } from "./encoding.js";
+import { getErasureClaims } from "./erasure.js";
+import { catchError, ChainlogError, ensure } from "./errors.js";
+import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { decodePage, type HashedRecord } from "./record.js";
+import type { Shard } from "./registry.js";
+import { Replay } from "./replay.js";
+import { fileSchema, parseJson, positionSchema } from "./schemas.js";
+import { createInitialState, decodeState, encodeState } from "./state.js";
+import { type Trust, verifyRegistry } from "./trust.js";
+
+const BUCKET_SIZE = 1n << 20n;
+const PAGE_FILE_VERSION = 1;
+
+const manifestSchema = fileSchema.extend({
+  format: z.literal("chainlog-export"),
+  first_position: positionSchema,
+  head: z.string(),
+});
+
+/** What an audit requires besides a valid log. */
+export interface AuditOptions extends WitnessPolicy {
+  /** Heads from earlier, which the log must extend. None may be before the export's first position. */
+  knownHeads?: string[];
+}
+
+/** The result of an audit that passed. */
+export interface AuditReport {
+  shard: string;
+  firstPosition: bigint;
+  head: Head;
+  /** The number of entries with all their content. */
+  verifiedCount: number;
+  /** The number of entries with at least one erased event. */
+  erasedCount: number;
+}
+
+/** The decoded content of a page file. */
+export interface PageFile {
+  firstPosition: bigint;
+  head: string;
+  consistencyProof: Buffer[];
+  chainHashes: Buffer[];
+  page: Buffer;
+}
+
+const formatPosition = (position: bigint) => position.toString().padStart(20, "0");
+
+/** Returns the path of the page file that starts at `position`. */
+export function getPagePath(directory: string, position: bigint): string {
+  const bucket = formatPosition(position - (position % BUCKET_SIZE));
+  return join(directory, "records", bucket, `${formatPosition(position)}.page`);
+}
+
+/** Returns the path of the state before the checkpoint at `position`. */
+export function getStatePath(directory: string, position: bigint): string {
+  return join(directory, "checkpoints", `${formatPosition(position)}.state`);
+}
+
+/** Decodes a `page_file`. */
+export function decodePageFile(data: Buffer): PageFile {
+  const decoder = new Decoder(data, "corrupt_data");
+  decoder.ensure(decoder.readUint8() === PAGE_FILE_VERSION, `page file version is not ${PAGE_FILE_VERSION}`);
+  const readHashes = () => decoder.readList(() => decoder.readFixed(HASH_SIZE));
+  const file = {
+    firstPosition: decoder.readVarint(),
+    head: decoder.readText(),
+    consistencyProof: readHashes(),
+    chainHashes: readHashes(),
+    page: decoder.readBytes(1),
+  };
+  decoder.ensureEnd();
+  return file;
+}
+
+/** Runs `operation`, and gives `position` to an error that has none. */
+function runAtPosition<T>(position: bigint, operation: () => T): T {
+  const result = catchError(operation);
+  if (result instanceof ChainlogError) throw new ChainlogError(result.code, result.detail, result.position ?? position);
+  return result;
+}
+
+async function readRequiredFile(path: string, position: bigint): Promise<Buffer> {
+  ensure(existsSync(path), "range_unavailable", `${path} does not exist`, position);
+  return readFile(path);
+}
+
+/** Returns the records of a page file, if they are the next ones of the signed history. */
+function verifyPageFile(replay: Replay, shard: Shard, data: Buffer): HashedRecord[] {
+  const file = decodePageFile(data);
+  const head = verifyHead(file.head, shard);
+  const records = replay.hashRecords(decodePage(file.page, file.firstPosition));
+  const computedHashes = records.map(({ chainHash }) => chainHash);
+  // The first difference between the two lists is the first altered position only if one of them is signed.
+  const isSigned = (hashes: Buffer[]) => replay.isSignedExtension(hashes, head, file.consistencyProof);
+  ensure(
+    isSigned(computedHashes) || isSigned(file.chainHashes),
+    "chain_mismatch",
+    "the page does not hash to its head",
+  );
+  for (let index = 0; index < Math.max(records.length, file.chainHashes.length); index++) {
+    const [computed, listed] = [computedHashes[index], file.chainHashes[index]];
+    const position = file.firstPosition + BigInt(index);
+    ensure(listed && computed?.equals(listed), "chain_mismatch", "the record differs from its chain hash", position);
+  }
+  return records;
+}
+
+async function startReplay(directory: string, shard: Shard, firstPosition: bigint): Promise<Replay> {
+  if (firstPosition === 1n) return new Replay(createInitialState(shard.id));
+  const data = await readRequiredFile(getStatePath(directory, firstPosition), firstPosition);
+  return runAtPosition(firstPosition, () => {
+    const state = decodeState(data);
+    const isExpected = state.shardId.equals(shard.id) && state.frontier.size === firstPosition - 1n;
+    ensure(isExpected, "invalid_state", "the state is of another shard or position");
+    return new Replay(state);
+  });
+}
+
+async function auditRecord(directory: string, replay: Replay, record: HashedRecord, report: AuditReport) {
+  const { position } = record;
+  const statePath = getStatePath(directory, position);
+  const isCheckpoint = record.entry?.fields.kind === "checkpoint";
+  const isStart = position === report.firstPosition && position !== 1n;
+  ensure(isCheckpoint || !isStart, "invalid_state", "the export does not start at a checkpoint", position);
+  if (isCheckpoint && existsSync(statePath)) {
+    const isSameState = encodeState(replay.state).equals(await readFile(statePath));
+    ensure(isSameState, "invalid_state", `${statePath} differs from the replayed state`, position);
+  }
+  const { verdict } = replay.applyRecord(record);
+  const code = isStart ? "invalid_state" : "rejected_entry";
+  ensure(verdict === "accepted", code, `the entry is rejected with ${verdict}`, position);
+  if (getErasureClaims(record).length > 0) report.erasedCount++;
+  else report.verifiedCount++;
+}
+
+/**
+ * Audits a directory from `chainlog export`, with no network. It stops at the first failure, and throws a
+ * ChainlogError whose `position` is the first bad one. A failure of export.json itself has no position.
+ */
+export async function auditExport(directory: string, trust: Trust, options: AuditOptions = {}): Promise<AuditReport> {
+  const manifest = parseJson(await readFile(join(directory, "export.json"), "utf8"), manifestSchema, "invalid_proof");
+  const registry = verifyRegistry(trust, manifest.shard, manifest.registry);
+  const shard = registry.getShard(manifest.shard);
+  const head = verifyHead(manifest.head, shard);
+  checkCosignatures(head, registry, options);
+  const firstPosition = manifest.first_position;
+  ensure(firstPosition >= 1n && firstPosition <= head.size, "invalid_proof", `first_position is ${firstPosition}`);
+  const replay = await startReplay(directory, shard, firstPosition);
+  replay.expectHead(head);
+  for (const note of options.knownHeads ?? []) replay.expectHead(verifyHead(note, shard));
+
+  const report = { shard: shard.name, firstPosition, head, verifiedCount: 0, erasedCount: 0 };
+  while (replay.position < head.size) {
+    const position = replay.position + 1n;
+    const data = await readRequiredFile(getPagePath(directory, position), position);
+    for (const record of runAtPosition(position, () => verifyPageFile(replay, shard, data))) {
+      if (record.position <= head.size) await auditRecord(directory, replay, record, report);
+    }
+  }
+  replay.checkComplete();
+  return report;
+}

@@ -1,0 +1,13 @@
+export { Permission } from "./authority.js";
+export { Client, type ClientOptions } from "./client.js";
+export { type Entry, type EventBody, type EventStub, type Fields, isStub } from "./entry.js";
+export { ChainlogError } from "./errors.js";
+export { auditExport, type AuditOptions, type AuditReport } from "./export.js";
+export type { Head, WitnessPolicy } from "./head.js";
+export { SigningKey } from "./keys.js";
+export { type ProvedEntry, type VerifiedProof, verifyForkEvidence, verifyProof } from "./proof.js";
+export type { Registry } from "./registry.js";
+export type { Grant } from "./state.js";
+export { loadTrust, type Trust } from "./trust.js";
+export type { JudgedRecord } from "./verifier.js";
+export type { AppendResult, NewEvent, Writer } from "./writer.js";

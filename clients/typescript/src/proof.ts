@@ -1,0 +1,172 @@
+import { z } from "zod";
+import type { Entry } from "./entry.js";
+import { checkErasureClaims, getErasureClaims } from "./erasure.js";
+import { ensure } from "./errors.js";
+import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { type Tree, verifyConsistency, verifyInclusion } from "./merkle.js";
+import { type HashedRecord, hashRecord } from "./record.js";
+import type { Shard } from "./registry.js";
+import { bytesSchema, fileSchema, hashSchema, parseJson, positionSchema, recordSchema } from "./schemas.js";
+import { createInitialState, decodeGrantState, encodeGrantState, getGrantPath, type Grant } from "./state.js";
+import { type Trust, verifyRegistry } from "./trust.js";
+import { type JudgedRecord, Verifier } from "./verifier.js";
+
+const pathSchema = z.array(hashSchema);
+const provedRecordSchema = recordSchema.extend({ previous_chain_hash: hashSchema, inclusion_path: pathSchema });
+const provedGrantSchema = z.strictObject({
+  state: bytesSchema,
+  leaf_index: positionSchema,
+  inclusion_path: pathSchema,
+});
+const entryProofSchema = z.union([
+  z.strictObject({
+    record: provedRecordSchema,
+    authority_records: z.array(provedRecordSchema),
+    checkpoint: provedRecordSchema,
+    grants: z.array(provedGrantSchema),
+  }),
+  z.strictObject({ record: provedRecordSchema }),
+]);
+const proofSchema = fileSchema.extend({
+  format: z.literal("chainlog-proof"),
+  head: z.string(),
+  entry: entryProofSchema,
+  tombstones: z.array(entryProofSchema),
+});
+const forkSchema = fileSchema.extend({
+  format: z.literal("chainlog-fork"),
+  first_head: z.string(),
+  second_head: z.string(),
+  prefix_root: hashSchema,
+  consistency_path: pathSchema,
+});
+
+/** An entry that a proof file proves. */
+export interface ProvedEntry {
+  record: JudgedRecord;
+  /** The signer's grant followed by its ancestors; empty for a genesis or a checkpoint. */
+  authority: Grant[];
+}
+
+/** What a proof file shows. */
+export interface VerifiedProof extends ProvedEntry {
+  shard: string;
+  head: Head;
+  /** The tombstones of the entry's erased events. */
+  tombstones: ProvedEntry[];
+}
+
+function ensureProved(condition: unknown, detail: string, position: bigint): asserts condition {
+  ensure(condition, "invalid_proof", detail, position);
+}
+
+function verifyRecord(shard: Shard, head: Head, proved: z.infer<typeof provedRecordSchema>) {
+  const { entry, ...record } = hashRecord(shard.id, proved.previous_chain_hash, proved);
+  ensureProved(entry, "the entry is malformed", record.position);
+  const isIncluded = verifyInclusion(record.chainHash, record.position - 1n, head, proved.inclusion_path);
+  ensureProved(isIncluded, "the record is not included in the head", record.position);
+  return { ...record, entry };
+}
+
+function acceptRecord(verifier: Verifier, record: HashedRecord): JudgedRecord {
+  const judged = verifier.applyRecord(record);
+  ensureProved(judged.verdict === "accepted", `the entry is rejected with ${judged.verdict}`, record.position);
+  return judged;
+}
+
+const getPathStart = ({ fields, grant }: Entry) => ("target" in fields ? fields.target : grant);
+
+/** Checks that a later checkpoint records no revocation or rotation of `expected` before `position` that is omitted. */
+function checkGrant(expected: Grant, proved: z.infer<typeof provedGrantSchema>, grantTree: Tree, position: bigint) {
+  const name = `grant ${expected.position}`;
+  const isIncluded = verifyInclusion(proved.state, proved.leaf_index, grantTree, proved.inclusion_path);
+  ensureProved(isIncluded, `${name} is not included in the checkpoint`, position);
+  const later = decodeGrantState(proved.state);
+  ensureProved(later.revokedAt === 0n || later.revokedAt >= position, `${name} was revoked earlier`, position);
+  const rotations = later.rotations.filter((rotation) => rotation < position);
+  const { keys, threshold } = rotations.length < later.rotations.length ? expected : later;
+  const earlier = encodeGrantState({ ...later, keys, threshold, rotations, revokedAt: 0n });
+  ensureProved(earlier.equals(encodeGrantState(expected)), `${name} differs from the checkpoint's`, position);
+}
+
+function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryProofSchema>): ProvedEntry {
+  const record = verifyRecord(shard, head, proof.record);
+  const { entry, position } = record;
+  const verifier = new Verifier(createInitialState(shard.id), true);
+  const needsAuthority = entry.fields.kind !== "genesis" && entry.fields.kind !== "checkpoint";
+  ensureProved(needsAuthority === "grants" in proof, `wrong members for the kind ${entry.fields.kind}`, position);
+  if (!("grants" in proof)) {
+    const isGenesis = entry.fields.kind === "genesis";
+    const judged = isGenesis ? acceptRecord(verifier, record) : { ...record, verdict: "accepted", subject: "" };
+    return { record: judged, authority: [] };
+  }
+
+  let previousPosition = 0n;
+  for (const proved of proof.authority_records) {
+    const isOrdered = previousPosition < proved.position && proved.position < position;
+    ensureProved(isOrdered, "the authority record is out of order", proved.position);
+    acceptRecord(verifier, verifyRecord(shard, head, proved));
+    previousPosition = proved.position;
+  }
+  // The copies keep the state before the entry, which may itself revoke or rotate a grant of the path.
+  const path = getGrantPath(verifier.state, getPathStart(entry)).map((grant) => ({
+    ...grant,
+    rotations: [...grant.rotations],
+  }));
+  const judged = acceptRecord(verifier, record);
+  const pathPositions = new Set([1n, ...path.flatMap((grant) => [grant.position, ...grant.rotations])]);
+  for (const proved of proof.authority_records) {
+    ensureProved(pathPositions.has(proved.position), "the authority record is not on the path", proved.position);
+  }
+
+  const checkpoint = verifyRecord(shard, head, proof.checkpoint);
+  const { fields } = checkpoint.entry;
+  ensureProved(fields.kind === "checkpoint" && checkpoint.position > position, "no later checkpoint", position);
+  ensureProved(proof.grants.length <= path.length, `expected ${path.length} grants`, position);
+  for (const [index, expected] of path.entries()) {
+    const proved = proof.grants[index];
+    ensureProved(proved, `grant ${expected.position} is missing`, position);
+    checkGrant(expected, proved, { size: fields.grantCount, root: fields.grantsRoot }, position);
+  }
+  return { record: judged, authority: path.filter((grant) => grant.position <= entry.grant) };
+}
+
+/** Verifies the text of a file from `chainlog prove`, with no network. */
+export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = {}): VerifiedProof {
+  const file = parseJson(text, proofSchema, "invalid_proof");
+  const registry = verifyRegistry(trust, file.shard, file.registry);
+  const shard = registry.getShard(file.shard);
+  const head = verifyHead(file.head, shard);
+  checkCosignatures(head, registry, policy);
+  const proved = verifyEntryProof(shard, head, file.entry);
+  const { position } = proved.record;
+
+  const claims = getErasureClaims(proved.record).filter(({ erasedBy }) => erasedBy !== position);
+  const cited = [...new Set(claims.map(({ erasedBy }) => erasedBy))].sort((first, second) => Number(first - second));
+  const given = file.tombstones.map(({ record }) => record.position);
+  ensureProved(
+    given.join() === cited.join(),
+    `tombstones are at [${given.join()}], expected [${cited.join()}]`,
+    position,
+  );
+  const tombstones = file.tombstones.map((proof) => verifyEntryProof(shard, head, proof));
+  for (const { record } of tombstones) {
+    checkErasureClaims(
+      claims.filter(({ erasedBy }) => erasedBy === record.position),
+      record,
+    );
+  }
+  return { ...proved, shard: shard.name, head, tombstones };
+}
+
+/** Verifies the text of fork evidence, and returns the two conflicting heads. */
+export function verifyForkEvidence(text: string, trust: Trust): [Head, Head] {
+  const file = parseJson(text, forkSchema, "invalid_proof");
+  const shard = verifyRegistry(trust, file.shard, file.registry).getShard(file.shard);
+  const first = verifyHead(file.first_head, shard);
+  const second = verifyHead(file.second_head, shard);
+  ensure(!file.prefix_root.equals(first.root), "invalid_proof", "prefix_root equals the first head's root");
+  const isPrefix = verifyConsistency({ size: first.size, root: file.prefix_root }, second, file.consistency_path);
+  ensure(isPrefix, "invalid_proof", "prefix_root is not a prefix of the second head's tree");
+  return [first, second];
+}

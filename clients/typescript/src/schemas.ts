@@ -1,0 +1,42 @@
+import { z } from "zod";
+import { SHARD_NAME_PATTERN } from "./changes.js";
+import { decodeBase64 } from "./encoding.js";
+import { ChainlogError } from "./errors.js";
+
+/** A hash in lowercase hex. */
+export const hashSchema = z
+  .string()
+  .regex(/^[0-9a-f]{64}$/)
+  .transform((text): Buffer => Buffer.from(text, "hex"));
+
+/** Bytes in canonical base64. */
+export const bytesSchema = z
+  .string()
+  .refine((text) => decodeBase64(text) !== undefined, "expected canonical base64")
+  .transform((text): Buffer => Buffer.from(text, "base64"));
+
+/** A JSON number that is a position or an index. */
+export const positionSchema = z.int().nonnegative().transform(BigInt);
+
+/** A `record` of a proof file or an export. */
+export const recordSchema = z.strictObject({
+  position: positionSchema,
+  timestamp: z.int().transform(BigInt),
+  data: bytesSchema,
+});
+
+/** The members that proof files, fork evidence and export manifests share. */
+export const fileSchema = z.strictObject({
+  version: z.literal(1),
+  shard: z.string().regex(SHARD_NAME_PATTERN),
+  registry: z.strictObject({ records: z.array(recordSchema), head: z.string() }),
+});
+
+/** Parses JSON text with `schema`, or throws a ChainlogError with `errorCode`. */
+export function parseJson<T>(text: string, schema: z.ZodType<T>, errorCode: string): T {
+  try {
+    return schema.parse(JSON.parse(text));
+  } catch (error) {
+    throw new ChainlogError(errorCode, error instanceof z.ZodError ? z.prettifyError(error) : String(error));
+  }
+}

@@ -1,0 +1,157 @@
+import {
+  createRootFields,
+  decodeGrantFields,
+  decodeRoots,
+  encodeGrantFields,
+  encodeRoots,
+  type GrantFields,
+} from "./authority.js";
+import { decodeShardName } from "./changes.js";
+import {
+  Decoder,
+  encodeBytes,
+  encodeInt64,
+  encodeList,
+  encodeUint32,
+  encodeUint8,
+  encodeVarint,
+  HASH_SIZE,
+} from "./encoding.js";
+import { Frontier } from "./merkle.js";
+
+const STATE_VERSION = 1;
+
+/** A grant in the verifier's state. Grant 0 has position 0 and the root keys. */
+export interface Grant extends GrantFields {
+  position: bigint;
+  parent: bigint;
+  /** The position of the revocation, or 0. */
+  revokedAt: bigint;
+  rotations: bigint[];
+  streams: Map<number, { session: number; lastSequence: bigint }>;
+}
+
+/** Everything that a checkpoint hashes. */
+export interface State {
+  shardId: Buffer;
+  shardName: string;
+  chainHash: Buffer;
+  frontier: Frontier;
+  highestTimestamp: bigint;
+  checkpointCount: bigint;
+  lastCheckpointPosition: bigint;
+  pendingSince: bigint;
+  /** By position, and inserted in ascending order. */
+  grants: Map<bigint, Grant>;
+  registryEntries: { position: bigint; data: Buffer }[];
+}
+
+/** Returns the state before position 1. */
+export function createInitialState(shardId: Buffer): State {
+  return {
+    shardId,
+    shardName: "",
+    chainHash: shardId,
+    frontier: new Frontier(),
+    highestTimestamp: 0n,
+    checkpointCount: 0n,
+    lastCheckpointPosition: 0n,
+    pendingSince: 0n,
+    grants: new Map(),
+    registryEntries: [],
+  };
+}
+
+/** Returns a grant that has not been used, rotated or revoked. */
+export function createGrant(fields: GrantFields, position: bigint, parent: bigint): Grant {
+  return { ...fields, position, parent, revokedAt: 0n, rotations: [], streams: new Map() };
+}
+
+/** Returns the grant at `position` followed by its ancestors, or nothing if it is not in `state`. */
+export function getGrantPath(state: State, position: bigint): Grant[] {
+  const grant = state.grants.get(position);
+  if (!grant) return [];
+  return position === 0n ? [grant] : [grant, ...getGrantPath(state, grant.parent)];
+}
+
+/** Encodes a `grant_state`. */
+export function encodeGrantState(grant: Grant): Buffer {
+  const fields =
+    grant.position === 0n
+      ? [encodeRoots(grant)]
+      : [encodeVarint(grant.parent), encodeGrantFields(grant), encodeVarint(grant.revokedAt)];
+  return Buffer.concat([encodeVarint(grant.position), ...fields, encodeList(grant.rotations.map(encodeVarint))]);
+}
+
+/** Decodes a `grant_state`, which has no streams. */
+export function decodeGrantState(data: Buffer): Grant {
+  const decoder = new Decoder(data, "invalid_state");
+  const position = decoder.readVarint();
+  const parent = position === 0n ? 0n : decoder.readVarint();
+  decoder.ensure(position === 0n || parent < position, `grant ${position} has the parent ${parent}`);
+  const fields = position === 0n ? createRootFields(decodeRoots(decoder)) : decodeGrantFields(decoder);
+  const grant = createGrant(fields, position, parent);
+  if (position !== 0n) grant.revokedAt = decoder.readVarint();
+  grant.rotations = decoder.readList(() => decoder.readVarint());
+  decoder.ensureEnd();
+  return grant;
+}
+
+function encodeGrantWithStreams(grant: Grant): Buffer {
+  const streams = [...grant.streams]
+    .sort(([first], [second]) => first - second)
+    .map(([number, { session, lastSequence }]) =>
+      Buffer.concat([encodeUint8(number), encodeUint32(session), encodeVarint(lastSequence)]),
+    );
+  return Buffer.concat([encodeBytes(encodeGrantState(grant)), encodeList(streams)]);
+}
+
+function decodeGrantWithStreams(decoder: Decoder): [bigint, Grant] {
+  const grant = decodeGrantState(decoder.readBytes());
+  grant.streams = new Map(
+    decoder.readList(() => [
+      decoder.readUint8(),
+      { session: decoder.readUint32(), lastSequence: decoder.readVarint() },
+    ]),
+  );
+  return [grant.position, grant];
+}
+
+/** Encodes a `state`. */
+export function encodeState(state: State): Buffer {
+  return Buffer.concat([
+    encodeUint8(STATE_VERSION),
+    state.shardId,
+    encodeBytes(state.shardName),
+    state.chainHash,
+    encodeBytes(state.frontier.encode()),
+    encodeInt64(state.highestTimestamp),
+    encodeVarint(state.checkpointCount),
+    encodeVarint(state.lastCheckpointPosition),
+    encodeInt64(state.pendingSince),
+    encodeList([...state.grants.values()].map(encodeGrantWithStreams)),
+    encodeList(
+      state.registryEntries.map((item) => Buffer.concat([encodeVarint(item.position), encodeBytes(item.data)])),
+    ),
+  ]);
+}
+
+/** Decodes a `state`. It is untrusted until the checkpoint after it is accepted under a valid head. */
+export function decodeState(data: Buffer): State {
+  const decoder = new Decoder(data, "invalid_state");
+  decoder.ensure(decoder.readUint8() === STATE_VERSION, `version is not ${STATE_VERSION}`);
+  const state: State = {
+    shardId: decoder.readFixed(HASH_SIZE),
+    shardName: decodeShardName(decoder),
+    chainHash: decoder.readFixed(HASH_SIZE),
+    frontier: Frontier.decode(new Decoder(decoder.readBytes(), "invalid_state")),
+    highestTimestamp: decoder.readInt64(),
+    checkpointCount: decoder.readVarint(),
+    lastCheckpointPosition: decoder.readVarint(),
+    pendingSince: decoder.readInt64(),
+    grants: new Map(decoder.readList(() => decodeGrantWithStreams(decoder))),
+    registryEntries: decoder.readList(() => ({ position: decoder.readVarint(), data: decoder.readBytes() })),
+  };
+  decoder.ensure(encodeState(state).equals(data), "non-canonical encoding");
+  return state;
+}

@@ -1,0 +1,100 @@
+import { X509Certificate } from "node:crypto";
+import { once } from "node:events";
+import type { IncomingMessage } from "node:http";
+import { Agent, type AgentOptions, request as createRequest } from "node:https";
+import type { Socket } from "node:net";
+import type { z } from "zod";
+import { errorSchema, type Method, type Request, type Response, responseSchemas } from "./api.js";
+import { createCertificate } from "./certificate.js";
+import type { RegisteredNode } from "./changes.js";
+import { ChainlogError, ensure } from "./errors.js";
+import { exportPublicKey, type SigningKey } from "./keys.js";
+import { parseJson } from "./schemas.js";
+
+/** A node that sends nothing for this long is abandoned, so that the deadline leaves time for another. */
+const IDLE_TIMEOUT_MS = 3000;
+/** A message of 16 MiB in base64, with its JSON framing. */
+const MAX_RESPONSE_SIZE = 24 << 20;
+
+/** A failure before any byte of the request was sent. */
+export class ConnectionError extends ChainlogError {}
+
+async function readBody(response: IncomingMessage): Promise<string> {
+  const chunks: Buffer[] = [];
+  let size = 0;
+  for await (const chunk of response as AsyncIterable<Buffer>) {
+    size += chunk.length;
+    ensure(size <= MAX_RESPONSE_SIZE, "unavailable", `the response exceeds ${MAX_RESPONSE_SIZE} bytes`);
+    chunks.push(chunk);
+  }
+  return Buffer.concat(chunks).toString();
+}
+
+/** Calls the HTTP/JSON API at one address, over pooled TLS 1.3 connections. */
+export class Endpoint {
+  private readonly agent: Agent;
+
+  private constructor(
+    private readonly address: string,
+    options: AgentOptions,
+  ) {
+    // A resumed session would skip checkServerIdentity.
+    this.agent = new Agent({ ...options, minVersion: "TLSv1.3", keepAlive: true, maxCachedSessions: 0 });
+  }
+
+  /** Returns an endpoint that authenticates neither side. Use it only for the registry, which verifies by itself. */
+  static createAnonymous(address: string): Endpoint {
+    return new Endpoint(address, { rejectUnauthorized: false });
+  }
+
+  /** Returns an endpoint that requires a certificate of the node's registered key from one of `caCertificates`. */
+  static createAuthenticated(node: RegisteredNode, caCertificates: Buffer[], clientKey: SigningKey): Endpoint {
+    return new Endpoint(node.address, {
+      rejectUnauthorized: true,
+      ca: caCertificates.map((der) => new X509Certificate(der).toString()),
+      key: clientKey.exportPem(),
+      cert: createCertificate(clientKey),
+      checkServerIdentity: (_host, certificate) => {
+        const { publicKey } = new X509Certificate(certificate.raw);
+        const isExpected = publicKey.asymmetricKeyType === "ed25519" && exportPublicKey(publicKey).equals(node.key);
+        return isExpected ? undefined : new Error(`the certificate does not have the key of node ${node.name}`);
+      },
+    });
+  }
+
+  /** Throws the node's error, a ConnectionError, or `unavailable` if the request may have arrived. */
+  async callMethod<M extends Method>(method: M, request: Request, signal: AbortSignal): Promise<Response<M>> {
+    const body = JSON.stringify(request, (_key, value: unknown) => (typeof value === "bigint" ? `${value}` : value));
+    const { status, text } = await this.postJson(`/chainlog.v1.${method}`, body, signal);
+    if (status === 200) return parseJson(text, responseSchemas[method] as z.ZodType, "unavailable") as Response<M>;
+    const { message } = parseJson(text, errorSchema, "unavailable");
+    const [, code = "unavailable", detail = message] = /^([a-z_]+): (.*)$/s.exec(message) ?? [];
+    throw new ChainlogError(code, detail);
+  }
+
+  close(): void {
+    this.agent.destroy();
+  }
+
+  private async postJson(path: string, body: string, signal: AbortSignal) {
+    let FailureType = ConnectionError;
+    try {
+      const options = { method: "POST", headers: { "Content-Type": "application/json" }, timeout: IDLE_TIMEOUT_MS };
+      const request = createRequest(`https://${this.address}${path}`, { ...options, agent: this.agent, signal });
+      request.on("timeout", () => request.destroy(new Error(`no response for ${IDLE_TIMEOUT_MS} ms`)));
+      const response = await new Promise<IncomingMessage>((resolve, reject) => {
+        request.on("response", resolve).on("error", reject);
+        request.on("socket", (socket: Socket) => {
+          // The body is withheld until the node is authenticated.
+          (request.reusedSocket ? Promise.resolve() : once(socket, "secureConnect")).then(() => {
+            FailureType = ChainlogError;
+            request.end(body);
+          }, reject);
+        });
+      });
+      return { status: response.statusCode, text: await readBody(response) };
+    } catch (error) {
+      throw new FailureType("unavailable", `${this.address}: ${String(error)}`);
+    }
+  }
+}

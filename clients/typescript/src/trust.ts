@@ -1,0 +1,48 @@
+import { readFile } from "node:fs/promises";
+import { z } from "zod";
+import { getCountry, getRegistryName } from "./changes.js";
+import { ensure } from "./errors.js";
+import { verifyHead } from "./head.js";
+import type { LogRecord } from "./record.js";
+import type { Registry } from "./registry.js";
+import { hashSchema, parseJson } from "./schemas.js";
+import { createInitialState } from "./state.js";
+import { Verifier } from "./verifier.js";
+
+/** The shard ID of each country's registry. */
+export type Trust = ReadonlyMap<string, Buffer>;
+
+const trustSchema = z.strictObject({
+  version: z.literal(1),
+  countries: z.record(z.string().regex(/^[a-z]{2}$/), hashSchema),
+});
+
+/** Reads a trust file. */
+export async function loadTrust(path: string): Promise<Trust> {
+  const { countries } = parseJson(await readFile(path, "utf8"), trustSchema, "invalid_configuration");
+  return new Map(Object.entries(countries));
+}
+
+/** Returns the pinned ID of the registry of `shard`'s country. */
+export function getRegistryId(trust: Trust, shard: string): Buffer {
+  const registryId = trust.get(getCountry(shard));
+  ensure(registryId, "unknown_country", `the trust file has no country ${JSON.stringify(getCountry(shard))}`);
+  return registryId;
+}
+
+/** Replays the complete registry of `shard`'s country from its pinned genesis, and checks it against its head. */
+export function verifyRegistry(
+  trust: Trust,
+  shard: string,
+  { records, head: note }: { records: readonly LogRecord[]; head: string },
+): Registry {
+  const name = getRegistryName(shard);
+  const verifier = new Verifier(createInitialState(getRegistryId(trust, shard)));
+  for (const record of verifier.hashRecords(records)) verifier.applyRecord(record);
+  const { registry, state } = verifier;
+  ensure(registry?.name === name, "invalid_genesis", `the genesis of ${name} is not the one in the trust file`);
+  const head = verifyHead(note, registry.getShard(name));
+  const isSigned = head.size === verifier.position && head.root.equals(state.frontier.root);
+  ensure(isSigned, "chain_mismatch", `the ${records.length} records of ${name} do not hash to its head`);
+  return registry;
+}

@@ -1,0 +1,260 @@
+import {
+  allowsType,
+  createRootFields,
+  type GrantFields,
+  isExpired,
+  isSameKeySet,
+  isWithin,
+  type KeySet,
+  Permission,
+} from "./authority.js";
+import { type Change, getRegistryName } from "./changes.js";
+import { computeHash } from "./encoding.js";
+import { decodeEntry, type Entry, type Fields } from "./entry.js";
+import { catchError, ChainlogError, ensure } from "./errors.js";
+import { Frontier } from "./merkle.js";
+import { computeShardId, type HashedRecord, hashRecord, hasValidSignatures, type LogRecord } from "./record.js";
+import { checkGenesisKeys, Registry } from "./registry.js";
+import { isValidKey } from "./signature.js";
+import { createGrant, encodeGrantState, encodeState, getGrantPath, type Grant, type State } from "./state.js";
+
+const MAX_GRANT_COUNT = 1 << 20;
+const MAX_ROTATION_COUNT = 4096;
+
+/** A record with its verdict. */
+export interface JudgedRecord extends HashedRecord {
+  /** `accepted`, or the reason code of the rejection. */
+  verdict: string;
+  /** The subject of the grant that authorized the entry; empty for a checkpoint or a rejected entry. */
+  subject: string;
+}
+
+type DecodedRecord = HashedRecord & { entry: Entry };
+
+function checkPermission(grant: Grant, name: keyof typeof Permission): void {
+  ensure(grant.permissions & Permission[name], "permission_denied", `grant ${grant.position} lacks ${name}`);
+}
+
+function checkKeys({ keys }: KeySet): void {
+  ensure(keys.every(isValidKey), "invalid_key", "a new key is not valid");
+}
+
+function checkSequence(grant: Grant, entry: Entry): void {
+  const stream = grant.streams.get(entry.stream);
+  const expected = (stream?.lastSequence ?? 0n) + 1n;
+  const code = entry.sequence < expected ? "sequence_used" : "sequence_gap";
+  ensure(entry.sequence === expected, code, `the sequence number is ${entry.sequence}, expected ${expected}`);
+  ensure(!entry.continues || stream?.session === entry.session, "session_mismatch", "the stream has another session");
+}
+
+const isLive = (grant: Grant, timestamp: bigint) => grant.revokedAt === 0n && !isExpired(grant, timestamp);
+
+/** The state machine that gives each record of a shard its verdict. It checks no head. */
+export class Verifier {
+  /** The configuration, if the shard is a registry. */
+  registry: Registry | undefined;
+
+  /** With `isSparse`, the records are a proof's subset of the log, and checks that need the others are skipped. */
+  constructor(
+    readonly state: State,
+    private readonly isSparse = false,
+  ) {
+    for (const { data } of state.registryEntries) {
+      const { fields } = decodeEntry(data);
+      ensure("changes" in fields, "invalid_state", `a registry entry has the kind ${fields.kind}`);
+      this.registry = (this.registry ?? new Registry(state.shardName, state.shardId)).applyChanges(
+        fields.changes,
+      ).registry;
+    }
+  }
+
+  /** The last applied position. */
+  get position(): bigint {
+    return this.state.frontier.size;
+  }
+
+  /** Chains `records` onto the last applied one, and leaves the state unchanged. */
+  hashRecords(records: readonly LogRecord[]): HashedRecord[] {
+    let chainHash = this.state.chainHash;
+    return records.map((record, index) => {
+      const expected = this.position + BigInt(index + 1);
+      ensure(record.position === expected, "chain_mismatch", `found position ${record.position}`, expected);
+      const hashed = hashRecord(this.state.shardId, chainHash, record);
+      chainHash = hashed.chainHash;
+      return hashed;
+    });
+  }
+
+  /** Judges the next record, which must come from `hashRecords`, and advances the state. */
+  applyRecord(record: HashedRecord): JudgedRecord {
+    const result = catchError(() => this.applyEntry(record));
+    const { state } = this;
+    state.chainHash = record.chainHash;
+    state.frontier = state.frontier.appendLeaves([record.chainHash]);
+    if (record.timestamp > state.highestTimestamp) state.highestTimestamp = record.timestamp;
+    return result instanceof ChainlogError
+      ? { ...record, verdict: result.code, subject: "" }
+      : { ...record, verdict: "accepted", subject: result };
+  }
+
+  /** Returns the entry's subject, or throws its reason code. Every check precedes the first change of the state. */
+  private applyEntry(hashed: HashedRecord): string {
+    const { entry, position, timestamp } = hashed;
+    ensure(entry, "malformed_entry", "the entry does not decode");
+    ensure(hasValidSignatures(entry, hashed.digest), "invalid_signature", "a signature does not match the digest");
+    ensure(
+      this.isSparse || timestamp >= this.state.highestTimestamp,
+      "timestamp_regression",
+      "the timestamp decreases",
+    );
+    const record = { ...hashed, entry };
+    const { fields } = entry;
+    if (fields.kind === "genesis" || position === 1n) return this.applyGenesis(record);
+    if (fields.kind === "checkpoint") {
+      this.applyCheckpoint(record, fields);
+      return "";
+    }
+    const signer = this.authenticateSigner(record);
+    if (!this.isSparse) checkSequence(signer, entry);
+    this.applyFields(record, signer, fields);
+    signer.streams.set(entry.stream, { session: entry.session, lastSequence: entry.sequence });
+    return signer.subject;
+  }
+
+  private applyGenesis({ entry, position, data }: DecodedRecord): string {
+    const { state } = this;
+    const genesis = entry.fields;
+    const isFirst = position === 1n && computeShardId(data).equals(state.shardId);
+    ensure(genesis.kind === "genesis" && isFirst, "invalid_genesis", "expected the shard's genesis at position 1");
+    checkGenesisKeys(entry, genesis);
+    if (genesis.shard === getRegistryName(genesis.shard)) {
+      const { registry, createdShards } = new Registry(genesis.shard, state.shardId).applyChanges(genesis.changes);
+      ensure(
+        registry.getReplicas(genesis.shard).length > 0,
+        "invalid_configuration",
+        "the registry has no replica set",
+      );
+      const hasSameRoots = createdShards.every(({ roots }) => isSameKeySet(roots, genesis.roots));
+      ensure(hasSameRoots, "invalid_configuration", "a created shard has other root keys");
+      this.registry = registry;
+      state.registryEntries.push({ position, data });
+    }
+    state.shardName = genesis.shard;
+    state.grants.set(0n, createGrant(createRootFields(genesis.roots), 0n, 0n));
+    state.grants.set(1n, createGrant(genesis.creator, 1n, 0n));
+    return genesis.creator.subject;
+  }
+
+  private applyCheckpoint(record: DecodedRecord, fields: Extract<Fields, { kind: "checkpoint" }>): void {
+    const { state } = this;
+    const grantTree = new Frontier().appendLeaves([...state.grants.values()].map(encodeGrantState));
+    const hasSameGrants = fields.grantCount === grantTree.size && fields.grantsRoot.equals(grantTree.root);
+    const hasSameState = fields.stateHash.equals(computeHash("CL1S", encodeState(state)));
+    ensure(hasSameGrants && hasSameState, "invalid_checkpoint", "the checkpoint differs from the state");
+    for (const grant of state.grants.values()) {
+      if (!isLive(grant, record.timestamp)) state.grants.delete(grant.position);
+    }
+    state.checkpointCount++;
+    state.lastCheckpointPosition = record.position;
+    state.pendingSince = 0n;
+  }
+
+  private authenticateSigner({ entry, timestamp }: DecodedRecord): Grant {
+    const grant = this.state.grants.get(entry.grant);
+    ensure(grant, "unknown_grant", "the grant is not in the state");
+    ensure(grant.revokedAt === 0n, "grant_revoked", "the grant is revoked");
+    ensure(!isExpired(grant, timestamp), "grant_expired", "the grant has expired");
+    const hasCurrentKeys = entry.signatures.every((signature) => grant.keys.some((key) => key.equals(signature.key)));
+    ensure(hasCurrentKeys, "wrong_key", "a signer does not hold the grant");
+    ensure(entry.signatures.length >= grant.threshold, "threshold_not_met", "too few root keys signed");
+    return grant;
+  }
+
+  private applyFields(
+    record: DecodedRecord,
+    signer: Grant,
+    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" }>,
+  ) {
+    switch (fields.kind) {
+      case "events": {
+        if (fields.events.length === 0) break;
+        checkPermission(signer, "append");
+        const isAllowed = fields.events.every(({ type }) => allowsType(signer, type));
+        ensure(isAllowed, "type_not_allowed", "an event type matches no prefix of the grant");
+        this.markPending(record);
+        break;
+      }
+      case "grant":
+        this.addGrant(record, signer, fields.grant);
+        break;
+      case "revoke":
+        this.revokeGrant(this.authorizeTarget(record, signer, fields.target), record.position);
+        break;
+      case "rotate": {
+        const target = this.authorizeTarget(record, signer, fields.target);
+        const isBelowLimit = target.position === 0n || target.rotations.length < MAX_ROTATION_COUNT;
+        ensure(isBelowLimit, "limit_exceeded", `the grant has ${MAX_ROTATION_COUNT} rotations`);
+        checkKeys(fields.keySet);
+        Object.assign(target, fields.keySet).rotations.push(record.position);
+        break;
+      }
+      case "tombstone":
+        checkPermission(signer, "erase");
+        this.markPending(record);
+        break;
+      case "attest":
+        checkPermission(signer, "attest");
+        ensure(fields.checkpointPosition < record.position, "invalid_target", "the checkpoint is not before the entry");
+        break;
+      case "configure":
+        checkPermission(signer, "configure");
+        if (!this.isSparse) this.applyChanges(record, signer, fields.changes);
+        break;
+    }
+  }
+
+  private markPending({ timestamp }: DecodedRecord): void {
+    this.state.pendingSince ||= timestamp || 1n;
+  }
+
+  private addGrant({ position, timestamp }: DecodedRecord, signer: Grant, fields: GrantFields): void {
+    checkPermission(signer, "grant");
+    ensure(fields.depth < signer.depth && isWithin(fields, signer), "grant_too_wide", "the grant exceeds its issuer's");
+    ensure(!isExpired(fields, timestamp), "invalid_target", "the new grant has expired");
+    ensure(this.state.grants.size < MAX_GRANT_COUNT, "limit_exceeded", `the state has ${MAX_GRANT_COUNT} grants`);
+    checkKeys(fields);
+    this.state.grants.set(position, createGrant(fields, position, signer.position));
+  }
+
+  private authorizeTarget({ timestamp }: DecodedRecord, signer: Grant, targetPosition: bigint): Grant {
+    const path = getGrantPath(this.state, targetPosition);
+    const [target] = path;
+    ensure(target && isLive(target, timestamp), "invalid_target", "the target grant is not live");
+    ensure(path.includes(signer), "permission_denied", "the signer's grant is neither the target nor an ancestor");
+    return target;
+  }
+
+  private revokeGrant(target: Grant, position: bigint): void {
+    target.revokedAt = position;
+    // A parent precedes its children, so one pass reaches every descendant.
+    for (const grant of this.state.grants.values()) {
+      if (grant.revokedAt === 0n && this.state.grants.get(grant.parent)?.revokedAt === position) {
+        grant.revokedAt = position;
+      }
+    }
+  }
+
+  private applyChanges({ position, data }: DecodedRecord, signer: Grant, changes: Change[]): void {
+    const rootGrant = this.state.grants.get(0n);
+    ensure(this.registry && rootGrant, "invalid_configuration", "the shard is not a registry");
+    const { registry, createdShards } = this.registry.applyChanges(changes);
+    for (const { roots, creator } of createdShards) {
+      ensure(isSameKeySet(roots, rootGrant), "invalid_configuration", "a created shard has other root keys");
+      if (signer === rootGrant) continue;
+      ensure(isSameKeySet(creator, signer), "wrong_key", "a created shard's creator is not the signer");
+      ensure(isWithin(creator, signer), "grant_too_wide", "a created shard's creator exceeds the signer's grant");
+    }
+    this.registry = registry;
+    this.state.registryEntries.push({ position, data });
+  }
+}

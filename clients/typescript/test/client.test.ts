@@ -1,0 +1,190 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:https";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { createCertificate } from "../src/certificate.js";
+import { type AppendResult, type Client, isStub, type JudgedRecord, SigningKey } from "../src/index.js";
+import { ConnectionError, Endpoint } from "../src/transport.js";
+import { Cluster, SHARD, TIMEOUT_MS } from "./cluster.js";
+
+const cluster = await Cluster.start();
+after(() => cluster.stop());
+const admin = cluster.createClient();
+
+const createEvent = (key: string, type = "gate_in") => ({ type, key, payload: '{"holder":"Müller"}' });
+const getEvents = ({ entry }: JudgedRecord) => (entry?.fields.kind === "events" ? entry.fields.events : []);
+const getOutcome = (result: AppendResult) =>
+  result.outcome === "saved" ? "saved" : `${result.outcome} ${result.error.code}`;
+
+function getReceipt(result: AppendResult) {
+  if (result.outcome !== "saved") assert.fail(`${result.outcome}: ${result.error.message}`);
+  return result;
+}
+
+async function readAll(client: Client, knownHeads: string[] = []): Promise<JudgedRecord[]> {
+  const records = [];
+  for await (const record of client.readShard(SHARD, knownHeads)) records.push(record);
+  assert.deepEqual(new Set(records.map(({ verdict }) => verdict)), new Set(["accepted"]));
+  return records;
+}
+
+function findRecords(records: JudgedRecord[], key: string): JudgedRecord[] {
+  return records.filter((record) => getEvents(record).some((event) => !isStub(event) && event.key.toString() === key));
+}
+
+test("both implementations read the same log, across pages and a checkpoint", async () => {
+  const { key } = await cluster.createGrantedKey("scanner", "append,read");
+  const [shown] = await cluster.runCommand<{ public_key: string }>("key", "show", "scanner.key");
+  assert.equal(shown?.public_key, key.publicKey.toString("hex"));
+  const client = cluster.createClient({ key: await SigningKey.load(join(cluster.directory, "scanner.key")) });
+  const writer = client.createWriter(SHARD, 7);
+  const receipt = getReceipt(await writer.appendEvents([createEvent("A"), createEvent("B")]));
+  const earlierHead = await client.getHead(SHARD);
+  await cluster.appendByCommand("checkpoint");
+  for (let index = 0; index < 4; index++) {
+    getReceipt(await writer.appendEvents([{ ...createEvent("large"), payload: Buffer.alloc(700_000, "1") }]));
+  }
+  const records = await readAll(client, [earlierHead.note]);
+  assert.deepEqual(
+    findRecords(records, "B").map(({ position, chainHash }) => ({ outcome: "saved", position, chainHash })),
+    [receipt],
+  );
+  const history = await cluster.runCommand<{ chain_hash: string; payload: unknown }>("history", SHARD, "B");
+  assert.deepEqual(
+    history.map((line) => [line.chain_hash, line.payload]),
+    [[receipt.chainHash.toString("hex"), { holder: "Müller" }]],
+  );
+  assert.ok(records.some(({ entry }) => entry?.fields.kind === "checkpoint"));
+  assert.deepEqual(
+    findRecords(records, "large").map(({ subject }) => subject),
+    Array(4).fill("scanner"),
+  );
+});
+
+test("erased events become stubs that their tombstone covers", async () => {
+  const receipt = getReceipt(
+    await admin.createWriter(SHARD).appendEvents([createEvent("kept"), createEvent("erased")]),
+  );
+  const tombstone = await cluster.appendByCommand("erase", "--key", "erased");
+  await cluster.runCommand("compact", SHARD);
+  const [record] = findRecords(await readAll(admin), "kept");
+  assert.ok(record);
+  assert.deepEqual(record.chainHash, receipt.chainHash);
+  assert.deepEqual(
+    getEvents(record).map((event) => isStub(event) && event.erasedBy),
+    [false, BigInt(tombstone)],
+  );
+});
+
+test("a grant limits what is appended and read, until it is revoked", async () => {
+  const { key, grant } = await cluster.createGrantedKey("gate", "append", "--types", "gate_");
+  const client = cluster.createClient({ key });
+  const writer = client.createWriter(SHARD);
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("limited", "loaded")])), "refused type_not_allowed");
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("")])), "refused malformed_entry");
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("limited")])), "saved");
+  await assert.rejects(readAll(client), { code: "permission_denied" });
+  await cluster.appendByCommand("revoke", "--grant", String(grant));
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("limited")])), "refused unknown_grant");
+  await cluster.appendByCommand("checkpoint");
+  assert.equal(findRecords(await readAll(admin), "limited").length, 1);
+});
+
+test("writers that share a stream save each event once", async () => {
+  const writers = [admin.createWriter(SHARD, 1), admin.createWriter(SHARD, 1)];
+  const appends = writers.flatMap((writer) =>
+    Array.from({ length: 5 }, () => writer.appendEvents([createEvent("shared")])),
+  );
+  const positions = (await Promise.all(appends)).map((result) => getReceipt(result).position);
+  assert.deepEqual(
+    new Set(findRecords(await readAll(admin), "shared").map(({ position }) => position)),
+    new Set(positions),
+  );
+  assert.equal(new Set(positions).size, 10);
+});
+
+test("a registry that the trust file does not pin, and unknown names, are refused", async () => {
+  const misconfigured = cluster.createClient({ trust: new Map([["nl", Buffer.alloc(32)]]) });
+  await assert.rejects(misconfigured.getRegistry(SHARD), { code: "invalid_genesis" });
+  await assert.rejects(admin.getHead("nl/ams"), { code: "unknown_shard" });
+  await assert.rejects(admin.getHead("de/ham"), { code: "unknown_country" });
+  await assert.rejects(admin.getHead("NLRTM"), { code: "invalid_argument" });
+});
+
+test("no request reaches a server without the node's key or without the country's CA", async (context) => {
+  const registry = await admin.getRegistry(SHARD);
+  const [node, otherNode] = registry.currentNodes;
+  assert.ok(node && otherNode);
+  const serverKey = SigningKey.generate();
+  const handleRequest = context.mock.fn();
+  const server = createServer({ key: serverKey.exportPem(), cert: createCertificate(serverKey) }, handleRequest);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const selfSigned = { address: `127.0.0.1:${(server.address() as AddressInfo).port}`, key: serverKey.publicKey };
+  for (const [override, expectedMessage] of [
+    [selfSigned, /self-signed/],
+    [{ address: otherNode.address }, /key of node/],
+  ] as const) {
+    const endpoint = Endpoint.createAuthenticated({ ...node, ...override }, registry.caCertificates, cluster.adminKey);
+    const response = endpoint.callMethod("ReadService/GetHead", { shard: SHARD }, AbortSignal.timeout(TIMEOUT_MS));
+    await assert.rejects(response, (error) => error instanceof ConnectionError && expectedMessage.test(error.message));
+  }
+  assert.equal(handleRequest.mock.callCount(), 0);
+});
+
+test("an altered page is discarded, and the read fails only if every replica alters it", async (context) => {
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  let remainingFaultCount = 2;
+  context.mock.method(
+    Endpoint.prototype,
+    "callMethod",
+    async function (this: Endpoint, ...call: Parameters<typeof callMethod>) {
+      const response = await callMethod.apply(this, call);
+      if ("page" in response && call[1].shard === SHARD && remainingFaultCount-- > 0)
+        response.page.records.fill(0xff, 7, 9);
+      return response;
+    },
+  );
+  await readAll(admin);
+  remainingFaultCount = 3;
+  await assert.rejects(admin.readShard(SHARD).next(), { code: /chain_mismatch|corrupt_data/ });
+});
+
+test("an unanswered append is unknown, and the same bytes later return its one receipt", async () => {
+  const writer = cluster.createClient({ timeoutMs: 5000 }).createWriter(SHARD, 2);
+  getReceipt(await writer.appendEvents([createEvent("before pause")]));
+  for (const { pid } of cluster.nodes) process.kill(pid, "SIGSTOP");
+  const result = await writer.appendEvents([createEvent("paused")]).finally(() => {
+    for (const { pid } of cluster.nodes) process.kill(pid, "SIGCONT");
+  });
+  assert.ok(result.outcome === "unknown");
+  const receipt = getReceipt(await admin.submitEntry(SHARD, result.entry));
+  assert.deepEqual(await admin.submitEntry(SHARD, result.entry), receipt);
+  assert.deepEqual(
+    findRecords(await readAll(admin), "paused").map(({ position }) => position),
+    [receipt.position],
+  );
+});
+
+test("appends during a leader's crash are saved exactly once and in order", async () => {
+  const leader = await cluster.getLeader();
+  const appendSeries = async (stream: number) => {
+    const writer = admin.createWriter(SHARD, stream);
+    const chainHashes = [];
+    for (let index = 0; index < 40; index++) {
+      if (stream === 10 && index === 15) process.kill(leader.pid, "SIGKILL");
+      chainHashes.push(getReceipt(await writer.appendEvents([createEvent(`stream ${stream}`)])).chainHash);
+    }
+    return { stream, chainHashes };
+  };
+  const series = await Promise.all([10, 11, 12, 13].map(appendSeries));
+  const records = await readAll(cluster.createClient());
+  for (const { stream, chainHashes } of series) {
+    assert.deepEqual(
+      findRecords(records, `stream ${stream}`).map(({ chainHash }) => chainHash),
+      chainHashes,
+    );
+  }
+});

@@ -1,0 +1,117 @@
+import assert from "node:assert/strict";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+import { Client, type ClientOptions, loadTrust, SigningKey, type Trust } from "../src/index.js";
+
+/** The only shard of a test cluster. */
+export const SHARD = "nl/rtm";
+/** A deadline that only a fault, and never a slow machine, should reach. */
+export const TIMEOUT_MS = 120_000;
+
+/** An element of the nodes.json of `chainlog dev`. */
+export interface NodeProcess {
+  name: string;
+  address: string;
+  pid: number;
+}
+
+/** Reads a JSON file that a chainlog command wrote. */
+export async function readJson<T>(path: string): Promise<T> {
+  return JSON.parse(await readFile(path, "utf8")) as T;
+}
+
+/** A `chainlog dev` cluster on free ports, built from this checkout. */
+export class Cluster {
+  private readonly clients: Client[] = [];
+
+  private constructor(
+    readonly directory: string,
+    private readonly child: ChildProcess,
+    readonly nodes: NodeProcess[],
+    readonly trust: Trust,
+    readonly adminKey: SigningKey,
+  ) {}
+
+  static async start(): Promise<Cluster> {
+    const directory = await mkdtemp(join(tmpdir(), "chainlog-typescript-"));
+    const binary = join(directory, "chainlog");
+    await promisify(execFile)("go", ["build", "-o", binary, "./cmd/chainlog"], {
+      cwd: new URL("../../../..", import.meta.url),
+    });
+    const child = spawn(binary, ["dev", "--shards", SHARD], { cwd: directory, stdio: ["ignore", "pipe", "inherit"] });
+    for await (const line of createInterface(child.stdout)) {
+      if (line !== "ready") continue;
+      const nodes = await readJson<NodeProcess[]>(join(directory, ".chainlog/nodes.json"));
+      const trust = await loadTrust(join(directory, ".chainlog/trust.json"));
+      return new Cluster(directory, child, nodes, trust, await SigningKey.load(join(directory, ".chainlog/admin.key")));
+    }
+    assert.fail("chainlog dev exited before it was ready");
+  }
+
+  createClient(options: Partial<ClientOptions> = {}): Client {
+    const seeds = { nl: this.nodes.map(({ address }) => address) };
+    const client = new Client({ trust: this.trust, seeds, key: this.adminKey, timeoutMs: TIMEOUT_MS, ...options });
+    this.clients.push(client);
+    return client;
+  }
+
+  /** Runs a command with `--json`, and returns its exit code and its output. */
+  async tryCommand(
+    ...commandArguments: string[]
+  ): Promise<{ exitCode: number | null; stdout: string; stderr: string }> {
+    const flags = ["--json", "--config", ".chainlog/config.json", "--timeout", `${TIMEOUT_MS}ms`];
+    return new Promise((resolve) => {
+      const binary = join(this.directory, "chainlog");
+      const child = execFile(
+        binary,
+        [...commandArguments, ...flags],
+        { cwd: this.directory },
+        (_error, stdout, stderr) => {
+          resolve({ exitCode: child.exitCode, stdout, stderr });
+        },
+      );
+    });
+  }
+
+  /** Runs a command that must succeed, and returns its lines of output. */
+  async runCommand<T>(...commandArguments: string[]): Promise<T[]> {
+    const { exitCode, stdout, stderr } = await this.tryCommand(...commandArguments);
+    assert.equal(exitCode, 0, `chainlog ${commandArguments.join(" ")}: ${stderr}`);
+    return stdout
+      .split("\n")
+      .filter(Boolean)
+      .map((line) => JSON.parse(line) as T);
+  }
+
+  /** Runs a command that appends one entry to the shard, and returns the entry's position. */
+  async appendByCommand(command: string, ...flags: string[]): Promise<number> {
+    const [receipt] = await this.runCommand<{ position: number }>(command, SHARD, ...flags);
+    assert.ok(receipt);
+    return receipt.position;
+  }
+
+  /** Generates a key with a grant, and saves it as SUBJECT.key. */
+  async createGrantedKey(subject: string, permissions: string, ...flags: string[]) {
+    const key = SigningKey.generate();
+    await key.save(join(this.directory, `${subject}.key`));
+    const holder = ["--public-key", key.publicKey.toString("hex"), "--subject", subject];
+    return { key, grant: await this.appendByCommand("grant", ...holder, "--allow", permissions, ...flags) };
+  }
+
+  async getLeader(): Promise<NodeProcess> {
+    const [status] = await this.runCommand<{ leader: string }>("status", SHARD);
+    return this.nodes.find(({ name }) => name === status?.leader) ?? assert.fail(`${SHARD} has no leader`);
+  }
+
+  async stop(): Promise<void> {
+    for (const client of this.clients) client.close();
+    this.child.kill("SIGINT");
+    await once(this.child, "exit");
+    await rm(this.directory, { recursive: true });
+  }
+}
