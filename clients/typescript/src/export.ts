@@ -85,7 +85,7 @@ function runAtPosition<T>(position: bigint, operation: () => T): T {
 }
 
 async function readRequiredFile(path: string, position: bigint): Promise<Buffer> {
-  ensure(existsSync(path), "range_unavailable", `${path} does not exist`, position);
+  ensure(existsSync(path), "truncated", `${path} does not exist`, position);
   return readFile(path);
 }
 
@@ -124,10 +124,10 @@ async function startReplay(directory: string, shard: Shard, firstPosition: bigin
 async function auditRecord(directory: string, replay: Replay, record: HashedRecord, report: AuditReport) {
   const { position } = record;
   const statePath = getStatePath(directory, position);
-  const isCheckpoint = record.entry?.fields.kind === "checkpoint";
   const isStart = position === report.firstPosition && position !== 1n;
-  ensure(isCheckpoint || !isStart, "invalid_state", "the export does not start at a checkpoint", position);
-  if (isCheckpoint && existsSync(statePath)) {
+  ensure(position <= report.head.size, "chain_mismatch", "the page ends after the export's head", position);
+  if (existsSync(statePath)) {
+    ensure(record.entry?.fields.kind === "checkpoint", "invalid_state", `${statePath} has no checkpoint`, position);
     const isSameState = encodeState(replay.state).equals(await readFile(statePath));
     ensure(isSameState, "invalid_state", `${statePath} differs from the replayed state`, position);
   }
@@ -159,7 +159,9 @@ export async function auditExport(directory: string, trust: Trust, options: Audi
     const position = replay.position + 1n;
     const data = await readRequiredFile(getPagePath(directory, position), position);
     for (const record of runAtPosition(position, () => verifyPageFile(replay, shard, data))) {
-      if (record.position <= head.size) await auditRecord(directory, replay, record, report);
+      const isOverlapped = record.position > position && existsSync(getPagePath(directory, record.position));
+      ensure(!isOverlapped, "chain_mismatch", "two page files cover the position", record.position);
+      await auditRecord(directory, replay, record, report);
     }
   }
   replay.checkComplete();

@@ -28,7 +28,7 @@ export interface WitnessPolicy {
 }
 
 function parseSignatureLine(line: string): Head["signatures"][number] {
-  const [, name, encoded] = /^— ([^\s+]+) (\S+)$/.exec(line) ?? [];
+  const [, name, encoded] = /^— ([^ \p{Cc}]+) (\S+)$/u.exec(line) ?? [];
   const bytes = decodeBase64(encoded ?? "");
   ensure(name && bytes && bytes.length > KEY_ID_SIZE, "invalid_head", "malformed signature line");
   return { name, keyId: bytes.subarray(0, KEY_ID_SIZE), signature: bytes.subarray(KEY_ID_SIZE) };

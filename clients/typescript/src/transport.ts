@@ -19,6 +19,10 @@ const MAX_RESPONSE_SIZE = 24 << 20;
 /** A failure before any byte of the request was sent. */
 export class ConnectionError extends ChainlogError {}
 
+/** A registry may list bytes that are not a certificate. They are not parsed here, and TLS ignores them. */
+const encodePem = (der: Buffer) =>
+  `-----BEGIN CERTIFICATE-----\n${der.toString("base64")}\n-----END CERTIFICATE-----\n`;
+
 async function readBody(response: IncomingMessage): Promise<string> {
   const chunks: Buffer[] = [];
   let size = 0;
@@ -51,7 +55,7 @@ export class Endpoint {
   static createAuthenticated(node: RegisteredNode, caCertificates: Buffer[], clientKey: SigningKey): Endpoint {
     return new Endpoint(node.address, {
       rejectUnauthorized: true,
-      ca: caCertificates.map((der) => new X509Certificate(der).toString()),
+      ca: caCertificates.map(encodePem),
       key: clientKey.exportPem(),
       cert: createCertificate(clientKey),
       checkServerIdentity: (_host, certificate) => {

@@ -207,6 +207,20 @@ test("both implementations name the position of every alteration of a page", asy
   }
 });
 
+test("both implementations reject a page file or a state file that is inserted", async (context) => {
+  const position = BigInt(positions.grant);
+  for (const [getPath, sourcePosition] of [
+    [getPagePath, 1n],
+    [getStatePath, BigInt(positions.checkpoint)],
+  ] as const) {
+    const path = getPath(exportDirectory, position);
+    const content = await readFile(getPath(exportDirectory, sourcePosition));
+    await writeFile(path, content);
+    await checkExportRejections(context, path, [["inserted file", content]]);
+    await rm(path);
+  }
+});
+
 test("both implementations name the checkpoint of every alteration of a state", async (context) => {
   const position = BigInt(positions.checkpoint);
   const path = getStatePath(exportDirectory, position);
