@@ -90,8 +90,13 @@ Receipt gaps in the simulation, with a round trip and an fsync of up to 1 ms eac
 On real processes at 40,000/s, on an oversubscribed machine, one run each of `chainlog bench --rate 40000
 --duration 6s --leader-signal KILL` and `STOP` gave gaps of 124 ms and 327 ms.
 
+Three real nodes with 200 idle shards and no views used 0.07 to 0.09 core each, and led 67 groups each, registry included.
+That was so again 10 s after one of them was killed and restarted.
+
 ## What went wrong
 
+- One fixed campaign order gave all of a dead node's shards to the same survivor: 133 leaders against 68.
+  Half of the shards now use the reverse order, which gives 101 against 100.
 - When a follower has lost acknowledged entries, the library answers each rejection with the same append at
   once. With duplicated messages that grew without bound. The leader now ignores such a rejection.
 - A replica whose registry lacked the newest replica set signed heads under the previous one, which had ended

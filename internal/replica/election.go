@@ -48,12 +48,19 @@ func (r *Replica) getStartupDelay() time.Duration {
 	return startupDelay + r.getCampaignDelay()
 }
 
-// getCampaignDelay staggers the live voters: the preferred leader first, then in cyclic order after
-// it, so that a dead node's shards spread over the others. Nodes that decline come last.
+// getCampaignDelay staggers the live voters: the preferred leader first, then in cyclic order from
+// it. The direction depends on the shard, so that a dead node's shards go to more than one survivor.
+// Nodes that decline come last.
 func (r *Replica) getCampaignDelay() time.Duration {
-	preferred, rank := r.config.Placement.PreferredLeader, 0
+	computeDistance := func(node NodeID) NodeID {
+		if r.config.ShardID[0]%2 == 1 {
+			return node - r.config.Placement.PreferredLeader
+		}
+		return r.config.Placement.PreferredLeader - node
+	}
+	rank := 0
 	for _, node := range listNodesOf(r.membership.voters) {
-		if peer := r.getPeer(node); peer.IsAlive && !peer.DeclinesLeadership && node-preferred < r.config.Node-preferred {
+		if peer := r.getPeer(node); peer.IsAlive && !peer.DeclinesLeadership && computeDistance(node) < computeDistance(r.config.Node) {
 			rank++
 		}
 	}

@@ -132,7 +132,7 @@ func (k *checker) isSignedBy(head proof.Head, id replica.NodeID) bool {
 // hasUnansweredRequests reports whether a running process still owes an answer.
 func (k *checker) hasUnansweredRequests() bool {
 	k.requests = slices.DeleteFunc(k.requests, func(r *request) bool {
-		return r.isFinished || r.process.node.process != r.process || r.process.replica == nil
+		return r.isFinished || r.process.node.process != r.process
 	})
 	return len(k.requests) > 0
 }

@@ -31,8 +31,9 @@ type fixture struct {
 
 var getFixture = sync.OnceValue(func() *fixture {
 	admin := logtest.NewSigner("admin")
+	// The nonce fixes the shard ID, and with it the campaign order that the transcripts expect.
 	genesis, shardID, err := entry.BuildGenesis(entry.Genesis{
-		Name: "nl", Roots: entry.NewRoots(1, logtest.NewSigner("root").GetPublicKey()),
+		Name: "nl", Nonce: [16]byte{1}, Roots: entry.NewRoots(1, logtest.NewSigner("root").GetPublicKey()),
 		Creator: entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, ExpiresAt: logtest.StartTimestamp + (365 * 24 * time.Hour).Microseconds()},
 	}, admin)
 	if err != nil {

@@ -138,6 +138,7 @@ func (p *process) openOrRemoveShard() {
 	case !isMember:
 		if p.replica != nil {
 			n.cluster.tracef("node %d removes its replica", n.id)
+			p.applyBatches()
 			p.replica.Close()
 			p.answerRequests(p.replica.TakeEffects())
 		}
