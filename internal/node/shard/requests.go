@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -117,6 +118,9 @@ func (t *ingestTarget) CheckAppend() *entry.Error {
 
 // Submit implements ingest.Shard.
 func (t *ingestTarget) Submit(submissions []replica.Submission) {
+	if submissions = t.answerResentEntries(submissions); len(submissions) == 0 {
+		return
+	}
 	if t.raftCalls.post(func() { t.replica.Submit(submissions...) }) {
 		return
 	}
@@ -126,6 +130,38 @@ func (t *ingestTarget) Submit(submissions []replica.Submission) {
 		failures[i] = replica.Failure{Tag: submission.Tag, Err: err}
 	}
 	t.queue.Complete(nil, failures)
+}
+
+// answerResentEntries answers the submissions whose sequence number is already applied, and returns
+// the others. Proposing them would give the same answer, but would write their content to every
+// write-ahead log again, also after its erasure.
+func (t *ingestTarget) answerResentEntries(submissions []replica.Submission) []replica.Submission {
+	if !t.status.Load().IsLeader {
+		return submissions
+	}
+	var results []replica.Result
+	t.verifierMutex.Lock()
+	state := t.applier.GetVerifier()
+	submissions = slices.DeleteFunc(submissions, func(submission replica.Submission) bool {
+		submitted := &submission.Prepared.Entry
+		stream, _ := state.GetStream(submitted.Grant, submitted.Stream)
+		if submitted.Sequence == 0 || submitted.Sequence > stream.LastSequence {
+			return false
+		}
+		err := state.Check(submission.Prepared, state.GetTimestamp())
+		if err != nil {
+			results = append(results, replica.Result{Tag: submission.Tag, Prepared: submission.Prepared, Err: err})
+		}
+		return err != nil
+	})
+	t.verifierMutex.Unlock()
+	if len(results) > 0 {
+		// The store has every applied record once applyMutex is free.
+		t.applyMutex.Lock()
+		defer t.applyMutex.Unlock()
+		t.queue.Complete(results, nil)
+	}
+	return submissions
 }
 
 // ResolveDuplicate implements ingest.Shard.
