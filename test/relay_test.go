@@ -44,15 +44,13 @@ func startFollower(t *testing.T, cluster *harness.Cluster, options client.Consum
 	group.Go(func() {
 		for {
 			batch, err := consumer.Next(t.Context())
-			if err == nil {
-				err = relayed.PublishBatch(consumer, batch)
-			}
 			if err != nil {
 				if t.Context().Err() == nil {
 					t.Errorf("consumer: %v", err)
 				}
 				return
 			}
+			relayed.PublishBatch(consumer, batch)
 			started.position.Store(batch.Records[len(batch.Records)-1].Position)
 		}
 	})

@@ -19,53 +19,10 @@ import (
 
 const (
 	// maxPageAge bounds how long a feed keeps a page, and so how long it keeps erased content.
-	maxPageAge = 30 * time.Second
+	maxPageAge = 6 * time.Second
 	// maxWriteBytes is the soft limit on the pages that one write to a subscriber carries.
 	maxWriteBytes = 1 << 20
 )
-
-// page is an immutable run of records, encoded as a frame.
-type page struct {
-	first, last uint64
-	frame       []byte
-	createdAt   time.Time
-	// getCompressed returns the compressed frame, which it computes on the first call.
-	getCompressed func() []byte
-}
-
-func newPage(message *api.Page) (*page, error) {
-	buffer := make([]byte, 0, len(message.Records)+len(message.Head)+64*(1+len(message.ConsistencyProof)))
-	frame, err := transport.AppendFrame(buffer, transport.FramePage, message)
-	if err != nil {
-		return nil, err
-	}
-	return &page{
-		first:         message.FirstPosition,
-		last:          message.FirstPosition + uint64(message.RecordCount) - 1,
-		frame:         frame,
-		createdAt:     time.Now(),
-		getCompressed: sync.OnceValue(func() []byte { return transport.CompressFrame(frame) }),
-	}, nil
-}
-
-// sliceFrom returns a page of p's records from position from on. Its head and
-// consistency proof stay valid, because they concern only the page's end.
-func (p *page) sliceFrom(from uint64) (*page, error) {
-	var message api.Page
-	if err := transport.DecodeFrame(p.frame[transport.FrameHeaderBytes:], &message); err != nil {
-		return nil, err
-	}
-	records, err := entry.DecodeRecords(p.first, message.Records)
-	if err != nil {
-		return nil, err
-	}
-	records = records[from-p.first:]
-	message.FirstPosition, message.RecordCount, message.Records = from, uint32(len(records)), nil
-	for _, record := range records {
-		message.Records = entry.AppendRecord(message.Records, record)
-	}
-	return newPage(&message)
-}
 
 // FeedOptions configures a Feed.
 type FeedOptions struct {
@@ -120,13 +77,10 @@ func (f *Feed) Advance(position uint64) {
 	f.notifyLocked()
 }
 
-// Publish adds a verified page with at least one record. hasTombstone tells
+// Publish adds a verified page with at least one record, and keeps message. hasTombstone tells
 // whether it holds an accepted tombstone.
-func (f *Feed) Publish(message *api.Page, hasTombstone bool) error {
-	added, err := newPage(message)
-	if err != nil {
-		return err
-	}
+func (f *Feed) Publish(message *api.Page, hasTombstone bool) {
+	added := newPage(message)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.addLocked(added)
@@ -135,7 +89,6 @@ func (f *Feed) Publish(message *api.Page, hasTombstone bool) error {
 		f.tombstonePosition = max(f.tombstonePosition, added.last)
 	}
 	f.notifyLocked()
-	return nil
 }
 
 // SetUpstreamPath records the relay IDs from the replica down to this
@@ -165,8 +118,8 @@ func (f *Feed) addLocked(added *page) {
 		f.pages, f.pageBytes = nil, 0
 	}
 	f.pages = append(f.pages, added)
-	f.pageBytes += len(added.frame)
-	f.addedBytes += uint64(len(added.frame))
+	f.pageBytes += added.byteCount
+	f.addedBytes += uint64(added.byteCount)
 	f.addedRecords += added.last - added.first + 1
 	for len(f.pages) > 1 && f.pageBytes > f.options.RetentionBytes {
 		f.dropOldestLocked()
@@ -174,7 +127,7 @@ func (f *Feed) addLocked(added *page) {
 }
 
 func (f *Feed) dropOldestLocked() {
-	f.pageBytes -= len(f.pages[0].frame)
+	f.pageBytes -= f.pages[0].byteCount
 	f.pages[0] = nil
 	f.pages = f.pages[1:]
 }
@@ -220,7 +173,7 @@ func (f *Feed) appendCached(pages []*page, from uint64) []*page {
 	index := sort.Search(len(f.pages), func(i int) bool { return f.pages[i].last >= from })
 	for byteCount := 0; index < len(f.pages) && byteCount < maxWriteBytes; index++ {
 		pages = append(pages, f.pages[index])
-		byteCount += len(f.pages[index].frame)
+		byteCount += f.pages[index].byteCount
 	}
 	return pages
 }
@@ -259,8 +212,7 @@ func (f *Feed) appendStored(ctx context.Context, pages []*page, from, to uint64)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := newPage(message)
-	return append(pages, stored), err
+	return append(pages, newPage(message)), nil
 }
 
 // appendNext reads the page after the cached ones, and caches it. A subscriber

@@ -70,8 +70,8 @@ type subscriber struct {
 	// The rest belongs to Server.mutex.
 	element       *list.Element
 	measuredBytes uint64
-	// demand is the estimated or measured egress in bytes per second.
-	demand float64
+	// bytesPerSecond is the measured egress, and demand what the stream takes from the budget.
+	bytesPerSecond, demand float64
 }
 
 func newSubscriber(request *api.TailRequest, conn *transport.Conn) *subscriber {
@@ -103,8 +103,12 @@ func resolveOffer(offer *api.RelayOffer, peer transport.Peer) *api.Relay {
 // holdsPosition estimates whether the relay s can serve a subscriber from position from.
 func (s *subscriber) holdsPosition(from, recordBytes uint64) bool {
 	next := s.next.Load()
-	// Half of the retention leaves the subscriber time to connect.
-	return from >= s.from && from <= next+catchUpLag && next <= from+s.offer.RetentionBytes/2/recordBytes
+	heldBytes := s.offer.RetentionBytes
+	if time.Since(s.subscribedAt) > maxPageAge/2 {
+		heldBytes = min(heldBytes, uint64(s.bytesPerSecond*maxPageAge.Seconds()))
+	}
+	// Counting on half of that leaves the subscriber time to connect.
+	return from >= s.from && from <= next+catchUpLag && next <= from+heldBytes/2/recordBytes
 }
 
 // audience is the set of a feed's subscribers.
@@ -125,8 +129,9 @@ func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Du
 	for element := a.subscribers.Front(); element != nil; element = element.Next() {
 		subscriber := element.Value.(*subscriber)
 		sentBytes := subscriber.sentBytes.Load()
+		subscriber.bytesPerSecond = float64(sentBytes-subscriber.measuredBytes) / elapsed.Seconds()
 		if now.Sub(subscriber.subscribedAt) >= settleTime && !subscriber.isLocal {
-			subscriber.demand = float64(sentBytes-subscriber.measuredBytes) / elapsed.Seconds()
+			subscriber.demand = subscriber.bytesPerSecond
 		}
 		subscriber.measuredBytes = sentBytes
 		total += subscriber.demand

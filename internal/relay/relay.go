@@ -156,19 +156,17 @@ func (r *Relay) FollowShard(ctx context.Context, name entry.ShardName, onFollowi
 	defer consumer.Close()
 	for onFollowing = sync.OnceFunc(onFollowing); ; onFollowing() {
 		batch, err := consumer.Next(ctx)
-		if err == nil {
-			err = shard.PublishBatch(consumer, batch)
-		}
 		if err != nil {
 			return err
 		}
+		shard.PublishBatch(consumer, batch)
 	}
 }
 
 // PublishBatch passes on a batch that consumer's Next has just returned.
-func (s *Shard) PublishBatch(consumer *client.Consumer, batch *client.Batch) error {
+func (s *Shard) PublishBatch(consumer *client.Consumer, batch *client.Batch) {
 	if s == nil {
-		return nil
+		return
 	}
 	s.readers.consumer.Store(consumer)
 	hasTombstone := slices.ContainsFunc(batch.Records, func(record client.Record) bool { return record.Entry.Kind == entry.KindTombstone })
@@ -176,9 +174,6 @@ func (s *Shard) PublishBatch(consumer *client.Consumer, batch *client.Batch) err
 		s.chunks.clear()
 	}
 	for _, page := range batch.Pages {
-		if err := s.feed.Publish(page, hasTombstone); err != nil {
-			return err
-		}
+		s.feed.Publish(page, hasTombstone)
 	}
-	return nil
 }

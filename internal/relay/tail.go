@@ -46,7 +46,7 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	subscriber := newSubscriber(request, conn)
 	stream := tailStream{
 		server: s, feed: feed, subscriber: subscriber, conn: conn,
-		compress: request.Compress, staleThrough: state.lastCached,
+		compress: request.Compress && !subscriber.isLocal, staleThrough: state.lastCached,
 	}
 	if err := stream.checkCycle(state); err != nil {
 		return err
@@ -178,25 +178,25 @@ func (t *tailStream) sendPages(ctx context.Context) error {
 		return err
 	}
 	defer clear(t.pages)
-	frames := t.getFrame(t.pages[0])
-	if len(t.pages) > 1 {
-		buffer := writeBuffers.Get().(*[]byte)
-		defer writeBuffers.Put(buffer)
-		*buffer = (*buffer)[:0]
-		for _, page := range t.pages {
-			*buffer = append(*buffer, t.getFrame(page)...)
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	var frames []byte
+	for _, page := range t.pages {
+		getFrame := page.getFrame
+		if t.compress {
+			getFrame = page.getCompressedFrame
 		}
-		frames = *buffer
+		if frames, err = getFrame(); err != nil {
+			return err
+		}
+		if len(t.pages) > 1 {
+			*buffer = append(*buffer, frames...)
+			frames = *buffer
+		}
 	}
 	t.subscriber.next.Store(t.pages[len(t.pages)-1].last + 1)
 	return t.write(ctx, frames)
-}
-
-func (t *tailStream) getFrame(page *page) []byte {
-	if t.compress {
-		return page.getCompressed()
-	}
-	return page.frame
 }
 
 // write checks the permission after the frames were chosen, so that no record

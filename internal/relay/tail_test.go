@@ -53,10 +53,7 @@ func startSource(t *testing.T, budget int64, options FeedOptions) *testSource {
 }
 
 func (s *testSource) publish(from, to uint64, hasTombstone bool) {
-	s.t.Helper()
-	if err := s.feed.Publish(buildPage(from, to, "body"), hasTombstone); err != nil {
-		s.t.Fatal(err)
-	}
+	s.feed.Publish(buildPage(from, to, "body"), hasTombstone)
 }
 
 type testSubscriber struct {
@@ -240,9 +237,7 @@ func TestStalledSubscriberDelaysNoOther(t *testing.T) {
 	label := string(make([]byte, 64<<10))
 	// 32 MiB is more than the socket buffers of the stalled subscriber hold.
 	for position := uint64(1); position <= 512; position++ {
-		if err := source.feed.Publish(buildPage(position, position, label), false); err != nil {
-			t.Fatal(err)
-		}
+		source.feed.Publish(buildPage(position, position, label), false)
 		reader.expectRecordsThrough(position, label)
 	}
 	if source.feed.pageBytes > 1<<20 {

@@ -146,5 +146,6 @@ func (s *clusterStream) ReadRecords(ctx context.Context) ([]client.Record, error
 		return nil, err
 	}
 	s.cluster.raiseHeadPosition(batch.Head.Size)
-	return batch.Records, s.cluster.Relayed.PublishBatch(s.Consumer, batch)
+	s.cluster.Relayed.PublishBatch(s.Consumer, batch)
+	return batch.Records, nil
 }
