@@ -60,12 +60,6 @@ func runCampaign(f *fixture, faults []fault) {
 	}
 }
 
-// logStep logs with the time format of the nodes' logs.
-func (c *campaign) logStep(format string, arguments ...any) {
-	c.t.Helper()
-	c.t.Logf("%s "+format, append([]any{time.Now().Format("15:04:05.000")}, arguments...)...)
-}
-
 func pickOne[T any](c *campaign, choices []T) T { return choices[c.random.IntN(len(choices))] }
 
 func (c *campaign) flipCoin() bool { return c.random.IntN(2) == 0 }

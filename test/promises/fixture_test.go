@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,6 +123,12 @@ func (f *fixture) requireNoError(operation string, err error) {
 	}
 }
 
+// logStep logs with the time format of the nodes' logs.
+func (f *fixture) logStep(format string, arguments ...any) {
+	f.t.Helper()
+	f.t.Logf("%s "+format, append([]any{time.Now().Format("15:04:05.000")}, arguments...)...)
+}
+
 func (f *fixture) startLoad(options recorder.LoadOptions) {
 	f.t.Helper()
 	var err error
@@ -199,22 +206,50 @@ func (f *fixture) checkHealth(ctx context.Context, country string) error {
 // finishHistory ends the load on a healed cluster, and returns the history with every final observation.
 func (f *fixture) finishHistory() history.History {
 	f.load.Stop(f.newContext())
+	replicas := make(map[*recorder.Shard][]*devcluster.Process)
+	for _, shard := range f.recorder.ListShards() {
+		replicas[shard] = f.listReplicas(shard.Name)
+	}
+	var compactedPositions sync.Map
 	f.recorder.Finish(f.newContext(), func(shard *recorder.Shard, position uint64) {
-		registry, err := f.Client.GetRegistry(f.newContext(), shard.Name.GetCountry())
-		if err != nil {
-			f.t.Errorf("get the registry: %v", err)
-			return
-		}
-		replicas := registry.ListReplicaNodes(shard.Name)
-		for _, process := range slices.Concat(f.Nodes, f.Views) {
-			// The directory also holds the process's log.
-			shard.ScanDirectory(filepath.Dir(process.DataDirectory), history.Scan{
-				Location: process.Name, Country: process.Country, CompactedPosition: position,
-				IsReplica: slices.ContainsFunc(replicas, func(replica entry.Node) bool { return replica.Name == process.Name }),
-			})
+		compactedPositions.Store(shard, position)
+		for _, process := range replicas[shard] {
+			recordScan(shard, process, history.Scan{CompactedPosition: position, IsReplica: true})
 		}
 	})
+	// Compaction waits neither for the views, which have reached its position by now, nor for a former
+	// replica to delete its copy.
+	for shard, position := range compactedPositions.Range {
+		shard := shard.(*recorder.Shard)
+		for _, process := range excludeNodes(f.Nodes, replicas[shard]...) {
+			f.waitUntilHoldsNoContent(shard, process)
+		}
+		for _, process := range f.Views {
+			recordScan(shard, process, history.Scan{CompactedPosition: position.(uint64)})
+		}
+	}
 	return f.recorder.TakeHistory()
+}
+
+// findMarkers searches the process's data and its log.
+func findMarkers(shard *recorder.Shard, process *devcluster.Process) []history.EventID {
+	return shard.FindMarkers(filepath.Dir(process.DataDirectory))
+}
+
+func recordScan(shard *recorder.Shard, process *devcluster.Process, scan history.Scan) {
+	scan.Location, scan.Country, scan.Markers = process.Name, process.Country, findMarkers(shard, process)
+	shard.Record(func(h *history.Shard) { h.Scans = append(h.Scans, scan) })
+}
+
+// waitUntilHoldsNoContent waits for a node that is no replica of shard. One in another country gets no time.
+func (f *fixture) waitUntilHoldsNoContent(shard *recorder.Shard, process *devcluster.Process) {
+	if process.Country != shard.Name.GetCountry() {
+		recordScan(shard, process, history.Scan{})
+		return
+	}
+	harness.WaitUntil(f.t, fmt.Sprintf("%s, which is no replica of %s, holds none of its content", process.Name, shard.Name), func() bool {
+		return len(findMarkers(shard, process)) == 0
+	})
 }
 
 // finishWithLogOnly is finishHistory for a cluster of which only a majority is expected to work.

@@ -2,10 +2,12 @@ package promises
 
 import (
 	"flag"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
@@ -60,12 +62,15 @@ func TestLeaderThatResumesInItsSuccessorsTermForksNothing(t *testing.T) {
 
 func pauseLeader(f *fixture, size pauseSize) {
 	leader, followers := f.findRoles()
-	var pinnedWriters []*recorder.PinnedWriter
-	for range size.pinnedWriterCount {
-		pinned, err := f.shard.ConnectPinnedWriter(f.newContext(), leader.Name)
-		f.requireNoError("connect to the leader", err)
-		pinnedWriters = append(pinnedWriters, pinned)
+	pinnedWriters := make([]*recorder.PinnedWriter, size.pinnedWriterCount)
+	group, ctx := errgroup.WithContext(f.newContext())
+	for index := range pinnedWriters {
+		group.Go(func() (err error) {
+			pinnedWriters[index], err = f.shard.ConnectPinnedWriter(ctx, leader.Name)
+			return err
+		})
 	}
+	f.requireNoError("connect to the leader", group.Wait())
 	for _, pinned := range pinnedWriters {
 		pinned.Start(size.rate/size.pinnedWriterCount, 200)
 	}
@@ -79,15 +84,18 @@ func pauseLeader(f *fixture, size pauseSize) {
 		pendingCount += pinned.CountPending()
 	}
 	f.requireNoError("resume", leader.Resume())
-	f.t.Logf("%s paused, %s led after %s, and %s resumed with %d entries waiting on its connections",
+	f.logStep("%s paused, %s led after %s, and %s resumed with %d entries waiting on its connections",
 		leader.Name, successor, electionTime.Round(time.Millisecond), leader.Name, pendingCount)
 	if pendingCount == 0 {
 		f.t.Error("no entry waited for the old leader")
 	}
-	f.expectAvailability()
+	time.Sleep(overlapDuration) // The pinned writers also send to the old leader while it steps down.
+	var stops sync.WaitGroup
 	for _, pinned := range pinnedWriters {
-		pinned.Stop(f.newContext())
+		stops.Go(func() { pinned.Stop(f.newContext()) })
 	}
+	stops.Wait()
+	f.expectAvailability()
 	f.waitUntilHealthy()
 	f.requireNoError("wait for the consumers", f.shard.WaitForConsumers(f.newContext()))
 }

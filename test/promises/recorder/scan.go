@@ -11,9 +11,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 )
 
-// ScanDirectory searches every file under directory for the shard's markers, and records them with
-// the other fields of scan.
-func (s *Shard) ScanDirectory(directory string, scan history.Scan) {
+// FindMarkers returns the shard's events whose content is in any file under directory.
+func (s *Shard) FindMarkers(directory string) []history.EventID {
 	markers := make(map[history.EventID]bool)
 	err := filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
 		var content []byte
@@ -31,6 +30,5 @@ func (s *Shard) ScanDirectory(directory string, scan history.Scan) {
 		return err
 	})
 	s.recordFailure("scan "+directory, err)
-	scan.Markers = slices.Collect(maps.Keys(markers))
-	s.Record(func(h *history.Shard) { h.Scans = append(h.Scans, scan) })
+	return slices.Collect(maps.Keys(markers))
 }
