@@ -19,8 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
@@ -62,8 +60,6 @@ type cluster struct {
 	timeout   time.Duration
 	logger    *slog.Logger
 	countries map[string]*country
-	// dialLimiter paces the connections of all Writers.
-	dialLimiter *rate.Limiter
 
 	mutex  sync.Mutex // guards shards
 	shards map[entry.ShardName]*sharedShard
@@ -106,7 +102,6 @@ func New(options Options) (*Client, error) {
 	shared := &cluster{
 		timeout: cmp.Or(options.Timeout, DefaultTimeout), logger: cmp.Or(options.Logger, slog.Default()),
 		countries: map[string]*country{}, shards: map[entry.ShardName]*sharedShard{},
-		dialLimiter: rate.NewLimiter(maxDialsPerSecond, maxDialBurst),
 	}
 	for code, registryID := range options.Trust.Countries {
 		if seeds := options.Seeds[code]; len(seeds) > 0 {

@@ -18,10 +18,6 @@ const (
 	maxBatchBytes   = 1 << 20
 	// minEntriesPerSigner is the signing work, about 100 µs, that justifies another goroutine.
 	minEntriesPerSigner = 8
-	// When a leader changes, all Writers of a process reconnect. Unpaced, their handshakes share the
-	// cores and all finish late; paced near the rate that the cores sustain, they finish in turn.
-	maxDialsPerSecond = 10_000
-	maxDialBurst      = 32
 	// writerStateMaxAge is how long a Writer refuses entries that no grant allows without asking
 	// the leader again.
 	writerStateMaxAge = time.Second
@@ -171,9 +167,6 @@ func (s *sender) connect() (err error) {
 	}
 	ctx, cancel := joinContexts(s.ctx, s.leader.ctx, time.Now().Add(s.options.Timeout))
 	defer cancel()
-	if !sleep(ctx, s.client.cluster.dialLimiter.Reserve().Delay()) {
-		return getContextError(ctx)
-	}
 	conn, err := transport.Dial(ctx, s.client.certificate, s.leader.node.target, transport.ProtocolAppend)
 	if err != nil {
 		return err
