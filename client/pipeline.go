@@ -7,22 +7,17 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// The window limits the entries in flight. A failure wastes all of them, so the window then
-// shrinks, and grows again with each saved entry.
-const (
-	// restartWindow applies after a failure other than overload. It doubles in each round trip.
-	restartWindow = 16
-	// After overload the window is half of what was unsaved, and grows by this much per entry.
-	overloadWindowGrowth = 0.25
-)
+var errQueuedTooLong = entry.Errorf(entry.CodeOverloaded,
+	"the entry waited behind earlier ones until too little time was left to save it; append more slowly or raise the timeout")
 
 // pendingEntry is an entry between AppendAsync and its callback.
 type pendingEntry struct {
 	// content has no header and no signature. Only the sender goroutine accesses it.
 	content   entry.Entry
 	sizeBytes int
-	deadline  time.Time
-	callback  func(Result)
+	// queueTime is the time of the call, and sendTime that of the latest attempt.
+	queueTime, sendTime, deadline time.Time
+	callback                      func(Result)
 	// isProbe marks the request of Writer.Connect, which completes in place of being sent.
 	isProbe bool
 
@@ -61,8 +56,7 @@ type pipeline struct {
 	sendIndex     int
 
 	inFlightCount int
-	window        float64
-	isOverloaded  bool
+	window        window
 	hasFailed     bool
 	// lastFailure is the latest transient error since the last saved entry. It explains a timeout.
 	lastFailure *entry.Error
@@ -107,7 +101,7 @@ func (p *pipeline) getNextAction() action {
 	return actionWait
 }
 
-func (p *pipeline) isWindowFull() bool { return p.inFlightCount >= int(p.window) }
+func (p *pipeline) isWindowFull() bool { return p.inFlightCount >= int(p.window.size) }
 
 // startSession replaces the session. There must be no numbered entries.
 func (p *pipeline) startSession(next *session) {
@@ -116,9 +110,9 @@ func (p *pipeline) startSession(next *session) {
 
 // takeBatch marks the next entries as in flight, and appends them to batch with their headers.
 // Their sequence numbers are consecutive.
-func (p *pipeline) takeBatch(batch []entry.Entry, maxCount, maxBytes int) []entry.Entry {
+func (p *pipeline) takeBatch(now time.Time, batch []entry.Entry, maxCount, maxBytes int) []entry.Entry {
 	for !p.hasFailed && len(batch) < maxCount && maxBytes > 0 && !p.isWindowFull() {
-		if p.sendIndex == len(p.numbered) && !p.numberNextEntry() {
+		if p.sendIndex == len(p.numbered) && !p.numberNextEntry(now) {
 			break
 		}
 		pending := p.numbered[p.sendIndex]
@@ -126,7 +120,7 @@ func (p *pipeline) takeBatch(batch []entry.Entry, maxCount, maxBytes int) []entr
 			pending.content = entry.Entry{Kind: entry.KindEvents}
 		}
 		batch = append(batch, p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)))
-		pending.isInFlight = true
+		pending.isInFlight, pending.sendTime = true, now
 		maxBytes -= pending.sizeBytes
 		p.sendIndex++
 		p.inFlightCount++
@@ -135,7 +129,7 @@ func (p *pipeline) takeBatch(batch []entry.Entry, maxCount, maxBytes int) []entr
 }
 
 // numberNextEntry gives the first waiting entry the next sequence number, if the session allows it.
-func (p *pipeline) numberNextEntry() bool {
+func (p *pipeline) numberNextEntry(now time.Time) bool {
 	for len(p.waiting) > 0 {
 		pending := p.waiting[0]
 		if !pending.hasResult() && !p.session.allows(pending) {
@@ -144,6 +138,11 @@ func (p *pipeline) numberNextEntry() bool {
 		p.waiting[0], p.waiting = nil, p.waiting[1:]
 		if pending.isProbe && !pending.hasResult() {
 			pending.result = Result{Outcome: Saved}
+		}
+		// In a standing queue, sending entries that are about to expire would spend the shard's
+		// capacity on unknown outcomes. A fresh entry is always sent, which renews the latency.
+		if remaining := pending.deadline.Sub(now); remaining < 2*p.window.latency && remaining < now.Sub(pending.queueTime) {
+			p.abandon(pending, errQueuedTooLong)
 		}
 		if !pending.hasResult() {
 			p.numbered = append(p.numbered, pending)
@@ -155,7 +154,7 @@ func (p *pipeline) numberNextEntry() bool {
 
 // handleResult records the answer to the attempt with the given sequence number. It returns false
 // if no such attempt is in flight.
-func (p *pipeline) handleResult(sequence uint64, result Result) bool {
+func (p *pipeline) handleResult(now time.Time, sequence uint64, result Result) bool {
 	index := sequence - p.firstSequence
 	if index >= uint64(len(p.numbered)) || !p.numbered[index].isInFlight {
 		return false
@@ -170,11 +169,7 @@ func (p *pipeline) handleResult(sequence uint64, result Result) bool {
 			pending.result = result
 		}
 		p.lastFailure = nil
-		if p.isOverloaded {
-			p.window += overloadWindowGrowth
-		} else {
-			p.window++
-		}
+		p.window.observeSaved(now.Sub(pending.sendTime), pending.deadline.Sub(pending.queueTime), p.inFlightCount)
 	case pending.hasResult() && failure.Code == entry.CodeSequenceConflict:
 		// A filler lost the number, usually to the entry that it stands for. If it lost to another
 		// session, the next entry fails too.
@@ -216,7 +211,8 @@ func (p *pipeline) handleDisconnect(cause *entry.Error) {
 // it is transient, so that the sender backs off.
 func (p *pipeline) recoverFromFailure() *entry.Error {
 	unsavedCount := p.sendIndex
-	p.hasFailed, p.sendIndex, p.window, p.isOverloaded = false, 0, restartWindow, false
+	p.hasFailed, p.sendIndex = false, 0
+	p.window.restart()
 	if len(p.numbered) == 0 || p.numbered[0].failure == nil {
 		return nil
 	}
@@ -229,7 +225,7 @@ func (p *pipeline) recoverFromFailure() *entry.Error {
 		first.result = newFailedResult(failure, first.isAmbiguous && class == refusalInvalidNow)
 	default:
 		if failure.Code == entry.CodeOverloaded {
-			p.window, p.isOverloaded = float64(max(unsavedCount/2, 1)), true
+			p.window.halve(unsavedCount)
 		}
 		p.releaseTrailingSequences()
 		return failure

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"testing"
@@ -80,7 +81,7 @@ func (m *pipelineModel) runSender(stream uint8, maxCount int) bool {
 			id: m.sessionCount, firstSequence: uint64(len(m.streams[stream])) + 1,
 		})
 	case actionSend:
-		for _, sent := range m.pipeline.takeBatch(nil, maxCount, 1) {
+		for _, sent := range m.pipeline.takeBatch(time.Unix(0, 0), nil, maxCount, 1) {
 			m.network = append(m.network, modelAttempt{entry: sent})
 		}
 	}
@@ -98,7 +99,7 @@ func (m *pipelineModel) takeAttempt(t *rapid.T) modelAttempt {
 }
 
 func (m *pipelineModel) answer(t *rapid.T, attempt modelAttempt, result Result) {
-	if !attempt.isOrphan && !m.pipeline.handleResult(attempt.entry.Sequence, result) {
+	if !attempt.isOrphan && !m.pipeline.handleResult(time.Unix(0, 0), attempt.entry.Sequence, result) {
 		t.Fatalf("the answer to sequence number %d matches no attempt", attempt.entry.Sequence)
 	}
 }
@@ -170,7 +171,7 @@ func (m *pipelineModel) finish(t *rapid.T) {
 
 func TestOutcomesMatchTheLogUnderAnySchedule(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &pipelineModel{pipeline: pipeline{window: restartWindow}, streams: map[uint8][]modelSlot{}, invalid: map[string]bool{}}
+		m := &pipelineModel{pipeline: pipeline{window: window{size: restartWindow}}, streams: map[uint8][]modelSlot{}, invalid: map[string]bool{}}
 		for range 5 {
 			t.Repeat(m.listActions())
 		}
@@ -190,4 +191,30 @@ func TestOutcomesMatchTheLogUnderAnySchedule(t *testing.T) {
 			t.Fatalf("the log is %v, expected each entry at most once and in call order", m.log)
 		}
 	})
+}
+
+func TestStandingQueueKeepsTheShardBusyWithEntriesThatMeetTheirDeadlines(t *testing.T) {
+	// In each step the caller appends 3 entries, and the shard saves 1 of those that it has received.
+	const stepCount, step, timeout = 3000, 10 * time.Millisecond, time.Second
+	p := pipeline{window: window{size: DefaultMaxPendingEntries}}
+	p.startSession(&session{firstSequence: 1})
+	var received []entry.Entry
+	counts := map[Outcome]int{}
+	for i := range stepCount {
+		now := time.Unix(0, 0).Add(time.Duration(i) * step)
+		for range 3 {
+			p.push(&pendingEntry{content: entry.Entry{Kind: entry.KindEvents}, queueTime: now, deadline: now.Add(timeout)})
+		}
+		p.abandonExpired(now, &entry.Error{Code: entry.CodeTimeout})
+		if received = p.takeBatch(now, received, math.MaxInt, math.MaxInt); len(received) > 0 {
+			p.handleResult(now, received[0].Sequence, Result{Outcome: Saved})
+			received = received[1:]
+		}
+		for _, completed := range p.takeCompleted() {
+			counts[completed.result.Outcome]++
+		}
+	}
+	if counts[Saved] < stepCount*8/10 {
+		t.Fatalf("outcomes are %v, expected receipts for at least 80%% of the shard's capacity of %d", counts, stepCount)
+	}
 }

@@ -186,10 +186,11 @@ func (s *sender) sendBatch() error {
 		s.mutex.Unlock()
 		return s.connect()
 	}
+	now := time.Now()
 	if s.pipeline.inFlightCount == 0 {
-		connection.activityTime = time.Now()
+		connection.activityTime = now
 	}
-	s.batch = s.pipeline.takeBatch(s.batch[:0], maxBatchEntries, maxBatchBytes)
+	s.batch = s.pipeline.takeBatch(now, s.batch[:0], maxBatchEntries, maxBatchBytes)
 	shardID := s.pipeline.session.shardID
 	s.deliverAndUnlock()
 	if len(s.batch) == 0 {
@@ -254,7 +255,7 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 	var hint *api.LeaderHint
 	for _, message := range response.GetResults() {
 		hint = cmp.Or(message.GetLeader(), hint)
-		if !w.pipeline.handleResult(message.GetId(), decodeResult(w.shard, message)) {
+		if !w.pipeline.handleResult(w.progressTime, message.GetId(), decodeResult(w.shard, message)) {
 			err = entry.Errorf(entry.CodeMalformedFrame, "the result for id %d answers no attempt in flight", message.GetId())
 			break
 		}

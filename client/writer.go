@@ -81,7 +81,7 @@ func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer
 		client: c, shard: shard, options: options, leaders: &c.cluster.getShard(shard).leaders,
 		timeoutError: newTimeoutError(shard),
 		wakeSender:   make(chan struct{}, 1),
-		pipeline:     pipeline{window: float64(options.MaxPendingEntries)},
+		pipeline:     pipeline{window: window{size: float64(options.MaxPendingEntries)}},
 	}
 	w.ctx, w.cancel = context.WithCancelCause(c.ctx)
 	w.goroutines.Go((&sender{Writer: w}).run)
@@ -189,7 +189,7 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 		return err
 	}
 	now := time.Now()
-	pending.deadline = now.Add(w.options.Timeout)
+	pending.queueTime, pending.deadline = now, now.Add(w.options.Timeout)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(pending.deadline) {
 		pending.deadline = deadline
 	}

@@ -1,0 +1,42 @@
+package client
+
+import "time"
+
+const (
+	// restartWindow applies after a failure other than overload. It doubles in each round trip.
+	restartWindow = 16
+	// overloadWindowGrowth is the growth for each saved entry after overload.
+	overloadWindowGrowth = 0.25
+	// An entry may spend 1/queueingShare of its timeout in queues beyond the Writer.
+	queueingShare = 4
+)
+
+// window limits a Writer's entries in flight. A failure wastes all of them, and one that expires
+// in flight has an unknown outcome, so a backlog is better kept in the Writer.
+type window struct {
+	size         float64
+	isOverloaded bool
+	// latency and minLatency are the latest and the least duration of a saved attempt.
+	latency, minLatency time.Duration
+}
+
+func (w *window) restart() { w.size, w.isOverloaded = restartWindow, false }
+
+// halve reacts to an overloaded shard, to which sentCount unsaved entries had been sent.
+func (w *window) halve(sentCount int) { w.size, w.isOverloaded = float64(max(sentCount/2, 1)), true }
+
+// observeSaved adapts to an attempt that took latency, for an entry with the given timeout.
+func (w *window) observeSaved(latency, timeout time.Duration, inFlightCount int) {
+	if w.latency = latency; w.minLatency == 0 || latency < w.minLatency {
+		w.minLatency = latency
+	}
+	switch {
+	case latency-w.minLatency > timeout/queueingShare:
+		// A slow link refuses nothing, so delay is its only signal. This halves the size in a round trip.
+		w.size, w.isOverloaded = max(min(w.size, float64(inFlightCount+1))-0.5, 1), true
+	case w.isOverloaded:
+		w.size += overloadWindowGrowth
+	default:
+		w.size++
+	}
+}
