@@ -169,13 +169,7 @@ func (c *Client) ResolveShards(ctx context.Context, pattern string) ([]entry.Sha
 	if err != nil {
 		return nil, err
 	}
-	var names []entry.ShardName
-	for _, shard := range state.ListShards() {
-		if !shard.Name.IsRegistry() {
-			names = append(names, shard.Name)
-		}
-	}
-	return names, nil
+	return listDataShards(state), nil
 }
 
 // ResolveWriteShard returns the shard that takes the events of port: its own if it has one, and

@@ -35,7 +35,7 @@ type chunkCache struct {
 
 // openCaches locks the view's part of the CacheDirectory and gives each shard its cache.
 func (v *View) openCaches() error {
-	root := filepath.Join(v.options.CacheDirectory, v.definition.Name+".chunks-v1")
+	root := v.getChunkDirectory()
 	if err := fileutil.CreateDirectory(root); err != nil {
 		return entry.Errorf(entry.CodeInvalidArgument, "create cache directory: %v", err)
 	}
@@ -44,10 +44,9 @@ func (v *View) openCaches() error {
 		return entry.Errorf(entry.CodeInvalidArgument, "%v; give each running view its own cache directory", err)
 	}
 	retained := map[string]bool{cacheLockName: true}
-	for _, shard := range v.shards {
-		shard.cache = &chunkCache{directory: filepath.Join(root, shard.id.String()), filters: map[entry.Hash]snapshot.KeyFilter{}}
+	for _, shard := range v.shards.Load().byName {
 		retained[shard.id.String()] = true
-		err = errors.Join(err, fileutil.CreateDirectory(shard.cache.directory))
+		err = errors.Join(err, shard.openCache())
 	}
 	// No tombstone would reach the chunks of a shard that the view no longer follows.
 	if err = errors.Join(err, removeOtherFiles(root, retained)); err != nil {
@@ -56,6 +55,15 @@ func (v *View) openCaches() error {
 	}
 	v.unlockCache = lock.Close
 	return nil
+}
+
+func (v *View) getChunkDirectory() string {
+	return filepath.Join(v.options.CacheDirectory, v.definition.Name+".chunks-v1")
+}
+
+func (s *shardView) openCache() error {
+	s.cache = &chunkCache{directory: filepath.Join(s.view.getChunkDirectory(), s.id.String()), filters: map[entry.Hash]snapshot.KeyFilter{}}
+	return fileutil.CreateDirectory(s.cache.directory)
 }
 
 func removeOtherFiles(directory string, retainedNames map[string]bool) error {

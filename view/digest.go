@@ -27,7 +27,7 @@ type Digest struct {
 // is refused like Get. It pauses neither reads nor the tail, and hashes only the
 // pages that have changed since the previous digest or snapshot.
 func (v *View) ComputeDigest(ctx context.Context, shardName entry.ShardName, minPosition uint64) (Digest, error) {
-	shard, err := v.getShard(shardName)
+	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return Digest{}, err
 	}

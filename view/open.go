@@ -28,6 +28,7 @@ func Open(ctx context.Context, c *client.Client, definition Definition, shards [
 		return nil, err
 	}
 	runContext := v.startShards()
+	v.group.Go(func() { v.followNewShards(runContext, c) })
 	if v.relay != nil {
 		var handler http.Handler
 		if options.NewHandler != nil {
@@ -51,13 +52,18 @@ func (v *View) GetRelayedBytes() uint64 {
 }
 
 func newClusterView(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) (*View, error) {
+	for _, country := range options.FollowedCountries {
+		if _, err := c.GetCachedRegistry(ctx, country); err != nil {
+			return nil, err
+		}
+	}
 	sources := map[entry.ShardName]viewsource.Source{}
 	for _, name := range shards {
-		shardID, err := c.GetShardID(ctx, name)
+		source, err := newClusterSource(ctx, c, name, options)
 		if err != nil {
 			return nil, err
 		}
-		sources[name] = &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID, Relays: options.Relays}
+		sources[name] = source
 	}
 	v, err := newView(definition, sources, options)
 	if err != nil {
@@ -66,19 +72,30 @@ func newClusterView(ctx context.Context, c *client.Client, definition Definition
 	if options.Listener != nil {
 		v.relay = relay.New(c, options.Listener, relay.Options{EgressBytesPerSecond: options.EgressBytesPerSecond})
 	}
-	headDirectory := filepath.Join(options.CacheDirectory, definition.Name+".heads")
-	for name, shard := range v.shards {
-		cluster := sources[name].(*viewsource.Cluster)
-		cluster.Logger, cluster.OnAlarm = shard.logger, shard.reportAlarm
-		cluster.Relayed = v.relay.AddShard(name, shard.cache.readVerifiedChunk)
-		if options.CacheDirectory != "" {
-			cluster.HeadFile = filepath.Join(headDirectory, shard.id.String())
-			if err := fileutil.CreateDirectory(headDirectory); err != nil {
-				return nil, errors.Join(err, v.unlockCache())
-			}
+	for name, shard := range v.shards.Load().byName {
+		// Only the cache directory can fail, so unlockCache is set.
+		if err := shard.attachCluster(sources[name].(*viewsource.Cluster)); err != nil {
+			return nil, errors.Join(err, v.unlockCache())
 		}
 	}
 	return v, nil
+}
+
+func newClusterSource(ctx context.Context, c *client.Client, name entry.ShardName, options Options) (*viewsource.Cluster, error) {
+	shardID, err := c.GetShardID(ctx, name)
+	return &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID, Relays: options.Relays}, err
+}
+
+// attachCluster connects the shard's source to its logger, relay and head file.
+func (s *shardView) attachCluster(cluster *viewsource.Cluster) error {
+	cluster.Logger, cluster.OnAlarm = s.logger, s.reportAlarm
+	cluster.Relayed = s.view.relay.AddShard(s.name, s.cache.readVerifiedChunk)
+	if s.view.options.CacheDirectory == "" {
+		return nil
+	}
+	headDirectory := filepath.Join(s.view.options.CacheDirectory, s.view.definition.Name+".heads")
+	cluster.HeadFile = filepath.Join(headDirectory, s.id.String())
+	return fileutil.CreateDirectory(headDirectory)
 }
 
 // RunAttester runs a view with Options.Attest until ctx ends, and then returns nil.
@@ -92,9 +109,9 @@ func RunAttester(ctx context.Context, c *client.Client, definition Definition, s
 	if err != nil {
 		return err
 	}
-	for _, name := range v.shardNames {
+	for _, name := range shards {
 		// The view itself waits for a cluster that cannot answer yet.
-		if grants, err := v.shards[name].source.ListOwnGrants(ctx); err == nil && !slices.ContainsFunc(grants, isLeafAttester) {
+		if grants, err := v.shards.Load().byName[name].source.ListOwnGrants(ctx); err == nil && !slices.ContainsFunc(grants, isLeafAttester) {
 			return errors.Join(entry.Errorf(entry.CodePermissionDenied,
 				"key %s cannot attest in shard %s; grant it --allow read,attest without the grant permission", c.GetSigner().GetPublicKey(), name), v.Close())
 		}
@@ -110,7 +127,7 @@ func RecomputeManifestHash(ctx context.Context, c *client.Client, definition Def
 	if err != nil {
 		return entry.Hash{}, err
 	}
-	shard := v.shards[shardName]
+	shard := v.shards.Load().byName[shardName]
 	head, err := shard.source.GetHeadPosition(ctx)
 	if err != nil {
 		return entry.Hash{}, err

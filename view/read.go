@@ -46,7 +46,7 @@ func (e *RefusalError) Unwrap() error { return e.cause }
 // Get returns the row of key as of at least minPosition, such as the position of
 // a receipt. If the view is behind, it waits until ctx ends and then returns a *RefusalError.
 func (v *View) Get(ctx context.Context, shardName entry.ShardName, key []byte, minPosition uint64) (Row, error) {
-	shard, err := v.getShard(shardName)
+	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return Row{}, err
 	}
@@ -91,7 +91,7 @@ func (v *View) ReadAt(ctx context.Context, minPositions Positions, read func(*Re
 	// One lock order for all readers avoids a deadlock through waiting writers.
 	var shards []*shardView
 	for _, name := range slices.Sorted(maps.Keys(minPositions)) {
-		shard, err := v.getShard(name)
+		shard, err := v.getShard(ctx, name)
 		if err != nil {
 			return nil, err
 		}
@@ -138,7 +138,7 @@ func (r *Reader) getShard(name entry.ShardName) *shardView {
 	if _, isFrozen := r.positions[name]; !isFrozen {
 		panic(fmt.Sprintf("view: shard %q is not in the minPositions of a running ReadAt", name))
 	}
-	return r.view.shards[name]
+	return r.view.shards.Load().byName[name]
 }
 
 // Get returns the row of key.

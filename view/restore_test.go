@@ -329,7 +329,7 @@ func TestDamagedCacheFileIsFetchedAgainAndDirectoryHasOneUser(t *testing.T) {
 		t.Errorf("second user of the directory: error = %v, expected CodeInvalidArgument", err)
 	}
 	requireNoError(t, first.Close())
-	requireNoError(t, os.Truncate(first.shards[testShard].cache.getPath(f.getLatestManifest().Chunks[0].Hash), 10))
+	requireNoError(t, os.Truncate(first.shards.Load().byName[testShard].cache.getPath(f.getLatestManifest().Chunks[0].Hash), 10))
 	second := f.openView(f.Shard, options)
 	if second.requireState("e1;e2;"); second.getStatus().RestoredFrom != checkpoint || second.getStatus().CachedChunkCount != 0 {
 		t.Errorf("status = %+v, expected a restore from %d without cached chunks", second.getStatus(), checkpoint)

@@ -244,7 +244,7 @@ func (s *shardView) reportAlarm(alarm *entry.Error, isLogged bool) {
 // log. A server in front of a View calls it for each request. While the view is
 // starting, it waits and is refused like Get.
 func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardName, key entry.PublicKey) error {
-	shard, err := v.getShard(shardName)
+	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return err
 	}

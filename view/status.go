@@ -82,9 +82,10 @@ type ShardStatus struct {
 
 // GetStatus returns the status of each shard, in ascending order of name.
 func (v *View) GetStatus() []ShardStatus {
-	statuses := make([]ShardStatus, len(v.shardNames))
-	for index, name := range v.shardNames {
-		shard := v.shards[name]
+	shards := v.shards.Load()
+	statuses := make([]ShardStatus, len(shards.names))
+	for index, name := range shards.names {
+		shard := shards.byName[name]
 		usage := shard.table.store.GetUsage()
 		statuses[index] = ShardStatus{
 			Shard: name, Position: shard.watermark.getPosition(), Progress: shard.getProgress(),

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -38,6 +39,9 @@ type Options struct {
 	EgressBytesPerSecond int64
 	// Relays are addresses of relays to read entries from before the replicas.
 	Relays []string
+	// FollowedCountries, such as "nl", makes the view add each further shard of those countries
+	// once the client's key may read it. Reads of such a shard wait for that until their deadline.
+	FollowedCountries []string
 
 	// Attest makes the view upload and attest a snapshot at each checkpoint, in
 	// every shard where the client's key holds a leaf grant with the attest permission.
@@ -74,8 +78,7 @@ type Options struct {
 type View struct {
 	definition Definition
 	options    Options
-	shards     map[entry.ShardName]*shardView
-	shardNames []entry.ShardName
+	shards     atomic.Pointer[shardSet]
 
 	// relay is set if there is a Listener.
 	relay *relay.Relay
@@ -115,14 +118,14 @@ func newView(definition Definition, sources map[entry.ShardName]viewsource.Sourc
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	definition.Expiry = maps.Clone(definition.Expiry)
+	options.FollowedCountries = slices.Clone(options.FollowedCountries)
 
-	v := &View{
-		definition: definition, options: options, failed: make(chan struct{}),
-		shards: map[entry.ShardName]*shardView{}, shardNames: slices.Sorted(maps.Keys(sources)),
-	}
+	v := &View{definition: definition, options: options, failed: make(chan struct{})}
+	shards := map[entry.ShardName]*shardView{}
 	for name, source := range sources {
-		v.shards[name] = newShardView(v, name, source)
+		shards[name] = newShardView(v, name, source)
 	}
+	v.shards.Store(newShardSet(shards))
 	if options.CacheDirectory != "" {
 		if err := v.openCaches(); err != nil {
 			return nil, err
@@ -135,7 +138,7 @@ func newView(definition Definition, sources map[entry.ShardName]viewsource.Sourc
 func (v *View) startShards() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	v.cancel = cancel
-	for _, shard := range v.shards {
+	for _, shard := range v.shards.Load().byName {
 		v.group.Go(func() { shard.runLoop(ctx) })
 	}
 	return ctx
@@ -149,13 +152,14 @@ func (v *View) recordFailure(err error) {
 }
 
 // ListShards returns the view's shards in ascending order.
-func (v *View) ListShards() []entry.ShardName { return slices.Clone(v.shardNames) }
+func (v *View) ListShards() []entry.ShardName { return slices.Clone(v.shards.Load().names) }
 
 // WaitUntilReady returns nil once every shard has reached the head that was
 // current at its start. It fails if ctx ends first, or a shard has stopped.
 func (v *View) WaitUntilReady(ctx context.Context) error {
-	for _, name := range v.shardNames {
-		if err := v.shards[name].waitForPosition(ctx, 0); err != nil {
+	shards := v.shards.Load()
+	for _, name := range shards.names {
+		if err := shards.byName[name].waitForPosition(ctx, 0); err != nil {
 			return err
 		}
 	}
@@ -182,12 +186,4 @@ func (v *View) Close() error {
 		return v.unlockCache()
 	}
 	return nil
-}
-
-func (v *View) getShard(name entry.ShardName) (*shardView, error) {
-	shard := v.shards[name]
-	if shard == nil {
-		return nil, entry.Errorf(entry.CodeUnknownShard, "view %q does not hold shard %q; it holds %v", v.definition.Name, name, v.shardNames)
-	}
-	return shard, nil
 }

@@ -24,7 +24,8 @@ func newRelayCommand(app *application) *cobra.Command {
 		Short: "Pass recent entries and snapshot chunks on to other consumers",
 		Long: `Follows shards and passes their recent entries and snapshot chunks on to keys with the read
 permission. It prints "ready" once it follows every shard. Replicas redirect subscribers to it
-when they exceed their egress budget. Subscribers verify everything again.
+when they exceed their egress budget. Subscribers verify everything again. With 'nl/*' it follows
+each shard that its key may read, including those that the country opens later.
 
 The relay's own key needs the read permission. Every view is a relay too.`,
 		Example: "  chainlog relay 'nl/*' --listen :7500",
@@ -41,7 +42,7 @@ The relay's own key needs the read permission. Every view is a relay too.`,
 			if err != nil {
 				return newUsageError("--listen: %v", err)
 			}
-			return app.runRelay(command.Context(), relay.New(app.logClient, listener, options), shards, metricsAddress)
+			return app.runRelay(command.Context(), relay.New(app.logClient, listener, options), shards, listWildcardCountries(patterns), metricsAddress)
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "", "`ADDRESS` on which to serve subscribers")
@@ -51,7 +52,7 @@ The relay's own key needs the read permission. Every view is a relay too.`,
 	return command
 }
 
-func (app *application) runRelay(ctx context.Context, server *relay.Relay, shards []entry.ShardName, metricsAddress string) error {
+func (app *application) runRelay(ctx context.Context, server *relay.Relay, shards []entry.ShardName, countries []string, metricsAddress string) error {
 	slices.Sort(shards)
 	shards = slices.Compact(shards)
 	var startingCount atomic.Int64
@@ -77,6 +78,12 @@ func (app *application) runRelay(ctx context.Context, server *relay.Relay, shard
 			})
 		})
 	}
+	group.Go(func() error {
+		for shard := range app.logClient.WatchNewShards(groupContext, countries, shards) {
+			group.Go(func() error { return server.FollowShard(groupContext, shard, func() {}) })
+		}
+		return nil
+	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
@@ -35,7 +37,8 @@ func newViewCommand(app *application) *cobra.Command {
 		Short: "Serve the custody view",
 		Long: `Serves the custody view to keys with the read permission, and relays entries and
 snapshot chunks to other views. It starts from the latest attested snapshot, prints
-"ready" once it has caught up, and runs until interrupted.
+"ready" once it has caught up, and runs until interrupted. With 'nl/*' it serves each
+shard that its key may read, including those that the country opens later.
 
 If its key holds a leaf grant with the attest permission, it also attests snapshots.`,
 		Example: "  chainlog view 'nl/*' --listen :7500 --cache-directory /var/cache/chainlog",
@@ -62,7 +65,7 @@ func (app *application) runView(ctx context.Context, patterns []string, flags *v
 	if options.MinAttestationCount < 1 || options.MaxReplayLength < 1 || options.EgressBytesPerSecond < 1 {
 		return newUsageError("--min-attestations, --max-replay-length and --egress-bytes-per-second must be at least 1")
 	}
-	options.Logger = app.newLogger()
+	options.Logger, options.FollowedCountries = app.newLogger(), listWildcardCountries(patterns)
 	shards, err := app.waitForShards(ctx, patterns, options.Logger)
 	if err != nil || ctx.Err() != nil {
 		return err
@@ -76,14 +79,23 @@ func (app *application) runView(ctx context.Context, patterns []string, flags *v
 		return err
 	}
 	options.Logger.Info("view is listening", "address", options.Listener.Addr().String())
-	return errors.Join(app.superviseView(ctx, v, flags.metricsAddress, options.Logger), v.Close())
+	return errors.Join(app.superviseView(ctx, v, shards, flags.metricsAddress, options.Logger), v.Close())
+}
+
+func listWildcardCountries(patterns []string) (countries []string) {
+	for _, pattern := range patterns {
+		if country, isWildcard := parseWildcard(pattern); isWildcard {
+			countries = append(countries, country)
+		}
+	}
+	return countries
 }
 
 // waitForShards resolves patterns, and waits while the cluster is unreachable. It returns no error if ctx ends.
 func (app *application) waitForShards(ctx context.Context, patterns []string, logger *slog.Logger) ([]entry.ShardName, error) {
 	var shards []entry.ShardName
 	for len(patterns) > 0 && ctx.Err() == nil {
-		resolved, err := app.resolveShards(ctx, patterns[0])
+		resolved, err := app.resolveReadableShards(ctx, patterns[0], logger)
 		switch code := entry.GetCode(err); {
 		case err == nil:
 			shards, patterns = append(shards, resolved...), patterns[1:]
@@ -97,9 +109,32 @@ func (app *application) waitForShards(ctx context.Context, patterns []string, lo
 	return shards, nil
 }
 
+// resolveReadableShards is resolveShards, except that a wildcard omits the shards in which the key
+// has no read permission, unless that leaves none. A port that was opened without a grant for the
+// views therefore does not keep them from starting.
+func (app *application) resolveReadableShards(ctx context.Context, pattern string, logger *slog.Logger) ([]entry.ShardName, error) {
+	shards, err := app.resolveShards(ctx, pattern)
+	if _, isWildcard := parseWildcard(pattern); err != nil || !isWildcard {
+		return shards, err
+	}
+	errs := client.MapShards(shards, func(shard entry.ShardName) error { return app.logClient.CheckReadPermission(ctx, shard) })
+	var readable []entry.ShardName
+	for index, shard := range shards {
+		if entry.GetCode(errs[index]) == entry.CodePermissionDenied {
+			logger.Warn("omitting a shard until the key may read it", "shard", shard)
+		} else {
+			readable = append(readable, shard)
+		}
+	}
+	if len(readable) == 0 {
+		return nil, errs[0]
+	}
+	return readable, nil
+}
+
 // superviseView reports the view's start, and returns when ctx ends or the view fails.
-func (app *application) superviseView(ctx context.Context, v *view.View, metricsAddress string, logger *slog.Logger) error {
-	stopMetrics, err := serveMetrics(metricsAddress, func() error { return checkViewReadiness(v) }, v.NewCollector())
+func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, metricsAddress string, logger *slog.Logger) error {
+	stopMetrics, err := serveMetrics(metricsAddress, func() error { return checkViewReadiness(v, initialShards) }, v.NewCollector())
 	if err != nil {
 		return err
 	}
@@ -143,10 +178,11 @@ func countStoppedShards(v *view.View) (count int) {
 	return count
 }
 
-// checkViewReadiness fails unless every shard of v serves.
-func checkViewReadiness(v *view.View) error {
+// checkViewReadiness fails unless every one of initialShards serves. A shard that was added later
+// does not count, or opening a port would make all views of a country unready at once.
+func checkViewReadiness(v *view.View, initialShards []entry.ShardName) error {
 	for _, status := range v.GetStatus() {
-		if status.Phase != view.PhaseServing {
+		if status.Phase != view.PhaseServing && slices.Contains(initialShards, status.Shard) {
 			return fmt.Errorf("%s is %s", status.Shard, status.Describe())
 		}
 	}

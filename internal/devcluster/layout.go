@@ -205,10 +205,11 @@ func (c *Cluster) describeView(process *Process) {
 	directory := c.getProcessDirectory(process)
 	process.DataDirectory = filepath.Join(directory, "cache")
 	process.LogFile = filepath.Join(directory, "view.log")
-	process.Command = slices.Concat([]string{c.options.Executable, "view"}, c.listShardsOf(process.Country), []string{
+	process.Command = []string{
+		c.options.Executable, "view", process.Country + "/*",
 		"--listen", process.Address, "--cache-directory", process.DataDirectory,
 		"--config", c.ConfigPath, "--key-file", c.getViewKeyPath(process),
-	})
+	}
 }
 
 func (c *Cluster) saveLayout() error { return c.writeJSON(layoutFileName, c.layout) }

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	// discoveryInterval is how often WatchNewShards inspects the Client's copies of the registries.
+	discoveryInterval = 200 * time.Millisecond
+	// maxPermissionCheckDelay bounds the back-off between two requests about one shard.
+	maxPermissionCheckDelay = 5 * time.Second
+	// permissionCheckTimeout bounds how long an unreachable shard delays the discovery of others.
+	permissionCheckTimeout = 2 * time.Second
+)
+
+// pendingShard is a registered shard in which the Client's key is not known to have the read permission.
+type pendingShard struct {
+	checkDelay    time.Duration
+	nextCheckTime time.Time
+}
+
+// WatchNewShards yields each shard of countries, other than registries and knownShards, once the
+// Client's key may read it. Grants follow the creation of a shard, so it keeps asking about one that
+// the key cannot read, and logs a warning. The sequence ends with ctx.
+func (c *Client) WatchNewShards(ctx context.Context, countries []string, knownShards []entry.ShardName) iter.Seq[entry.ShardName] {
+	return func(yield func(entry.ShardName) bool) {
+		isKnown, pendingShards := map[entry.ShardName]bool{}, map[entry.ShardName]pendingShard{}
+		for _, name := range knownShards {
+			isKnown[name] = true
+		}
+		for len(countries) > 0 && sleep(ctx, discoveryInterval) {
+			for _, name := range c.listCachedShards(ctx, countries) {
+				pending := pendingShards[name]
+				if isKnown[name] || time.Now().Before(pending.nextCheckTime) {
+					continue
+				}
+				err := c.CheckReadPermission(ctx, name)
+				if isKnown[name] = err == nil; isKnown[name] {
+					if !yield(name) {
+						return
+					}
+					continue
+				}
+				delay := min(max(2*pending.checkDelay, discoveryInterval), maxPermissionCheckDelay)
+				if delay == maxPermissionCheckDelay && pending.checkDelay != delay {
+					c.cluster.logger.Warn("a new shard cannot be followed yet", "shard", name, "error", err)
+				}
+				pendingShards[name] = pendingShard{checkDelay: delay, nextCheckTime: time.Now().Add(delay)}
+			}
+		}
+	}
+}
+
+// listCachedShards omits registries, and the countries whose registry no node has supplied yet.
+func (c *Client) listCachedShards(ctx context.Context, countries []string) (names []entry.ShardName) {
+	for _, country := range countries {
+		if state, err := c.GetCachedRegistry(ctx, country); err == nil {
+			names = append(names, listDataShards(state)...)
+		}
+	}
+	return names
+}
+
+// listDataShards returns the names of the registered shards other than the registry itself.
+func listDataShards(state *Registry) (names []entry.ShardName) {
+	for _, shard := range state.ListShards() {
+		if !shard.Name.IsRegistry() {
+			names = append(names, shard.Name)
+		}
+	}
+	return names
+}
+
+// CheckReadPermission returns an error with entry.CodePermissionDenied if the Client's key holds no
+// live grant with the read permission in shard, and another one if no majority answers within 2 s.
+func (c *Client) CheckReadPermission(ctx context.Context, shard entry.ShardName) error {
+	ctx, cancel := context.WithTimeout(ctx, permissionCheckTimeout)
+	defer cancel()
+	key := c.GetSigner().GetPublicKey()
+	grants, err := c.ListGrants(ctx, shard, key)
+	if err == nil && !slices.ContainsFunc(grants, func(held HeldGrant) bool { return held.Grant.Permissions.Contains(entry.PermissionRead) }) {
+		return entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s; issue one with 'chainlog grant'", key, shard)
+	}
+	return err
+}
