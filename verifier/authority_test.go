@@ -65,19 +65,29 @@ func TestGrantCanOnlyNarrowItsParent(t *testing.T) {
 }
 
 func TestEachKindNeedsItsPermission(t *testing.T) {
-	log := logtest.NewCountry(t, "nl").Registry
+	shard := logtest.NewLog(t)
 	for permission, e := range map[entry.Permissions]entry.Entry{
-		entry.PermissionAppend:    newEventEntry(log.Admin, "scan"),
+		entry.PermissionAppend:    newEventEntry(shard.Admin, "scan"),
 		entry.PermissionErase:     {Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: make([]entry.Target, 1)}},
 		entry.PermissionAttest:    {Kind: entry.KindAttest, Attest: &entry.Attest{ViewName: "custody"}},
 		entry.PermissionConfigure: newConfigureEntry(entry.SetNetworks{}),
 		entry.PermissionGrant:     newGrantEntry(entry.Grant{Permissions: entry.PermissionGrant}),
 	} {
+		log := shard
+		if permission == entry.PermissionConfigure {
+			log = shard.Country.Registry
+		}
 		without := log.Admin.Delegate(entry.Grant{Subject: "without", Permissions: entry.AllPermissions &^ permission, Depth: 1})
 		with := log.Admin.Delegate(entry.Grant{Subject: "with", Permissions: permission, Depth: 1})
 		requireVerdict(t, without.AppendUnchecked(e), entry.CodePermissionDenied)
 		requireVerdict(t, with.AppendUnchecked(e), "")
 	}
+}
+
+func TestRegistryTakesNoEvents(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").Registry
+	requireVerdict(t, appendEvent(log.Admin, "scan"), entry.CodePermissionDenied)
+	requireVerdict(t, log.Admin.AppendUnchecked(entry.Entry{Kind: entry.KindEvents}), "")
 }
 
 func TestRevocationCascadesDownwardOnly(t *testing.T) {

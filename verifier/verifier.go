@@ -108,6 +108,9 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 	if err == nil {
 		err = v.authority.CheckAction(grant, e, position, timestamp)
 	}
+	if err == nil && v.registry != nil && len(e.Events) > 0 {
+		err = entry.Errorf(entry.CodePermissionDenied, "shard %s is a registry, which anyone may read, so it takes no events: append to another shard", v.name)
+	}
 	if err == nil && e.Kind == entry.KindConfigure {
 		return v.judgeConfigure(grant, e.Configure.Changes, position)
 	}

@@ -181,6 +181,7 @@ export class Verifier {
         checkPermission(signer, "append");
         const isAllowed = fields.events.every(({ type }) => allowsType(signer, type));
         ensure(isAllowed, "type_not_allowed", "an event type matches no prefix of the grant");
+        ensure(!this.registry, "permission_denied", "a registry is public and takes no events");
         this.markPending(record);
         break;
       }
