@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
@@ -97,13 +98,17 @@ func (h readHandler) GetCheckpoint(ctx context.Context, request *connect.Request
 // readRecords returns the records at a prefix of positions, of about maxResponseBytes at most.
 func (s *Shard) readRecords(ctx context.Context, treeSize uint64, positions []uint64, withProofs bool) ([]*api.ProvedRecord, error) {
 	records := make([]*api.ProvedRecord, 0, len(positions))
+	var prover *storage.Prover
+	if withProofs {
+		prover = s.store.NewProver(treeSize)
+	}
 	read := func() (byteCount int, err error) {
 		stored, err := s.store.GetRecords(positions, maxResponseBytes)
 		if err != nil {
 			return 0, err
 		}
 		for i := range stored {
-			record, err := s.proveRecord(treeSize, stored[i], withProofs)
+			record, err := s.proveRecord(prover, stored[i])
 			if err != nil {
 				return 0, err
 			}
@@ -128,13 +133,14 @@ func (s *Shard) readRecord(treeSize, position uint64) (*api.ProvedRecord, error)
 	if err != nil {
 		return nil, err
 	}
-	return s.proveRecord(treeSize, record, true)
+	return s.proveRecord(s.store.NewProver(treeSize), record)
 }
 
-func (s *Shard) proveRecord(treeSize uint64, record entry.Record, withProof bool) (_ *api.ProvedRecord, err error) {
+// proveRecord omits the proof if prover is nil.
+func (s *Shard) proveRecord(prover *storage.Prover, record entry.Record) (_ *api.ProvedRecord, err error) {
 	position := record.Position
 	proved := &api.ProvedRecord{Position: position, Timestamp: record.Timestamp, Entry: record.Data}
-	if !withProof {
+	if prover == nil {
 		return proved, nil
 	}
 	previous := s.store.GetShardID()
@@ -143,7 +149,7 @@ func (s *Shard) proveRecord(treeSize uint64, record entry.Record, withProof bool
 			return nil, err
 		}
 	}
-	hashes, err := s.store.ProveInclusion(position, treeSize)
+	hashes, err := prover.ProveInclusion(position)
 	if err != nil {
 		return nil, err
 	}

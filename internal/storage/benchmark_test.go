@@ -158,7 +158,7 @@ func BenchmarkLookups(b *testing.B) {
 		{"FindSequence", func() {
 			must(l.shard.FindSequence(l.random.Uint64N(benchmarkWriterCount), 0, 1+l.random.Uint64N(count/benchmarkWriterCount)))
 		}},
-		{"ProveInclusion", func() { must(l.shard.ProveInclusion(pickPosition(), count)) }},
+		{"ProveInclusion", func() { must(l.shard.NewProver(count).ProveInclusion(pickPosition())) }},
 		{"ReadMegabyte", func() { _, _, err := l.shard.ReadRecords(pickPosition(), count, 1<<20); requireNoError(b, err) }},
 	} {
 		b.Run(lookup.name, func(b *testing.B) {

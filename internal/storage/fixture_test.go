@@ -256,8 +256,9 @@ func (h *history) checkShard(t *testing.T, shard *Shard) {
 	if actual := must(shard.GetRoot(last)); actual != root {
 		t.Fatalf("root at size %d is %s, expected %s", last, actual, root)
 	}
-	for _, position := range []uint64{first, (first + last) / 2, last} {
-		requireNoError(t, proof.CheckInclusion(must(shard.ProveInclusion(position, last)), position, must(shard.GetChainHash(position)), last, root))
+	prover := shard.NewProver(last)
+	for _, position := range []uint64{first, min(first+1, last), (first + last) / 2, last} {
+		requireNoError(t, proof.CheckInclusion(must(prover.ProveInclusion(position)), position, must(shard.GetChainHash(position)), last, root))
 		requireNoError(t, proof.CheckConsistency(must(shard.ProveConsistency(position, last)), position, must(shard.GetRoot(position)), last, root))
 	}
 	if damage := must(shard.Scrub(t.Context(), allPositions)); !damage.IsEmpty() {

@@ -139,7 +139,7 @@ func TestShardServesFromItsStartUntilBackfillFetchesTheGap(t *testing.T) {
 	_, recordErr := shard.GetRecord(100)
 	_, keyErr := shard.FindKey(entry.KeyHash{}, 1, math.MaxUint64, 1)
 	_, sequenceErr := shard.FindSequence(h.writers[0].Grant, 0, 1)
-	_, proofErr := shard.ProveInclusion(5, 600)
+	_, proofErr := shard.NewProver(600).ProveInclusion(5)
 	for i, err := range []error{recordErr, keyErr, sequenceErr, proofErr} {
 		if !errors.Is(err, ErrNotStored) {
 			t.Errorf("call %d returned %v, expected ErrNotStored", i, err)

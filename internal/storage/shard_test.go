@@ -92,7 +92,7 @@ func TestInvalidCallsAreRefused(t *testing.T) {
 	requireNoError(t, h.syncTo(shard, 10))
 	_, _, readErr := shard.ReadRecords(11, 20, 1000)
 	_, recordErr := shard.GetRecord(0)
-	_, proofErr := shard.ProveInclusion(1, 11)
+	_, proofErr := shard.NewProver(11).ProveInclusion(1)
 	_, tileErr := shard.ReadTile(0, math.MaxUint64, 1)
 	_, checkpointErr := shard.GetCheckpoint(2)
 	for i, err := range []error{readErr, recordErr, proofErr, tileErr, checkpointErr, shard.Sync(11, nil)} {
