@@ -17,7 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
 )
 
-var fullSizeFlag = flag.Bool("full-size", false, "pause the leader 20 times at 40,000 appends a second, and open a million writers")
+var fullSizeFlag = flag.Bool("full-size", false, "pause the leader 20 times at 40,000 appends a second")
 
 // overlapDuration is how far into its successor's term the old leader resumes.
 const overlapDuration = 300 * time.Millisecond

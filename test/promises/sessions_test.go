@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"flag"
 	"io"
 	"net/http"
 	"regexp"
@@ -15,6 +16,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
+
+var shortWritersFlag = flag.Int64("short-writers", 1000, "number of writers that each append one entry")
 
 // readMetric returns the value of a node's metric that has no labels.
 func (f *fixture) readMetric(process *devcluster.Process, name string) float64 {
@@ -41,10 +44,7 @@ func TestShortLivedWritersLeaveBoundedState(t *testing.T) {
 		// slackCount allows for goroutines and files that come and go by themselves.
 		slackCount = 50
 	)
-	writerCount := int64(1000)
-	if *fullSizeFlag {
-		writerCount = 1_000_000
-	}
+	writerCount := *shortWritersFlag
 	f := startFixture(t, fixtureOptions{})
 	limits := map[*devcluster.Process]map[string]float64{}
 	for _, process := range f.Nodes {
