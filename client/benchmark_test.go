@@ -58,14 +58,13 @@ func startPageServer(b *testing.B, log *logtest.Log, start, pageSize uint64, pac
 }
 
 // startBenchmarkCluster returns a cluster whose log has benchmarkSignerCount grants, followed by
-// entryCount events that they sign in turn. Its replicas serve only the grants.
+// entryCount events that they sign in turn.
 func startBenchmarkCluster(b *testing.B, entryCount uint64) *fakecluster.Cluster {
 	cluster := fakecluster.Start(b, 3)
 	var writers []*logtest.Writer
 	for i := range benchmarkSignerCount {
 		writers = append(writers, cluster.Log.AddWriter(fmt.Sprint("writer", i), entry.PermissionAppend))
 	}
-	cluster.SetBehavior(fakecluster.Behavior{MaxPosition: cluster.Log.GetPosition()})
 	payload := fmt.Sprintf(`{"holder":"carrier","note":%q}`, strings.Repeat("x", benchmarkPayloadBytes-30))
 	for i := range entryCount {
 		writers[i%benchmarkSignerCount].AppendEvent("scan", fmt.Sprint("key", i%benchmarkKeyCount), payload)
@@ -101,6 +100,8 @@ func BenchmarkConsumer(b *testing.B) {
 		b.Run(fmt.Sprintf("live=%t/page=%d", test.isLive, test.pageSize), func(b *testing.B) {
 			cluster := startBenchmarkCluster(b, test.entryCount)
 			start := cluster.Log.GetPosition() - test.entryCount
+			// Replicas that were ahead would draw the Consumer away from a paced source.
+			cluster.SetBehavior(fakecluster.Behavior{MaxPosition: start})
 			state := cluster.Log.Fork(start).CopyVerifier().EncodeState()
 			var pace chan struct{}
 			if test.isLive {
