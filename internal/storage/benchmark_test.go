@@ -91,6 +91,7 @@ func (l *load) appendRecords(b *testing.B, count uint64) (generating time.Durati
 		generating += time.Since(start)
 		requireNoError(b, l.shard.Append(l.batch))
 	}
+	must(l.shard.GetRoot(l.shard.GetPosition())) // Waits for the Merkle nodes.
 	close(stop)
 	requireNoError(b, <-stopped)
 	return generating

@@ -14,8 +14,8 @@ import (
 
 const (
 	blockCacheBytes = 32 << 20
-	memTableBytes   = 4 << 20
-	maxOpenFiles    = 256
+	memTableBytes   = 8 << 20
+	maxOpenFiles    = 1000
 )
 
 var (
@@ -64,18 +64,20 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Database, 
 
 func (d *Database) openPebble() (err error) {
 	options := &pebble.Options{
-		FS:                    d.fileSystem,
-		Logger:                pebbleLogger{d},
-		FormatMajorVersion:    pebble.FormatValueSeparation,
-		CacheSize:             blockCacheBytes,
-		MemTableSize:          memTableBytes,
-		MaxOpenFiles:          maxOpenFiles,
-		L0CompactionThreshold: 16,
-		L0StopWritesThreshold: 100,
+		FS:                         d.fileSystem,
+		Logger:                     pebbleLogger{d},
+		FormatMajorVersion:         pebble.FormatValueSeparation,
+		CacheSize:                  blockCacheBytes,
+		MemTableSize:               memTableBytes,
+		MaxOpenFiles:               maxOpenFiles,
+		L0CompactionThreshold:      16,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		L0StopWritesThreshold:      100,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(pebble.DataCorruptionInfo) { d.damaged.Store(true) },
 		},
 	}
+	options.TargetFileSizes[0] = memTableBytes / 2
 	// Pages are packed hashes and varints, which do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	d.pebble, err = pebble.Open(d.directory, options)

@@ -10,6 +10,8 @@ const (
 	mergeFanIn = 8
 	// maxRunRecordCount bounds the duration and the temporary space of one merge.
 	maxRunRecordCount = 1 << 30
+	// minReclaimRecordCount is the size of a merge whose inputs are worth freeing at once.
+	minReclaimRecordCount = 1 << 21
 )
 
 // startMerges starts a goroutine for each tier that has enough adjacent runs.
@@ -59,10 +61,15 @@ func (x *Index) mergeRuns(inputs []run, generation uint64) error {
 	if err := deleteRuns(writer.batch, x.id, first, last); err != nil {
 		return err
 	}
-	return x.commitManifest(writer.batch, pebble.NoSync, func() {
+	err := x.commitManifest(writer.batch, pebble.NoSync, func() {
 		start := slices.Index(x.runs, first)
 		x.runs = slices.Concat(x.runs[:start], []run{writer.run}, x.runs[start+len(inputs):])
 	})
+	if err == nil && last.Last-first.First >= minReclaimRecordCount {
+		// Pebble frees the inputs only once their deletion has left its memory table.
+		_, err = x.database.pebble.AsyncFlush()
+	}
+	return err
 }
 
 func (x *Index) mergeTable(writer *runWriter, inputs []run, table Table) error {
