@@ -58,8 +58,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not repaired damaged data of {{ $labels.shard }}."
           runbook: docs/operations.md#a-disk-is-lost-or-corrupt
+      - alert: ChainlogWitnessConflict
+        expr: chainlog_node_problem{code="witness_conflict"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A witness holds a head that a shard on {{ $labels.instance }} does not extend."
+          runbook: docs/witnesses.md#how-cosignatures-are-collected
+      - alert: ChainlogWitnessDoesNotCosign
+        expr: max by (shard, witness) (chainlog_witness_cosigning) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.witness }} has not cosigned {{ $labels.shard }} for an hour."
+          runbook: docs/witnesses.md#how-cosignatures-are-collected
       - alert: ChainlogProblem
-        expr: chainlog_node_problem{code!="disk_full"} == 1 or chainlog_shard_problem{code!="corrupt_data"} == 1
+        expr: chainlog_node_problem{code!~"disk_full|witness_conflict"} == 1 or chainlog_shard_problem{code!="corrupt_data"} == 1
         for: 10m
         labels: {severity: warning}
         annotations:

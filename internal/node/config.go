@@ -80,6 +80,18 @@ type Config struct {
 	// MaxReplayedRecords is the lag above which a replica starts from a checkpoint and copies the
 	// earlier history in the background.
 	MaxReplayedRecords uint64 `json:"max_replayed_records,omitempty"`
+	// Witness makes the node a witness for other countries.
+	Witness *WitnessConfig `json:"witness,omitempty"`
+}
+
+// WitnessConfig selects the countries whose heads a node cosigns. Every field is required.
+type WitnessConfig struct {
+	// TrustFile pins their registries, and Seeds lists addresses of their nodes by country.
+	TrustFile string              `json:"trust_file"`
+	Seeds     map[string][]string `json:"seeds"`
+	// StateDirectory holds the last cosigned heads. It must be outside Config.DataDirectory, which
+	// may be wiped or restored, because a witness without them cosigns any history.
+	StateDirectory string `json:"state_directory"`
 }
 
 // Duration is a time.Duration that JSON encodes as a string such as "1h30m".
@@ -111,9 +123,11 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	for _, field := range []*string{
-		&config.DataDirectory, &config.KeyFile, &config.CertificateFile, &config.RegistryGenesisFile, &config.MarkerDirectory,
-	} {
+	paths := []*string{&config.DataDirectory, &config.KeyFile, &config.CertificateFile, &config.RegistryGenesisFile, &config.MarkerDirectory}
+	if config.Witness != nil {
+		paths = append(paths, &config.Witness.TrustFile, &config.Witness.StateDirectory)
+	}
+	for _, field := range paths {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}
@@ -155,10 +169,19 @@ func (c Config) validate() error {
 	require(c.EgressBytesPerSecond >= 0, "egress_bytes_per_second is %d; it must not be negative", c.EgressBytesPerSecond)
 	require(c.BulkBytesPerSecond >= 0, "bulk_bytes_per_second is %d; it must not be negative", c.BulkBytesPerSecond)
 	require(c.ReserveBytes >= 0, "reserve_bytes is %d; it must not be negative", c.ReserveBytes)
-	relativePath, err := filepath.Rel(c.DataDirectory, c.MarkerDirectory)
-	require(err != nil || !filepath.IsLocal(relativePath),
+	require(!c.isInDataDirectory(c.MarkerDirectory),
 		"marker_directory %s is inside data_directory %s; a restored image would restore the marker too", c.MarkerDirectory, c.DataDirectory)
+	if witness := c.Witness; witness != nil {
+		require(witness.TrustFile != "" && len(witness.Seeds) > 0 && witness.StateDirectory != "", "witness needs trust_file, seeds and state_directory")
+		require(!c.isInDataDirectory(witness.StateDirectory),
+			"witness.state_directory %s is inside data_directory %s; a replaced disk would make the witness accept any history", witness.StateDirectory, c.DataDirectory)
+	}
 	return errors.Join(problems...)
+}
+
+func (c Config) isInDataDirectory(path string) bool {
+	relativePath, err := filepath.Rel(c.DataDirectory, path)
+	return err == nil && filepath.IsLocal(relativePath)
 }
 
 // fillDefaults returns c with every zero optional field set to its default.

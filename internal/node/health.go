@@ -18,7 +18,7 @@ import (
 
 const (
 	diskCheckInterval = 250 * time.Millisecond
-	// certificateCheckInterval is how often the certificate file is read.
+	// certificateCheckInterval is how often the certificate file and the witnesses' results are read.
 	certificateCheckInterval = 2 * time.Second
 	// certificateWarningPeriod is how long before its expiry a certificate is a problem.
 	certificateWarningPeriod = 14 * 24 * time.Hour
@@ -40,6 +40,8 @@ const (
 	problemNodeRemoved         = "node_removed"
 	problemLogErasureOverdue   = "log_erasure_overdue"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
+	problemWitnessConflict     = "witness_conflict"
+	problemWitnessRejected     = "witness_rejected"
 )
 
 var remedies = map[string]string{
@@ -49,6 +51,8 @@ var remedies = map[string]string{
 	problemNodeRemoved:         "stop this node and delete its data_directory",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
+	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/witnesses.md",
+	problemWitnessRejected:     "configure the witness for this shard (`chainlog witness origin` prints its keys), or correct or remove it with `chainlog witness`",
 }
 
 // health is what the node knows about its own condition.
@@ -102,6 +106,7 @@ func (n *Node) runHealthChecks(ctx context.Context) error {
 			return nil
 		case <-certificateTicker.C:
 			n.checkCertificate()
+			n.checkWitnesses()
 		case <-diskTicker.C:
 			n.checkDisk()
 			if !hasBeenReady && n.checkReadiness() == nil {

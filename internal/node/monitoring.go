@@ -132,6 +132,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 			out.emitFlag("peer_up", "Whether traffic flows to and from the peer.", n.env.Monitor.GetPeer(number).IsAlive, "peer", node.Name)
 		}
 	}
+	n.collectWitnessMetrics(out)
 	for _, hosted := range n.listShards() {
 		collectShard(out, hosted, hosted.GetStatus(), n.config.Name)
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wal"
+	"github.com/ridgeway-exchange/chainlog/internal/witness"
 )
 
 // The subdirectories of Config.DataDirectory.
@@ -55,6 +56,9 @@ type Node struct {
 	snapshots   *snapshotstore.Store
 	health      health
 	metrics     *metrics
+	collector   *witness.Collector
+	// witness cosigns for other countries. It is nil unless the configuration enables it.
+	witness *witness.Service
 
 	// shards is replaced, never changed. Only the goroutine that follows the registry replaces it.
 	shards atomic.Pointer[shardSet]
@@ -96,8 +100,8 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 	n := &Node{config: config.fillDefaults(), logger: logger, hasRegistryHead: wakeup.NewSignal(), salvageRequests: wakeup.NewSignal(), stopped: make(chan struct{})}
 	n.failure, n.fail = context.WithCancelCause(context.Background())
 	n.shards.Store(&shardSet{})
-	n.metrics = newMetrics(n)
-	for _, step := range []func(context.Context) error{n.openFiles, n.joinRegistry, n.startServing} {
+	n.metrics, n.collector = newMetrics(n), n.newCollector()
+	for _, step := range []func(context.Context) error{n.openFiles, n.openWitnessService, n.joinRegistry, n.startServing} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, n.runCleanups())
 		}
@@ -284,7 +288,7 @@ func (n *Node) startServing(ctx context.Context) error {
 	for _, task := range []func(context.Context) error{follower.run, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure} {
 		n.startTask(task)
 	}
-	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run} {
+	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
 		n.startTask(func(ctx context.Context) error {
 			run(ctx)
 			return nil
@@ -327,6 +331,9 @@ func (n *Node) newServer() *transport.Server {
 	mux.Handle(apiconnect.NewPeerServiceHandler((*peerService)(n), transport.HandlerOptions))
 	n.reads.RegisterHandlers(mux)
 	n.snapshots.RegisterHandlers(mux)
+	if n.witness != nil {
+		n.witness.RegisterHandlers(mux)
+	}
 	return &transport.Server{
 		GetCertificate: n.credentials.certificate.Load, Handler: mux, Logger: n.logger,
 		Streams: map[transport.Protocol]transport.StreamHandler{
