@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -137,6 +138,24 @@ func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 	cluster.MustRun(formatEvents("restored", 1), "append", "nl/rtm")
 	if after := cluster.MustRun("", "read", "nl/rtm").Stdout; !strings.HasPrefix(after, before) || !strings.Contains(after, "restored-0") {
 		t.Error("the restored log does not extend the one that was backed up")
+	}
+}
+
+func TestReadmeCommandsRun(t *testing.T) {
+	t.Parallel()
+	blocks := findGroups("(?s)(```sh\n.*?```)", readProjectFile(t, "README.md"))
+	// Other tests cover the blocks before it: the demo and the installation.
+	devIndex := slices.IndexFunc(blocks, func(block string) bool { return strings.Contains(block, "\nchainlog dev ") })
+	if devIndex < 0 || devIndex == len(blocks)-1 {
+		t.Fatalf("README.md has no commands after 'chainlog dev': %q", blocks)
+	}
+	directory := t.TempDir()
+	startDev(t, harness.GetExecutable(t), directory)
+	output := startDocumentShell(t, directory).runExamples(blocks[devIndex+1])
+	for _, pattern := range []string{`saved in nl/rtm`, `holder +Maersk`, `loaded CSQU3054383`, `0 rejected, 0 tampered`} {
+		if !regexp.MustCompile(pattern).MatchString(output) {
+			t.Errorf("the output does not match %q:\n%s", pattern, output)
+		}
 	}
 }
 
