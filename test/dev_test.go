@@ -89,8 +89,11 @@ func TestDevListsRestartableNodesAndReopensItsDirectory(t *testing.T) {
 	}
 	restarted := startServer(t, "/", nodes[0].Command...)
 	harness.WaitUntil(t, "the wiped node has rejoined", func() bool { return harness.Run(t, "", "status", "--check", config).ExitCode == 0 })
-	interruptCommand(t, restarted)
 	interruptCommand(t, dev)
+	if blocked := harness.Run(t, "", "dev", "--directory", filepath.Join(directory, ".chainlog")); !strings.Contains(blocked.Stderr, nodes[0].Name+" is in use") {
+		t.Errorf("expected dev to name the node that still runs: %s", blocked)
+	}
+	interruptCommand(t, restarted)
 	if syscall.Kill(nodes[1].PID, 0) == nil {
 		t.Errorf("%s outlived dev", nodes[1].Name)
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,10 +81,24 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.StartProcesses(ctx); err != nil {
+	if err = cluster.checkAddressesAreFree(); err == nil {
+		err = cluster.StartProcesses(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
+}
+
+// checkAddressesAreFree finds a process that was restarted by its Command, and so outlived the last run.
+func (c *Cluster) checkAddressesAreFree() error {
+	for _, process := range slices.Concat(c.Nodes, c.Views) {
+		if conn, err := net.Dial("tcp", process.Address); err == nil {
+			conn.Close()
+			return entry.Errorf(entry.CodeUnavailable, "address %s of %s is in use; if you restarted %s yourself, stop that process first", process.Address, process.Name, process.Name)
+		}
+	}
+	return nil
 }
 
 // Create is the first half of Start: it writes or reads the cluster's files and runs no process.
