@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/bits"
 	"sync"
 	"time"
@@ -49,6 +51,7 @@ func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition
 	}
 	head, err = getHead(confirmCtx, 0, true)
 	isConfirmed = err == nil
+	confirmedSize := head.Size
 	if (isConfirmed && head.Size >= minPosition) || (err != nil && !isRetriable(entry.GetCode(err))) {
 		return head, isConfirmed, err
 	}
@@ -56,9 +59,32 @@ func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition
 	minSize := max(minPosition, latestSize)
 	mutex.Unlock()
 	if head, err = getHead(ctx, minSize, false); minPosition > 0 && isRetriable(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeCanceled {
-		err = entry.Errorf(entry.CodePositionNotReached, "shard %s did not reach position %d before the deadline (%v)", shard, minPosition, err)
+		cause := err.Error()
+		if isConfirmed {
+			cause = fmt.Sprintf("it was at position %d", confirmedSize)
+		}
+		err = entry.Errorf(entry.CodePositionNotReached, "shard %s did not reach position %d before the deadline (%s)", shard, minPosition, cause)
 	}
 	return head, isConfirmed && err == nil, err
+}
+
+// GetConfirmedHead is GetHead that waits for a majority. Without one at the deadline, the error has
+// entry.CodeNoQuorum, or entry.CodePositionNotReached if no replica has minPosition.
+func (c *Client) GetConfirmedHead(ctx context.Context, shard entry.ShardName, minPosition uint64) (proof.Head, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	for latestSize := uint64(0); ; {
+		head, isConfirmed, err := c.GetHead(ctx, shard, minPosition)
+		switch {
+		case err == nil && !isConfirmed && ctx.Err() == nil:
+			latestSize = head.Size
+		case isConfirmed || (err != nil && (latestSize == 0 || entry.GetCode(err).IsIntegrityFailure() || errors.Is(ctx.Err(), context.Canceled))):
+			return head, err
+		default:
+			return proof.Head{}, entry.Errorf(entry.CodeNoQuorum,
+				"no majority of shard %s confirmed its head before the deadline; the latest signed head has size %d; check it with 'chainlog status'", shard, max(latestSize, head.Size))
+		}
+	}
 }
 
 func (c *Client) fetchHead(ctx context.Context, endpoint Endpoint, shard entry.ShardName, minPosition uint64, confirm bool) (proof.Head, bool, error) {

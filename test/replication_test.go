@@ -97,6 +97,9 @@ func TestShardWithoutAMajorityRefusesWhileAnotherCarriesOn(t *testing.T) {
 		t.Errorf("expected %d records and a warning: %s", saved.Position, stale)
 	}
 	cluster.Run("", "read", "nl/rtm", "--min-position", fmt.Sprint(saved.Position+1), "--timeout", "2s").RequireExitCode(t, 3)
+	for _, command := range []string{"read", "audit"} {
+		cluster.Run("", command, "nl/rtm", "--min-position", fmt.Sprint(saved.Position), "--timeout", "2s").RequireExitCode(t, 3)
+	}
 
 	cluster.MustStart(nodes[1])
 	cluster.MustRun(formatEvents("after", 1), "append", "nl/rtm")

@@ -44,7 +44,7 @@ type auditFlags struct {
 
 func (f *rangeFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&f.fromCheckpoint, "from-checkpoint", 0, "start at the checkpoint at `POSITION` instead of the genesis")
-	flags.Uint64Var(&f.minPosition, "min-position", 0, "refuse unless the log reaches `POSITION`")
+	flags.Uint64Var(&f.minPosition, "min-position", 0, "refuse unless the log reaches `POSITION`, and online a majority confirms it")
 	flags.StringArrayVar(&f.headPaths, "head", nil, "require the log to extend the head in `FILE`: a saved head, a proof or a report (repeatable)")
 	flags.StringVar(&f.saveHeadPath, "save-head", "", "if the audit passes, write its head to `FILE` for a later --head")
 	flags.UintVar(&f.workerCount, "workers", 0, "verify `N` ranges at once (default: one for each core)")

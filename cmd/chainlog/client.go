@@ -108,13 +108,16 @@ func (app *application) resolveShardsAndRegistry(ctx context.Context, pattern st
 
 // getCurrentHead returns a head that covers every entry acknowledged before the call, and
 // minPosition. Without a majority it returns the latest signed head and says so on standard
-// error, unless that head is below minPosition.
+// error; with a minPosition above 0 it fails instead.
 func (app *application) getCurrentHead(ctx context.Context, shard entry.ShardName, minPosition uint64) (proof.Head, error) {
 	logClient, err := app.openClient()
 	if err != nil {
 		return proof.Head{}, err
 	}
-	head, isConfirmed, err := logClient.GetHead(ctx, shard, minPosition)
+	if minPosition > 0 {
+		return logClient.GetConfirmedHead(ctx, shard, minPosition)
+	}
+	head, isConfirmed, err := logClient.GetHead(ctx, shard, 0)
 	if err == nil && !isConfirmed {
 		app.printNotice("warning: no majority of %s answered; stopping at the latest signed head, position %d, which may be behind", shard, head.Size)
 	}

@@ -62,7 +62,7 @@ Without a majority it stops at the latest signed head, and says so on standard e
 }
 
 func addMinPositionFlag(command *cobra.Command, minPosition *uint64) {
-	command.Flags().Uint64Var(minPosition, "min-position", 0, "wait until the shard reaches this `POSITION`, or be refused after --timeout")
+	command.Flags().Uint64Var(minPosition, "min-position", 0, "wait until a majority confirms at least this `POSITION`, or be refused after --timeout")
 }
 
 func (app *application) readShard(ctx context.Context, shard entry.ShardName, options readOptions) error {

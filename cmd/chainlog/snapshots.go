@@ -78,7 +78,7 @@ func (app *application) runSnapshots(ctx context.Context, pattern string, flags 
 		if flags.shouldWait {
 			app.printNotice("waiting for a snapshot of %s version %d in %s", flags.filter.ViewName, flags.filter.ViewVersion, shard)
 			snapshots[0], err = view.WaitForSnapshot(waitContext, app.logClient, shard, flags.filter, flags.minAttestationCount)
-		} else {
+		} else if _, err = app.getCurrentHead(ctx, shard, 0); err == nil {
 			snapshots, err = view.ListSnapshots(ctx, app.logClient, shard, flags.filter)
 		}
 		if err != nil {

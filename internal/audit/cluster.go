@@ -31,7 +31,7 @@ type ClusterSource struct {
 	Shard  entry.ShardName
 	// Trust.WitnessPolicy makes GetHead wait for cosignatures.
 	Trust verifier.Trust
-	// MinPosition makes GetHead fail unless the head covers it.
+	// MinPosition, if above 0, makes GetHead fail unless a majority confirms a head that covers it.
 	MinPosition uint64
 	// Logger is told of a missing majority, and of each replica whose records do not verify.
 	Logger *slog.Logger
@@ -48,15 +48,9 @@ func callReplicas[T any](ctx context.Context, s *ClusterSource, call func(contex
 // unless no majority answers. Required cosignatures must be on a head at least that large, or an
 // operator could hide a rewritten suffix behind an old cosigned head.
 func (s *ClusterSource) GetHead(ctx context.Context) (proof.Head, error) {
-	head, isConfirmed, err := s.Client.GetHead(ctx, s.Shard, s.MinPosition)
-	if err != nil {
-		return proof.Head{}, err
-	}
-	if !isConfirmed {
-		s.Logger.Warn("no majority answers: using the latest signed head", "shard", s.Shard, "position", head.Size)
-	}
-	if s.Trust.WitnessPolicy.MinCount == 0 {
-		return head, nil
+	head, err := s.getLatestHead(ctx)
+	if err != nil || s.Trust.WitnessPolicy.MinCount == 0 {
+		return head, err
 	}
 	cosigned, err := s.waitForCosignedHead(ctx, head.Size)
 	if err != nil && ctx.Err() == nil {
@@ -64,6 +58,17 @@ func (s *ClusterSource) GetHead(ctx context.Context) (proof.Head, error) {
 			s.Shard, head.Size, s.Trust.WitnessPolicy.MinCount, entry.AsError(err).Message)
 	}
 	return cosigned, err
+}
+
+func (s *ClusterSource) getLatestHead(ctx context.Context) (proof.Head, error) {
+	if s.MinPosition > 0 {
+		return s.Client.GetConfirmedHead(ctx, s.Shard, s.MinPosition)
+	}
+	head, isConfirmed, err := s.Client.GetHead(ctx, s.Shard, 0)
+	if err == nil && !isConfirmed {
+		s.Logger.Warn("no majority answers: using the latest signed head", "shard", s.Shard, "position", head.Size)
+	}
+	return head, err
 }
 
 func (s *ClusterSource) waitForCosignedHead(ctx context.Context, minSize uint64) (proof.Head, error) {

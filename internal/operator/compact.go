@@ -53,7 +53,8 @@ func CompactShard(ctx context.Context, logClient *client.Client, shard entry.Sha
 		})
 	}
 	group.Wait()
-	return errors.Join(errs...)
+	// Replicas that refuse a key all give the same reason.
+	return errors.Join(slices.CompactFunc(errs, func(a, b error) bool { return a != nil && b != nil && a.Error() == b.Error() })...)
 }
 
 func compactReplica(ctx context.Context, endpoint client.Endpoint, shard entry.ShardName, position uint64) error {
