@@ -137,21 +137,21 @@ func (s *Shard) readRecord(treeSize, position uint64) (*api.ProvedRecord, error)
 }
 
 // proveRecord omits the proof if prover is nil.
-func (s *Shard) proveRecord(prover *storage.Prover, record entry.Record) (_ *api.ProvedRecord, err error) {
+func (s *Shard) proveRecord(prover *storage.Prover, record entry.Record) (*api.ProvedRecord, error) {
 	position := record.Position
 	proved := &api.ProvedRecord{Position: position, Timestamp: record.Timestamp, Entry: record.Data}
 	if prover == nil {
 		return proved, nil
 	}
-	previous := s.store.GetShardID()
-	if position > 1 {
-		if previous, err = s.store.GetChainHash(position - 1); err != nil {
-			return nil, err
-		}
-	}
 	hashes, err := prover.ProveInclusion(position)
 	if err != nil {
 		return nil, err
+	}
+	previous := s.store.GetShardID()
+	if position > 1 {
+		if previous, err = prover.GetChainHash(position - 1); err != nil {
+			return nil, err
+		}
 	}
 	proved.PreviousChainHash, proved.InclusionProof = previous[:], transport.EncodeHashes(hashes)
 	return proved, nil

@@ -62,35 +62,6 @@ func (s *Shard) GetRoot(size uint64) (entry.Hash, error) {
 	return useTree(s, size, func(read proof.SubtreeReader) (entry.Hash, error) { return proof.ComputeRoot(size, read) })
 }
 
-// Prover proves positions into one tree, and computes a subtree that their paths share only once.
-// Its memory grows with the number of proofs. It is not safe for concurrent use.
-type Prover struct {
-	shard    *Shard
-	size     uint64
-	subtrees map[index.Node]entry.Hash
-}
-
-// NewProver returns a Prover for the tree of the given size.
-func (s *Shard) NewProver(size uint64) *Prover {
-	return &Prover{shard: s, size: size, subtrees: map[index.Node]entry.Hash{}}
-}
-
-// ProveInclusion returns the path for proof.CheckInclusion.
-func (p *Prover) ProveInclusion(position uint64) ([]entry.Hash, error) {
-	return useTree(p.shard, p.size, func(read proof.SubtreeReader) ([]entry.Hash, error) {
-		return proof.ProveInclusion(position, p.size, func(height int, offset uint64) (hash entry.Hash, err error) {
-			node := index.Node{Height: uint8(height), Offset: offset}
-			hash, isFound := p.subtrees[node]
-			if !isFound {
-				if hash, err = read(height, offset); err == nil {
-					p.subtrees[node] = hash
-				}
-			}
-			return hash, err
-		})
-	})
-}
-
 // ProveConsistency returns the path for proof.CheckConsistency.
 func (s *Shard) ProveConsistency(oldSize, newSize uint64) ([]entry.Hash, error) {
 	return useTree(s, newSize, func(read proof.SubtreeReader) ([]entry.Hash, error) {
