@@ -238,12 +238,18 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 					status.HeadPosition >= max(1, hosted.GetApplied().Position) && !slices.Contains(status.Voters, f.config.Name)
 			})
 		}
-		if slices.ContainsFunc(f.version.ListReplicaNodes(hosted.GetName()), isIncomplete) {
+		successors := f.version.ListReplicaNodes(hosted.GetName())
+		requiredCount := len(successors)
+		// A retired replica sees no more tombstones, so the erasure deadline ends its wait for a minority.
+		if hosted.GetUnconfirmedDuration() > f.env.ErasureDeadline/2 {
+			requiredCount = len(successors)/2 + 1
+		}
+		if len(slices.DeleteFunc(slices.Clone(successors), isIncomplete)) < requiredCount {
 			continue
 		}
 		f.logger.Info("deleting a replica that has been replaced", "shard", hosted.GetName())
 		f.updateShards(nil, []*hostedShard{hosted})
-		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Remove()); err != nil {
+		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Remove(ctx)); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
@@ -54,7 +55,7 @@ func createCheckpoint(node *testNode, signer *entry.Signer) (*api.CreateCheckpoi
 func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.T) {
 	c := startCluster(t, 3, func(config *Config) { config.MaxReplayedRecords = 10 })
 	writer := c.writers[testShard]
-	first := writer.signEntry(newEventEntry("key", "first"))
+	first := writer.signEntry(newEventEntry("key", keptMarker))
 	requireValue(writer.sendUntilSaved(first))(t)
 	requireNoError(t, writer.appendEvents(100))
 	leader, followers := c.findLeader(testShard)
@@ -66,6 +67,9 @@ func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.
 	successors := append(followers, c.addNode()) //nolint:gocritic // followers is not used again
 	c.moveShard(testShard, successors...)
 	leader.waitUntilDeleted(t, testShard)
+	if paths := findFiles(t, leader.config.DataDirectory, keptMarker); len(paths) > 0 {
+		t.Fatalf("the replaced replica left content in %v", paths)
+	}
 	c.checkReceipts(successors, stopLoad(), writer)
 
 	requireValue(call(successors[0], c.admin, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.TransferLeadership,
@@ -75,6 +79,19 @@ func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.
 	}
 	_, err := sendEntries(leader, testShard, first)
 	requireCode(t, err, entry.CodeUnavailable)
+}
+
+func TestReplacedReplicaDoesNotOutliveTheErasureDeadlineForOneMissingSuccessor(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.ErasureDeadline = Duration(2 * time.Second) })
+	added := c.addNode()
+	c.changeRegistry(entry.AddReplicaSet{Shard: testShard, Nodes: []uint16{1, 2, added.Number}, StartPosition: 1})
+	for _, node := range []*testNode{c.nodes[0], added} {
+		node.waitForStatus(t, testShard, "uses the new replica set", func(status *api.ShardStatus) bool { return status.GetActiveSetIndex() == 1 })
+	}
+	c.stopNodes(c.nodes[1])
+	c.changeRegistry(entry.EndReplicaSet{Shard: testShard, EndPosition: 1})
+	c.nodes[2].waitUntilDeleted(t, testShard)
+	requireNoError(t, c.writers[testShard].appendEvents(3))
 }
 
 func TestOnlyReplicaMovesAwayAndBack(t *testing.T) {

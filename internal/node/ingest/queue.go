@@ -203,7 +203,8 @@ func (q *Queue) submitBatch(batch []*attempt) {
 	var expired []*attempt
 	live, data, now := batch[:0], make([][]byte, 0, len(batch)), time.Now()
 	for _, pending := range batch {
-		if now.Sub(pending.arrivedAt) > maxQueueDelay {
+		if filter := &pending.writer.queueFilter; filter.isSuccessor(pending.data, now) || now.Sub(pending.arrivedAt) > maxQueueDelay {
+			filter.recordRefusal(pending.data, now)
 			expired = append(expired, pending)
 		} else {
 			live, data = append(live, pending), append(data, pending.data)

@@ -190,6 +190,37 @@ func TestEntriesThatWaitTooLongAreRefusedUnproposed(t *testing.T) {
 	})
 }
 
+func TestSuccessorsOfAnOverloadedEntryAreNotProposedUntilItIsResent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, signer := NewBudget(64<<20), entry.GenerateSigner()
+		shard := startShard(t, budget)
+		source := newWriter(shard.queue, &responseSink{results: make([]*api.AppendResult, 1), remainingCount: -1})
+		expectProposed := func(stream uint8, sequence uint64, expectedCount int) {
+			t.Helper()
+			e := entry.Entry{Kind: entry.KindEvents, Grant: 1, Stream: stream, Sequence: sequence}
+			e.Sign(entry.Hash{}, signer)
+			source.admit(&api.AppendRequest{Entries: [][]byte{e.Encode()}})
+			if count := len(shard.saveAll()); count != expectedCount {
+				t.Fatalf("sequence number %d of stream %d was proposed %d times, expected %d", sequence, stream, count, expectedCount)
+			}
+		}
+		overload := func(sequence uint64) {
+			budget.usedBytes.Add(budget.maxBytes)
+			expectProposed(0, sequence, 0)
+			budget.usedBytes.Add(-budget.maxBytes)
+		}
+		overload(5)
+		expectProposed(0, 6, 0)
+		expectProposed(1, 6, 1)
+		expectProposed(0, 5, 1)
+		expectProposed(0, 6, 1)
+
+		overload(7)
+		time.Sleep(maxQueueDelay)
+		expectProposed(0, 8, 1)
+	})
+}
+
 func TestStreamThatIsNotReadHoldsNoBudgetAndIsClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := NewBudget(64 << 20)

@@ -52,6 +52,8 @@ type writer struct {
 	sink  resultSink
 	// waiting belongs to Queue.mutex.
 	waiting []*attempt
+	// admissionFilter belongs to the caller of admit, and queueFilter to Queue.Run.
+	admissionFilter, queueFilter successorFilter
 
 	mutex sync.Mutex
 	// hasDelivered is signalled when pendingBytes falls.
@@ -95,7 +97,7 @@ func (w *writer) admit(request *api.AppendRequest) {
 	admittedCount, refusal := 0, queue.shard.CheckAppend()
 	if refusal == nil {
 		allowance := queue.budget.computeAllowance(queue.pendingBytes.Load(), writerBytes)
-		for ; admittedCount < len(attempts) && allowance > 0; admittedCount++ {
+		for ; admittedCount < len(attempts) && !w.admissionFilter.isSuccessor(attempts[admittedCount].data, now) && allowance > 0; admittedCount++ {
 			allowance -= attempts[admittedCount].chargedBytes
 		}
 	}
@@ -107,6 +109,7 @@ func (w *writer) admit(request *api.AppendRequest) {
 	if admittedCount < len(attempts) {
 		if refusal == nil {
 			refusal = queue.newOverloadedError()
+			w.admissionFilter.recordRefusal(attempts[admittedCount].data, now)
 		}
 		refuseAll(attempts[admittedCount:], refusal)
 	}

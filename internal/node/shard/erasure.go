@@ -55,7 +55,12 @@ func (s *Shard) initializeErasure(currentAt int64) {
 // isErasureOverdue reports whether a tombstone older than the erasure deadline may be unknown to
 // this replica.
 func (s *Shard) isErasureOverdue() bool {
-	return !s.name.IsRegistry() && time.Since(time.UnixMicro(s.erasure.currentAt.Load())) > s.env.ErasureDeadline
+	return !s.name.IsRegistry() && s.GetUnconfirmedDuration() > s.env.ErasureDeadline
+}
+
+// GetUnconfirmedDuration returns the age of the oldest tombstone that this replica may have missed.
+func (s *Shard) GetUnconfirmedDuration() time.Duration {
+	return time.Since(time.UnixMicro(s.erasure.currentAt.Load()))
 }
 
 func (s *Shard) isReturning() bool {

@@ -33,6 +33,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
+// removalWipeTimeout bounds how long the removal of a replica delays changes of the registry.
+const removalWipeTimeout = 10 * time.Second
+
 // Environment is what the replicas of one node share.
 type Environment struct {
 	Self    replica.NodeID
@@ -221,8 +224,15 @@ func (s *Shard) Stop() error {
 
 // Remove deletes the data of a stopped replica. The log goes first: a store without log records is
 // a stale replica, which is safe.
-func (s *Shard) Remove() error {
+func (s *Shard) Remove(ctx context.Context) error {
 	if err := s.log.Remove(); err != nil {
+		return err
+	}
+	// No later compaction of the shard asks this node, so the log's files are wiped now. If that
+	// takes too long, the wipe by age does it.
+	ctx, cancel := context.WithTimeout(ctx, removalWipeTimeout)
+	defer cancel()
+	if err := s.env.Log.Erase(ctx); err != nil && ctx.Err() == nil {
 		return err
 	}
 	return s.env.Store.RemoveShard(s.name)
