@@ -83,7 +83,7 @@ func (c *Client) CheckReadPermission(ctx context.Context, shard entry.ShardName)
 	defer cancel()
 	key := c.GetSigner().GetPublicKey()
 	grants, err := c.ListGrants(ctx, shard, key)
-	if err == nil && !slices.ContainsFunc(grants, func(held HeldGrant) bool { return held.Grant.Permissions.Contains(entry.PermissionRead) }) {
+	if err == nil && !slices.ContainsFunc(grants, func(held HeldGrant) bool { return held.Permissions.Contains(entry.PermissionRead) }) {
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s; issue one with 'chainlog grant'", key, shard)
 	}
 	return err

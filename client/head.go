@@ -59,7 +59,7 @@ func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition
 	minSize := max(minPosition, latestSize)
 	mutex.Unlock()
 	if head, err = getHead(ctx, minSize, false); minPosition > 0 && isRetriable(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeCanceled {
-		cause := err.Error()
+		cause := entry.AsError(err).Message
 		if isConfirmed {
 			cause = fmt.Sprintf("it was at position %d", confirmedSize)
 		}

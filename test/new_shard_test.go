@@ -45,13 +45,13 @@ func TestViewAddsANewShardOnlyOnceItsKeyMayReadIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer viewClient.Close()
+	t.Cleanup(func() { viewClient.Close() })
 	options := view.Options{FollowedCountries: []string{"nl"}, CacheDirectory: filepath.Join(t.TempDir(), "cache")}
 	custodyView, err := view.Open(t.Context(), viewClient, custody.NewDefinition(), []entry.ShardName{"nl/rtm"}, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer custodyView.Close()
+	t.Cleanup(func() { _ = custodyView.Close() })
 	readNewEvent := func(shard entry.ShardName) {
 		t.Helper()
 		position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(formatEvents("opened", 1), "append", string(shard))).Position
