@@ -7,6 +7,10 @@ const (
 	backlogWindow = 300 * time.Millisecond
 	// maxBacklogWindowShift bounds the doubling of that period.
 	maxBacklogWindowShift = 5
+	// A Consumer with more than catchUpBacklog records left is judged over catchUpWindow. Its relay
+	// is usually catching up too, in bursts, and leaving it would put the load on the replicas.
+	catchUpBacklog = 1 << 16
+	catchUpWindow  = 5 * time.Second
 )
 
 // backlogMeter detects a source, or a link to it, that is slower than the shard grows.
@@ -32,7 +36,7 @@ func (m *backlogMeter) isFallingBehind(waitStart, waitEnd time.Time, position, b
 	if !m.startTime.IsZero() {
 		m.waitDuration += waitEnd.Sub(waitStart)
 		elapsed := waitEnd.Sub(m.startTime)
-		if elapsed < backlogWindow<<m.windowShift {
+		if elapsed < backlogWindow<<m.windowShift || (m.startBacklog > catchUpBacklog && elapsed < catchUpWindow) {
 			return false
 		}
 		// A backlog is large if it takes half a window to receive at the window's rate.

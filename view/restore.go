@@ -50,6 +50,7 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context) (*snapshotOffer, vi
 		}
 		manifest, err := s.restoreSnapshot(ctx, offer)
 		if err == nil {
+			s.logger.Info("snapshot restored", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount())
 			return offer, viewsource.StreamOptions{Checkpoint: manifest.Checkpoint, StateHash: manifest.VerifierStateHash}, s.cache.retainChunks(manifest)
 		}
 		if ctx.Err() != nil || errors.Is(err, errSnapshotRefused) {

@@ -21,10 +21,11 @@ const (
 	treeIdleTimeout = time.Minute
 )
 
-// chunkTree is a complete tree in heap order. Only its root fetches from the replica.
+// chunkTree is a complete tree in heap order, with one relay of each host. Only
+// its root fetches from the replica.
 type chunkTree struct {
 	relays    []*api.Relay
-	indexes   map[string]int
+	indexes   map[host]int
 	updatedAt time.Time
 	// rotation spreads the callers that do not relay over the tree.
 	rotation int
@@ -45,32 +46,34 @@ func NewChunkTrees() *ChunkTrees {
 }
 
 // AssignSources returns the relays from which peer should fetch the chunks of a
-// manifest, nearest first, and adds peer to the tree if it offers to relay. A
-// relay that returns keeps its index, so it is never sent to its own descendant.
+// manifest, nearest first, and adds peer to the tree if it is its host's first
+// relay. A relay that returns keeps its index, so it is never sent to its own descendant.
 func (c *ChunkTrees) AssignSources(manifestHash entry.Hash, offer *api.RelayOffer, peer transport.Peer) []*api.Relay {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	tree, found := c.trees.Get(manifestHash)
 	if !found || time.Since(tree.updatedAt) > treeIdleTimeout {
-		tree = &chunkTree{indexes: map[string]int{}}
+		tree = &chunkTree{indexes: map[host]int{}}
 		c.trees.Add(manifestHash, tree)
 	}
 	relay := resolveOffer(offer, peer)
-	if relay == nil || len(tree.relays) == maxTreeSize {
-		if len(tree.relays) == 0 {
-			return nil
-		}
+	index, found := tree.indexes[getHost(peer)]
+	switch {
+	case found && relay.GetAddress() != tree.relays[index].Address:
+		return tree.listAncestry(index)
+	case found:
+		tree.relays[index] = relay
+		return tree.listAncestry(index)[1:]
+	case relay != nil && len(tree.relays) < maxTreeSize:
+		tree.indexes[getHost(peer)] = len(tree.relays)
+		tree.relays, tree.updatedAt = append(tree.relays, relay), time.Now()
+		return tree.listAncestry(len(tree.relays) - 1)[1:]
+	case len(tree.relays) > 0:
 		tree.rotation++
 		return tree.listAncestry(tree.rotation % len(tree.relays))
+	default:
+		return nil
 	}
-	index, found := tree.indexes[relay.Address]
-	if !found {
-		index = len(tree.relays)
-		tree.indexes[relay.Address] = index
-		tree.relays = append(tree.relays, nil)
-	}
-	tree.relays[index], tree.updatedAt = relay, time.Now()
-	return tree.listAncestry(index)[1:]
 }
 
 // listAncestry returns the relay at index and its nearest ancestors.

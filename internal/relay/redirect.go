@@ -23,7 +23,7 @@ const (
 	maxRedirectChoices = 3
 	// catchUpLag is the number of records by which a subscriber trails when it counts as catching up.
 	catchUpLag = 8192
-	// catchUpShare is the share of the budget assumed for a new subscriber that is catching up.
+	// catchUpShare is the share of the budget assumed for a subscriber that is catching up.
 	catchUpShare = 0.25
 	// minRedirectShare is the share of the budget below which a redirect is not worth the added hop.
 	minRedirectShare = 1.0 / 256
@@ -100,6 +100,10 @@ func resolveOffer(offer *api.RelayOffer, peer transport.Peer) *api.Relay {
 	return &api.Relay{Address: netip.AddrPortFrom(peer.Address, uint16(offer.Port)).String(), PublicKey: peer.PublicKey[:]}
 }
 
+func (s *subscriber) isCatchingUp(state feedState) bool {
+	return s.next.Load()+catchUpLag < state.position
+}
+
 // holdsPosition estimates whether the relay s can serve a subscriber from position from.
 func (s *subscriber) holdsPosition(from, recordBytes uint64) bool {
 	next := s.next.Load()
@@ -107,8 +111,8 @@ func (s *subscriber) holdsPosition(from, recordBytes uint64) bool {
 	if time.Since(s.subscribedAt) > maxPageAge/2 {
 		heldBytes = min(heldBytes, uint64(s.bytesPerSecond*maxPageAge.Seconds()))
 	}
-	// Counting on half of that leaves the subscriber time to connect.
-	return from >= s.from && from <= next+catchUpLag && next <= from+heldBytes/2/recordBytes
+	// The last quarter leaves the subscriber time to connect.
+	return from >= s.from && from <= next+catchUpLag && next <= from+heldBytes/4*3/recordBytes
 }
 
 // audience is the set of a feed's subscribers.
@@ -122,7 +126,7 @@ type audience struct {
 }
 
 // measureDemand updates the rates of the feed and its subscribers, and returns the subscribers' sum.
-func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Duration) float64 {
+func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Duration, catchUpDemand float64) float64 {
 	a.bytesPerSecond = float64(state.addedBytes-a.measuredBytes) / elapsed.Seconds()
 	a.measuredBytes = state.addedBytes
 	var total float64
@@ -132,6 +136,10 @@ func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Du
 		subscriber.bytesPerSecond = float64(sentBytes-subscriber.measuredBytes) / elapsed.Seconds()
 		if now.Sub(subscriber.subscribedAt) >= settleTime && !subscriber.isLocal {
 			subscriber.demand = subscriber.bytesPerSecond
+			if subscriber.isCatchingUp(state) {
+				// It would take more than it gets, so a slow stream is no sign of spare capacity.
+				subscriber.demand = max(subscriber.demand, catchUpDemand)
+			}
 		}
 		subscriber.measuredBytes = sentBytes
 		total += subscriber.demand
@@ -165,7 +173,9 @@ func (a *audience) chooseRelays(candidate *subscriber, state feedState) []*api.R
 		return 1 | maphash.Comparable(rankSeed, [2]host{candidate.host, relay.host})
 	}
 	slices.SortStableFunc(holders, func(a, b *subscriber) int { return cmp.Compare(getRank(a), getRank(b)) })
-	if len(holders) == 0 || (candidate.relay != nil && len(holders) < minFanOut && holders[0].host != candidate.host) {
+	// A live relay stays to give the tree its width; the feed's catch-up streams differ in position instead.
+	isNeeded := candidate.relay != nil && len(holders) < minFanOut && !candidate.isCatchingUp(state)
+	if len(holders) == 0 || (isNeeded && holders[0].host != candidate.host) {
 		return nil
 	}
 	var relays []*api.Relay
@@ -181,7 +191,7 @@ func (s *Server) admitSubscriber(feed *Feed, candidate *subscriber, state feedSt
 	defer s.mutex.Unlock()
 	switch {
 	case candidate.isLocal:
-	case candidate.from+catchUpLag < state.position:
+	case candidate.isCatchingUp(state):
 		candidate.demand = max(feed.audience.bytesPerSecond, s.budget*catchUpShare)
 	default:
 		candidate.demand = feed.audience.bytesPerSecond

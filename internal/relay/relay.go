@@ -17,8 +17,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
-// DefaultRetentionBytes holds about two seconds of a busy shard.
-const DefaultRetentionBytes = 64 << 20
+// DefaultRetentionBytes holds about four seconds of a busy shard.
+const DefaultRetentionBytes = 128 << 20
 
 // Options configures a Relay. A zero field selects its default.
 type Options struct {
