@@ -30,6 +30,12 @@ When catching up, a profile of the Consumer alone splits into signatures 39%, SH
 33%, TLS and the socket 15%, and the source 9%. Allocation and garbage collection were 5% in the
 view's profile, so batches are not recycled, and stay valid after the next call.
 
+One core replays a log into the custody view at 6.3, 10.2 and 10.1 µs an entry with AVX-512 IFMA
+(`-bench ViewCatchUp -cpu 1`), which is 98,000 to 158,000 entries/s and misses the goal of 250,000.
+Signatures are only a quarter of that. The view's rows, reducer and index take 30%, hashing and
+decoding 20%, and TLS on both ends 20%. An idle machine of another type, apparently without IFMA,
+took 22 to 23 µs of CPU.
+
 ## Choice of source
 
 | Fault | Signal | What went wrong first |

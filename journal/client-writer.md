@@ -29,12 +29,39 @@ starts polling after 100 ms without an answer, which is before any election can 
 second after the last stall. It takes a lower term once the current leader has failed: otherwise one
 hint with a huge term, or a restored cluster, would pin it for good.
 
+The guess that 2,000 simultaneous TLS handshakes delay the first receipt was wrong. With `chainlog
+bench --rate 40000 --writers 2000 --duration 4s --leader-signal KILL` on an idle 32-core machine,
+in three alternating runs:
+
+| Handshakes | Receipt gap, ms | Ack p99, ms |
+|---|---|---|
+| Unpaced (kept) | 193, 115, 139 | 476, 400, 446 |
+| Paced at 10,000/s (commit 67e0e84, reverted) | 196, 173, 181 | 624, 578, 572 |
+
 ## Overload
 
 The first version restarted every failure with a window of 16, and handled a filler that lost its
 number to its own entry as a failure. On a link about 10% slower than the load, with 3,200 Writers,
 49,000 timeouts were reported with the cause `sequence_conflict`, and each lost filler cost a round
 of resends. A lost filler now counts as success, and `overloaded` halves the window.
+
+Halving alone gained nothing: at about ten times the goodput offered to nodes on 2 cores, it saved
+6,700 to 9,500 entries/s against 7,200 to 8,500. The real loss was a standing queue. Entries reached
+the shard just before their deadline, were saved after it, and were reported as unknown. In a model
+with three times the capacity offered (`TestStandingQueue...`), of 3,000 possible receipts:
+
+| Rule | Receipts | Unknown |
+|---|---|---|
+| None | 149 | 8,551 |
+| Halve the window when an entry expires in flight | 2,185 | 815 |
+| That, and refuse an unsent entry with under two round trips left | 2,082 | 918 |
+| Shrink the window when queueing takes a quarter of the timeout | 233 | 2,767 |
+| That, and refuse an unsent entry with under two round trips left (chosen) | 3,000 | 0 |
+
+On real processes, in two alternating runs on a machine shared with other work, the chosen rules
+with halving gave 27,000 and 36,600 receipts/s with 18 and 0 unknown outcomes. Without them it was
+12,400 and 16,200, with 77,000 and 40,000 unknown. The command was `chainlog bench --rate 40000
+--writers 2000 --views 0 --warmup 4s --duration 5s --timeout 3s --server-cpus 30-31 --json`.
 
 ## Cost
 
