@@ -26,6 +26,9 @@ var batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier
 // or to save the memory of its key tables (journal/signatures.md). Verdicts are the same.
 var isAccelerated = ifma.IsSupported() && os.Getenv("CHAINLOG_DISABLE_AVX512") == ""
 
+// IsAccelerated reports whether VerifyBatch uses AVX-512 IFMA, which is several times faster.
+func IsAccelerated() bool { return isAccelerated }
+
 // Item is one signature to verify: a PublicKey, a Message and a Signature.
 type Item = ifma.Item
 
