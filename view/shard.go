@@ -142,11 +142,11 @@ func (s *shardView) startAndFollow(ctx context.Context) error {
 		}
 		defer snapshots.stopAttester()
 	}
-	for {
+	for goal := newCatchUpGoal(startPosition); ; {
 		if err := s.applyNextRecords(ctx, stream, snapshots); err != nil {
 			return err
 		}
-		if !s.table.isServing && s.table.position >= startPosition {
+		if !s.table.isServing && s.isCaughtUp(ctx, goal) {
 			if err := s.startServing(ctx, stream, offer); err != nil {
 				return err
 			}

@@ -154,8 +154,8 @@ func (v *View) recordFailure(err error) {
 // ListShards returns the view's shards in ascending order.
 func (v *View) ListShards() []entry.ShardName { return slices.Clone(v.shards.Load().names) }
 
-// WaitUntilReady returns nil once every shard has reached the head that was
-// current at its start. It fails if ctx ends first, or a shard has stopped.
+// WaitUntilReady returns nil once every shard has caught up with a head taken
+// after its start. It fails if ctx ends first, or a shard has stopped.
 func (v *View) WaitUntilReady(ctx context.Context) error {
 	shards := v.shards.Load()
 	for _, name := range shards.names {

@@ -81,7 +81,7 @@ func (w *Workload) Validate() error {
 		{"sample rate", float64(w.SampleRate), 0, 1e8},
 	} {
 		if !(field.value >= field.minimum && field.value <= field.maximum) {
-			return entry.Errorf(entry.CodeInvalidArgument, "%s is %g; expected %g to %g", field.name, field.value, field.minimum, field.maximum)
+			return entry.Errorf(entry.CodeInvalidArgument, "%s is %.10g; expected %.10g to %.10g", field.name, field.value, field.minimum, field.maximum)
 		}
 	}
 	return nil
@@ -216,7 +216,7 @@ func apportion(total int, weights []float64, minimum, maximum int) []int {
 // cost, one for each host. Consecutive runs keep a shard on few workers.
 func (p *Plan) addWorkers(role Role, shardIndexes []int, hosts []string) {
 	// Costs are in events per second; an idle connection or view costs something too.
-	const connectionCost, viewCost = 1, 500
+	const connectionCost, viewCost = 1, 2500
 	getUnits := func(shard ShardPlan) (count int, cost float64) {
 		if role == RoleView {
 			return shard.Views, viewCost + float64(shard.Rate)
