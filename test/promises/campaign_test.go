@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
 )
 
@@ -35,13 +36,19 @@ type fault struct {
 }
 
 func newFullLoad(relays ...string) recorder.LoadOptions {
+	// The load does not wait for the cluster, so it must slow down as much as the race detector slows the nodes.
+	slowdown := 1
+	if harness.IsRaceEnabled() {
+		slowdown = 8
+	}
+	second := time.Duration(slowdown) * time.Second
 	return recorder.LoadOptions{
-		Seed: *seedFlag, WriterCount: 3, Rate: *rateFlag, KeyCount: 2 * *rateFlag, PayloadBytes: 150,
+		Seed: *seedFlag, WriterCount: 3, Rate: max(1, *rateFlag/slowdown), KeyCount: 2 * *rateFlag, PayloadBytes: 150,
 		// Some faults outlast this timeout, so that all three outcomes occur.
-		AppendTimeout:   outageDuration * 3 / 4,
-		ConsumeReplicas: true, ConsumerLifetime: 700 * time.Millisecond, Relays: relays,
-		ReadInterval: 60 * time.Millisecond, EraseInterval: 200 * time.Millisecond, ForgeInterval: time.Second,
-		CheckpointInterval: 2 * time.Second, CompactInterval: 1500 * time.Millisecond,
+		AppendTimeout:   second * 3 / 4,
+		ConsumeReplicas: true, ConsumerLifetime: second * 7 / 10, Relays: relays,
+		ReadInterval: second * 6 / 100, EraseInterval: second / 5, ForgeInterval: second,
+		CheckpointInterval: 2 * second, CompactInterval: second * 3 / 2,
 	}
 }
 
