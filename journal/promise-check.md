@@ -1,0 +1,52 @@
+# The promise check
+
+## Problem
+
+The simulation covers one replica's state machine. It cannot see the node's threads, files and connections, the
+client or the views, and it judges with the product's own hashes. The promises need a check from outside.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Who verifies the log? | The `verifier` package; a second implementation | The second, from docs/format.md and the standard library. It accepted real logs at its first run. `crypto/ed25519` costs it about 65 µs an entry (26 s of CPU for 399,488). |
+| How is an append found after erasure? | By payload; by type | The type names the writer and the number, because it survives erasure. Keys and payloads follow from those, so a history takes about 55 bytes an append. |
+| How is a delivery stored? | Each record's hash; a sum of fingerprints for each batch | The sum. The checker keeps prefix sums, so one comparison covers a batch. |
+| How do recorders on several machines compare times? | Synchronized clocks; not at all | Not at all. View and key reads are checked by position, and real-time order within one recorder. |
+| How are defects built in? | Switches in the product; one overlay for each; one overlay with an environment variable | The last: one extra build, whose run without a defect is the control. |
+| How are unsynced writes dropped? | A file system in user space; a cache inside the overlay | The cache, which SIGKILL loses. It needs no privileges, but covers only the WAL. The storage package's own crash tests cover segments. |
+
+## What failed
+
+- The proxies first found a connection's process in `/proc/net/tcp`. One read took 29 ms on a busy machine, and each new
+  connection during a partition needed one. Handshakes timed out, which caused more connections, until even the country
+  without faults was unreachable. One `sock_diag` query for the one socket replaced it. The first guess, that the
+  campaigns were only short of CPU, was at best half right.
+- `client.Writer` leaves a paused leader before it resumes, so the overlap needs writers that stay. They use the append
+  stream directly.
+- The first test for the defect below passed, because every node wipes its WAL 10 s after it starts.
+- With the race detector and the full load, a campaign had not ended after 8 minutes on 6 shared cores: the log grew faster
+  than the faults ended. Race builds now run at an eighth of the load.
+
+## Defects found
+
+- Seeds 102 and 300: a node whose replica had moved away kept the shard's payloads in its WAL until the next wipe by age,
+  while `compact` exited with 0. A removed replica now wipes the WAL. The check first scanned former replicas as soon as
+  `compact` returned, which nothing promises. It now waits, and requires that they hold none of the shard's content.
+
+## The paused leader at full size
+
+`go test ./test/promises -v -run SuccessorsTerm -full-size -timeout 1h`, with nodes, writers and consumers on 8 cores of
+a machine whose load average was about 70 for 32 cores:
+
+| Measure | Result |
+|---|---|
+| Pauses | 20 |
+| Saved by the writers that follow the leader | 3,964,830 entries, 39,784 a second |
+| Entries waiting on the old leader's connections when it resumed | 23,984 to 30,742 |
+| Time until a successor was known | 321 to 486 ms |
+| Longest receipt gap | 2,105 ms; 445 ms in a run of 2 pauses that was not limited to 8 cores |
+| Violations | 0 |
+
+After 20,000 and 50,000 writers that each appended one entry, a node used 159 to 195 MiB and 187 to 197 MiB. A fixed
+128 MiB allocation of `serve` accounts for most of its heap. A million writers were not run.
