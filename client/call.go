@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -204,7 +205,7 @@ func retryCall[T any](ctx context.Context, endpoint Endpoint, call func(context.
 		case <-ctx.Done():
 			return
 		}
-		if err == nil || !isRetriable(answer.err.Code) || !sleep(ctx, delays.getNextDelay(answer.err)) {
+		if err == nil || !isRetriable(answer.err.Code) || !wait.Sleep(ctx, delays.getNextDelay(answer.err)) {
 			return
 		}
 	}
@@ -251,14 +252,4 @@ func (b *backoff) getNextDelay(failure *entry.Error) time.Duration {
 	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
 	delay := max(b.delay, min(failure.RetryAfter, maxRetryHint))
 	return delay + rand.N(delay/2)
-}
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

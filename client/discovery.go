@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ func (c *Client) WatchNewShards(ctx context.Context, countries []string, knownSh
 		for _, name := range knownShards {
 			isKnown[name] = true
 		}
-		for len(countries) > 0 && sleep(ctx, discoveryInterval) {
+		for len(countries) > 0 && wait.Sleep(ctx, discoveryInterval) {
 			for _, name := range c.listCachedShards(ctx, countries) {
 				pending := pendingShards[name]
 				if isKnown[name] || time.Now().Before(pending.nextCheckTime) {

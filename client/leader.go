@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -64,7 +65,7 @@ func CallLeader[T any](ctx context.Context, c *Client, shard entry.ShardName, ca
 		if err == nil {
 			attemptCtx, cancelAttempt := joinContexts(ctx, target.ctx, deadline)
 			go func() {
-				for sleep(attemptCtx, stallTimeout) {
+				for wait.Sleep(attemptCtx, stallTimeout) {
 					tracker.startWatching()
 				}
 			}()
@@ -195,12 +196,12 @@ func (t *leaderTracker) watchReplica(name string) {
 		t.hasAnswer, t.pollError = t.hasAnswer || err == nil, err
 		t.mutex.Unlock()
 		if err != nil {
-			sleep(root.ctx, min(delays.getNextDelay(convertError(err)), stallTimeout))
+			wait.Sleep(root.ctx, min(delays.getNextDelay(convertError(err)), stallTimeout))
 			continue
 		}
 		t.observeHint(response.Msg.GetLeader())
 		// The pause bounds the call rate against a node that answers at once.
-		sleep(root.ctx, minBackoff)
+		wait.Sleep(root.ctx, minBackoff)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -150,7 +151,7 @@ func (c *Consumer) saveHead() {
 // monitorHeads compares the Consumer's history with the replicas other than its source.
 func (c *Consumer) monitorHeads() {
 	var saveTime, compareTime time.Time
-	for turn := rand.N(entry.MaxReplicas * entry.MaxReplicas); sleep(c.ctx, monitorInterval); {
+	for turn := rand.N(entry.MaxReplicas * entry.MaxReplicas); wait.Sleep(c.ctx, monitorInterval); {
 		if time.Since(saveTime) >= headSaveInterval {
 			c.saveHead()
 			saveTime = time.Now()
@@ -220,7 +221,7 @@ func (c *Consumer) checkLag(observed observedHead) {
 		return
 	}
 	startCount, _ := stream.getBackpressure()
-	if !sleep(c.ctx, lagTimeout) {
+	if !wait.Sleep(c.ctx, lagTimeout) {
 		return
 	}
 	endCount, isBusy := stream.getBackpressure()

@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -186,7 +187,7 @@ func (c *country) listSources() []node {
 // followRegistry applies each new registry entry until the Client is closed.
 func (c *country) followRegistry() {
 	root := c.cluster.root
-	for sleep(root.ctx, registryPollInterval) {
+	for wait.Sleep(root.ctx, registryPollInterval) {
 		sources := c.listSources()
 		ctx, cancel := context.WithTimeout(root.ctx, registryPollTimeout)
 		source := sources[rand.N(len(sources))]
@@ -194,7 +195,7 @@ func (c *country) followRegistry() {
 		cancel()
 		if err != nil && entry.GetCode(err).IsIntegrityFailure() {
 			c.cluster.logger.Warn("a node served a registry that does not verify", "registry", c.name, "node", source.Name, "error", err)
-			sleep(root.ctx, registryPollTimeout)
+			wait.Sleep(root.ctx, registryPollTimeout)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -172,7 +173,7 @@ func (t *tailer) handleSourceFailure(failed source, failure *entry.Error, replic
 	}
 	// A replica that fails for the first time in a while is replaced without a delay.
 	if time.Since(t.failureTimes[failed.Name]) < t.client.cluster.timeout {
-		sleep(t.ctx, t.backoff.getNextDelay(failure))
+		wait.Sleep(t.ctx, t.backoff.getNextDelay(failure))
 	}
 	t.failureTimes[failed.Name] = time.Now()
 }

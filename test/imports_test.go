@@ -23,6 +23,7 @@ var importOrder = []string{
 	"epcis",
 	"internal/logtest",
 	"internal/fileutil",
+	"internal/wait",
 	"internal/api",
 	"internal/transport",
 	"internal/snapshot",

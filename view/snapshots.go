@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // snapshotPollInterval is how often WaitForSnapshot looks for new attestations.
@@ -79,9 +80,7 @@ func WaitForSnapshot(ctx context.Context, c *client.Client, shard entry.ShardNam
 		} else if err != nil && ctx.Err() == nil {
 			progress = err.Error()
 		}
-		select {
-		case <-time.After(snapshotPollInterval):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, snapshotPollInterval) {
 			return Snapshot{}, entry.Errorf(entry.CodeNotReady, "shard %s has no usable snapshot (%s); check that %d attesters run and that the shard has a checkpoint", shard, progress, minAttestationCount)
 		}
 	}

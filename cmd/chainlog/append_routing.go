@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -28,7 +29,7 @@ func connectWriter(ctx context.Context, logClient *client.Client, shard entry.Sh
 		return writer, err
 	}
 	for deadline := time.Now().Add(timeout); entry.GetCode(err) == entry.CodeUnknownGrant && time.Now().Before(deadline); {
-		time.Sleep(grantPollInterval)
+		wait.Sleep(ctx, grantPollInterval)
 		err = writer.Connect(ctx)
 	}
 	return writer, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -68,10 +69,8 @@ func (app *application) waitUntilHealthy(ctx context.Context, arguments []string
 		} else {
 			return statuses, err
 		}
-		select {
-		case <-waitCtx.Done():
+		if !wait.Sleep(waitCtx, statusPollInterval) {
 			return statuses, err
-		case <-time.After(statusPollInterval):
 		}
 	}
 }

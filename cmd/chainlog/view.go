@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -161,10 +162,7 @@ func (app *application) superviseView(ctx context.Context, v *view.View, initial
 	failure := v.WaitForFailure(ctx)
 	// Once the view is ready, a shard that stops does not take the others with it.
 	for count := countStoppedShards(v); count > 0 && count < len(v.ListShards()) && ctx.Err() == nil; count = countStoppedShards(v) {
-		select {
-		case <-time.After(viewProgressInterval):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, viewProgressInterval)
 	}
 	return failure
 }

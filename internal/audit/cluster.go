@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -293,7 +294,7 @@ func (s *ClusterSource) EnsureCheckpoint(ctx context.Context, position uint64, h
 			return 0, entry.Errorf(entry.CodeUnavailable, "%s wrote no checkpoint after position %d: run 'chainlog checkpoint' and try again", s.Shard, position)
 		}
 		if requestCount > 0 {
-			time.Sleep(checkpointRetryDelay)
+			wait.Sleep(ctx, checkpointRetryDelay)
 		}
 		receipt, err := s.Client.CreateCheckpoint(ctx, s.Shard)
 		if err != nil {

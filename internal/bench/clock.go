@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -27,12 +29,8 @@ func (c runClock) getElapsed() time.Duration { return time.Since(c.origin) }
 
 // waitUntil returns ctx's error if it ends before the clock reads elapsed.
 func (c runClock) waitUntil(ctx context.Context, elapsed time.Duration) error {
-	select {
-	case <-time.After(elapsed - c.getElapsed()):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	wait.Sleep(ctx, elapsed-c.getElapsed())
+	return ctx.Err()
 }
 
 // serveClock answers each probe with the probe's first 8 bytes and this machine's time, until conn is closed.

@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -78,7 +79,7 @@ func (w *worker) countReplicaBytes(ctx context.Context) (total uint64, err error
 		// A node that is too busy to answer in time is asked again; leaving it out would understate the total.
 		ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 		defer cancel()
-		return pollUntil(ctx, func() (bool, error) {
+		return wait.RetryUntilSuccess(ctx, pollInterval, func() error {
 			statuses, err := operator.ListNodeStatuses(ctx, w.client, countries[index])
 			counts[index] = 0
 			for _, status := range statuses {
@@ -86,7 +87,7 @@ func (w *worker) countReplicaBytes(ctx context.Context) (total uint64, err error
 					err = fmt.Errorf("node %s is unreachable", status.Name)
 				}
 			}
-			return err == nil, err
+			return err
 		})
 	})
 	for _, count := range counts {

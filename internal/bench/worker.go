@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"runtime/pprof"
@@ -17,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/signature"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -219,27 +219,14 @@ func (w *worker) grantKeys(ctx context.Context, role Role, task Task, getPermiss
 // getConfirmedPosition waits until a majority confirms the shard's head, and returns its size.
 func (w *worker) getConfirmedPosition(ctx context.Context, shard entry.ShardName) (uint64, error) {
 	var position uint64
-	err := pollUntil(ctx, func() (bool, error) {
+	err := wait.RetryUntilSuccess(ctx, pollInterval, func() error {
 		head, isConfirmed, err := w.client.GetHead(ctx, shard, 0)
-		position = head.Size
-		return err == nil && isConfirmed, err
+		if position = head.Size; err == nil && !isConfirmed {
+			return fmt.Errorf("no majority of shard %s confirms its head", shard)
+		}
+		return err
 	})
 	return position, err
-}
-
-// pollUntil calls check until it returns true. If ctx ends first, the error includes check's last.
-func pollUntil(ctx context.Context, check func() (bool, error)) error {
-	for {
-		isDone, err := check()
-		if isDone {
-			return nil
-		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		}
-	}
 }
 
 // forEach calls visit with each index below count, at most limit at a time, until one fails.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -82,10 +83,7 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 		r.connections = append(r.connections, &connection{Writer: keyClient.NewWriter(r.shard.Name, options)})
 	}
 	err = forEach(ctx, len(r.connections), maxConcurrentDials, func(ctx context.Context, index int) error {
-		return pollUntil(ctx, func() (bool, error) {
-			err := r.connections[index].Connect(ctx)
-			return err == nil, err
-		})
+		return wait.RetryUntilSuccess(ctx, pollInterval, func() error { return r.connections[index].Connect(ctx) })
 	})
 	if err == nil {
 		r.startPosition, err = r.getConfirmedPosition(ctx, r.shard.Name)

@@ -21,6 +21,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/node"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -196,7 +197,7 @@ func (c *Cluster) forEachShard(ctx context.Context, visit func(context.Context, 
 // WaitUntilHealthy returns once every replica of every shard votes, so that any one node may fail.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 	for _, country := range c.Client.ListCountries() {
-		err := retryUntilDone(ctx, func() error {
+		err := wait.RetryUntilSuccess(ctx, pollInterval, func() error {
 			statuses, err := operator.GetCountryStatus(ctx, c.Client, country)
 			for _, status := range statuses {
 				if !status.IsFullyReplicated() {
@@ -210,21 +211,6 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// retryUntilDone calls attempt until it succeeds or ctx ends, and then returns its last error.
-func retryUntilDone(ctx context.Context, attempt func() error) error {
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		case <-time.After(pollInterval):
-		}
-	}
 }
 
 // authorizeViews gives the key of each view of the shard's country a leaf grant to read and attest.
@@ -266,7 +252,7 @@ func filterByCountry(processes []*Process, country string) []*Process {
 // FindLeader waits until a running node leads the shard, and returns it.
 func (c *Cluster) FindLeader(ctx context.Context, shard entry.ShardName) (*Process, error) {
 	var leader *Process
-	err := retryUntilDone(ctx, func() error {
+	err := wait.RetryUntilSuccess(ctx, pollInterval, func() error {
 		status, err := operator.GetShardStatus(ctx, c.Client, shard)
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -111,7 +112,7 @@ func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		if pollUntil(ctx, func() bool { return n.getBehavior().IsDown }) == nil {
+		if wait.PollUntil(ctx, pollInterval, func() bool { return n.getBehavior().IsDown }) == nil {
 			conn.Close()
 		}
 	}()
@@ -152,7 +153,7 @@ func (s *appendService) GetLeader(ctx context.Context, request *connect.Request[
 	defer cancel()
 	response := &api.GetLeaderResponse{}
 	// When the wait ends, the answer is the present belief.
-	_ = pollUntil(ctx, func() bool {
+	_ = wait.PollUntil(ctx, pollInterval, func() bool {
 		if !s.getBehavior().IsIsolated {
 			response.Leader = s.cluster.getLeaderHint()
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // Shard is the name of the shard that Start creates.
@@ -218,7 +219,7 @@ func (n *Node) ListTailRequests() []*api.TailRequest {
 
 // waitUntilRunning waits while the node is paused, and fails if it is down.
 func (n *Node) waitUntilRunning(ctx context.Context) error {
-	if err := pollUntil(ctx, func() bool { return !n.getBehavior().IsPaused }); err != nil {
+	if err := wait.PollUntil(ctx, pollInterval, func() bool { return !n.getBehavior().IsPaused }); err != nil {
 		return err
 	}
 	if n.getBehavior().IsDown {
@@ -258,23 +259,12 @@ func (n *Node) findLog(shard string) (*logtest.Log, error) {
 	return nil, entry.Errorf(entry.CodeUnknownShard, "node %s has no shard %s", n.Name, shard)
 }
 
-func pollUntil(ctx context.Context, isDone func() bool) error {
-	for !isDone() {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pollInterval):
-		}
-	}
-	return nil
-}
-
 // WaitUntil fails the test unless isDone becomes true.
 func WaitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	if pollUntil(ctx, isDone) != nil {
+	if wait.PollUntil(ctx, pollInterval, isDone) != nil {
 		t.Fatalf("timed out waiting until %s", description)
 	}
 }

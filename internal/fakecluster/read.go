@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -45,7 +46,7 @@ func (n *Node) getPrefix(shard string) (prefix, error) {
 }
 
 func (n *Node) waitForPrefix(ctx context.Context, shard string, minPosition uint64) (served prefix, err error) {
-	waitErr := pollUntil(ctx, func() bool {
+	waitErr := wait.PollUntil(ctx, pollInterval, func() bool {
 		served, err = n.getPrefix(shard)
 		return err != nil || served.size >= minPosition
 	})

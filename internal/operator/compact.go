@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // compactRetryInterval separates the attempts on a replica that cannot compact yet.
@@ -68,9 +69,7 @@ func compactReplica(ctx context.Context, endpoint client.Endpoint, shard entry.S
 		case "", entry.CodePermissionDenied, entry.CodeUnauthenticated, entry.CodeNetworkNotAllowed:
 			return err
 		}
-		select {
-		case <-time.After(compactRetryInterval):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, compactRetryInterval) {
 			return entry.Errorf(entry.CodeTimeout, "replica %s of %s has not finished compacting (%v); it continues by itself, so run the command again once the node is up",
 				endpoint.Node.Name, shard, err)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -43,10 +44,7 @@ func (o *Operator) waitUntil(ctx context.Context, check func() (string, error)) 
 		if lastMissing = missing; o.OnWait != nil {
 			o.OnWait(missing)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pollInterval):
-		}
+		wait.Sleep(ctx, pollInterval)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -27,10 +28,7 @@ const (
 
 // WaitToRetry sleeps for about delay, or until ctx ends, and returns the next delay.
 func WaitToRetry(ctx context.Context, delay time.Duration) time.Duration {
-	select {
-	case <-time.After(delay/2 + rand.N(delay/2)):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, delay/2+rand.N(delay/2))
 	return min(2*delay, maxRetryDelay)
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -53,10 +54,8 @@ func (w *worker) run(ctx context.Context) {
 	for {
 		w.runRound(ctx)
 		// The jitter keeps the replicas of a shard from overtaking each other in every round.
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, w.options.Interval/2+rand.N(w.options.Interval)) {
 			return
-		case <-time.After(w.options.Interval/2 + rand.N(w.options.Interval)):
 		}
 	}
 }
