@@ -124,11 +124,7 @@ func readJSONFile(description, path string, value any) error {
 }
 
 func writeJSONFile(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err == nil {
-		err = fileutil.WriteFile(path, append(data, '\n'), 0o644)
-	}
-	if err != nil {
+	if err := fileutil.WriteJSON(path, value, 0o644); err != nil {
 		return entry.Errorf(entry.CodeInternal, "write %s: %v", path, err)
 	}
 	return nil

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -64,11 +63,7 @@ func (app *application) writeProof(ctx context.Context, shardText, positionText 
 	if err != nil {
 		return err
 	}
-	data, err := json.MarshalIndent(file, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := fileutil.WriteFile(flags.outputPath, append(data, '\n'), 0o600); err != nil {
+	if err := fileutil.WriteJSON(flags.outputPath, file, 0o600); err != nil {
 		return err
 	}
 	app.printResult(map[string]any{"shard": file.Shard, "position": position, "head_size": file.Head.Size, "file": flags.outputPath},

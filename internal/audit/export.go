@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -39,14 +38,10 @@ func Export(ctx context.Context, source OnlineSource, directory string, options 
 }
 
 func writeManifest(directory string, registryLog verifier.RegistryLog, report *Report) error {
-	data, err := json.MarshalIndent(manifest{
+	return fileutil.WriteJSON(layout{directory}.getManifestPath(), manifest{
 		FileHeader:    verifier.NewFileHeader(verifier.FormatExport, report.Shard, registryLog),
 		FirstPosition: report.FirstPosition, Head: report.Head,
-	}, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fileutil.WriteFile(layout{directory}.getManifestPath(), append(data, '\n'), 0o600)
+	}, 0o600)
 }
 
 type exportWriter struct{ layout }

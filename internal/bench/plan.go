@@ -257,11 +257,7 @@ func (p *Plan) deriveSigner(role Role, shardIndex, index int) *entry.Signer {
 func (p *Plan) getEventTime() time.Duration { return p.Duration / 4 }
 
 func (p *Plan) save(directory string) error {
-	data, err := json.MarshalIndent(p, "", " ")
-	if err != nil {
-		return err
-	}
-	return fileutil.WriteFile(filepath.Join(directory, planFileName), data, 0o600)
+	return fileutil.WriteJSON(filepath.Join(directory, planFileName), p, 0o600)
 }
 
 // LoadPlan reads the plan in directory.

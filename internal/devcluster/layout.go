@@ -227,9 +227,5 @@ func (c *Cluster) writeProcessList(fileName string, processes []*Process) error 
 }
 
 func (c *Cluster) writeJSON(fileName string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fileutil.WriteFile(filepath.Join(c.Directory, fileName), append(data, '\n'), 0o644)
+	return fileutil.WriteJSON(filepath.Join(c.Directory, fileName), value, 0o644)
 }

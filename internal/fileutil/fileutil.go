@@ -2,6 +2,7 @@
 package fileutil
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,15 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	return SyncDirectory(directory)
+}
+
+// WriteJSON is WriteFile for value as indented JSON, with a final newline.
+func WriteJSON(path string, value any, mode fs.FileMode) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(data, '\n'), mode)
 }
 
 // SyncDirectory makes the creations, renames and removals in a directory durable.

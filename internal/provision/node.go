@@ -2,7 +2,6 @@ package provision
 
 import (
 	"cmp"
-	"encoding/json"
 	"path/filepath"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -71,9 +70,5 @@ func (files NodeFiles) Write(directory string) error {
 	if files.ConfigureNode != nil {
 		files.ConfigureNode(&config)
 	}
-	encoded, err := json.MarshalIndent(config, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fileutil.WriteFile(filepath.Join(directory, NodeConfigFileName), append(encoded, '\n'), 0o644)
+	return fileutil.WriteJSON(filepath.Join(directory, NodeConfigFileName), config, 0o644)
 }
