@@ -26,8 +26,6 @@ const (
 	drainTimeout = time.Second
 )
 
-func init() { registerCommand(groupLog, newAppendCommand) }
-
 type appendOptions struct {
 	format          string
 	isAtomic        bool

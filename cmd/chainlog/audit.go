@@ -16,8 +16,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-func init() { registerCommand(groupAudit, newAuditCommand) }
-
 const (
 	// minOnlineRangeEntries keeps an audit of a quiet shard from fetching every checkpoint's state.
 	minOnlineRangeEntries = 1 << 16

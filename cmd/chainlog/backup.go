@@ -13,8 +13,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/backup"
 )
 
-func init() { registerCommand(groupOperate, newBackupCommand) }
-
 func newBackupCommand(app *application) *cobra.Command {
 	var options backup.UpdateOptions
 	command := &cobra.Command{

@@ -17,8 +17,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
 )
 
-func init() { registerCommand(groupOperate, newBenchCommand) }
-
 // addWorkloadFlags declares the flags that `bench` and `bench plan` share.
 func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
 	flags.IntVar(&options.ShardCount, "shard-count", 1, "`N` shards, with Zipf-distributed load")

@@ -12,8 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
 )
 
-func init() { registerCommand(groupOperate, newCertificateCommand) }
-
 func newCertificateCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "certificate", Short: "Renew node certificates and replace the CA"}
 	command.AddCommand(newCertificateRenewCommand(app), newAddCACommand(app), newRemoveCACommand(app))

@@ -14,8 +14,6 @@ import (
 // attestationTimeout bounds --wait-attested without --timeout.
 const attestationTimeout = 10 * time.Minute
 
-func init() { registerCommand(groupViews, newCheckpointCommand) }
-
 func newCheckpointCommand(app *application) *cobra.Command {
 	var waitsForAttestation bool
 	command := &cobra.Command{

@@ -9,8 +9,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-func init() { registerCommand(groupViews, newCheckpointsCommand) }
-
 func newCheckpointsCommand(app *application) *cobra.Command {
 	var minPosition uint64
 	command := &cobra.Command{

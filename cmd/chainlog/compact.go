@@ -12,8 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
 )
 
-func init() { registerCommand(groupLog, newCompactCommand) }
-
 func newCompactCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "compact SHARD",

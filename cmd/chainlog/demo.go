@@ -16,8 +16,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 )
 
-func init() { registerCommand(groupStart, newDemoCommand) }
-
 func newDemoCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",

@@ -18,8 +18,6 @@ const (
 	maxPort             = 65535
 )
 
-func init() { registerCommand(groupStart, newDevCommand) }
-
 func newDevCommand(app *application) *cobra.Command {
 	options := devcluster.Options{ViewCount: devViewCount}
 	var shardNames []string

@@ -12,8 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 )
 
-func init() { registerCommand(groupViews, newDigestCommand) }
-
 type digestResult struct {
 	Position     uint64  `json:"position"`
 	StateDigest  string  `json:"state_digest"`

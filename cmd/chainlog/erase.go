@@ -15,8 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
-func init() { registerCommand(groupLog, newEraseCommand) }
-
 type eraseOptions struct {
 	keys      []string
 	inputPath string

@@ -6,8 +6,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 )
 
-func init() { registerCommand(groupAudit, newExportCommand) }
-
 func newExportCommand(app *application) *cobra.Command {
 	var flags rangeFlags
 	command := &cobra.Command{

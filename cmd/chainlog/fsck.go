@@ -16,8 +16,6 @@ import (
 // maxPrintedRangeCount limits the text output. The JSON output lists all damage.
 const maxPrintedRangeCount = 10
 
-func init() { registerCommand(groupOperate, newFsckCommand) }
-
 func newFsckCommand(app *application) *cobra.Command {
 	var backupDirectory string
 	command := &cobra.Command{

@@ -15,8 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 )
 
-func init() { registerCommand(groupViews, newGetCommand) }
-
 type getResult struct {
 	Position uint64         `json:"position"`
 	Found    bool           `json:"found"`

@@ -22,8 +22,6 @@ const (
 	maxDayCount = 100 * 365
 )
 
-func init() { registerCommand(groupAuthority, newGrantCommand) }
-
 // grantSpec is one grant as a user writes it: in flags, or as a line of --from-file.
 type grantSpec struct {
 	PublicKey string    `json:"public_key"`

@@ -11,8 +11,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-func init() { registerCommand(groupAuthority, newGrantsCommand) }
-
 // grantLine is a line of `grants --json`.
 type grantLine struct {
 	Shard    entry.ShardName `json:"shard"`

@@ -12,8 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
-func init() { registerCommand(groupLog, newHistoryCommand) }
-
 func newHistoryCommand(app *application) *cobra.Command {
 	var minPosition uint64
 	command := &cobra.Command{

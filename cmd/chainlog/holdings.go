@@ -12,8 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
-func init() { registerCommand(groupViews, newHoldingsCommand) }
-
 type holdingsResult struct {
 	Position  uint64   `json:"position"`
 	Keys      []string `json:"keys"`

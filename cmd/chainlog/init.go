@@ -10,8 +10,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
 )
 
-func init() { registerCommand(groupOperate, newInitCommand) }
-
 func newInitCommand(app *application) *cobra.Command {
 	var directory string
 	var roots rootFlags

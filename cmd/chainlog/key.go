@@ -7,8 +7,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-func init() { registerCommand(groupAuthority, newKeyCommand) }
-
 func newKeyCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "key", Short: "Generate a key, or show its public key"}
 	command.AddCommand(&cobra.Command{

@@ -10,8 +10,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
 )
 
-func init() { registerCommand(groupOperate, newNetworkCommand) }
-
 func newNetworkCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "network", Short: "Show or change the networks to which a country serves records"}
 	command.AddCommand(&cobra.Command{

@@ -15,8 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
 )
 
-func init() { registerCommand(groupOperate, newNodeCommand) }
-
 func newNodeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "List, add, drain, replace and remove nodes"}
 	command.AddCommand(newNodeListCommand(app), newNodeAddCommand(app), newNodeDrainCommand(app), newNodeReplaceCommand(app), newNodeRemoveCommand(app))

@@ -10,8 +10,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
-func init() { registerCommand(groupAudit, newProveCommand) }
-
 type proveFlags struct {
 	trust       trustFlags
 	outputPath  string

@@ -17,8 +17,6 @@ import (
 // formatChunkSize is the number of records that one goroutine formats.
 const formatChunkSize = 256
 
-func init() { registerCommand(groupLog, newReadCommand) }
-
 type readOptions struct {
 	from, to    uint64
 	minPosition uint64

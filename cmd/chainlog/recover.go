@@ -12,8 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-func init() { registerCommand(groupOperate, newRecoverCommand) }
-
 func newRecoverCommand(app *application) *cobra.Command {
 	var headPaths []string
 	command := &cobra.Command{

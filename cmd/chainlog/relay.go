@@ -14,8 +14,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 )
 
-func init() { registerCommand(groupViews, newRelayCommand) }
-
 func newRelayCommand(app *application) *cobra.Command {
 	var listenAddress, metricsAddress string
 	var options relay.Options

@@ -14,8 +14,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/node"
 )
 
-func init() { registerCommand(groupOperate, newRestoreCommand) }
-
 func newRestoreCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "restore SHARD DIRECTORY --config NODE_CONFIG",

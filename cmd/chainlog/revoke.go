@@ -9,8 +9,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-func init() { registerCommand(groupAuthority, newRevokeCommand) }
-
 // grantSelector names the grants that revoke and rotate change: one by position, or all of a key.
 type grantSelector struct {
 	publicKeyText string

@@ -20,16 +20,6 @@ const (
 	defaultTimeout            = 10 * time.Second
 )
 
-// Sections of the help text.
-const (
-	groupStart     = "start"
-	groupLog       = "log"
-	groupViews     = "views"
-	groupAuthority = "authority"
-	groupAudit     = "audit"
-	groupOperate   = "operate"
-)
-
 // application holds the global flags and the standard streams of one invocation.
 type application struct {
 	configFlag string
@@ -50,18 +40,6 @@ type application struct {
 	isOutputTerminal bool
 
 	logClient *client.Client // set by openClient
-}
-
-type commandRegistration struct {
-	group      string
-	newCommand func(*application) *cobra.Command
-}
-
-var commandRegistrations []commandRegistration
-
-// registerCommand adds a top-level command. Each command's file calls it from init.
-func registerCommand(group string, newCommand func(*application) *cobra.Command) {
-	commandRegistrations = append(commandRegistrations, commandRegistration{group, newCommand})
 }
 
 func newRootCommand(app *application) *cobra.Command {
@@ -88,24 +66,42 @@ Exit codes: 0 done, 1 other error, 2 usage or unreadable input, 3 refused,
 	flags.DurationVar(&app.timeout, "timeout", defaultTimeout, "longest `DURATION` to wait for one request")
 	flags.BoolVar(&app.isJSON, "json", false, "print one JSON object a line on standard output")
 
-	root.AddGroup(
-		&cobra.Group{ID: groupStart, Title: "Getting started:"},
-		&cobra.Group{ID: groupLog, Title: "Writing and reading the log:"},
-		&cobra.Group{ID: groupViews, Title: "Views:"},
-		&cobra.Group{ID: groupAuthority, Title: "Keys and authority:"},
-		&cobra.Group{ID: groupAudit, Title: "Auditing:"},
-		&cobra.Group{ID: groupOperate, Title: "Operating:"},
-	)
-	for _, registration := range commandRegistrations {
-		command := registration.newCommand(app)
-		command.GroupID = registration.group
-		root.AddCommand(command)
-	}
+	addCommands(root, app)
 	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {
 		app.wrapCommand(command)
 	}
 	return root
+}
+
+func addCommands(root *cobra.Command, app *application) {
+	addCommandGroup(root, "Getting started:",
+		newDemoCommand(app), newDevCommand(app), newVersionCommand(app))
+	addCommandGroup(root, "Writing and reading the log:",
+		newAppendCommand(app), newCompactCommand(app), newEraseCommand(app), newHistoryCommand(app),
+		newReadCommand(app))
+	addCommandGroup(root, "Views:",
+		newCheckpointCommand(app), newCheckpointsCommand(app), newDigestCommand(app), newGetCommand(app),
+		newHoldingsCommand(app), newRelayCommand(app), newSnapshotsCommand(app), newViewCommand(app))
+	addCommandGroup(root, "Keys and authority:",
+		newGrantCommand(app), newGrantsCommand(app), newKeyCommand(app), newRevokeCommand(app),
+		newRotateCommand(app), newSignCommand(app), newSubmitCommand(app))
+	addCommandGroup(root, "Auditing:",
+		newAuditCommand(app), newExportCommand(app), newProveCommand(app), newVerifyCommand(app))
+	addCommandGroup(root, "Operating:",
+		newBackupCommand(app), newBenchCommand(app), newCertificateCommand(app), newFsckCommand(app),
+		newInitCommand(app), newNetworkCommand(app), newNodeCommand(app), newRecoverCommand(app),
+		newRestoreCommand(app), newServeCommand(app), newShardCommand(app), newStatusCommand(app),
+		newWitnessCommand(app))
+}
+
+// addCommandGroup adds commands to root, as the section of the help text with title.
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }
 
 // wrapCommand makes command and its descendants validate the global flags and record that they

@@ -9,8 +9,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-func init() { registerCommand(groupAuthority, newRotateCommand) }
-
 func newRotateCommand(app *application) *cobra.Command {
 	var selector grantSelector
 	var roots rootFlags

@@ -15,8 +15,6 @@ import (
 // times a second. See journal/server-hot-path.md.
 const heapBallastBytes = 128 << 20
 
-func init() { registerCommand(groupOperate, newServeCommand) }
-
 func newServeCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "serve --config NODE_CONFIG",

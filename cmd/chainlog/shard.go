@@ -17,8 +17,6 @@ const (
 	delegatedGrantsSkip    = "skip"
 )
 
-func init() { registerCommand(groupOperate, newShardCommand) }
-
 func newShardCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "shard", Short: "Create, move and rebalance shards"}
 	command.AddCommand(newShardCreateCommand(app), newShardCopyGrantsCommand(app), newShardMoveCommand(app), newShardRebalanceCommand(app))

@@ -9,8 +9,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-func init() { registerCommand(groupAuthority, newSignCommand) }
-
 func newSignCommand(app *application) *cobra.Command {
 	var isDryRun bool
 	command := &cobra.Command{

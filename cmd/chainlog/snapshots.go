@@ -17,8 +17,6 @@ import (
 // snapshotWaitTimeout bounds `snapshots --wait` without --timeout. Attesters of a new version replay the whole shard.
 const snapshotWaitTimeout = 24 * time.Hour
 
-func init() { registerCommand(groupViews, newSnapshotsCommand) }
-
 type snapshotResult struct {
 	Shard entry.ShardName `json:"shard"`
 	// Position repeats the checkpoint, under the name that `checkpoints` uses.

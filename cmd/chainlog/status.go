@@ -23,8 +23,6 @@ const (
 	statusPollInterval = 200 * time.Millisecond
 )
 
-func init() { registerCommand(groupOperate, newStatusCommand) }
-
 func newStatusCommand(app *application) *cobra.Command {
 	var isCheck, isWaiting bool
 	command := &cobra.Command{

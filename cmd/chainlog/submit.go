@@ -6,8 +6,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 )
 
-func init() { registerCommand(groupAuthority, newSubmitCommand) }
-
 func newSubmitCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "submit FILE",

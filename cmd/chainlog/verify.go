@@ -17,8 +17,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-func init() { registerCommand(groupAudit, newVerifyCommand) }
-
 // maxEvidenceBytes limits a file that is read whole: a proof, fork evidence or a kept head.
 const maxEvidenceBytes = 256 << 20
 

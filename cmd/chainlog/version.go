@@ -7,8 +7,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { registerCommand(groupStart, newVersionCommand) }
-
 type buildInfo struct {
 	Version   string `json:"version"`
 	GoVersion string `json:"go_version"`

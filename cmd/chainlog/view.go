@@ -24,8 +24,6 @@ import (
 // viewProgressInterval is how often a starting view logs its progress.
 const viewProgressInterval = 2 * time.Second
 
-func init() { registerCommand(groupViews, newViewCommand) }
-
 type viewFlags struct {
 	listenAddress, metricsAddress string
 	options                       view.Options

@@ -15,8 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-func init() { registerCommand(groupOperate, newWitnessCommand) }
-
 func newWitnessCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "witness", Short: "List, add and remove the witnesses that cosign a country's heads"}
 	command.AddCommand(&cobra.Command{
