@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -118,8 +117,7 @@ func (app *application) buildAuditOptions(flags auditFlags, flagSet *pflag.FlagS
 		if flags.key == "" {
 			return audit.Options{}, newUsageError("--key is empty")
 		}
-		// A GS1 identifier may also be in the log in the form that an EPCIS import gives it.
-		options.Filter.Keys = [][]byte{[]byte(flags.key), []byte(epcis.NormalizeIdentifier(flags.key))}
+		options.Filter.Keys = listKeySpellings(flags.key)
 	}
 	return options, err
 }

@@ -166,7 +166,7 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 	app.printText("checked: %d receipts against the log, %d view digests against each other", report.CheckedReceiptCount, report.ComparedDigestCount)
 	app.printResult(report, "%s; %d violations", formatSummary(report.Summary), report.ViolationCount)
 	if report.ViolationCount > 0 {
-		return markReported(app.reportViolations(report), getExitCode(entry.Errorf(entry.CodeChainMismatch, "")))
+		return markReported(app.reportViolations(report), exitIntegrity)
 	}
 	return nil
 }

@@ -5,14 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 type eraseOptions struct {
@@ -100,9 +98,7 @@ func (app *application) readErasureKeys(options eraseOptions) (keys [][]byte, er
 		if key == "" || len(key) > entry.MaxKeyBytes {
 			return newUsageError("the key has %d bytes; expected 1 to %d", len(key), entry.MaxKeyBytes)
 		}
-		for _, spelling := range slices.Compact([]string{key, epcis.NormalizeIdentifier(key)}) {
-			keys = append(keys, []byte(spelling))
-		}
+		keys = append(keys, listKeySpellings(key)...)
 		return nil
 	}
 	for _, key := range options.keys {

@@ -2,14 +2,12 @@ package main
 
 import (
 	"context"
-	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 func newHistoryCommand(app *application) *cobra.Command {
@@ -61,9 +59,9 @@ func (app *application) printHistory(ctx context.Context, shard entry.ShardName,
 	if err != nil {
 		return 0, err
 	}
-	for _, spelling := range slices.Compact([]string{key, epcis.NormalizeIdentifier(key)}) {
-		keyHash := entry.HashKey(shardID, []byte(spelling))
-		for record, err := range app.logClient.FindRecords(ctx, shard, client.Query{Key: []byte(spelling), To: head.Size}) {
+	for _, spelling := range listKeySpellings(key) {
+		keyHash := entry.HashKey(shardID, spelling)
+		for record, err := range app.logClient.FindRecords(ctx, shard, client.Query{Key: spelling, To: head.Size}) {
 			if err != nil {
 				return eventCount, err
 			}

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
+	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonlines"
 )
 
@@ -40,4 +43,10 @@ func (app *application) forEachLine(path string, visit func(line []byte) error) 
 			return newUsageError("%s: line %d: %s; nothing was saved", path, scanner.GetLineNumber(), describeError(err).Message)
 		}
 	}
+}
+
+// listKeySpellings returns key and, if it is a GS1 identifier in another form, the form that an
+// EPCIS import gives it.
+func listKeySpellings(key string) [][]byte {
+	return slices.CompactFunc([][]byte{[]byte(key), []byte(epcis.NormalizeIdentifier(key))}, bytes.Equal)
 }
