@@ -88,6 +88,11 @@ under loss, duplication, reordering, one-way partitions, pauses, disk stalls, ki
 clocks and replica set changes, with lost, corrupt or old disks on a minority at a time. After each fault
 phase it requires progress, and accepts a request for `recover` only if a disk was damaged.
 
+At commit 15414f8, `go test ./internal/simulation -run 'TestRandomFaults$' -seed-count 100000 -timeout 0` passed
+in 2.2 core-hours: 8.2 million positions, 560,048 leaders, 354,863 lost or old disks, 178,223 replica sets and
+32,693 runs of `recover`. Earlier long runs found the faults in the table above, some of them in one seed of tens
+of thousands, so rarer ones may remain.
+
 Each clause was removed in turn to see that a test notices:
 
 | Removed | Fails |
