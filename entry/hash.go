@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
 
@@ -37,17 +38,23 @@ func ComputeStateHash(state []byte) Hash { return hashTagged(tagState, state) }
 
 // HashKey returns the key hash of an event key in a shard.
 func HashKey(shardID Hash, key []byte) KeyHash {
-	buffer := append(make([]byte, 0, 192), tagKey...)
-	sum := sha256.Sum256(append(append(buffer, shardID[:]...), key...))
+	sum := sha256.Sum256(appendKeyInput(make([]byte, 0, 192), shardID, key))
 	return KeyHash(sum[:16])
+}
+
+func appendKeyInput(buffer []byte, shardID Hash, key []byte) []byte {
+	return append(append(append(buffer, tagKey...), shardID[:]...), key...)
+}
+
+// appendCommitmentPrefix appends the part of a commitment's input that precedes the payload.
+func appendCommitmentPrefix(buffer []byte, salt [16]byte, key []byte) []byte {
+	return codec.AppendBytes(append(append(buffer, tagBody...), salt[:]...), key)
 }
 
 // ComputeCommitment returns the commitment to an event's body.
 func ComputeCommitment(salt [16]byte, key, payload []byte) (sum Hash) {
-	prefix := append(make([]byte, 0, 192), tagBody...)
-	prefix = codec.AppendBytes(append(prefix, salt[:]...), key)
 	hasher := sha256.New()
-	hasher.Write(prefix)
+	hasher.Write(appendCommitmentPrefix(make([]byte, 0, 192), salt, key))
 	hasher.Write(payload)
 	hasher.Sum(sum[:0])
 	return sum
@@ -65,22 +72,48 @@ func (e *Event) DeriveHashes(shardID Hash) {
 // calls DeriveHashes on every event, so it modifies e. A genesis ignores shardID, which is derived
 // from it.
 func (e *Entry) ComputeDigest(shardID Hash) Hash {
+	for i := range e.Events {
+		e.Events[i].DeriveHashes(shardID)
+	}
+	return sha256.Sum256(e.appendDigestInput(make([]byte, 0, 256), shardID))
+}
+
+// ComputeDigests sets *digests[i] to entries[i].ComputeDigest(shardID). It hashes in vector lanes
+// where the processor has them.
+func ComputeDigests(shardID Hash, entries []*Entry, digests []*Hash) {
+	batch, buffer := batchhash.Acquire(), make([]byte, 0, 256)
+	defer batch.Release()
+	for _, e := range entries {
+		for i := range e.Events {
+			if event := &e.Events[i]; !event.IsStub() {
+				batch.AddMessage(event.Commitment[:], appendCommitmentPrefix(buffer, event.Salt, event.Key), event.Payload)
+				batch.AddMessage(event.KeyHash[:], appendKeyInput(buffer, shardID, event.Key), nil)
+			}
+		}
+	}
+	batch.Flush()
+	for i, e := range entries {
+		batch.AddMessage(digests[i][:], e.appendDigestInput(buffer, shardID), nil)
+	}
+	batch.Flush()
+}
+
+// appendDigestInput requires the events' key hashes and commitments.
+func (e *Entry) appendDigestInput(buffer []byte, shardID Hash) []byte {
 	if e.Kind == KindGenesis {
 		shardID = Hash{}
 	}
-	buffer := append(make([]byte, 0, 256), tagDigest...)
-	buffer = e.appendHeader(append(buffer, shardID[:]...))
+	buffer = e.appendHeader(append(append(buffer, tagDigest...), shardID[:]...))
 	if fields := e.getFields(); fields != nil {
-		return sha256.Sum256(append(buffer, fields.appendEncoding(nil)...))
+		return append(buffer, fields.appendEncoding(nil)...)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(e.Events)))
 	for i := range e.Events {
 		event := &e.Events[i]
-		event.DeriveHashes(shardID)
 		buffer = codec.AppendBytes(buffer, event.Type)
 		buffer = append(append(buffer, event.KeyHash[:]...), event.Commitment[:]...)
 	}
-	return sha256.Sum256(buffer)
+	return buffer
 }
 
 // ComputeChainHash returns the chain hash of the entry at position. previous is the chain hash at

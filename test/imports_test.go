@@ -14,6 +14,7 @@ const modulePath = "github.com/ridgeway-exchange/chainlog"
 var importOrder = []string{
 	"internal/signature/ifma",
 	"internal/signature",
+	"internal/batchhash",
 	"internal/codec",
 	"entry",
 	"proof",

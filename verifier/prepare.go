@@ -20,6 +20,8 @@ const (
 	signatureLanes = 8
 	// maxEntriesPerBatch bounds a signature batch's memory, and the cost of one bad signature.
 	maxEntriesPerBatch = 1024
+	// entriesPerHashBatch fills the hash lanes while the decoded entries are still in the cache.
+	entriesPerHashBatch = 64
 )
 
 // Prepared is an entry after the checks that need no state: decoding, hashing and signatures.
@@ -128,6 +130,7 @@ func decodeAll(shardID entry.Hash, prepared []Prepared) {
 	// Most entries have one event and one signature, so two allocations serve the whole batch.
 	var events []entry.Event
 	var signatures []entry.Signature
+	entries, digests := make([]*entry.Entry, 0, entriesPerHashBatch), make([]*entry.Hash, 0, entriesPerHashBatch)
 	for i := range prepared {
 		p := &prepared[i]
 		if cap(p.Entry.Signatures) == 0 {
@@ -140,7 +143,11 @@ func decodeAll(shardID entry.Hash, prepared []Prepared) {
 		if err := entry.DecodeInto(&p.Entry, p.Data); err != nil {
 			p.Entry, p.Digest, p.Err = entry.Entry{}, entry.ComputeMalformedDigest(p.Data), entry.AsError(err)
 		} else {
-			p.Digest = p.Entry.ComputeDigest(shardID)
+			entries, digests = append(entries, &p.Entry), append(digests, &p.Digest)
+		}
+		if len(entries) == entriesPerHashBatch || i == len(prepared)-1 {
+			entry.ComputeDigests(shardID, entries, digests)
+			entries, digests = entries[:0], digests[:0]
 		}
 	}
 }

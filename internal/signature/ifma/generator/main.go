@@ -1,9 +1,10 @@
-// Command generator writes the AVX-512 kernels of package ifma. It is a separate module so that
-// the product does not depend on avo. Run it with "go generate" in package ifma, where
-// kernels_amd64.go declares and documents each kernel.
+// Command generator writes the AVX-512 kernels of packages ifma and batchhash. It is a separate
+// module so that the product does not depend on avo. Run it with "go generate" in those packages,
+// which declare and document each kernel.
 package main
 
 import (
+	"flag"
 	"fmt"
 	"strings"
 
@@ -19,6 +20,12 @@ const (
 )
 
 func main() {
+	isSHA256 := flag.Bool("sha256", false, "write the kernel of package batchhash instead")
+	if flag.Parse(); *isSHA256 {
+		generateSHA256Kernel()
+		Generate()
+		return
+	}
 	generateFieldKernels()
 	generatePointKernels()
 	generateCombKernels()

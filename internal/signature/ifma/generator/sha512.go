@@ -45,31 +45,57 @@ func applyTernary(table U8, a, b, c VecVirtual) VecVirtual {
 	return result
 }
 
+// hashVariant is what differs between the rounds of SHA-256 and SHA-512.
+type hashVariant struct {
+	wordSize, roundCount             int
+	add, addBroadcast, rotate, shift func(...Op)
+	// These are the shift counts of the four sigma functions.
+	scheduleSigma0, scheduleSigma1, roundSigma0, roundSigma1 [3]U8
+}
+
+var sha512Variant = hashVariant{
+	wordSize: 8, roundCount: 80, add: VPADDQ, addBroadcast: VPADDQ_BCST, rotate: VPRORQ, shift: VPSRLQ,
+	scheduleSigma0: [3]U8{1, 8, 7}, scheduleSigma1: [3]U8{19, 61, 6}, roundSigma0: [3]U8{28, 34, 39}, roundSigma1: [3]U8{14, 18, 41},
+}
+
 // computeSigma is two rotations and a third rotation or shift of x, combined with XOR.
-func computeSigma(x VecVirtual, first, second U8, thirdInstruction func(...Op), third U8) VecVirtual {
-	result := apply(VPRORQ, first, x)
-	VPTERNLOGQ(ternaryXOR, apply(VPRORQ, second, x), apply(thirdInstruction, third, x), result)
+func (v hashVariant) computeSigma(x VecVirtual, counts [3]U8, thirdInstruction func(...Op)) VecVirtual {
+	result := apply(v.rotate, counts[0], x)
+	VPTERNLOGQ(ternaryXOR, apply(v.rotate, counts[1], x), apply(thirdInstruction, counts[2], x), result)
 	return result
 }
 
-func addVectors(sum VecVirtual, terms ...VecVirtual) {
+func (v hashVariant) addVectors(sum VecVirtual, terms ...VecVirtual) {
 	for _, term := range terms {
-		VPADDQ(term, sum, sum)
+		v.add(term, sum, sum)
 	}
 }
 
 // emitRounds emits 16 rounds, after which the state is back in its original registers.
-func emitRounds(state, w []VecVirtual, roundConstants Mem, shouldExpand bool) {
+func (v hashVariant) emitRounds(state, w []VecVirtual, roundConstants Mem, shouldExpand bool) {
 	for i := range w {
 		if shouldExpand {
-			addVectors(w[i], w[(i+9)%16], computeSigma(w[(i+1)%16], 1, 8, VPSRLQ, 7), computeSigma(w[(i+14)%16], 19, 61, VPSRLQ, 6))
+			v.addVectors(w[i], w[(i+9)%16], v.computeSigma(w[(i+1)%16], v.scheduleSigma0, v.shift), v.computeSigma(w[(i+14)%16], v.scheduleSigma1, v.shift))
 		}
 		get := func(index int) VecVirtual { return state[(index+16-i)%8] }
 		a, b, c, d, e, f, g, h := get(0), get(1), get(2), get(3), get(4), get(5), get(6), get(7)
-		addVectors(h, apply(VPADDQ_BCST, roundConstants.Offset(8*i), w[i]), applyTernary(ternaryChoose, e, f, g), computeSigma(e, 14, 18, VPRORQ, 41))
-		addVectors(d, h)
-		addVectors(h, applyTernary(ternaryMajority, a, b, c), computeSigma(a, 28, 34, VPRORQ, 39))
+		v.addVectors(h, apply(v.addBroadcast, roundConstants.Offset(v.wordSize*i), w[i]), applyTernary(ternaryChoose, e, f, g), v.computeSigma(e, v.roundSigma1, v.rotate))
+		v.addVectors(d, h)
+		v.addVectors(h, applyTernary(ternaryMajority, a, b, c), v.computeSigma(a, v.roundSigma0, v.rotate))
 	}
+}
+
+// emitAllRounds emits the rounds of the block in w. table holds the round constants.
+func (v hashVariant) emitAllRounds(state, w []VecVirtual, table Mem) {
+	roundConstants, remaining := Mem{Base: GP64()}, GP64()
+	LEAQ(table, roundConstants.Base)
+	v.emitRounds(state, w, roundConstants, false)
+	MOVQ(U32(v.roundCount/16-1), remaining)
+	Label("loop")
+	ADDQ(U32(16*v.wordSize), roundConstants.Base)
+	v.emitRounds(state, w, roundConstants, true)
+	DECQ(remaining)
+	JNZ(LabelRef("loop"))
 }
 
 func generateHashKernel() {
@@ -91,15 +117,7 @@ func generateHashKernel() {
 			w = append(w, apply(VPSHUFB, byteReversal, loadVector(arguments[1], i)))
 		}
 		w = append(w, broadcastConstant(0x80<<56), createZeroVector(), createZeroVector(), broadcastConstant(64*messageWordCount)) // padding
-		roundConstants, remaining := Mem{Base: GP64()}, GP64()
-		LEAQ(table, roundConstants.Base)
-		emitRounds(state, w, roundConstants, false)
-		MOVQ(U32(4), remaining)
-		Label("loop")
-		ADDQ(U32(16*8), roundConstants.Base)
-		emitRounds(state, w, roundConstants, true)
-		DECQ(remaining)
-		JNZ(LabelRef("loop"))
+		sha512Variant.emitAllRounds(state, w, table)
 		for i, value := range initialState {
 			VPADDQ_BCST(getConstant(value), state[i], state[i])
 			VMOVDQU64(apply(VPSHUFB, byteReversal, state[i]), arguments[0].Offset(i*vectorSize))
