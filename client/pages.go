@@ -36,9 +36,10 @@ func (t *tailer) verifyPages(pages []*api.Page) (*Batch, error) {
 	}
 	chain, index := t.chain, 0
 	for i, page := range checkedPages {
-		for endPosition := page.GetFirstPosition() + uint64(page.GetRecordCount()); chain.GetPosition()+1 < endPosition; index++ {
-			prepared := &batch.prepared[index]
-			batch.Records[index] = Record{Record: records[index], Entry: &prepared.Entry, ChainHash: chain.Append(prepared, records[index].Timestamp)}
+		end := int(page.GetFirstPosition()-records[0].Position) + int(page.GetRecordCount())
+		for _, chainHash := range chain.AppendRecords(batch.prepared[index:end], records[index:end]) {
+			batch.Records[index] = Record{Record: records[index], Entry: &batch.prepared[index].Entry, ChainHash: chainHash}
+			index++
 		}
 		if err := t.checkPageHead(&chain, page, heads[i]); err != nil {
 			return nil, err

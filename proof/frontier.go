@@ -5,7 +5,14 @@ import (
 	"math/bits"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// The first byte of the input of an RFC 6962 hash.
+const (
+	leafPrefix = 0
+	nodePrefix = 1
 )
 
 // Frontier is the part of a Merkle tree that appending and computing the root need: one complete
@@ -20,6 +27,35 @@ func (f *Frontier) GetSize() uint64 { return f.size }
 
 // Append adds the leaf for the next position.
 func (f *Frontier) Append(chainHash entry.Hash) { f.AppendLeafHash(HashLeaf(chainHash[:])) }
+
+// AppendAll is Append for each of chainHashes, with the hashes of each level in one batch. It
+// returns the result of GetLastSubtree after each leaf.
+func (f *Frontier) AppendAll(chainHashes []entry.Hash) []entry.Hash {
+	subtrees, batch := make([]entry.Hash, len(chainHashes)), batchhash.Acquire()
+	defer batch.Release()
+	for i := range chainHashes {
+		batch.AddMessage(subtrees[i][:], []byte{leafPrefix}, chainHashes[i][:])
+	}
+	batch.Flush()
+	prefix := make([]byte, 1, 1+len(entry.Hash{}))
+	prefix[0] = nodePrefix
+	// A subtree of 2*width leaves ends at each position that is a multiple of 2*width.
+	for level := range bits.Len64(f.size^(f.size+uint64(len(subtrees)))) - 1 {
+		width := uint64(1) << level
+		for i := ^f.size & (2*width - 1); i < uint64(len(subtrees)); i += 2 * width {
+			left := &f.subtrees[level]
+			if i >= width {
+				left = &subtrees[i-width]
+			}
+			batch.AddMessage(subtrees[i][:], append(prefix, left[:]...), subtrees[i][:])
+		}
+		batch.Flush()
+	}
+	for _, subtree := range subtrees {
+		f.AppendLastSubtree(subtree)
+	}
+	return subtrees
+}
 
 // AppendLeafHash adds a leaf with any content, given by its leaf hash.
 func (f *Frontier) AppendLeafHash(hash entry.Hash) {

@@ -37,10 +37,31 @@ func (c *Chain) ComputeRoot() entry.Hash { return c.frontier.ComputeRoot() }
 // Append extends the chain by one entry and returns its chain hash. It stores its results in
 // prepared, so that Verifier.Apply does not hash again.
 func (c *Chain) Append(prepared *Prepared, timestamp int64) entry.Hash {
-	previous := c.chainHash
-	c.extend(prepared, timestamp)
-	prepared.link = chainLink{isSet: true, timestamp: timestamp, previous: previous, chainHash: c.chainHash, lastSubtree: c.frontier.GetLastSubtree()}
+	c.linkEntry(prepared, c.GetPosition()+1, timestamp)
+	c.frontier.Append(c.chainHash)
+	prepared.link.lastSubtree = c.frontier.GetLastSubtree()
 	return c.chainHash
+}
+
+// AppendRecords is Append for each of records, which prepared was made from, and returns their
+// chain hashes. It is faster, since it hashes the tree in batches.
+func (c *Chain) AppendRecords(prepared []Prepared, records []entry.Record) []entry.Hash {
+	chainHashes := make([]entry.Hash, len(records))
+	for i := range records {
+		c.linkEntry(&prepared[i], c.GetPosition()+1+uint64(i), records[i].Timestamp)
+		chainHashes[i] = c.chainHash
+	}
+	for i, subtree := range c.frontier.AppendAll(chainHashes) {
+		prepared[i].link.lastSubtree = subtree
+	}
+	return chainHashes
+}
+
+// linkEntry advances the chain hash. The caller extends the frontier and sets the link's lastSubtree.
+func (c *Chain) linkEntry(prepared *Prepared, position uint64, timestamp int64) {
+	previous := c.chainHash
+	c.chainHash = entry.ComputeChainHash(previous, position, timestamp, prepared.Digest, prepared.Entry.Signatures)
+	prepared.link = chainLink{isSet: true, timestamp: timestamp, previous: previous, chainHash: c.chainHash}
 }
 
 func (c *Chain) extend(prepared *Prepared, timestamp int64) {

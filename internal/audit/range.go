@@ -125,10 +125,7 @@ func (t *rangeTask) checkPage(ctx context.Context, page Page) (*checkedPage, err
 		return nil, entry.Errorf(entry.CodeChainMismatch, "page is empty, does not decode, or does not start at position %d", first)
 	}
 	checked := &checkedPage{Page: page, records: records, prepared: verifier.PrepareRecords(t.shardID, records)}
-	checked.ChainHashes = make([]entry.Hash, len(records))
-	for i := range records {
-		checked.ChainHashes[i] = chain.Append(&checked.prepared[i], records[i].Timestamp)
-	}
+	checked.ChainHashes = chain.AppendRecords(checked.prepared, records)
 	if page.ChainHashes != nil && !slices.Equal(page.ChainHashes, checked.ChainHashes) {
 		return nil, newMismatchFailure(first + uint64(countEqualPrefix(page.ChainHashes, checked.ChainHashes)))
 	}
