@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
@@ -220,7 +219,7 @@ func (c *Client) Configure(ctx context.Context, country string, changes ...entry
 // CreateCheckpoint has the shard's leader append a checkpoint now.
 func (c *Client) CreateCheckpoint(ctx context.Context, shard entry.ShardName) (Receipt, error) {
 	return CallLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (Receipt, error) {
-		service := apiconnect.NewAdminServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
+		service := transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL)
 		response, err := service.CreateCheckpoint(ctx, connect.NewRequest(&api.CreateCheckpointRequest{Shard: string(shard)}))
 		if err != nil {
 			return Receipt{}, err

@@ -42,11 +42,11 @@ func newEndpoint(certificate *tls.Certificate, server node) Endpoint {
 }
 
 func (e Endpoint) newReadService() apiconnect.ReadServiceClient {
-	return apiconnect.NewReadServiceClient(e.HTTPClient, e.URL, transport.ClientOptions)
+	return transport.NewReadClient(e.HTTPClient, e.URL)
 }
 
 func (e Endpoint) newAppendService() apiconnect.AppendServiceClient {
-	return apiconnect.NewAppendServiceClient(e.HTTPClient, e.URL, transport.ClientOptions)
+	return transport.NewAppendClient(e.HTTPClient, e.URL)
 }
 
 // endpointPool holds one connection for each node.

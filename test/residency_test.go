@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
@@ -54,7 +53,7 @@ func TestAnotherCountrysKeyOrNodeGetsNoRecord(t *testing.T) {
 		httpClient := transport.NewHTTPClient(loadNodeCertificate(t, caller), target)
 		defer httpClient.CloseIdleConnections()
 		request := &api.ReadRequest{Shard: "nl/rtm", FromPosition: 1, MinPosition: receipt.Position}
-		_, err := apiconnect.NewReadServiceClient(httpClient, target.GetURL(), transport.ClientOptions).Read(harness.NewContext(t), connect.NewRequest(request))
+		_, err := transport.NewReadClient(httpClient, target.GetURL()).Read(harness.NewContext(t), connect.NewRequest(request))
 		return err
 	}
 	dutchNodes, germanNode := cluster.ListNodes("nl"), cluster.ListNodes("de")[0]

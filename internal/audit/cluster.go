@@ -41,7 +41,7 @@ type ClusterSource struct {
 // callReplicas is client.CallReplicas for the read service. call also gets the node's name.
 func callReplicas[T any](ctx context.Context, s *ClusterSource, call func(context.Context, apiconnect.ReadServiceClient, string) (T, error)) (T, error) {
 	return client.CallReplicas(ctx, s.Client, s.Shard, func(ctx context.Context, endpoint client.Endpoint) (T, error) {
-		return call(ctx, apiconnect.NewReadServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions), endpoint.Node.Name)
+		return call(ctx, transport.NewReadClient(endpoint.HTTPClient, endpoint.URL), endpoint.Node.Name)
 	})
 }
 

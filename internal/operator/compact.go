@@ -14,7 +14,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -59,7 +58,7 @@ func CompactShard(ctx context.Context, logClient *client.Client, shard entry.Sha
 }
 
 func compactReplica(ctx context.Context, endpoint client.Endpoint, shard entry.ShardName, position uint64) error {
-	service := apiconnect.NewAdminServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
+	service := transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL)
 	for {
 		response, err := service.Compact(ctx, connect.NewRequest(&api.CompactRequest{Shard: string(shard), MinPosition: position}))
 		if err == nil && response.Msg.CompactedPosition < position {

@@ -109,7 +109,7 @@ func getAdminService(ctx context.Context, logClient *client.Client, country, nod
 	if err != nil {
 		return nil, err
 	}
-	return apiconnect.NewAdminServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions), nil
+	return transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL), nil
 }
 
 // getRegistry is Client.GetRegistry, but waits only briefly for a registry without a majority.

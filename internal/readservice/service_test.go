@@ -36,7 +36,7 @@ func startFilledReplica(t *testing.T) (*readtest.Replica, *logtest.Writer) {
 }
 
 func newReadClient(t *testing.T, replica *readtest.Replica, signer *entry.Signer) apiconnect.ReadServiceClient {
-	return apiconnect.NewReadServiceClient(transporttest.NewHTTPClient(t, signer, replica.Target), replica.Target.GetURL(), transport.ClientOptions)
+	return transport.NewReadClient(transporttest.NewHTTPClient(t, signer, replica.Target), replica.Target.GetURL())
 }
 
 func TestPagesEndAtHeadOrCarryConsistencyProof(t *testing.T) {

@@ -111,7 +111,7 @@ func (d *Download) fetchFromSources(ctx context.Context, hash entry.Hash, check 
 		d.removeSource(source)
 	}
 	return client.CallReplicas(ctx, d.client, d.shard, func(ctx context.Context, endpoint client.Endpoint) ([]byte, error) {
-		return fetch(ctx, apiconnect.NewSnapshotServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions))
+		return fetch(ctx, transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL))
 	})
 }
 
@@ -134,7 +134,7 @@ func (d *Download) getSource(ctx context.Context) *chunkSource {
 				// The connection closes by itself once it is idle.
 				target := transport.Target{Address: relay.Address, PublicKey: entry.PublicKey(relay.PublicKey)}
 				httpClient := transport.NewHTTPClient(d.client.GetCertificate(), target)
-				d.sources = append(d.sources, &chunkSource{apiconnect.NewSnapshotServiceClient(httpClient, target.GetURL(), transport.ClientOptions)})
+				d.sources = append(d.sources, &chunkSource{transport.NewSnapshotClient(httpClient, target.GetURL())})
 			}
 		}
 	}
@@ -151,7 +151,7 @@ func (d *Download) requestAssignment(ctx context.Context) []*api.Relay {
 		request.RelayOffer = &api.RelayOffer{Port: uint32(offer.Port), Id: offer.ID}
 	}
 	response, err := client.CallReplicas(ctx, d.client, d.shard, func(ctx context.Context, endpoint client.Endpoint) (*connect.Response[api.AssignChunkSourceResponse], error) {
-		return apiconnect.NewSnapshotServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions).AssignChunkSource(ctx, connect.NewRequest(request))
+		return transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL).AssignChunkSource(ctx, connect.NewRequest(request))
 	})
 	if err != nil {
 		return nil

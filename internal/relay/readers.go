@@ -12,7 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -87,7 +86,7 @@ func (c *readerCheck) checkApproval(ctx context.Context, peer transport.Peer, po
 	asked := approval{askedAt: time.Now(), position: position}
 	request := &api.CheckReadPermissionRequest{Shard: string(c.shard), PublicKey: peer.PublicKey[:], Address: peer.Address.String(), MinPosition: position}
 	_, err := client.CallReplicas(ctx, c.client, c.shard, func(ctx context.Context, endpoint client.Endpoint) (any, error) {
-		return apiconnect.NewReadServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions).CheckReadPermission(ctx, connect.NewRequest(request))
+		return transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).CheckReadPermission(ctx, connect.NewRequest(request))
 	})
 	if err == nil {
 		c.approvals.Add(key, asked)

@@ -41,7 +41,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) newClient(writer *logtest.Writer) apiconnect.SnapshotServiceClient {
-	return apiconnect.NewSnapshotServiceClient(transporttest.NewHTTPClient(f.t, writer.Signers[0], f.Target), f.Target.GetURL(), transport.ClientOptions)
+	return transport.NewSnapshotClient(transporttest.NewHTTPClient(f.t, writer.Signers[0], f.Target), f.Target.GetURL())
 }
 
 type testSnapshot struct {

@@ -108,7 +108,7 @@ func TestConnectCallKeepsErrorCodeAndCaller(t *testing.T) {
 	_, handler := apiconnect.NewAppendServiceHandler(overloadedService{}, transport.HandlerOptions)
 	target := transporttest.StartServer(t, entry.GenerateSigner(), handler, nil)
 	signer := entry.GenerateSigner()
-	service := apiconnect.NewAppendServiceClient(transporttest.NewHTTPClient(t, signer, target), target.GetURL(), transport.ClientOptions)
+	service := transport.NewAppendClient(transporttest.NewHTTPClient(t, signer, target), target.GetURL())
 	_, err := service.GetLeader(t.Context(), connect.NewRequest(&api.GetLeaderRequest{}))
 	expected := entry.Error{Code: entry.CodeOverloaded, Message: signer.GetPublicKey().String(), RetryAfter: time.Second}
 	if actual := entry.AsError(err); actual == nil || *actual != expected {

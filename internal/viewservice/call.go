@@ -95,7 +95,7 @@ func callView[Response any](ctx context.Context, logClient *client.Client, addre
 	httpClient := transport.NewHTTPClient(logClient.GetCertificate(), target)
 	defer httpClient.CloseIdleConnections()
 	waitTime := min(max(time.Until(query.Deadline).Milliseconds(), 1), math.MaxUint32)
-	response, err := call(ctx, apiconnect.NewViewServiceClient(httpClient, target.GetURL(), transport.ClientOptions),
+	response, err := call(ctx, transport.NewViewClient(httpClient, target.GetURL()),
 		&api.ViewQuery{Shard: string(query.Shard), MinPosition: query.MinPosition, WaitMs: uint32(waitTime)})
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)
@@ -119,7 +119,7 @@ func authenticateView(ctx context.Context, logClient *client.Client, address str
 	key := conn.Peer.PublicKey
 	request := &api.CheckReadPermissionRequest{Shard: string(shard), PublicKey: key[:], Address: conn.Peer.Address.String()}
 	_, err = client.CallReplicas(ctx, logClient, shard, func(ctx context.Context, endpoint client.Endpoint) (any, error) {
-		return apiconnect.NewReadServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions).CheckReadPermission(ctx, connect.NewRequest(request))
+		return transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).CheckReadPermission(ctx, connect.NewRequest(request))
 	})
 	if err != nil {
 		return key, fmt.Errorf("check the key of view %s: %w", address, err)

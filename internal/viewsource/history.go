@@ -10,7 +10,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -38,7 +37,7 @@ type findFunc func(context.Context, *api.FindRecordsRequest) (*api.FindRecordsRe
 func findOnReplica(ctx context.Context, endpoint client.Endpoint, request *api.FindRecordsRequest) (*api.FindRecordsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := apiconnect.NewReadServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions).FindRecords(ctx, connect.NewRequest(request))
+	response, err := transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).FindRecords(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}

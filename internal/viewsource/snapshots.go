@@ -26,7 +26,7 @@ const (
 )
 
 func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClient {
-	return apiconnect.NewSnapshotServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
+	return transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL)
 }
 
 // FindRecords implements Source.
