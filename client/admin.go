@@ -218,7 +218,7 @@ func (c *Client) Configure(ctx context.Context, country string, changes ...entry
 
 // CreateCheckpoint has the shard's leader append a checkpoint now.
 func (c *Client) CreateCheckpoint(ctx context.Context, shard entry.ShardName) (Receipt, error) {
-	return CallLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (Receipt, error) {
+	return callLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (Receipt, error) {
 		service := transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL)
 		response, err := service.CreateCheckpoint(ctx, connect.NewRequest(&api.CreateCheckpointRequest{Shard: string(shard)}))
 		if err != nil {

@@ -186,13 +186,5 @@ func fetchConsistencyPath(ctx context.Context, endpoint Endpoint, shard entry.Sh
 	if err != nil {
 		return nil, err
 	}
-	return decodePath("hashes", response.Msg.GetHashes())
-}
-
-func decodePath(fieldName string, encoded [][]byte) ([]entry.Hash, error) {
-	path, err := transport.DecodeHashes(fieldName, encoded)
-	if err != nil {
-		return nil, entry.Errorf(entry.CodeInvalidProof, "%s", entry.AsError(err).Message)
-	}
-	return path, nil
+	return transport.DecodeProofPath("hashes", response.Msg.GetHashes())
 }

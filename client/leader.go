@@ -52,9 +52,9 @@ type leaderTracker struct {
 	pollError error
 }
 
-// CallLeader runs call on the shard's leader. After a transient error or a change of leader it
+// callLeader runs call on the shard's leader. After a transient error or a change of leader it
 // runs call again, so call must be idempotent. Calls do not overlap.
-func CallLeader[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (value T, _ error) {
+func callLeader[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (value T, _ error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	deadline, _ := ctx.Deadline()

@@ -3,6 +3,7 @@ package client
 import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -79,7 +80,7 @@ func decodePages(position uint64, pages []*api.Page) ([]entry.Record, error) {
 // checkPageHead checks that chain, which ends with page, is a prefix of head. If it is not, either
 // the source altered the page, or head forks from the records that were already returned.
 func (t *tailer) checkPageHead(chain *verifier.Chain, page *api.Page, head proof.Head) error {
-	path, err := decodePath("consistency_proof", page.GetConsistencyProof())
+	path, err := transport.DecodeProofPath("consistency_proof", page.GetConsistencyProof())
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -286,7 +287,7 @@ func (c *Client) verifyRecords(ctx context.Context, shard entry.ShardName, respo
 	prepared := verifier.Prepare(shardID, data)
 	records := make([]Record, len(messages))
 	for i, message := range messages {
-		proved, err := DecodeProvedRecord(message)
+		proved, err := transport.DecodeProvedRecord(message)
 		if err != nil {
 			return nil, head, err
 		}
@@ -296,16 +297,4 @@ func (c *Client) verifyRecords(ctx context.Context, shard entry.ShardName, respo
 		}
 	}
 	return records, head, nil
-}
-
-// DecodeProvedRecord converts a record from its wire form, without verifying it.
-func DecodeProvedRecord(message *api.ProvedRecord) (verifier.ProvedRecord, error) {
-	hashes, err := decodePath("previous_chain_hash and inclusion_proof", append([][]byte{message.GetPreviousChainHash()}, message.GetInclusionProof()...))
-	if err != nil {
-		return verifier.ProvedRecord{}, err
-	}
-	return verifier.ProvedRecord{
-		Record:            entry.Record{Position: message.GetPosition(), Timestamp: message.GetTimestamp(), Data: message.GetEntry()},
-		PreviousChainHash: hashes[0], InclusionPath: hashes[1:],
-	}, nil
 }

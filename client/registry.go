@@ -13,7 +13,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -32,7 +31,7 @@ const (
 
 // Registry is a country's verified configuration: its nodes, shards and replica sets. It is
 // immutable.
-type Registry = registry.State
+type Registry = verifier.Registry
 
 // country keeps a verified copy of one registry current.
 type country struct {

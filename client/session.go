@@ -178,7 +178,7 @@ func (s *writerState) getRootGrant() HeldGrant {
 
 // getWriterState fetches the state of publicKey from the shard's leader, with retries.
 func (c *Client) getWriterState(ctx context.Context, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
-	return CallLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
+	return callLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
 		return c.fetchWriterState(ctx, endpoint, shard, publicKey)
 	})
 }

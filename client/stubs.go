@@ -24,14 +24,9 @@ func (c *Client) newStubChecker(shard entry.ShardName) *stubChecker {
 	return &stubChecker{client: c, shard: shard}
 }
 
-// CheckStubs checks that each stub in records cites a tombstone that covers it and that a signed
+// checkRecords checks that each stub in records cites a tombstone that covers it and that a signed
 // head proves. If one does not, their source has withheld content, and the error has
-// entry.CodeInvalidStub. The records that this package returns are already checked.
-func (c *Client) CheckStubs(ctx context.Context, shard entry.ShardName, records []Record) error {
-	return c.newStubChecker(shard).checkRecords(ctx, records, 0)
-}
-
-// checkRecords is CheckStubs. headSize is the size of any verified head, or 0.
+// entry.CodeInvalidStub. headSize is the size of any verified head, or 0.
 func (s *stubChecker) checkRecords(ctx context.Context, records []Record, headSize uint64) error {
 	if !slices.ContainsFunc(records, func(record Record) bool { return record.Entry.HasStubs() }) {
 		return nil

@@ -33,7 +33,7 @@ func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[
 	s := submission{shard: shard, entries: entries, isAmbiguous: make([]bool, len(entries)), receipts: map[int]Result{}}
 	var err error
 	for len(s.results) < len(entries) && err == nil && s.refusal == nil {
-		_, err = CallLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
+		_, err = callLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
 			return struct{}{}, s.sendBatch(ctx, endpoint)
 		})
 	}

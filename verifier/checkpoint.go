@@ -48,9 +48,6 @@ func (v *Verifier) IsCheckpointDue(timestamp int64) bool {
 // GetLastCheckpointPosition returns the position of the last accepted checkpoint, or 0.
 func (v *Verifier) GetLastCheckpointPosition() uint64 { return v.lastCheckpointPosition }
 
-// GetCheckpointCount returns the number of accepted checkpoints since the genesis.
-func (v *Verifier) GetCheckpointCount() uint64 { return v.checkpointCount }
-
 // RestoreAtCheckpoint returns the verifier after the checkpoint record, given the encoded state
 // before it. It checks that the two match and belong to shardID. The caller still has to match the
 // verifier's chain to a signed head.

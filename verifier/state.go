@@ -29,9 +29,6 @@ func (v *Verifier) EncodeState() []byte {
 	})
 }
 
-// ComputeStateHash returns the hash of EncodeState, which a checkpoint at the next position holds.
-func (v *Verifier) ComputeStateHash() entry.Hash { return entry.ComputeStateHash(v.EncodeState()) }
-
 // Restore decodes the result of EncodeState. It checks only the structure: for a state from
 // another machine, use RestoreAtCheckpoint.
 func Restore(state []byte) (*Verifier, error) {

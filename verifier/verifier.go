@@ -14,6 +14,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 )
 
+// Registry is a country's verified configuration: its nodes, shards and replica sets. It is
+// immutable.
+type Registry = registry.State
+
 // Verifier is the state of a shard after some position. It is not safe for concurrent use.
 type Verifier struct {
 	shardID   entry.Hash

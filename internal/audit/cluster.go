@@ -188,7 +188,7 @@ func checkProvedRecords(shardID entry.Hash, messages []*api.ProvedRecord, reques
 	records := make([]verifier.ProvedRecord, len(messages))
 	for i, message := range messages {
 		var err error
-		if records[i], err = client.DecodeProvedRecord(message); err != nil {
+		if records[i], err = transport.DecodeProvedRecord(message); err != nil {
 			return nil, err
 		}
 		records[i].Position = requested[i] // A record from another position fails its inclusion proof.

@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/ridgeway-exchange/chainlog/entry"
+import (
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
 
 // EncodeHashes returns hashes as a repeated protobuf field, which aliases them.
 func EncodeHashes(hashes []entry.Hash) [][]byte {
@@ -29,4 +33,25 @@ func DecodeHashes(fieldName string, encoded [][]byte) ([]entry.Hash, error) {
 		}
 	}
 	return hashes, nil
+}
+
+// DecodeProofPath is DecodeHashes for a server's proof, so its error has entry.CodeInvalidProof.
+func DecodeProofPath(fieldName string, encoded [][]byte) ([]entry.Hash, error) {
+	path, err := DecodeHashes(fieldName, encoded)
+	if err != nil {
+		return nil, entry.Errorf(entry.CodeInvalidProof, "%s", entry.AsError(err).Message)
+	}
+	return path, nil
+}
+
+// DecodeProvedRecord converts a record from its wire form, without verifying it.
+func DecodeProvedRecord(message *api.ProvedRecord) (verifier.ProvedRecord, error) {
+	hashes, err := DecodeProofPath("previous_chain_hash and inclusion_proof", append([][]byte{message.GetPreviousChainHash()}, message.GetInclusionProof()...))
+	if err != nil {
+		return verifier.ProvedRecord{}, err
+	}
+	return verifier.ProvedRecord{
+		Record:            entry.Record{Position: message.GetPosition(), Timestamp: message.GetTimestamp(), Data: message.GetEntry()},
+		PreviousChainHash: hashes[0], InclusionPath: hashes[1:],
+	}, nil
 }
