@@ -2,22 +2,18 @@ package client
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tombstonecache"
 )
 
-// maxCachedTargets bounds a stubChecker's cache between pages, to about 16 MB.
-const maxCachedTargets = 1 << 19
-
-// stubChecker checks that stubs cite tombstones that cover them. It is not safe for concurrent use.
+// stubChecker checks that stubs cite tombstones that cover them.
 type stubChecker struct {
 	client *Client
 	shard  entry.ShardName
-	// tombstones holds, by position, tombstones that were proved into a signed head.
-	tombstones  map[uint64]*entry.Tombstone
-	targetCount int
+	// tombstones holds tombstones that were proved into a signed head.
+	tombstones tombstonecache.Cache
 }
 
 func (c *Client) newStubChecker(shard entry.ShardName) *stubChecker {
@@ -31,18 +27,23 @@ func (s *stubChecker) checkRecords(ctx context.Context, records []Record, headSi
 	if !slices.ContainsFunc(records, func(record Record) bool { return record.Entry.HasStubs() }) {
 		return nil
 	}
-	if s.tombstones == nil || s.targetCount > maxCachedTargets {
-		s.tombstones, s.targetCount = map[uint64]*entry.Tombstone{}, 0
-	}
-	missing := map[uint64]bool{}
+	cited := map[uint64]*entry.Tombstone{}
+	var missing []uint64
 	for i := range records {
 		for j := range records[i].Entry.Events {
-			if position := records[i].Entry.Events[j].ErasedBy; position != 0 && s.tombstones[position] == nil {
-				missing[position] = true
+			position := records[i].Entry.Events[j].ErasedBy
+			if position == 0 {
+				continue
+			}
+			if _, isListed := cited[position]; !isListed {
+				if cited[position] = s.tombstones.GetTombstone(position); cited[position] == nil {
+					missing = append(missing, position)
+				}
 			}
 		}
 	}
-	if err := s.fetchTombstones(ctx, slices.Sorted(maps.Keys(missing)), headSize); err != nil {
+	slices.Sort(missing)
+	if err := s.fetchTombstones(ctx, missing, headSize, cited); err != nil {
 		return err
 	}
 	rejected := &s.client.cluster.getShard(s.shard).rejectedTombstones
@@ -53,7 +54,7 @@ func (s *stubChecker) checkRecords(ctx context.Context, records []Record, headSi
 				continue
 			}
 			_, isRejected := rejected.Load(event.ErasedBy)
-			if isRejected || !s.tombstones[event.ErasedBy].Covers(event.ErasedBy, records[i].Position, index, event.KeyHash) {
+			if isRejected || !cited[event.ErasedBy].Covers(event.ErasedBy, records[i].Position, index, event.KeyHash) {
 				return entry.Errorf(entry.CodeInvalidStub, "event %d at position %d is a stub, but the tombstone at position %d is invalid or does not cover it",
 					index, records[i].Position, event.ErasedBy)
 			}
@@ -62,8 +63,8 @@ func (s *stubChecker) checkRecords(ctx context.Context, records []Record, headSi
 	return nil
 }
 
-// fetchTombstones caches the tombstones at positions, which are in ascending order.
-func (s *stubChecker) fetchTombstones(ctx context.Context, positions []uint64, headSize uint64) error {
+// fetchTombstones adds the tombstones at positions, which are in ascending order, to cited and the cache.
+func (s *stubChecker) fetchTombstones(ctx context.Context, positions []uint64, headSize uint64, cited map[uint64]*entry.Tombstone) error {
 	if len(positions) == 0 {
 		return nil
 	}
@@ -88,8 +89,8 @@ func (s *stubChecker) fetchTombstones(ctx context.Context, positions []uint64, h
 		if record.Rejected != nil || record.Entry.Kind != entry.KindTombstone {
 			return entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, which is not a validly signed tombstone", record.Position)
 		}
-		s.tombstones[record.Position] = record.Entry.Tombstone
-		s.targetCount += len(record.Entry.Tombstone.Targets)
+		cited[record.Position] = record.Entry.Tombstone
+		s.tombstones.PutTombstone(record.Position, record.Entry.Tombstone)
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ var importOrder = []string{
 	"internal/transport",
 	"internal/snapshot",
 	"internal/chunkfile",
+	"internal/tombstonecache",
 	"client",
 	"internal/fakecluster",
 	"internal/relay",

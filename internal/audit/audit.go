@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tombstonecache"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -52,7 +53,7 @@ type auditor struct {
 	heads     []proof.Head
 	doneCount uint64
 
-	tombstones tombstoneCache
+	tombstones tombstonecache.Cache
 }
 
 // Run audits source up to its newest head. Problems with the log are in the report; an error means
@@ -62,6 +63,7 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 }
 
 func (a *auditor) run(ctx context.Context) (*Report, error) {
+	a.tombstones.MaxTargets = maxCachedTargets
 	if err := a.start(ctx); err != nil {
 		return nil, err
 	}

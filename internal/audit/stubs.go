@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -10,39 +9,6 @@ import (
 
 // maxCachedTargets bounds the tombstone cache at about 64 MiB.
 const maxCachedTargets = 1 << 21
-
-// tombstoneCache holds the tombstones that stubs cite. It evicts at random when it is full.
-type tombstoneCache struct {
-	mutex       sync.RWMutex
-	byPosition  map[uint64]*entry.Tombstone
-	targetCount int
-}
-
-func (c *tombstoneCache) getTombstone(position uint64) *entry.Tombstone {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.byPosition[position]
-}
-
-func (c *tombstoneCache) putTombstone(position uint64, tombstone *entry.Tombstone) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.byPosition == nil {
-		c.byPosition = map[uint64]*entry.Tombstone{}
-	}
-	if c.byPosition[position] != nil {
-		return
-	}
-	for evictedPosition, evicted := range c.byPosition {
-		if c.targetCount < maxCachedTargets {
-			break
-		}
-		c.targetCount -= len(evicted.Targets)
-		delete(c.byPosition, evictedPosition)
-	}
-	c.byPosition[position] = tombstone
-	c.targetCount += len(tombstone.Targets)
-}
 
 // checkStubs checks that a tombstone covers each stub of e. The audit judges the tombstone's
 // authority when it reaches it, since the target always includes it.
@@ -64,7 +30,7 @@ func (a *auditor) checkStubs(ctx context.Context, e *entry.Entry, position uint6
 
 // findTombstone returns the tombstone at position, or nil if the log has none there.
 func (a *auditor) findTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
-	if cached := a.tombstones.getTombstone(position); cached != nil {
+	if cached := a.tombstones.GetTombstone(position); cached != nil {
 		return cached, nil
 	}
 	head := a.getTarget()
@@ -81,7 +47,7 @@ func (a *auditor) findTombstone(ctx context.Context, position uint64) (*entry.To
 	}
 	var decoded entry.Entry
 	if entry.DecodeInto(&decoded, record.Data) == nil && decoded.Tombstone != nil {
-		a.tombstones.putTombstone(position, decoded.Tombstone)
+		a.tombstones.PutTombstone(position, decoded.Tombstone)
 		return decoded.Tombstone, nil
 	}
 	return nil, nil

@@ -8,10 +8,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/tombstonecache"
 )
-
-// maxCachedTargets bounds the tombstones that a Cluster keeps, to about 16 MB.
-const maxCachedTargets = 1 << 19
 
 // Cluster is a Source on a shard's replicas. Set the exported fields before its first use.
 type Cluster struct {
@@ -29,9 +27,9 @@ type Cluster struct {
 
 	mutex sync.Mutex
 	// headPosition is the highest size of a head seen so far.
-	headPosition      uint64
-	tombstones        map[uint64]*entry.Tombstone
-	cachedTargetCount int
+	headPosition uint64
+
+	tombstones tombstonecache.Cache
 	// subjects maps the position of a grant to its subject.
 	subjects sync.Map
 }
@@ -78,13 +76,13 @@ func (c *Cluster) GetRecords(ctx context.Context, positions []uint64) ([]entry.R
 
 // GetTombstone implements Source.
 func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
-	c.mutex.Lock()
-	tombstone, headPosition := c.tombstones[position], c.headPosition
-	c.mutex.Unlock()
-	if tombstone != nil {
+	if tombstone := c.tombstones.GetTombstone(position); tombstone != nil {
 		return tombstone, nil
 	}
-	if position > headPosition {
+	c.mutex.Lock()
+	isAboveHead := position > c.headPosition
+	c.mutex.Unlock()
+	if isAboveHead {
 		// Asking for a position beyond the head would wait for one that may never come.
 		if headPosition, err := c.GetHeadPosition(ctx); err != nil {
 			return nil, err
@@ -99,13 +97,7 @@ func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tom
 	if record.Rejected != nil || record.Entry.Kind != entry.KindTombstone {
 		return nil, entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, which is not a validly signed tombstone", position)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.tombstones == nil || c.cachedTargetCount > maxCachedTargets {
-		c.tombstones, c.cachedTargetCount = map[uint64]*entry.Tombstone{}, 0
-	}
-	c.tombstones[position] = record.Entry.Tombstone
-	c.cachedTargetCount += len(record.Entry.Tombstone.Targets)
+	c.tombstones.PutTombstone(position, record.Entry.Tombstone)
 	return record.Entry.Tombstone, nil
 }
 
