@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 func newGrant(subject string) entry.Grant {
@@ -19,7 +20,7 @@ func requireAllSaved(t *testing.T, results []client.Result, expectedCount int) {
 	t.Helper()
 	requireEqual(t, "result count", len(results), expectedCount)
 	for _, result := range results {
-		requireNoError(t, result.Err)
+		testutil.RequireNoError(t, result.Err)
 	}
 }
 
@@ -32,7 +33,7 @@ func TestCountryWideGrantFinishesWhenRunAgain(t *testing.T) {
 	requireAllSaved(t, interrupted, 2)
 
 	shards, err := admin.ResolveShards(t.Context(), "nl/*")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	results := client.MapShards(shards, func(shard entry.ShardName) []client.Result { return admin.Grant(t.Context(), shard, grants...) })
 	requireAllSaved(t, results[0], 3)
 	requireAllSaved(t, results[1], 3)
@@ -58,17 +59,17 @@ func TestRotateAndRevokeCoverEveryGrantOfAKey(t *testing.T) {
 	f.Log.AddWriter("scanner", entry.PermissionErase)
 	oldKey, newSigner := f.scanner.Signers[0].GetPublicKey(), logtest.NewSigner("replacement")
 	results, err := f.client.Rotate(t.Context(), shard, oldKey, newSigner.GetPublicKey())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireAllSaved(t, results, 2)
 
 	admin := f.NewClient(f.Country.AdminSigner)
 	for _, expectedCount := range []int{2, 0} {
 		results, err = admin.Revoke(t.Context(), shard, newSigner.GetPublicKey())
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireAllSaved(t, results, expectedCount)
 	}
 	grants, err := admin.ListGrants(t.Context(), shard, oldKey)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "grants of the old key", len(grants), 0)
 }
 
@@ -82,14 +83,14 @@ func TestErasureCoversKeysInBulkAndSingleEvents(t *testing.T) {
 		keys = append(keys, []byte(key))
 	}
 	results, err := admin.Erase(t.Context(), shard, keys...)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireAllSaved(t, results, 3)
 
 	_, err = admin.PlanEventErasure(t.Context(), shard, last, 1)
-	requireCode(t, err, entry.CodeNotFound)
+	testutil.RequireCode(t, err, entry.CodeNotFound)
 	entries, err := admin.PlanEventErasure(t.Context(), shard, pair, 1)
-	requireNoError(t, err)
-	requireCode(t, f.client.AppendEntries(t.Context(), shard, entries...)[0].Err, entry.CodePermissionDenied)
+	testutil.RequireNoError(t, err)
+	testutil.RequireCode(t, f.client.AppendEntries(t.Context(), shard, entries...)[0].Err, entry.CodePermissionDenied)
 	requireAllSaved(t, admin.AppendEntries(t.Context(), shard, entries...), 1)
 	f.Log.Compact()
 	f.requirePayloads("", "kept", "")
@@ -100,11 +101,11 @@ func TestConfigureUpdatesTheClientsRegistry(t *testing.T) {
 	added, _ := logtest.NewNode("nl", 4, f.Nodes[0].Target.Address)
 	admin := f.NewClient(f.Country.AdminSigner)
 	_, err := admin.Configure(t.Context(), "nl", entry.RemoveNode{Number: 1})
-	requireCode(t, err, entry.CodeInvalidConfiguration)
+	testutil.RequireCode(t, err, entry.CodeInvalidConfiguration)
 	_, err = admin.Configure(t.Context(), "nl", entry.PutNode{Node: added})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = admin.GetEndpoint(t.Context(), "nl", added.Name)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestProposalNeedsTheThresholdOfRootKeys(t *testing.T) {
@@ -112,19 +113,19 @@ func TestProposalNeedsTheThresholdOfRootKeys(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "proposal.json")
 	proposed, err := f.client.Prepare(t.Context(), shard,
 		entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}, entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("b"))})
-	requireNoError(t, err)
-	requireNoError(t, client.SaveProposal(path, &client.Proposal{Entries: proposed}))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, client.SaveProposal(path, &client.Proposal{Entries: proposed}))
 	for _, signer := range f.Country.RootSigners[:2] {
 		proposal, err := client.LoadProposal(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		results := f.client.SubmitProposal(t.Context(), proposal)
-		requireCode(t, results[0].Err, entry.CodeThresholdNotMet)
+		testutil.RequireCode(t, results[0].Err, entry.CodeThresholdNotMet)
 		requireEqual(t, "outcome of the second entry", results[1].Outcome, client.Refused)
 		proposal.Sign(signer)
-		requireNoError(t, client.SaveProposal(path, proposal))
+		testutil.RequireNoError(t, client.SaveProposal(path, proposal))
 	}
 	proposal, err := client.LoadProposal(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	first := f.client.SubmitProposal(t.Context(), proposal)
 	requireAllSaved(t, first, 2)
 	requireEqual(t, "results of a second submission", fmt.Sprint(f.client.SubmitProposal(t.Context(), proposal)), fmt.Sprint(first))
@@ -154,5 +155,5 @@ func TestSubmittedEntryWithADelayedCopyIsNotRefusedForAGap(t *testing.T) {
 	})
 	data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: 2})
 	requireEqual(t, "outcome with a delayed copy", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
-	requireCode(t, f.client.Submit(t.Context(), shard, data)[0].Err, entry.CodeSequenceGap)
+	testutil.RequireCode(t, f.client.Submit(t.Context(), shard, data)[0].Err, entry.CodeSequenceGap)
 }

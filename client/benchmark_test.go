@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -35,7 +36,7 @@ func startPageServer(b *testing.B, log *logtest.Log, start, pageSize uint64, pac
 		head := log.SignHead(to)
 		frame, err := transport.AppendFrame(nil, transport.FramePage,
 			&api.Page{FirstPosition: from, RecordCount: uint32(to - from + 1), Records: log.EncodePage(from, to), Head: head.Encode()})
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 		frames = append(frames, frame)
 	}
 	serve := func(ctx context.Context, conn *transport.Conn) error {
@@ -77,7 +78,7 @@ func startBenchmarkCluster(b *testing.B, entryCount uint64) *fakecluster.Cluster
 func measureEntries(b *testing.B, entryCount uint64, read func()) {
 	getCPUTime := func() int64 {
 		var usage syscall.Rusage
-		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return usage.Utime.Nano() + usage.Stime.Nano()
 	}
 	read() // This fills the cache of the signers' keys.
@@ -112,16 +113,16 @@ func BenchmarkConsumer(b *testing.B) {
 			measureEntries(b, test.entryCount, func() {
 				var err error
 				options.Start, err = verifier.Restore(state)
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 				consumer, err := reader.NewConsumer(b.Context(), shard, options)
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 				defer consumer.Close()
 				for options.Start.GetPosition() < start+test.entryCount {
 					if test.isLive {
 						pace <- struct{}{}
 					}
 					_, err := consumer.Next(b.Context())
-					requireNoError(b, err)
+					testutil.RequireNoError(b, err)
 				}
 			})
 		})
@@ -135,9 +136,9 @@ func BenchmarkViewCatchUp(b *testing.B) {
 	reader := cluster.NewClient(cluster.Country.AdminSigner)
 	measureEntries(b, cluster.Log.GetPosition(), func() {
 		replayed, err := view.Open(b.Context(), reader, custody.NewDefinition(), []entry.ShardName{shard}, options)
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 		_, err = replayed.Get(b.Context(), shard, []byte("key0"), cluster.Log.GetPosition())
-		requireNoError(b, err)
-		requireNoError(b, replayed.Close())
+		testutil.RequireNoError(b, err)
+		testutil.RequireNoError(b, replayed.Close())
 	})
 }

@@ -9,15 +9,16 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // saveClientFiles writes the administrator's configuration to directory, and returns its path.
 func saveClientFiles(t *testing.T, cluster *fakecluster.Cluster, directory string) string {
 	path, options := filepath.Join(directory, "config.json"), cluster.GetClientOptions(nil)
-	requireNoError(t, os.MkdirAll(directory, 0o700))
-	requireNoError(t, client.SaveTrust(filepath.Join(directory, "trust.json"), options.Trust))
-	requireNoError(t, client.SaveKey(filepath.Join(directory, "admin.key"), cluster.Country.AdminSigner))
-	requireNoError(t, client.SaveConfig(path, &client.Config{
+	testutil.RequireNoError(t, os.MkdirAll(directory, 0o700))
+	testutil.RequireNoError(t, client.SaveTrust(filepath.Join(directory, "trust.json"), options.Trust))
+	testutil.RequireNoError(t, client.SaveKey(filepath.Join(directory, "admin.key"), cluster.Country.AdminSigner))
+	testutil.RequireNoError(t, client.SaveConfig(path, &client.Config{
 		TrustFile: "trust.json", KeyFile: "admin.key", Countries: map[string]client.CountryConfig{"nl": {Seeds: options.Seeds["nl"]}},
 	}))
 	return path
@@ -27,43 +28,43 @@ func TestRelativePathsSurviveLoadingAndSaving(t *testing.T) {
 	directory := t.TempDir()
 	path := saveClientFiles(t, fakecluster.Start(t, 1), directory)
 	config, err := client.LoadConfig(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "key file", config.KeyFile, filepath.Join(directory, "admin.key"))
-	requireNoError(t, client.SaveConfig(path, config))
+	testutil.RequireNoError(t, client.SaveConfig(path, config))
 	saved, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "presence of an absolute path", strings.Contains(string(saved), directory), false)
 }
 
 func TestInvalidFilesAreRefusedWithACode(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	_, err := client.LoadConfig(path)
-	requireCode(t, err, entry.CodeInvalidConfiguration)
+	testutil.RequireCode(t, err, entry.CodeInvalidConfiguration)
 	for content, expected := range map[string]entry.Code{
 		"{":              entry.CodeInvalidConfiguration,
 		`{"version": 1}`: entry.CodeInvalidConfiguration,
 		`{"version": 2}`: entry.CodeUnsupportedVersion,
 		`{"version": 1, "trust_file": "t", "countries": {"nl": {"seed": []}}}`: entry.CodeInvalidConfiguration,
 	} {
-		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 		_, err = client.LoadConfig(path)
-		requireCode(t, err, expected)
+		testutil.RequireCode(t, err, expected)
 		_, err = client.LoadTrust(path)
-		requireCode(t, err, expected)
+		testutil.RequireCode(t, err, expected)
 		_, err = client.LoadKey(path)
-		requireCode(t, err, entry.CodeInvalidConfiguration)
+		testutil.RequireCode(t, err, entry.CodeInvalidConfiguration)
 	}
 }
 
 func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	path, signer := filepath.Join(t.TempDir(), "key"), entry.GenerateSigner()
-	requireNoError(t, client.SaveKey(path, signer))
-	requireCode(t, client.SaveKey(path, entry.GenerateSigner()), entry.CodeAlreadyExists)
+	testutil.RequireNoError(t, client.SaveKey(path, signer))
+	testutil.RequireCode(t, client.SaveKey(path, entry.GenerateSigner()), entry.CodeAlreadyExists)
 	loaded, err := client.LoadKey(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "key", loaded.GetPublicKey(), signer.GetPublicKey())
 	info, err := os.Stat(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "mode", info.Mode().Perm(), 0o600)
 }
 
@@ -72,7 +73,7 @@ func TestExamplesRunAgainstACluster(t *testing.T) {
 	t.Chdir(t.TempDir())
 	saveClientFiles(t, cluster, ".chainlog")
 	output, err := os.Create("output")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer output.Close()
 	stdout := os.Stdout
 	os.Stdout = output
@@ -81,7 +82,7 @@ func TestExamplesRunAgainstACluster(t *testing.T) {
 	}
 	os.Stdout = stdout
 	printed, err := os.ReadFile("output")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "output", string(printed), `true {"vessel":"Maas"}
 map[saved:100]
 101 events

@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -81,7 +82,7 @@ func TestConsumerReturnsHistoryAndThenNewEntries(t *testing.T) {
 	consumer, alarms := f.newConsumer(client.ConsumerOptions{})
 	requireRecords(t, consumer, f.Log, 1)
 	_, err := consumer.Next(withTimeout(t, time.Millisecond))
-	requireCode(t, err, entry.CodeTimeout)
+	testutil.RequireCode(t, err, entry.CodeTimeout)
 	from := f.Log.AppendCheckpoint()
 	appendEvents(f.scanner, 3)
 	records := requireRecords(t, consumer, f.Log, from)
@@ -89,7 +90,7 @@ func TestConsumerReturnsHistoryAndThenNewEntries(t *testing.T) {
 	consumer.Close()
 	requireEqual(t, "alarm count", len(alarms.alarms), 0)
 	_, err = consumer.Next(t.Context())
-	requireCode(t, err, entry.CodeClosed)
+	testutil.RequireCode(t, err, entry.CodeClosed)
 }
 
 func TestConsumerStartsAtAnyPosition(t *testing.T) {
@@ -179,9 +180,9 @@ func TestNothingIsReturnedWhileEveryReplicaLies(t *testing.T) {
 	appendEvents(f.scanner, 22)
 	f.SetBehavior(alterPages(func(page *api.Page) { editRecords(page, recordEdits["alter"]) }))
 	consumer, alarms := f.newConsumer(client.ConsumerOptions{})
-	fakecluster.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeChainMismatch) })
+	testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeChainMismatch) })
 	_, err := consumer.Next(withTimeout(t, shortTimeout))
-	requireCode(t, err, entry.CodeChainMismatch)
+	testutil.RequireCode(t, err, entry.CodeChainMismatch)
 	f.Nodes[2].SetBehavior(fakecluster.Behavior{})
 	requireRecords(t, consumer, f.Log, 1)
 }
@@ -227,7 +228,7 @@ func TestConsumerLeavesAFailedSource(t *testing.T) {
 
 func TestConsumerPrefersFollowers(t *testing.T) {
 	f := newFixture(t, 3)
-	requireNoError(t, f.newWriter(client.WriterOptions{}).Connect(t.Context()))
+	testutil.RequireNoError(t, f.newWriter(client.WriterOptions{}).Connect(t.Context()))
 	for range 10 {
 		consumer, _ := f.newConsumer(client.ConsumerOptions{})
 		requireRecords(t, consumer, f.Log, 1)
@@ -286,7 +287,7 @@ func TestConsumerStopsWhenItsKeyIsRevoked(t *testing.T) {
 	f.Log.Admin.Revoke(f.scanner)
 	for _, err := range consumer.ReadRecords(withTimeout(t, time.Minute)) {
 		if err != nil {
-			requireCode(t, err, entry.CodePermissionDenied)
+			testutil.RequireCode(t, err, entry.CodePermissionDenied)
 		}
 	}
 }
@@ -361,7 +362,7 @@ func TestConsumerLeavesASourceThatIsSlowerThanTheShardGrows(t *testing.T) {
 	// The replicas seem to be behind, so comparing heads cannot be what ends the stream.
 	f.SetBehavior(fakecluster.Behavior{MaxPosition: 1})
 	consumer, _ := f.newConsumer(client.ConsumerOptions{Relays: []string{relay.Target.Address}})
-	fakecluster.WaitUntil(t, "a replica is the source", func() bool {
+	testutil.WaitUntil(t, "a replica is the source", func() bool {
 		_, _ = consumer.Next(withTimeout(t, time.Millisecond)) // Only the source matters here.
 		return strings.HasPrefix(consumer.GetSource(), "nl-")
 	})

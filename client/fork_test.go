@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -30,16 +31,16 @@ func (f *fixture) forkLog(commonSize, size uint64) *logtest.Log {
 func (f *fixture) requireConflict(consumer *client.Consumer, expected entry.Code) {
 	f.t.Helper()
 	_, err := consumer.Next(withTimeout(f.t, time.Minute))
-	requireCode(f.t, err, expected)
+	testutil.RequireCode(f.t, err, expected)
 	conflict, ok := errors.AsType[*client.ConflictError](err)
 	requireEqual(f.t, "presence of a ConflictError", ok, true)
 	data, err := os.ReadFile(conflict.EvidenceFile)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	if expected == entry.CodeForkDetected {
 		var file verifier.ForkFile
-		requireNoError(f.t, json.Unmarshal(data, &file))
+		testutil.RequireNoError(f.t, json.Unmarshal(data, &file))
 		_, err = file.Verify(verifier.Trust{RegistryIDs: f.GetClientOptions(nil).Trust.Countries})
-		requireNoError(f.t, err)
+		testutil.RequireNoError(f.t, err)
 	} else if conflict.Observed.Size >= conflict.Known.Size {
 		f.t.Fatalf("the confirmed head has size %d, expected less than %d", conflict.Observed.Size, conflict.Known.Size)
 	}
@@ -61,7 +62,7 @@ func TestMaliciousLeaderOfThreeYieldsForkEvidence(t *testing.T) {
 			requireRecords(t, consumer, f.Log, 1)
 			f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: f.forkLog(3, sizes[1]), HeadSigners: []*entry.Signer{signers[0], signers[2]}})
 			f.requireConflict(consumer, entry.CodeForkDetected)
-			fakecluster.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeForkDetected) })
+			testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeForkDetected) })
 		})
 	}
 }
@@ -78,9 +79,9 @@ func TestMaliciousLeaderOfFourGetsNoForkAccepted(t *testing.T) {
 	f.requireLieIsDiscarded(forked, entry.CodeInvalidHead)
 
 	pinned, alarms := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[3].Name})
-	fakecluster.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeInvalidHead) })
+	testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeInvalidHead) })
 	_, err := pinned.Next(withTimeout(t, shortTimeout))
-	requireCode(t, err, entry.CodeInvalidHead)
+	testutil.RequireCode(t, err, entry.CodeInvalidHead)
 }
 
 func TestRestoredClusterStopsConsumersThatKnowANewerHead(t *testing.T) {
@@ -127,13 +128,13 @@ func TestOneReplicaWithAnOldHeadIsNoRollback(t *testing.T) {
 	consumer, _ = f.newConsumer(options)
 	requireRecords(t, consumer, f.Log, 1)
 	_, err := consumer.Next(withTimeout(t, 2*shortTimeout))
-	requireCode(t, err, entry.CodeTimeout)
+	testutil.RequireCode(t, err, entry.CodeTimeout)
 }
 
 func TestHeadFileOfAnotherShardIsRefused(t *testing.T) {
 	f := newFixture(t, 1)
 	path, head := filepath.Join(t.TempDir(), "head"), f.CreateShard("nl/ams").GetHead()
-	requireNoError(t, os.WriteFile(path, head.Encode(), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, head.Encode(), 0o600))
 	_, err := f.client.NewConsumer(t.Context(), shard, client.ConsumerOptions{HeadFile: path})
-	requireCode(t, err, entry.CodeInvalidHead)
+	testutil.RequireCode(t, err, entry.CodeInvalidHead)
 }

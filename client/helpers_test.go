@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 const (
@@ -33,20 +34,6 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 	cluster := fakecluster.Start(t, nodeCount)
 	scanner := cluster.Log.AddWriter("scanner", entry.PermissionAppend|entry.PermissionRead)
 	return &fixture{Cluster: cluster, t: t, scanner: scanner, client: cluster.NewClient(scanner.Signers[0])}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireCode(t testing.TB, err error, expected entry.Code) {
-	t.Helper()
-	if actual := entry.GetCode(err); actual != expected {
-		t.Fatalf("code is %q (%v), expected %q", actual, err, expected)
-	}
 }
 
 func requireEqual[T comparable](t testing.TB, description string, actual, expected T) {
@@ -93,7 +80,7 @@ func listPayloads(t *testing.T, log *logtest.Log) []string {
 	var payloads []string
 	for _, record := range log.ListRecords(1, log.GetPosition()) {
 		decoded, err := entry.Decode(record.Data)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, event := range decoded.Events {
 			payloads = append(payloads, string(event.Payload))
 		}
@@ -104,11 +91,11 @@ func listPayloads(t *testing.T, log *logtest.Log) []string {
 // requireReceipt checks that result is saved, and that the log has payload at its position.
 func (f *fixture) requireReceipt(result client.Result, payload string) {
 	f.t.Helper()
-	requireNoError(f.t, result.Err)
+	testutil.RequireNoError(f.t, result.Err)
 	requireEqual(f.t, "outcome", result.Outcome, client.Saved)
 	requireEqual(f.t, "chain hash", result.Receipt.ChainHash, f.Log.GetChainHash(result.Receipt.Position))
 	decoded, err := entry.Decode(f.Log.GetRecord(result.Receipt.Position).Data)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	requireEqual(f.t, "payload at the receipt's position", string(decoded.Events[0].Payload), payload)
 }
 
@@ -135,7 +122,7 @@ func (f *fixture) newConsumer(options client.ConsumerOptions) (*client.Consumer,
 	alarms := &alarmLog{}
 	options.OnAlarm = alarms.add
 	consumer, err := f.client.NewConsumer(f.t.Context(), shard, options)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	f.t.Cleanup(consumer.Close)
 	return consumer, alarms
 }
@@ -146,7 +133,7 @@ func requireRecords(t *testing.T, consumer *client.Consumer, log *logtest.Log, f
 	var records []client.Record
 	for ctx, position := withTimeout(t, time.Minute), from; position <= log.GetPosition(); {
 		batch, err := consumer.Next(ctx)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, record := range batch.Records {
 			expected := log.GetVerdict(position)
 			requireEqual(t, "position", record.Position, position)

@@ -13,13 +13,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 func openOutbox(t *testing.T, directory string) *client.Outbox {
 	t.Helper()
 	outbox, err := client.OpenOutbox(directory, shard)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, outbox.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, outbox.Close()) })
 	return outbox
 }
 
@@ -30,13 +31,13 @@ func enqueuePayloads(t *testing.T, outbox *client.Outbox, payloads ...string) {
 	for _, payload := range payloads {
 		entries = append(entries, client.OutboxEntry{ID: []byte(payload), Events: []entry.Event{newEvent(payload)}})
 	}
-	requireNoError(t, outbox.Enqueue(entries...))
+	testutil.RequireNoError(t, outbox.Enqueue(entries...))
 }
 
 func requireQueuedCount(t *testing.T, outbox *client.Outbox, expected int) {
 	t.Helper()
 	count, err := outbox.CountQueued()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "queued count", count, expected)
 }
 
@@ -46,7 +47,7 @@ func (f *fixture) requireUploaded(outbox *client.Outbox, payloads ...string) {
 	f.requirePayloads(payloads...)
 	for _, payload := range payloads {
 		result, err := outbox.GetResult([]byte(payload))
-		requireNoError(f.t, err)
+		testutil.RequireNoError(f.t, err)
 		f.requireReceipt(result.Result, payload)
 	}
 }
@@ -72,7 +73,7 @@ func (f *fixture) crashDuringUpload(uploader *client.Client, savedCount int, pay
 		}
 		return nil
 	})
-	requireCode(f.t, outbox.Upload(ctx, uploader, nil), entry.CodeOutcomeUnknown)
+	testutil.RequireCode(f.t, outbox.Upload(ctx, uploader, nil), entry.CodeOutcomeUnknown)
 	f.Nodes[0].SetBehavior(fakecluster.Behavior{})
 	var copies [][]byte
 	for range payloads {
@@ -86,13 +87,13 @@ func TestOutboxUploadsEachIDOnceAndInOrder(t *testing.T) {
 	directory, payloads := t.TempDir(), makePayloads("p", 50)
 	outbox := openOutbox(t, directory)
 	enqueuePayloads(t, outbox, payloads[:30]...)
-	requireNoError(t, outbox.Close())
+	testutil.RequireNoError(t, outbox.Close())
 
 	outbox = openOutbox(t, directory)
 	enqueuePayloads(t, outbox, payloads...)
 	requireQueuedCount(t, outbox, len(payloads))
 	reportedCount := 0
-	requireNoError(t, outbox.Upload(t.Context(), f.client, func(result client.OutboxResult) {
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, func(result client.OutboxResult) {
 		f.requireReceipt(result.Result, payloads[reportedCount])
 		reportedCount++
 	}))
@@ -100,16 +101,16 @@ func TestOutboxUploadsEachIDOnceAndInOrder(t *testing.T) {
 	enqueuePayloads(t, outbox, payloads...)
 	f.requireUploaded(outbox, payloads...)
 
-	requireNoError(t, outbox.Prune(time.Now().Add(time.Hour)))
+	testutil.RequireNoError(t, outbox.Prune(time.Now().Add(time.Hour)))
 	_, err := outbox.GetResult([]byte(payloads[0]))
-	requireCode(t, err, entry.CodeNotFound)
+	testutil.RequireCode(t, err, entry.CodeNotFound)
 }
 
 func TestCrashBetweenCommitAndReceiptSavesEachEventOnce(t *testing.T) {
 	f := newFixture(t, 3)
 	payloads := makePayloads("p", 6)
 	outbox, _ := f.crashDuringUpload(f.client, 4, payloads)
-	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	f.requireUploaded(outbox, payloads...)
 }
 
@@ -122,12 +123,12 @@ func TestGrantExpiryDuringAnUnknownOutcomeSavesEachEventOnce(t *testing.T) {
 			payloads := makePayloads("p", 6)
 			outbox, delayed := f.crashDuringUpload(expiring, 2, payloads)
 			f.Log.AdvanceClock(time.Hour)
-			requireCode(t, outbox.Upload(t.Context(), expiring, nil), entry.CodeGrantExpired)
+			testutil.RequireCode(t, outbox.Upload(t.Context(), expiring, nil), entry.CodeGrantExpired)
 			requireQueuedCount(t, outbox, 4)
 
 			f.Log.AddWriter(nextSubject, entry.PermissionAppend)
 			f.Log.AppendCheckpoint()
-			requireNoError(t, outbox.Upload(t.Context(), f.NewClient(logtest.NewSigner(nextSubject)), nil))
+			testutil.RequireNoError(t, outbox.Upload(t.Context(), f.NewClient(logtest.NewSigner(nextSubject)), nil))
 			for _, data := range delayed {
 				f.Commit(f.Log, data)
 			}
@@ -141,10 +142,10 @@ func TestOutboxSignsAgainAfterAnotherProcessTookItsSequenceNumber(t *testing.T) 
 	payloads := makePayloads("p", 6)
 	outbox, delayed := f.crashDuringUpload(f.client, 2, payloads)
 	taken, err := entry.Decode(delayed[0])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	f.scanner.Stream = taken.Stream
 	f.scanner.Append(entry.Entry{Kind: entry.KindEvents})
-	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	for _, data := range delayed {
 		f.Commit(f.Log, data)
 	}
@@ -156,15 +157,15 @@ func TestRefusedOutboxEntryKeepsItsEventsAndCanBeQueuedAgain(t *testing.T) {
 	limited := f.Log.Admin.Delegate(entry.Grant{Subject: "limited", Permissions: entry.PermissionAppend, TypePrefixes: []string{"scan"}})
 	outbox := openOutbox(t, t.TempDir())
 	enqueuePayloads(t, outbox, "first")
-	requireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte("hold"), Events: []entry.Event{{Type: "hold", Key: []byte("k"), Payload: []byte("hold")}}}))
+	testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte("hold"), Events: []entry.Event{{Type: "hold", Key: []byte("k"), Payload: []byte("hold")}}}))
 	enqueuePayloads(t, outbox, "last")
-	requireNoError(t, outbox.Upload(t.Context(), f.NewClient(limited.Signers[0]), nil))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.NewClient(limited.Signers[0]), nil))
 	refused, err := outbox.GetResult([]byte("hold"))
-	requireNoError(t, err)
-	requireCode(t, refused.Err, entry.CodeTypeNotAllowed)
+	testutil.RequireNoError(t, err)
+	testutil.RequireCode(t, refused.Err, entry.CodeTypeNotAllowed)
 
-	requireNoError(t, outbox.Enqueue(refused.OutboxEntry))
-	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	testutil.RequireNoError(t, outbox.Enqueue(refused.OutboxEntry))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	f.requireUploaded(outbox, "first", "last", "hold")
 }
 
@@ -173,19 +174,19 @@ func TestOutboxRefusesBadInputASecondProcessAndDamage(t *testing.T) {
 	directory := t.TempDir()
 	outbox := openOutbox(t, directory)
 	valid := client.OutboxEntry{ID: []byte("valid"), Events: []entry.Event{newEvent("marker")}}
-	requireCode(t, outbox.Enqueue(valid, client.OutboxEntry{ID: []byte("keyless"), Events: []entry.Event{{}}}), entry.CodeMalformedEntry)
-	requireCode(t, outbox.Enqueue(valid, client.OutboxEntry{}), entry.CodeInvalidArgument)
+	testutil.RequireCode(t, outbox.Enqueue(valid, client.OutboxEntry{ID: []byte("keyless"), Events: []entry.Event{{}}}), entry.CodeMalformedEntry)
+	testutil.RequireCode(t, outbox.Enqueue(valid, client.OutboxEntry{}), entry.CodeInvalidArgument)
 	requireQueuedCount(t, outbox, 0)
 	_, err := client.OpenOutbox(directory, shard)
-	requireCode(t, err, entry.CodeAlreadyExists)
+	testutil.RequireCode(t, err, entry.CodeAlreadyExists)
 
-	requireNoError(t, outbox.Enqueue(valid))
-	requireNoError(t, outbox.Close())
+	testutil.RequireNoError(t, outbox.Enqueue(valid))
+	testutil.RequireNoError(t, outbox.Close())
 	path := filepath.Join(directory, "nl.rtm.outbox")
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("marker"), []byte("marked")), 0o600))
-	requireCode(t, openOutbox(t, directory).Upload(t.Context(), f.client, nil), entry.CodeCorruptData)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("marker"), []byte("marked")), 0o600))
+	testutil.RequireCode(t, openOutbox(t, directory).Upload(t.Context(), f.client, nil), entry.CodeCorruptData)
 	f.requirePayloads()
 }
 
@@ -193,15 +194,15 @@ func TestOutboxRefusesARecreatedShard(t *testing.T) {
 	f := newFixture(t, 1)
 	outbox := openOutbox(t, t.TempDir())
 	enqueuePayloads(t, outbox, "p")
-	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 
 	recreated := fakecluster.StartWithoutShards(t, 1)
 	genesis, _, err := entry.BuildGenesis(entry.Genesis{
 		Name: shard, Roots: recreated.Country.Roots, Creator: entry.Grant{Subject: "creator", Permissions: entry.PermissionAppend},
 	}, recreated.Country.AdminSigner)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	recreated.Country.Configure(entry.CreateShard{Genesis: genesis, Nodes: []uint16{1}})
-	requireCode(t, outbox.Upload(t.Context(), recreated.NewClient(nil), nil), entry.CodeInvalidConfiguration)
+	testutil.RequireCode(t, outbox.Upload(t.Context(), recreated.NewClient(nil), nil), entry.CodeInvalidConfiguration)
 }
 
 func TestOutboxReusesTheSpaceOfSavedEntries(t *testing.T) {
@@ -214,11 +215,11 @@ func TestOutboxReusesTheSpaceOfSavedEntries(t *testing.T) {
 		for i := range entryCount {
 			entries = append(entries, client.OutboxEntry{ID: []byte{byte(round), byte(i)}, Events: []entry.Event{newEvent(payload)}})
 		}
-		requireNoError(t, outbox.Enqueue(entries...))
-		requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+		testutil.RequireNoError(t, outbox.Enqueue(entries...))
+		testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	}
 	info, err := os.Stat(filepath.Join(directory, "nl.rtm.outbox"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if payloadBytes := int64(roundCount * entryCount * len(payload)); info.Size() > payloadBytes {
 		t.Fatalf("the file has %d bytes, expected fewer than the %d of the uploaded payloads", info.Size(), payloadBytes)
 	}

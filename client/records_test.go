@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 func alterResponses[T proto.Message](alter func(T)) fakecluster.Behavior {
@@ -40,7 +41,7 @@ func TestHistoryHasTheKeysEventsAndTombstones(t *testing.T) {
 	tombstone := f.Log.Admin.EraseEvent("container", expected[1], 0)
 	f.Log.Compact()
 	history, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "positions", listPositions(history), fmt.Sprint(append(expected, tombstone)))
 	requireEqual(t, "cited tombstone", history[1].Entry.Events[0].ErasedBy, tombstone)
 	requireEqual(t, "chain hash", history[2].ChainHash, f.Log.GetChainHash(expected[2]))
@@ -78,7 +79,7 @@ func TestEveryCorruptedElementOfAProvedRecordIsRejected(t *testing.T) {
 		}
 		f.Nodes[i%3].SetBehavior(fakecluster.Behavior{})
 		record, err := f.client.GetRecord(t.Context(), shard, position)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireEqual(t, "data", string(record.Data), string(f.Log.GetRecord(position).Data))
 	}
 }
@@ -93,28 +94,28 @@ func TestReorderedOrEndlessHistoryIsRejected(t *testing.T) {
 	} {
 		f.SetBehavior(alterResponses(corrupt))
 		_, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
-		requireCode(t, err, entry.CodeInvalidProof)
+		testutil.RequireCode(t, err, entry.CodeInvalidProof)
 	}
 }
 
 func TestCheckpointStateIsVerified(t *testing.T) {
 	f := newFixture(t, 3)
 	_, err := f.client.GetCheckpoint(t.Context(), shard, 0)
-	requireCode(t, err, entry.CodeNotFound)
+	testutil.RequireCode(t, err, entry.CodeNotFound)
 	first := f.Log.AppendCheckpoint()
 	appendEvents(f.scanner, 2)
 	second := f.Log.AppendCheckpoint()
 	appendEvents(f.scanner, 2)
 
 	checkpoints, err := f.client.ListCheckpoints(t.Context(), shard)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "positions", listPositions(checkpoints), fmt.Sprint([]uint64{first, second}))
 	checkpoint, err := f.client.GetCheckpoint(t.Context(), shard, second-1)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	consumer, _ := f.newConsumer(client.ConsumerOptions{Start: checkpoint.Verifier})
 	requireRecords(t, consumer, f.Log, first+1)
 	state, err := f.client.GetVerifier(t.Context(), shard)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "state", string(state.EncodeState()), string(f.Log.CopyVerifier().EncodeState()))
 
 	for _, corrupt := range []func(*api.GetCheckpointResponse){
@@ -125,7 +126,7 @@ func TestCheckpointStateIsVerified(t *testing.T) {
 	} {
 		f.SetBehavior(alterResponses(corrupt))
 		_, err = f.client.GetCheckpoint(t.Context(), shard, 0)
-		requireCode(t, err, entry.CodeInvalidState)
+		testutil.RequireCode(t, err, entry.CodeInvalidState)
 	}
 }
 
@@ -135,12 +136,12 @@ func TestHeadIsConfirmedOnlyWithAMajority(t *testing.T) {
 	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsIsolated: true, MaxPosition: 3})
 	f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
 	head, isConfirmed, err := f.client.GetHead(t.Context(), shard, 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "7 true")
 
 	f.Nodes[2].SetBehavior(fakecluster.Behavior{IsDown: true})
 	head, isConfirmed, err = f.client.GetHead(t.Context(), shard, 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "3 false")
 	_, _, err = f.client.GetHead(withTimeout(t, shortTimeout), shard, 4)
 	requireEqual(t, "outcome of an unreachable position", entry.GetCode(err) == entry.CodePositionNotReached || entry.GetCode(err) == entry.CodeUnavailable, true)

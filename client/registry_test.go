@@ -10,24 +10,25 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 func TestShardNamesResolveInEverySpelling(t *testing.T) {
 	f := newFixture(t, 3)
 	for _, pattern := range []string{"NLRTM", "NL/RTM", "nl/rtm", "NL/*"} {
 		shards, err := f.client.ResolveShards(t.Context(), pattern)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireEqual(t, pattern, fmt.Sprint(shards), "[nl/rtm]")
 	}
 	_, err := f.client.ResolveShards(t.Context(), "nl/ams")
-	requireCode(t, err, entry.CodeUnknownShard)
+	testutil.RequireCode(t, err, entry.CodeUnknownShard)
 	f.CreateShard("nl")
 	fallback, err := f.client.ResolveWriteShard(t.Context(), "nl/ams")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "shard of a port without its own", fallback, "nl")
 	f.CreateShard("nl/ams")
 	shards, err := f.client.ResolveShards(t.Context(), "nl/ams")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "new shard", fmt.Sprint(shards), "[nl/ams]")
 }
 
@@ -36,13 +37,13 @@ func TestNewGenesisAtTheSameAddressIsRefused(t *testing.T) {
 	recreated := logtest.NewCountry(t, "nl", f.Nodes[2].Target.Address, f.Nodes[1].Target.Address, f.Nodes[0].Target.Address)
 	f.SetBehavior(fakecluster.Behavior{Log: recreated.Registry})
 	_, err := f.client.GetRegistry(t.Context(), "nl")
-	requireCode(t, err, entry.CodeInvalidHead)
+	testutil.RequireCode(t, err, entry.CodeInvalidHead)
 	_, err = f.newWriter(client.WriterOptions{}).Append(t.Context(), newEvent("secret"))
-	requireCode(t, err, entry.CodeInvalidHead)
+	testutil.RequireCode(t, err, entry.CodeInvalidHead)
 
 	f.Nodes[1].SetBehavior(fakecluster.Behavior{})
 	state, err := f.client.GetCachedRegistry(t.Context(), "nl")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "nodes", fmt.Sprint(state.ListNodes()), fmt.Sprint(f.Country.GetRegistry().ListNodes()))
 }
 
@@ -59,7 +60,7 @@ func TestAlteredRegistryIsRefused(t *testing.T) {
 	} {
 		f.SetBehavior(alterResponses(corrupt))
 		_, err := f.client.GetCachedRegistry(t.Context(), "nl")
-		requireCode(t, err, expected)
+		testutil.RequireCode(t, err, expected)
 	}
 }
 
@@ -68,17 +69,17 @@ func TestRetiredReplicasCannotSignAfterTheirSetEnds(t *testing.T) {
 	appendEvents(f.scanner, 4)
 	oldHead, lateHead := f.Log.SignHead(4), f.Log.SignHead(6)
 	_, err := f.client.VerifyHead(t.Context(), shard, lateHead.Encode(), 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	f.Country.Configure(entry.AddReplicaSet{Shard: shard, Nodes: []uint16{2, 3}, StartPosition: 4})
 	f.Country.Configure(entry.EndReplicaSet{Shard: shard, Index: 0, EndPosition: 4})
 	// The forger reports an old registry, so only the background update can reveal the change.
-	fakecluster.WaitUntil(t, "the late head is refused", func() bool {
+	testutil.WaitUntil(t, "the late head is refused", func() bool {
 		_, err := f.client.VerifyHead(t.Context(), shard, lateHead.Encode(), 0)
 		return entry.GetCode(err) == entry.CodeInvalidHead
 	})
 	_, err = f.client.VerifyHead(t.Context(), shard, oldHead.Encode(), 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestRegistryLongerThanOnePageLoads(t *testing.T) {
@@ -87,6 +88,6 @@ func TestRegistryLongerThanOnePageLoads(t *testing.T) {
 		f.CreateShard(entry.ShardName(fmt.Sprint("nl/p", i)))
 	}
 	shards, err := f.client.ResolveShards(t.Context(), "nl/*")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "shard count", len(shards), 71)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
@@ -87,12 +88,12 @@ func TestWriterCopiesEventsAndSaltsEachCopy(t *testing.T) {
 	writer, events := f.newWriter(client.WriterOptions{}), []entry.Event{newEvent("a")}
 	for _, payload := range "ab" {
 		events[0].Payload[0] = byte(payload)
-		requireNoError(t, writer.AppendAsync(t.Context(), events, func(client.Result) {}))
+		testutil.RequireNoError(t, writer.AppendAsync(t.Context(), events, func(client.Result) {}))
 	}
-	requireNoError(t, writer.Flush(t.Context()))
+	testutil.RequireNoError(t, writer.Flush(t.Context()))
 	f.requirePayloads("a", "b")
 	history, err := f.client.GetHistory(t.Context(), shard, events[0].Key)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if first, second := history[0].Entry.Events[0].Salt, history[1].Entry.Events[0].Salt; first == second || first == [16]byte{} {
 		t.Fatalf("salts are %x and %x, expected distinct random values", first, second)
 	}
@@ -197,13 +198,13 @@ func TestShardWithoutLeaderRefusesAndThenResumes(t *testing.T) {
 		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
 	})
 	_, err := writer.Append(withTimeout(t, 3*shortTimeout), newEvent("refused"))
-	requireCode(t, err, entry.CodeNoQuorum)
+	testutil.RequireCode(t, err, entry.CodeNoQuorum)
 	requireEqual(t, "attempt count", attemptCount.Load(), 1)
 
 	f.SetLeader(f.Nodes[1])
 	position := f.Log.GetPosition()
 	receipt, err := f.newWriter(client.WriterOptions{}).Append(ctx, newEvent("after"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "position", receipt.Position, position+1)
 	f.requirePayloads("before", "after")
 }
@@ -223,7 +224,7 @@ func TestRefusedSequenceNumberIsFilledForItsSuccessors(t *testing.T) {
 	})
 	results := appendAll(t, f.newWriter(client.WriterOptions{}), "first", "bad", "last")
 	f.requireReceipt(results[0], "first")
-	requireCode(t, results[1].Err, entry.CodeTypeNotAllowed)
+	testutil.RequireCode(t, results[1].Err, entry.CodeTypeNotAllowed)
 	requireEqual(t, "outcome", results[1].Outcome, client.Refused)
 	f.requireReceipt(results[2], "last")
 	requireEqual(t, "position after the filler", results[2].Receipt.Position, results[0].Receipt.Position+2)
@@ -241,9 +242,9 @@ func TestInvalidEntriesAreRefusedInOrderAndTakeNoPosition(t *testing.T) {
 		newEvent("first"), {Type: "hold", Key: []byte("k")}, {Type: "scan"}, newEvent(strings.Repeat("x", entry.MaxEntryBytes)),
 		{Type: "scan", ErasedBy: 3}, newEvent("last"),
 	} {
-		requireNoError(t, writer.AppendAsync(t.Context(), []entry.Event{event}, func(result client.Result) { codes = append(codes, entry.GetCode(result.Err)) }))
+		testutil.RequireNoError(t, writer.AppendAsync(t.Context(), []entry.Event{event}, func(result client.Result) { codes = append(codes, entry.GetCode(result.Err)) }))
 	}
-	requireNoError(t, writer.Flush(t.Context()))
+	testutil.RequireNoError(t, writer.Flush(t.Context()))
 	expected := []entry.Code{"", entry.CodeTypeNotAllowed, entry.CodeMalformedEntry, entry.CodeEntryTooLarge, entry.CodeNotSubmittable, ""}
 	requireEqual(t, "codes", fmt.Sprint(codes), fmt.Sprint(expected))
 	requireEqual(t, "position", f.Log.GetPosition(), position+2)
@@ -295,10 +296,10 @@ func TestWriterContinuesUnderANewGrant(t *testing.T) {
 	f.requireSaved(writer, "old")
 	f.Log.Admin.Revoke(f.scanner)
 	_, err := writer.Append(t.Context(), newEvent("revoked"))
-	requireCode(t, err, entry.CodeGrantRevoked)
+	testutil.RequireCode(t, err, entry.CodeGrantRevoked)
 
 	f.Log.AddWriter("scanner", entry.PermissionAppend)
-	fakecluster.WaitUntil(t, "the writer finds the new grant", func() bool {
+	testutil.WaitUntil(t, "the writer finds the new grant", func() bool {
 		_, err := writer.Append(t.Context(), newEvent("new"))
 		return err == nil
 	})
@@ -344,14 +345,14 @@ func TestFullBufferBlocksAndCloseReportsPendingEntries(t *testing.T) {
 	var outcomes []client.Outcome
 	record := func(result client.Result) { outcomes = append(outcomes, result.Outcome) }
 	for range 2 {
-		requireNoError(t, writer.AppendAsync(t.Context(), nil, record))
+		testutil.RequireNoError(t, writer.AppendAsync(t.Context(), nil, record))
 	}
-	requireCode(t, writer.AppendAsync(withTimeout(t, 50*time.Millisecond), nil, record), entry.CodeTimeout)
-	fakecluster.WaitUntil(t, "the leader has both entries", func() bool { return receivedCount.Load() >= 2 })
+	testutil.RequireCode(t, writer.AppendAsync(withTimeout(t, 50*time.Millisecond), nil, record), entry.CodeTimeout)
+	testutil.WaitUntil(t, "the leader has both entries", func() bool { return receivedCount.Load() >= 2 })
 	writer.Close()
 	requireEqual(t, "outcomes", fmt.Sprint(outcomes), "[unknown unknown]")
 	_, err := writer.Append(t.Context())
-	requireCode(t, err, entry.CodeClosed)
+	testutil.RequireCode(t, err, entry.CodeClosed)
 }
 
 func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
@@ -383,7 +384,7 @@ func TestWriterLeavesAFalseLeaderWithAHugeTerm(t *testing.T) {
 		}
 	}})
 	writer := f.newWriter(client.WriterOptions{})
-	requireNoError(t, writer.Connect(t.Context()))
+	testutil.RequireNoError(t, writer.Connect(t.Context()))
 	f.SetBehavior(fakecluster.Behavior{})
 	f.requireSaved(writer, "p")
 }
@@ -403,10 +404,10 @@ func TestWriterNamesTheCauseOfARefusal(t *testing.T) {
 		{reader, "NLRTM", entry.CodeInvalidArgument},
 	} {
 		derived, err := f.client.WithKey(test.signer)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		writer := derived.NewWriter(test.shard, client.WriterOptions{})
 		_, err = writer.Append(t.Context(), newEvent("p"))
-		requireCode(t, err, test.expected)
+		testutil.RequireCode(t, err, test.expected)
 		writer.Close()
 		derived.Close()
 	}
@@ -430,8 +431,8 @@ func TestOverloadIsTheCauseOfATimeoutAfterAFillerLostItsNumber(t *testing.T) {
 		return result
 	})
 	_, err := writer.Append(ctx, newEvent("lost"))
-	requireCode(t, err, entry.CodeOutcomeUnknown)
+	testutil.RequireCode(t, err, entry.CodeOutcomeUnknown)
 	_, err = writer.Append(withTimeout(t, 3*shortTimeout), newEvent("next"))
-	requireCode(t, err, entry.CodeOverloaded)
+	testutil.RequireCode(t, err, entry.CodeOverloaded)
 	f.requirePayloads("lost")
 }

@@ -22,6 +22,7 @@ var importOrder = []string{
 	"internal/registry",
 	"verifier",
 	"epcis",
+	"internal/testutil",
 	"internal/logtest",
 	"internal/fileutil",
 	"internal/wait",

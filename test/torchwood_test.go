@@ -20,6 +20,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -32,31 +33,24 @@ type originLine struct {
 	TileURLs []string `json:"tile_urls"`
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // buildTool returns the path of a tool in go.mod, so that it can run as a direct child process.
 func buildTool(t *testing.T, name string) string {
 	build := exec.CommandContext(t.Context(), "go", "tool", "-n", name)
 	build.Stderr = t.Output()
 	path, err := build.Output()
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	return string(bytes.TrimSpace(path))
 }
 
 // serveSSHAgent serves key, as litewitness expects it, and returns the path of the socket.
 func serveSSHAgent(t *testing.T, key *entry.Signer) string {
 	keyring := agent.NewKeyring()
-	requireSuccess(t, keyring.Add(agent.AddedKey{PrivateKey: key.GetPrivateKey()}))
+	testutil.RequireNoError(t, keyring.Add(agent.AddedKey{PrivateKey: key.GetPrivateKey()}))
 	directory, err := os.MkdirTemp("", "agent") //nolint:usetesting // The path of t.TempDir can exceed the limit of a socket's.
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	listener, err := net.Listen("unix", filepath.Join(directory, "socket"))
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, errors.Join(listener.Close(), os.Remove(directory))) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, errors.Join(listener.Close(), os.Remove(directory))) })
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
 			defer conn.Close()
@@ -85,11 +79,11 @@ func startLitewitness(t *testing.T, cluster *harness.Cluster) witnessLine {
 	sshKey, sshErr := ssh.NewPublicKey(key.GetPrivateKey().Public())
 	signer, signerErr := torchwood.NewCosignatureSigner(name, key.GetPrivateKey())
 	address, addressErr := cluster.Ports.AllocateAddress()
-	requireSuccess(t, errors.Join(sshErr, signerErr, addressErr))
+	testutil.RequireNoError(t, errors.Join(sshErr, signerErr, addressErr))
 	server := exec.CommandContext(t.Context(), buildTool(t, "litewitness"), "-name", name, "-db", database, "-listen", address,
 		"-ssh-agent", serveSSHAgent(t, key), "-key", ssh.FingerprintSHA256(sshKey))
 	server.Stderr = t.Output()
-	requireSuccess(t, server.Start())
+	testutil.RequireNoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
 	return witnessLine{Name: name, Key: signer.Verifier().String(), URL: "http://" + address}
 }
@@ -99,15 +93,15 @@ func fetchTree(t *testing.T, fetcher *torchwood.TileFetcher, shard originLine, m
 	var verifiers []note.Verifier
 	for _, key := range shard.Keys {
 		verifier, err := note.NewVerifier(key)
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		verifiers = append(verifiers, verifier)
 	}
 	var checkpoint torchwood.Checkpoint
 	harness.WaitUntil(t, "the replica serves the head", func() bool {
 		data, err := fetcher.ReadEndpoint(harness.NewContext(t), "checkpoint")
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		signed, err := note.Open(data, note.VerifierList(verifiers...))
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		if checkpoint, err = torchwood.ParseCheckpoint(signed.Text); err != nil || checkpoint.Origin != shard.Origin || len(signed.Sigs) < 2 {
 			t.Fatalf("checkpoint is not a majority-signed one of %s (%v):\n%s", shard.Origin, err, data)
 		}
@@ -121,29 +115,29 @@ func TestTorchwoodClientReadsTilesAndChecksProofs(t *testing.T) {
 	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), harness.NewContext(t)
 	shard := harness.DecodeLine[originLine](t, cluster.MustRun("", "witness", "origin", "nl/rtm"))
 	authority, err := os.ReadFile(filepath.Join(cluster.Directory, "nl", "ca.crt"))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	authorities := x509.NewCertPool()
 	authorities.AppendCertsFromPEM(authority)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
 	defer httpClient.CloseIdleConnections()
 	fetcher, err := torchwood.NewTileFetcher(shard.TileURLs[0], torchwood.WithHTTPClient(httpClient))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	tileClient, err := torchwood.NewClient(fetcher)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 
 	appendEvents(cluster, "early", 100)
 	oldTree := fetchTree(t, fetcher, shard, 101)
 	receipts := harness.DecodeLines[harness.ResultLine](t, appendEvents(cluster, "late", 600))
 	tree := fetchTree(t, fetcher, shard, 701)
 	consistencyProof, err := tlog.ProveTree(tree.N, oldTree.N, torchwood.TileHashReaderWithContext(ctx, tree, fetcher))
-	requireSuccess(t, err)
-	requireSuccess(t, tlog.CheckTree(consistencyProof, tree.N, tree.Hash, oldTree.N, oldTree.Hash))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, tlog.CheckTree(consistencyProof, tree.N, tree.Hash, oldTree.N, oldTree.Hash))
 
 	for _, receipt := range []harness.ResultLine{receipts[0], receipts[300], receipts[599]} {
 		index := int64(receipt.Position - 1)
 		_, inclusionProof, err := tileClient.Entry(ctx, tree, index)
-		requireSuccess(t, err)
-		requireSuccess(t, tlog.CheckRecord(inclusionProof, tree.N, tree.Hash, index, tlog.RecordHash(receipt.ChainHash[:])))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, tlog.CheckRecord(inclusionProof, tree.N, tree.Hash, index, tlog.RecordHash(receipt.ChainHash[:])))
 	}
 	// Entries stops before the last partial tile, and a second call continues there.
 	records, nextIndex := cluster.ReadLog("nl/rtm"), int64(0)
@@ -153,7 +147,7 @@ func TestTorchwoodClientReadsTilesAndChecksProofs(t *testing.T) {
 				t.Fatalf("leaf %d is %x, expected only the chain hash %s", index, leaf, records[index].ChainHash)
 			}
 		}
-		requireSuccess(t, tileClient.Err())
+		testutil.RequireNoError(t, tileClient.Err())
 	}
 	if nextIndex != tree.N {
 		t.Errorf("the client read %d leaves, expected %d", nextIndex, tree.N)

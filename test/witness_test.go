@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -105,13 +106,13 @@ func TestHistoryRewrittenByAllReplicasIsRefusedByWitnessesAndFailsAudit(t *testi
 			process.Stop()
 		}
 		for _, process := range c.ListNodes("nl") {
-			requireSuccess(t, changeDisk(process.DataDirectory, filepath.Join(images, process.Name)))
-			requireSuccess(t, process.SimulateReboot())
+			testutil.RequireNoError(t, changeDisk(process.DataDirectory, filepath.Join(images, process.Name)))
+			testutil.RequireNoError(t, process.SimulateReboot())
 		}
 		c.MustStart(c.ListNodes("nl")...)
 	}
 	appendEvents(c.Cluster, "common", 3)
-	requireSuccess(t, c.WaitUntilHealthy(harness.NewContext(t)))
+	testutil.RequireNoError(t, c.WaitUntilHealthy(harness.NewContext(t)))
 	restartCountry(func(dataDirectory, image string) error { return os.CopyFS(image, os.DirFS(dataDirectory)) })
 	appendEvents(c.Cluster, "original", 5)
 	c.runWithWitnesses("audit", "nl/rtm")
@@ -123,7 +124,7 @@ func TestHistoryRewrittenByAllReplicasIsRefusedByWitnessesAndFailsAudit(t *testi
 	c.GetNode("de-1").Kill()
 	c.MustStart(c.GetNode("de-1"))
 	restartCountry(func(dataDirectory, image string) error {
-		requireSuccess(t, os.RemoveAll(dataDirectory))
+		testutil.RequireNoError(t, os.RemoveAll(dataDirectory))
 		return os.Rename(image, dataDirectory)
 	})
 	waitForStatusText(t, c.Cluster, `"witness_conflict"`)
@@ -175,9 +176,9 @@ func TestUnresponsiveWitnessDelaysNoAppend(t *testing.T) {
 	defer writer.Close()
 	for range appendCount {
 		receipt, err := writer.Append(t.Context(), entry.Event{Type: "scan", Key: []byte("key")})
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		_, _, err = cluster.Client.GetHead(harness.NewContext(t), "nl/rtm", receipt.Position)
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	if count := requestCount.Load() - initialCount; count >= appendCount {
 		t.Errorf("%d appends took %d requests to the witness", appendCount, count)

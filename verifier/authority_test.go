@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/authority"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -220,5 +221,5 @@ func TestTraceRefusesAGrantThatNoAuthoritySigned(t *testing.T) {
 	grantPosition := log.NewWriter(log.Admin.Grant, forger).AppendUnchecked(forged).Position
 	record := log.GetRecord(appendEvent(log.NewWriter(grantPosition, forger), "scan").Position)
 	_, err := verifier.TraceAuthority(log.ID, log.ListRecords(1, grantPosition), record)
-	requireCode(t, err, entry.CodeRejectedEntry)
+	testutil.RequireCode(t, err, entry.CodeRejectedEntry)
 }

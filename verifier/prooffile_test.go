@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -59,12 +60,12 @@ func visitMutants(value any, path string, visit func(path string, mutant any)) {
 
 func requireMutantsRejected(t *testing.T, file any, verify func(data []byte) error) {
 	data, err := json.Marshal(file)
-	requireCode(t, err, "")
-	requireCode(t, verify(data), "")
+	testutil.RequireCode(t, err, "")
+	testutil.RequireCode(t, verify(data), "")
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	var tree any
-	requireCode(t, decoder.Decode(&tree), "")
+	testutil.RequireCode(t, decoder.Decode(&tree), "")
 	mutantCount := 0
 	visitMutants(tree, "", func(path string, mutant any) {
 		mutantCount++
@@ -125,7 +126,7 @@ func TestExactlyTheAuthorizedEntriesHaveProofs(t *testing.T) {
 			}
 			continue
 		}
-		requireCode(t, err, "")
+		testutil.RequireCode(t, err, "")
 		result, err := file.Verify(audittest.NewTrust(log))
 		if err != nil || result.ChainHash != verdict.ChainHash || (len(result.Authority) > 0 && result.Authority[0].Subject != verdict.Subject) {
 			t.Errorf("position %d: result is %+v with error %v, expected verdict %+v", position, result, err, verdict)
@@ -172,23 +173,23 @@ func TestProofRefusesAStubThatItsTombstoneDoesNotCover(t *testing.T) {
 	decoded.Events[1].ErasedBy = decoded.Events[0].ErasedBy
 	file.Entry.Record.Data = decoded.Encode()
 	_, err := file.Verify(readVectorTrust(vectors))
-	requireCode(t, err, entry.CodeInvalidStub)
+	testutil.RequireCode(t, err, entry.CodeInvalidStub)
 }
 
 func TestProofNeedsThePinnedRegistryAndRequiredCosignatures(t *testing.T) {
 	vectors, _ := readVectors(t)
 	file, trust := vectors.Proofs[2], readVectorTrust(vectors)
 	_, err := file.Verify(verifier.Trust{RegistryIDs: map[string]entry.Hash{"nl": {1}}})
-	requireCode(t, err, entry.CodeInvalidProof)
+	testutil.RequireCode(t, err, entry.CodeInvalidProof)
 	trust.WitnessPolicy.MinCount = 1
 	_, err = file.Verify(trust)
-	requireCode(t, err, entry.CodeMissingCosignatures)
+	testutil.RequireCode(t, err, entry.CodeMissingCosignatures)
 	file.Head = vectors.Cosignature.Head
 	_, err = file.Verify(trust)
-	requireCode(t, err, "")
+	testutil.RequireCode(t, err, "")
 	trust.WitnessPolicy = proof.WitnessPolicy{Witnesses: []entry.Witness{{Name: "the auditor's own"}}, MinCount: 1}
 	_, err = file.Verify(trust)
-	requireCode(t, err, entry.CodeMissingCosignatures)
+	testutil.RequireCode(t, err, entry.CodeMissingCosignatures)
 }
 
 func FuzzVerifyProofFile(f *testing.F) {

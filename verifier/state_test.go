@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -115,10 +116,10 @@ func TestEveryAlteredByteOfACheckpointStateIsRefused(t *testing.T) {
 			altered := bytes.Clone(state)
 			altered[offset] ^= 1 << (offset % 8)
 			_, err := verifier.RestoreAtCheckpoint(log.ID, altered, record)
-			requireCode(t, err, entry.CodeInvalidState)
+			testutil.RequireCode(t, err, entry.CodeInvalidState)
 		}
 		_, err := verifier.RestoreAtCheckpoint(entry.Hash{1}, state, record)
-		requireCode(t, err, entry.CodeInvalidState)
+		testutil.RequireCode(t, err, entry.CodeInvalidState)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -38,13 +39,13 @@ func buildVectors(t *testing.T) vectorFile {
 	// and a revocation by rotated root keys.
 	for _, position := range []uint64{1, 6, 9, 12, 15} {
 		file, err := audit.BuildProof(t.Context(), audittest.NewSource(log), audittest.NewTrust(log), position, position == 6)
-		requireCode(t, err, "")
+		testutil.RequireCode(t, err, "")
 		vectors.Proofs = append(vectors.Proofs, file)
 	}
 	fork := log.Fork(4)
 	fork.Admin.AppendEvent("scan", "MSKU1", "another history")
 	evidence, err := proof.CompareHeads(fork.GetHead(), head, log.ProveConsistency(5, head.Size))
-	requireCode(t, err, "")
+	testutil.RequireCode(t, err, "")
 	evidence.Second = log.GetHead()
 	vectors.Fork = verifier.NewForkFile(log.Name, log.Country.GetRegistryLog(), *evidence)
 	return vectors

@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/signature"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -132,10 +133,10 @@ func readVectors(t testing.TB) (vectors vectorFile, data []byte) {
 
 func TestEncodersReproduceTheFrozenVectors(t *testing.T) {
 	built, err := json.MarshalIndent(buildVectors(t), "", " ")
-	requireCode(t, err, "")
+	testutil.RequireCode(t, err, "")
 	built = append(built, '\n')
 	if *shouldWriteVectors {
-		requireCode(t, os.WriteFile(vectorsPath, built, 0o644), "")
+		testutil.RequireCode(t, os.WriteFile(vectorsPath, built, 0o644), "")
 	}
 	if _, frozen := readVectors(t); !bytes.Equal(built, frozen) {
 		t.Fatalf("%s differs from what the code produces: the format changed", vectorsPath)
@@ -182,12 +183,12 @@ func TestFrozenFilesAndHeadsHaveTheirRecordedVerdicts(t *testing.T) {
 	}
 	for _, file := range vectors.Proofs {
 		_, err := file.Verify(trust)
-		requireCode(t, err, "")
+		testutil.RequireCode(t, err, "")
 	}
 	_, err := vectors.Fork.Verify(trust)
-	requireCode(t, err, "")
+	testutil.RequireCode(t, err, "")
 	witness, err := proof.ParseWitnessKey(vectors.Cosignature.WitnessKey)
-	requireCode(t, err, "")
+	testutil.RequireCode(t, err, "")
 	if unixSeconds, _ := vectors.Cosignature.Head.FindCosignature(witness); unixSeconds != vectors.Cosignature.Time {
 		t.Errorf("cosignature time is %d, expected %d", unixSeconds, vectors.Cosignature.Time)
 	}
@@ -200,7 +201,7 @@ func TestVectorLogsVerifyFromEveryCheckpoint(t *testing.T) {
 		for _, record := range log.ListRecords(1, log.GetPosition()) {
 			if state := log.GetVerdict(record.Position).State; state != nil {
 				v, err := verifier.RestoreAtCheckpoint(log.ID, state, record)
-				requireCode(t, err, "")
+				testutil.RequireCode(t, err, "")
 				requireSameVerdicts(t, log, v, 3)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -15,13 +16,6 @@ func requireVerdict(t *testing.T, verdict verifier.Verdict, expected entry.Code)
 	t.Helper()
 	if actual := entry.GetCode(verdict.Err); actual != expected {
 		t.Fatalf("verdict at position %d is %q (%v), expected %q", verdict.Position, actual, verdict.Err, expected)
-	}
-}
-
-func requireCode(t *testing.T, err error, expected entry.Code) {
-	t.Helper()
-	if actual := entry.GetCode(err); actual != expected {
-		t.Fatalf("code is %q (%v), expected %q", actual, err, expected)
 	}
 }
 
@@ -35,7 +29,7 @@ func appendEvent(writer *logtest.Writer, eventType string) verifier.Verdict {
 
 // requireSameVerdicts applies the log's remaining records to v in batches and compares each verdict
 // and the final state with the log's own.
-func requireSameVerdicts(t logtest.TB, log *logtest.Log, v *verifier.Verifier, batchSize uint64) {
+func requireSameVerdicts(t testutil.TB, log *logtest.Log, v *verifier.Verifier, batchSize uint64) {
 	t.Helper()
 	for v.GetPosition() < log.GetPosition() {
 		records := log.ListRecords(v.GetPosition()+1, min(v.GetPosition()+batchSize, log.GetPosition()))
@@ -103,7 +97,7 @@ func TestEveryAlteredByteOfAnAuthorityEntryIsRejected(t *testing.T) {
 			mutants = append(mutants, mutant)
 		}
 		v, prepared := log.CopyVerifier(), verifier.Prepare(log.ID, mutants)
-		requireCode(t, v.Check(&prepared[0], log.GetClock()), "")
+		testutil.RequireCode(t, v.Check(&prepared[0], log.GetClock()), "")
 		for i := 1; i < len(prepared); i++ {
 			if v.Check(&prepared[i], log.GetClock()) == nil {
 				t.Errorf("%s entry with byte %d altered was accepted", original.Kind, i-1)
@@ -188,9 +182,9 @@ func TestCheckRefusesStubsAndCheckpointsAndChangesNothing(t *testing.T) {
 	data := log.Admin.Sign(newEventEntry(log.Admin, "scan"))
 	stubbed, _ := entry.EraseEvents(log.ID, data, func(int, entry.KeyHash) uint64 { return 9 })
 	prepared := verifier.Prepare(log.ID, [][]byte{data, stubbed, v.BuildCheckpoint().Data})
-	requireCode(t, v.Check(&prepared[0], log.GetClock()), "")
-	requireCode(t, v.Check(&prepared[1], log.GetClock()), entry.CodeNotSubmittable)
-	requireCode(t, v.Check(&prepared[2], log.GetClock()), entry.CodeNotSubmittable)
+	testutil.RequireCode(t, v.Check(&prepared[0], log.GetClock()), "")
+	testutil.RequireCode(t, v.Check(&prepared[1], log.GetClock()), entry.CodeNotSubmittable)
+	testutil.RequireCode(t, v.Check(&prepared[2], log.GetClock()), entry.CodeNotSubmittable)
 	if !bytes.Equal(before, v.EncodeState()) {
 		t.Fatal("Check changed the state")
 	}
@@ -206,7 +200,7 @@ func TestApplyIgnoresHashesCachedForAnotherChain(t *testing.T) {
 	chain := v.GetChain()
 	chain.Append(&prepared[0], records[0].Timestamp+1)
 	chain.Append(&prepared[1], records[1].Timestamp)
-	requireCode(t, chain.CheckHead(log.GetHead(), nil), entry.CodeChainMismatch)
+	testutil.RequireCode(t, chain.CheckHead(log.GetHead(), nil), entry.CodeChainMismatch)
 	for i := range records {
 		v.Apply(&prepared[i], records[i].Timestamp)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -63,7 +64,7 @@ func newTrailDefinition() Definition {
 
 // testingT is what *testing.T and *rapid.T share.
 type testingT interface {
-	logtest.TB
+	testutil.TB
 	Cleanup(func())
 }
 
@@ -159,14 +160,14 @@ func (v *testView) computeDigestAtHead() entry.Hash {
 	return digest.StateDigest
 }
 
-func requireNoError(t logtest.TB, err error) {
+func requireNoError(t testutil.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatalf("unexpected error: %v", err)
 	}
 }
 
-func waitUntil(t logtest.TB, description string, condition func() bool) {
+func waitUntil(t testutil.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(200 * time.Microsecond) {
 		if time.Now().After(deadline) {

@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -44,17 +45,10 @@ func buildLog(t *testing.T) *logtest.Log {
 	return log
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requirePassed(t testing.TB, report *audit.Report, err error) {
 	t.Helper()
-	requireNoError(t, err)
-	requireNoError(t, report.GetError())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, report.GetError())
 }
 
 // requireFailureAt also checks that the five classes add up to the audited range.
@@ -71,7 +65,7 @@ func requireFailureAt(t *testing.T, description string, report *audit.Report, po
 func runAudit(t *testing.T, source audit.Source, options audit.Options) *audit.Report {
 	t.Helper()
 	report, err := audit.Run(t.Context(), source, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return report
 }
 
@@ -185,7 +179,7 @@ func TestForgedCheckpointDoesNotChangeLaterVerdicts(t *testing.T) {
 	_, grants, _ := bytes.Cut(honestState, rootKey)
 	forgedState := slices.Concat(chain, rootKey, grants)
 	forged, err := verifier.Restore(forgedState)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	checkpoint := log.AppendData(forged.BuildCheckpoint().Data).Position
 	thief.AppendUnchecked(entry.Entry{Kind: entry.KindEvents})
 	source := audittest.NewSource(log)
@@ -259,7 +253,7 @@ func TestProofWritesACheckpointOnlyIfNoneFollows(t *testing.T) {
 	log := buildLog(t)
 	for _, test := range [][2]uint64{{6, 20}, {16, 21}, {19, 21}} {
 		file, err := audit.BuildProof(t.Context(), audittest.NewSource(log), audittest.NewTrust(log), test[0], true)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if log.GetPosition() != test[1] || bytes.Contains(file.Entry.Record.Data, []byte("payload")) {
 			t.Errorf("proof of %d left the log at %d, expected %d, or holds omitted content", test[0], log.GetPosition(), test[1])
 		}

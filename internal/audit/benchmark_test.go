@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -49,8 +50,8 @@ func signRound(writers []*logtest.Writer, sequence uint64) []verifier.Prepared {
 // extendExport appends events and checkpoints to the export of log, without keeping them in memory.
 func extendExport(b *testing.B, log *logtest.Log, writers []*logtest.Writer, directory string) {
 	writeFile := func(path string, data []byte) {
-		requireNoError(b, os.MkdirAll(filepath.Dir(path), 0o700))
-		requireNoError(b, os.WriteFile(path, data, 0o600))
+		testutil.RequireNoError(b, os.MkdirAll(filepath.Dir(path), 0o700))
+		testutil.RequireNoError(b, os.WriteFile(path, data, 0o600))
 	}
 	v, timestamp := log.CopyVerifier(), log.GetClock()
 	var page audit.Page
@@ -71,7 +72,7 @@ func extendExport(b *testing.B, log *logtest.Log, writers []*logtest.Writer, dir
 		}
 		writeFile(getPagePath(directory, page.FirstPosition), audit.EncodePageFile(page))
 	}
-	requireNoError(b, audit.WriteManifest(directory, log.Country.GetRegistryLog(), &audit.Report{Shard: log.Name, FirstPosition: 1, Head: page.Head}))
+	testutil.RequireNoError(b, audit.WriteManifest(directory, log.Country.GetRegistryLog(), &audit.Report{Shard: log.Name, FirstPosition: 1, Head: page.Head}))
 }
 
 // BenchmarkAuditExport audits an export of one-event entries from 2,000 signers. Use -cpu to set

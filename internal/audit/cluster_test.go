@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // startCluster serves a log whose event at position 3 has the payload "original".
@@ -27,7 +28,7 @@ func startCluster(t *testing.T, timeout time.Duration) (*fakecluster.Cluster, *a
 	options := cluster.GetClientOptions(cluster.Country.AdminSigner)
 	options.Timeout = timeout
 	logClient, err := client.New(options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(logClient.Close)
 	warnings := new(bytes.Buffer)
 	return cluster, &audit.ClusterSource{

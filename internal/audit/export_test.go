@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -30,7 +31,7 @@ func auditExport(t testing.TB, log *logtest.Log, directory string, keptHeads ...
 		return nil, err
 	}
 	first, err := source.SelectRange(0, 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return audit.Run(t.Context(), source, audit.Options{FirstPosition: first, KeptHeads: keptHeads})
 }
 
@@ -44,9 +45,9 @@ func withFile(t *testing.T, path string, content []byte, check func()) {
 	original, _ := os.ReadFile(path)
 	setContent := func(content []byte) {
 		if content == nil {
-			requireNoError(t, os.Remove(path))
+			testutil.RequireNoError(t, os.Remove(path))
 		} else {
-			requireNoError(t, os.WriteFile(path, content, 0o600))
+			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		}
 	}
 	setContent(content)
@@ -56,9 +57,9 @@ func withFile(t *testing.T, path string, content []byte, check func()) {
 
 func readPage(t *testing.T, path string) audit.Page {
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	page, err := audit.DecodePageFile(data)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return page
 }
 
@@ -82,7 +83,7 @@ func TestAuditNamesThePositionOfEveryRecordMutationInAnExport(t *testing.T) {
 			page.Records = audittest.EncodeRecords(records)
 			withFile(t, path, audit.EncodePageFile(page), func() {
 				report, err := auditExport(t, log, directory)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				requireFailureAt(t, description, report, position)
 			})
 		})
@@ -102,7 +103,7 @@ func TestRecomputedChainHashesDoNotHideAMutation(t *testing.T) {
 		}
 		withFile(t, path, audit.EncodePageFile(page), func() {
 			report, err := auditExport(t, log, directory)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if report.TamperedCount == 0 || report.Failures[0].Position < 7 || report.Failures[0].Position > position+1 {
 				t.Errorf("%s: failures are %v, expected one in positions 7 to %d", description, report.Failures, position+1)
 			}
@@ -113,7 +114,7 @@ func TestRecomputedChainHashesDoNotHideAMutation(t *testing.T) {
 func TestAlteringAnyFileOfAnExportFailsTheAudit(t *testing.T) {
 	log := buildLog(t)
 	directory := exportLog(t, log, audit.Options{})
-	requireNoError(t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() || file.Name()[0] == '.' {
 			return err
 		}
@@ -148,20 +149,20 @@ func TestPlantedPageCannotJustifyAStub(t *testing.T) {
 	page, records := readPage(t, getPagePath(directory, 1)), log.ListRecords(1, 4)
 	records[1].Data, _ = entry.EraseEvents(log.ID, records[1].Data, func(int, entry.KeyHash) uint64 { return 7 })
 	page.Records = audittest.EncodeRecords(records)
-	requireNoError(t, os.WriteFile(getPagePath(directory, 1), audit.EncodePageFile(page), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(getPagePath(directory, 1), audit.EncodePageFile(page), 0o600))
 	fork := log.Fork(6)
 	fork.Admin.EraseKey("withheld")
 	page.FirstPosition, page.Records = 7, fork.EncodePage(7, 7)
-	requireNoError(t, os.WriteFile(getPagePath(directory, 7), audit.EncodePageFile(page), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(getPagePath(directory, 7), audit.EncodePageFile(page), 0o600))
 	report, err := auditExport(t, log, directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireFailureAt(t, "planted page", report, 7)
 }
 
 func TestShortExportFailsAgainstAKeptHead(t *testing.T) {
 	log := buildLog(t)
 	report, err := auditExport(t, log, exportLog(t, log.Fork(15), audit.Options{}), log.GetHead())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireFailureAt(t, "truncation", report, 16)
 }
 
@@ -186,7 +187,7 @@ func TestInterruptedExportResumesWithOtherPageSizesAndThenExtends(t *testing.T) 
 
 func TestExportRefusesADirectoryWithOtherFiles(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "export.json"), []byte("a user's file"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "export.json"), []byte("a user's file"), 0o600))
 	if _, err := audit.Export(t.Context(), audittest.NewSource(buildLog(t)), directory, audit.Options{}); entry.GetCode(err) != entry.CodeInvalidArgument {
 		t.Fatalf("error is %v, expected %s", err, entry.CodeInvalidArgument)
 	}

@@ -10,16 +10,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
-
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // storeRecords writes records as a run does, with head as the end of the last complete run.
 func storeRecords(t *testing.T, b *Backup, log *logtest.Log, records []entry.Record, head proof.Head) {
@@ -30,10 +24,10 @@ func storeRecords(t *testing.T, b *Backup, log *logtest.Log, records []entry.Rec
 	u, prepared := &update{shard: shard, progress: progress{Head: &head}}, verifier.PrepareRecords(log.ID, records)
 	for i, record := range records {
 		verdict := log.GetVerdict(record.Position)
-		must(u.appendRecords([]client.Record{{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[i].Entry, State: verdict.State}}))
+		testutil.Must(u.appendRecords([]client.Record{{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[i].Entry, State: verdict.State}}))
 	}
-	must(0, u.sync())
-	must(0, shard.Close())
+	testutil.Must(0, u.sync())
+	testutil.Must(0, shard.Close())
 }
 
 func TestRestoreAcceptsOnlyWhatTheGenesisJustifies(t *testing.T) {
@@ -64,22 +58,22 @@ func TestRestoreAcceptsOnlyWhatTheGenesisJustifies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			registryLog := log.Country.Registry
-			b := must(Create(t.TempDir(), "nl", registryLog.ID, slog.Default()))
+			b := testutil.Must(Create(t.TempDir(), "nl", registryLog.ID, slog.Default()))
 			defer b.Close() //nolint:errcheck // The test ends.
 			storeRecords(t, b, registryLog, registryLog.ListRecords(1, registryLog.GetPosition()), registryLog.GetHead())
 			storeRecords(t, b, log, test.records, test.head)
-			store := must(storage.Open(t.TempDir(), storage.Options{}))
+			store := testutil.Must(storage.Open(t.TempDir(), storage.Options{}))
 			defer store.Close() //nolint:errcheck // The test ends.
-			target := must(store.OpenShard(log.Name, log.ID))
-			restored, err := b.RestoreShard(t.Context(), must(b.VerifyRegistry("nl", registryLog.ID)), log.Name, target, func(int) {})
+			target := testutil.Must(store.OpenShard(log.Name, log.ID))
+			restored, err := b.RestoreShard(t.Context(), testutil.Must(b.VerifyRegistry("nl", registryLog.ID)), log.Name, target, func(int) {})
 			if entry.GetCode(err) != test.expected {
 				t.Fatalf("RestoreShard returned %v, expected code %q", err, test.expected)
 			}
 			if err != nil {
 				return
 			}
-			stub := must(entry.Decode(must(target.GetRecord(erased)).Data)).Events[0]
-			if restored.ComputeRoot() != head.Root || stub.ErasedBy != tombstone || !bytes.Equal(must(target.GetRecord(kept)).Data, records[kept-1].Data) {
+			stub := testutil.Must(entry.Decode(testutil.Must(target.GetRecord(erased)).Data)).Events[0]
+			if restored.ComputeRoot() != head.Root || stub.ErasedBy != tombstone || !bytes.Equal(testutil.Must(target.GetRecord(kept)).Data, records[kept-1].Data) {
 				t.Fatalf("restored to position %d with the erased event as %+v", restored.GetPosition(), stub)
 			}
 		})

@@ -21,6 +21,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -31,8 +32,6 @@ const Shard entry.ShardName = "nl/rtm"
 
 const (
 	pollInterval = time.Millisecond
-	// waitTimeout only ends a test that has already failed.
-	waitTimeout = time.Minute
 )
 
 // Cluster is the nodes of one country.
@@ -178,7 +177,7 @@ func (c *Cluster) SetBehavior(behavior Behavior) {
 func (c *Cluster) GetClientOptions(signer *entry.Signer) client.Options {
 	options := client.Options{
 		Trust: &client.Trust{Countries: map[string]entry.Hash{c.Country.Code: c.Country.Registry.ID}},
-		Seeds: map[string][]string{}, Signer: signer, Timeout: waitTimeout, Logger: slog.New(slog.DiscardHandler),
+		Seeds: map[string][]string{}, Signer: signer, Timeout: testutil.WaitTimeout, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, n := range c.Nodes {
 		options.Seeds[c.Country.Code] = append(options.Seeds[c.Country.Code], n.Target.Address)
@@ -257,14 +256,4 @@ func (n *Node) findLog(shard string) (*logtest.Log, error) {
 		return log, nil
 	}
 	return nil, entry.Errorf(entry.CodeUnknownShard, "node %s has no shard %s", n.Name, shard)
-}
-
-// WaitUntil fails the test unless isDone becomes true.
-func WaitUntil(t testing.TB, description string, isDone func() bool) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	if wait.PollUntil(ctx, pollInterval, isDone) != nil {
-		t.Fatalf("timed out waiting until %s", description)
-	}
 }

@@ -9,14 +9,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
-
-// TB is the part of testing.TB and *rapid.T that the builders use.
-type TB interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
 
 // NewSigner returns the signer whose seed is the SHA-256 hash of name.
 func NewSigner(name string) *entry.Signer {
@@ -37,13 +32,13 @@ type Country struct {
 	// Registry is the registry's log. Its ID is the hash that a trust file pins.
 	Registry *Log
 
-	t           TB
+	t           testutil.TB
 	nodeNumbers []uint16
 }
 
 // NewCountry returns a country with one node for each address, or with three nodes at unresolvable
 // addresses if none is given.
-func NewCountry(t TB, code string, addresses ...string) *Country {
+func NewCountry(t testutil.TB, code string, addresses ...string) *Country {
 	t.Helper()
 	if len(addresses) == 0 {
 		addresses = []string{"node1.invalid:7400", "node2.invalid:7400", "node3.invalid:7400"}
@@ -98,7 +93,7 @@ func (c *Country) GetRegistryLog() verifier.RegistryLog {
 }
 
 // NewLog returns the log of shard nl/rtm in a new country with three nodes.
-func NewLog(t TB) *Log {
+func NewLog(t testutil.TB) *Log {
 	t.Helper()
 	return NewCountry(t, "nl").CreateShard("nl/rtm")
 }

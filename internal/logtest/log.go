@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -24,7 +25,7 @@ type Log struct {
 	// Admin writes under the creator's grant, and Root with two of the three root keys.
 	Admin, Root *Writer
 
-	t        TB
+	t        testutil.TB
 	mutex    sync.Mutex
 	clock    int64
 	verifier *verifier.Verifier
@@ -54,7 +55,7 @@ func newEmptyLog(country *Country, name entry.ShardName, shardID entry.Hash) *Lo
 	return log
 }
 
-func getValue[T any](t TB, value T, err error) T {
+func getValue[T any](t testutil.TB, value T, err error) T {
 	t.Helper()
 	if err != nil {
 		t.Fatalf("logtest: %v", err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -71,7 +72,7 @@ func (r *testReplica) PublishCosignedHead(_ uint64, note []byte) { r.cosignedNot
 func (r *testReplica) waitForCosignatures(t *testing.T, minSize uint64, witnesses ...entry.Witness) proof.Head {
 	t.Helper()
 	var head proof.Head
-	waitUntil(t, fmt.Sprintf("size %d is cosigned", minSize), func() bool {
+	testutil.WaitUntil(t, fmt.Sprintf("size %d is cosigned", minSize), func() bool {
 		head, _ = proof.ParseHead(*r.cosignedNote.Load())
 		_, err := proof.VerifyCosignatures(head, proof.WitnessPolicy{Witnesses: witnesses, MinCount: len(witnesses)})
 		return err == nil && head.Size >= minSize
@@ -91,16 +92,7 @@ func (r *testReplica) listResults() (results []Result) {
 
 func (r *testReplica) waitForResults(t *testing.T, expected ...Result) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("the results are %q", expected), func() bool { return slices.Equal(r.listResults(), expected) })
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(t, fmt.Sprintf("the results are %q", expected), func() bool { return slices.Equal(r.listResults(), expected) })
 }
 
 func startServer(t *testing.T, handler http.Handler) string {
@@ -137,7 +129,7 @@ func TestLaggingReplicaRaisesNoAlarmAndCatchesUp(t *testing.T) {
 	witness := startWitness(t, "witness", log)
 	startReplica(t, log, 0, witness).waitForCosignatures(t, 9, witness)
 	lagging := startReplica(t, log, 4, witness)
-	waitUntil(t, "the replica has submitted twice", func() bool { return lagging.confirmCount.Load() >= 2 })
+	testutil.WaitUntil(t, "the replica has submitted twice", func() bool { return lagging.confirmCount.Load() >= 2 })
 	lagging.waitForResults(t, "")
 	lagging.maxSize.Store(0)
 	lagging.waitForCosignatures(t, 9, witness)
@@ -180,7 +172,7 @@ func TestResponsesAreClassifiedAndConflictOutlastsOtherFailures(t *testing.T) {
 		status.Store(step.status)
 		// A request starts only after the result of the one before it is recorded.
 		minCount := requestCount.Load() + 2
-		waitUntil(t, "the collector has retried", func() bool { return requestCount.Load() >= minCount })
+		testutil.WaitUntil(t, "the collector has retried", func() bool { return requestCount.Load() >= minCount })
 		replica.waitForResults(t, step.expected)
 	}
 	status.Store(0)
@@ -219,7 +211,7 @@ func TestSubmissionsAreRateLimited(t *testing.T) {
 		requestCount.Add(1)
 		w.mux.ServeHTTP(writer, request)
 	}))))
-	waitUntil(t, "the burst is used twice over", func() bool {
+	testutil.WaitUntil(t, "the burst is used twice over", func() bool {
 		log.Admin.AppendEvent("scan", "key", "payload")
 		return requestCount.Load() > 2*maxRoundsPerSecond
 	})
