@@ -22,7 +22,8 @@ type ConsumerOptions struct {
 	// Consumer modifies it in each call of Next.
 	Start *verifier.Verifier
 	// Node is the name of the only replica to read from. By default the Consumer prefers followers,
-	// accepts redirects to relays, and changes source when one fails, stalls, lags or lies.
+	// accepts redirects to relays, and changes source when one fails, stalls, lags or sends
+	// data that does not verify.
 	Node string
 	// Relays are addresses of relays to try before the replicas.
 	Relays []string
@@ -84,7 +85,7 @@ type Consumer struct {
 	goroutines sync.WaitGroup
 	// batches holds records that match a head and await their verdicts.
 	batches      chan *Batch
-	heads        headKeeper
+	heads        headTracker
 	conflictOnce sync.Once
 	// stream is the current connection, or nil.
 	stream atomic.Pointer[tailStream]
@@ -112,7 +113,7 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 	}
 	consumer := &Consumer{
 		client: c, shard: shard, options: options,
-		heads: headKeeper{receivedSize: state.GetPosition()}, batches: make(chan *Batch, 1), verifier: state,
+		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, 1), verifier: state,
 	}
 	if err := consumer.heads.loadHead(options.HeadFile, route); err != nil {
 		return nil, err

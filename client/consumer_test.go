@@ -55,25 +55,25 @@ var recordEdits = map[string]func([]entry.Record) []entry.Record{
 	"repeat": func(records []entry.Record) []entry.Record { return slices.Insert(records, 4, records[4]) },
 }
 
-// requireLieIsDiscarded starts a consumer on a relay with the given behavior, and checks that it
+// requireFaultIsDetected starts a consumer on a relay with the given behavior, and checks that it
 // returns only the true log, which it must get from a replica.
-func (f *fixture) requireLieIsDiscarded(lie fakecluster.Behavior, expected entry.Code) {
+func (f *fixture) requireFaultIsDetected(fault fakecluster.Behavior, expected entry.Code) {
 	f.t.Helper()
-	f.requireLieIsDiscardedBy(nil, lie, expected)
-	f.requireLieIsDiscardedBy(&client.RelayOffer{ID: 1}, lie, expected)
+	f.requireFaultIsDetectedBy(nil, fault, expected)
+	f.requireFaultIsDetectedBy(&client.RelayOffer{ID: 1}, fault, expected)
 }
 
-func (f *fixture) requireLieIsDiscardedBy(offer *client.RelayOffer, lie fakecluster.Behavior, expected entry.Code) {
+func (f *fixture) requireFaultIsDetectedBy(offer *client.RelayOffer, fault fakecluster.Behavior, expected entry.Code) {
 	f.t.Helper()
-	liar := f.StartUnregisteredNode("liar")
-	liar.SetBehavior(lie)
-	consumer, alarms := f.newConsumer(client.ConsumerOptions{Relays: []string{liar.Target.Address}, RelayOffer: offer})
+	faultyRelay := f.StartUnregisteredNode("faulty")
+	faultyRelay.SetBehavior(fault)
+	consumer, alarms := f.newConsumer(client.ConsumerOptions{Relays: []string{faultyRelay.Target.Address}, RelayOffer: offer})
 	requireRecords(f.t, consumer, f.Log, 1)
 	consumer.Close()
 	if !alarms.contains(expected) {
 		f.t.Fatalf("alarms are %+v, expected code %s", alarms.alarms, expected)
 	}
-	requireEqual(f.t, "source of the alarm", alarms.alarms[0].Source, liar.Target.Address)
+	requireEqual(f.t, "source of the alarm", alarms.alarms[0].Source, faultyRelay.Target.Address)
 }
 
 func TestConsumerReturnsHistoryAndThenNewEntries(t *testing.T) {
@@ -120,7 +120,7 @@ func TestEditedRecordsAreDiscarded(t *testing.T) {
 		t.Run(name+" under the true head", func(t *testing.T) {
 			f := newFixture(t, 3)
 			appendEvents(f.scanner, 22)
-			f.requireLieIsDiscarded(alterPages(func(page *api.Page) { editRecords(page, edit) }), entry.CodeChainMismatch)
+			f.requireFaultIsDetected(alterPages(func(page *api.Page) { editRecords(page, edit) }), entry.CodeChainMismatch)
 		})
 		if name == "retime" {
 			continue // A rebuilt log assigns its own timestamps.
@@ -132,9 +132,9 @@ func TestEditedRecordsAreDiscarded(t *testing.T) {
 			for _, record := range edit(f.Log.ListRecords(1, f.Log.GetPosition()))[1:] {
 				rebuilt.AppendData(record.Data)
 			}
-			// The liar has one replica's key, and repeats its signature.
-			signers := []*entry.Signer{f.Country.NodeSigners[0], f.Country.NodeSigners[0], logtest.NewSigner("liar")}
-			f.requireLieIsDiscarded(fakecluster.Behavior{Log: rebuilt, HeadSigners: signers}, entry.CodeInvalidHead)
+			// The faulty relay has one replica's key, and repeats its signature.
+			signers := []*entry.Signer{f.Country.NodeSigners[0], f.Country.NodeSigners[0], logtest.NewSigner("faulty")}
+			f.requireFaultIsDetected(fakecluster.Behavior{Log: rebuilt, HeadSigners: signers}, entry.CodeInvalidHead)
 		})
 	}
 }
@@ -158,21 +158,21 @@ func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
 		})
 	}
 	for i := range f.Log.ProveConsistency(8, f.Log.GetPosition()) {
-		f.requireLieIsDiscarded(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof[i][31] ^= 1 }), entry.CodeChainMismatch)
+		f.requireFaultIsDetected(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof[i][31] ^= 1 }), entry.CodeChainMismatch)
 	}
-	f.requireLieIsDiscarded(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof = nil }), entry.CodeChainMismatch)
-	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.ConsistencyProof = [][]byte{{1}} }), entry.CodeInvalidProof)
-	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.FirstPosition++ }), entry.CodeChainMismatch)
-	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.RecordCount = 1 << 31 }), entry.CodeChainMismatch)
-	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.Records, page.RecordCount = nil, 0 }), entry.CodeChainMismatch)
-	f.requireLieIsDiscarded(alterPages(func(page *api.Page) { page.Head = nil }), entry.CodeInvalidHead)
-	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { *head = f.Log.SignHead(7) }), entry.CodeChainMismatch)
-	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Root[0] ^= 1 }), entry.CodeInvalidHead)
-	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Size++ }), entry.CodeInvalidHead)
-	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Signatures = head.Signatures[:1] }), entry.CodeInvalidHead)
-	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { head.Signatures[1].Value[5] ^= 1 }), entry.CodeInvalidHead)
+	f.requireFaultIsDetected(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof = nil }), entry.CodeChainMismatch)
+	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.ConsistencyProof = [][]byte{{1}} }), entry.CodeInvalidProof)
+	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.FirstPosition++ }), entry.CodeChainMismatch)
+	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.RecordCount = 1 << 31 }), entry.CodeChainMismatch)
+	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.Records, page.RecordCount = nil, 0 }), entry.CodeChainMismatch)
+	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.Head = nil }), entry.CodeInvalidHead)
+	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { *head = f.Log.SignHead(7) }), entry.CodeChainMismatch)
+	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Root[0] ^= 1 }), entry.CodeInvalidHead)
+	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Size++ }), entry.CodeInvalidHead)
+	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Signatures = head.Signatures[:1] }), entry.CodeInvalidHead)
+	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Signatures[1].Value[5] ^= 1 }), entry.CodeInvalidHead)
 	otherShardHead := f.CreateShard("nl/ams").GetHead()
-	f.requireLieIsDiscarded(alterHead(func(head *proof.Head) { *head = otherShardHead }), entry.CodeInvalidHead)
+	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { *head = otherShardHead }), entry.CodeInvalidHead)
 }
 
 func TestNothingIsReturnedWhileEveryReplicaLies(t *testing.T) {
@@ -311,7 +311,7 @@ func TestStubWithoutACoveringTombstoneReplacesTheSource(t *testing.T) {
 	for _, cited := range []uint64{
 		1 << 60, position, earlierTombstone, f.Log.AppendCheckpoint(), f.Log.Admin.EraseKey("other"), f.Log.Admin.EraseEvent("container", position, 1),
 	} {
-		f.requireLieIsDiscarded(f.withholdEvents(cited), entry.CodeInvalidStub)
+		f.requireFaultIsDetected(f.withholdEvents(cited), entry.CodeInvalidStub)
 	}
 }
 
@@ -322,7 +322,7 @@ func TestStubCitingARejectedTombstoneIsRefusedAfterARestart(t *testing.T) {
 	unauthorized := f.scanner.AppendUnchecked(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets}})
 	first, _ := f.newConsumer(client.ConsumerOptions{})
 	requireRecords(t, first, f.Log, 1)
-	f.requireLieIsDiscarded(f.withholdEvents(unauthorized.Position), entry.CodeInvalidStub)
+	f.requireFaultIsDetected(f.withholdEvents(unauthorized.Position), entry.CodeInvalidStub)
 }
 
 func TestCompactedLogVerifies(t *testing.T) {

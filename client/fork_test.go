@@ -76,7 +76,7 @@ func TestMaliciousLeaderOfFourGetsNoForkAccepted(t *testing.T) {
 	forked := fakecluster.Behavior{Log: f.forkLog(3, 12), HeadSigners: []*entry.Signer{signers[0], signers[3]}}
 	f.Nodes[0].SetBehavior(forked)
 	f.Nodes[3].SetBehavior(forked)
-	f.requireLieIsDiscarded(forked, entry.CodeInvalidHead)
+	f.requireFaultIsDetected(forked, entry.CodeInvalidHead)
 
 	pinned, alarms := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[3].Name})
 	testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeInvalidHead) })

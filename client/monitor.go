@@ -63,8 +63,8 @@ type rollbackFile struct {
 	ObservedAt    time.Time       `json:"observed_at"`
 }
 
-// headKeeper holds a Consumer's largest verified head, and keeps it in a file.
-type headKeeper struct {
+// headTracker holds a Consumer's largest verified head, and keeps it in a file.
+type headTracker struct {
 	mutex  sync.Mutex
 	latest proof.Head
 	// receivedSize is the size of the largest head that came with a page, or else the start position.
@@ -76,7 +76,7 @@ type headKeeper struct {
 	savedSize uint64
 }
 
-func (k *headKeeper) loadHead(path string, route route) error {
+func (t *headTracker) loadHead(path string, route route) error {
 	if path == "" {
 		return nil
 	}
@@ -89,47 +89,47 @@ func (k *headKeeper) loadHead(path string, route route) error {
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidConfiguration, "head file: %v", err)
 	}
-	if k.latest, err = proof.ParseHead(note); err == nil {
-		err = route.state.VerifyHead(route.shard, k.latest)
+	if t.latest, err = proof.ParseHead(note); err == nil {
+		err = route.state.VerifyHead(route.shard, t.latest)
 	}
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidHead, "head file %s does not hold a signed head of shard %s (%v); if the cluster was recreated on purpose, delete the file",
 			path, route.shard, err)
 	}
-	k.isUnchecked, k.savedSize = true, k.latest.Size
+	t.isUnchecked, t.savedSize = true, t.latest.Size
 	return nil
 }
 
-func (k *headKeeper) advance(head proof.Head) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.receivedSize = max(k.receivedSize, head.Size)
-	if head.Size > k.latest.Size {
-		k.latest = head
+func (t *headTracker) advance(head proof.Head) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.receivedSize = max(t.receivedSize, head.Size)
+	if head.Size > t.latest.Size {
+		t.latest = head
 	}
 }
 
-func (k *headKeeper) getLatestHead() proof.Head {
-	head, _ := k.getUncheckedHead()
+func (t *headTracker) getLatestHead() proof.Head {
+	head, _ := t.getUncheckedHead()
 	return head
 }
 
-func (k *headKeeper) getUncheckedHead() (proof.Head, bool) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.latest, k.isUnchecked
+func (t *headTracker) getUncheckedHead() (proof.Head, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.latest, t.isUnchecked
 }
 
-func (k *headKeeper) markChecked() {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.isUnchecked = false
+func (t *headTracker) markChecked() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isUnchecked = false
 }
 
-func (k *headKeeper) getReceivedSize() uint64 {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.receivedSize
+func (t *headTracker) getReceivedSize() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.receivedSize
 }
 
 // saveHead writes the head file if the head has grown. The file only adds a check, so a failure is

@@ -141,7 +141,7 @@ func (m *pipelineModel) listActions() map[string]func(*rapid.T) {
 		"expire": func(t *rapid.T) {
 			m.pipeline.abandonExpired(time.Unix(int64(rapid.IntRange(0, len(m.pending)).Draw(t, "time"))-2, 0), &entry.Error{Code: entry.CodeTimeout})
 		},
-		"rival": func(t *rapid.T) {
+		"otherWriter": func(t *rapid.T) {
 			stream := rapid.Uint8Max(1).Draw(t, "stream")
 			m.streams[stream] = append(m.streams[stream], modelSlot{})
 		},

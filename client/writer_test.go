@@ -256,9 +256,9 @@ func TestWriterSurvivesAnotherProcessOnItsStream(t *testing.T) {
 	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
 		for _, payload := range []string{"p0", "p7"} {
 			if hasPayload(decoded, payload) && !isTaken[payload] {
-				rival := f.Log.NewWriter(decoded.Grant, f.scanner.Signers...)
-				rival.Stream = decoded.Stream
-				isTaken[payload] = handle(rival.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: decoded.Sequence})).GetError() == nil
+				otherWriter := f.Log.NewWriter(decoded.Grant, f.scanner.Signers...)
+				otherWriter.Stream = decoded.Stream
+				isTaken[payload] = handle(otherWriter.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: decoded.Sequence})).GetError() == nil
 			}
 		}
 		return handle(data)
@@ -357,19 +357,19 @@ func TestFullBufferBlocksAndCloseReportsPendingEntries(t *testing.T) {
 
 func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
 	f := newFixture(t, 3)
-	outsider := f.StartUnregisteredNode("outsider")
-	outsider.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
+	unregistered := f.StartUnregisteredNode("unregistered")
+	unregistered.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
 		t.Error("an unregistered node received an entry")
 		return nil
 	}})
-	f.SetLeader(outsider)
+	f.SetLeader(unregistered)
 	_, err := f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
 	requireEqual(t, "outcome", client.GetOutcome(err), client.Refused)
 
 	// A hint's address is ignored even with a registered name.
 	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
 		if response, ok := message.(*api.GetLeaderResponse); ok {
-			response.Leader.Address = outsider.Target.Address
+			response.Leader.Address = unregistered.Target.Address
 		}
 	}})
 	f.SetLeader(f.Nodes[2])
@@ -397,7 +397,7 @@ func TestWriterNamesTheCauseOfARefusal(t *testing.T) {
 		shard    entry.ShardName
 		expected entry.Code
 	}{
-		{logtest.NewSigner("stranger"), shard, entry.CodeUnknownGrant},
+		{logtest.NewSigner("unauthorized"), shard, entry.CodeUnknownGrant},
 		{reader, shard, entry.CodePermissionDenied},
 		{reader, "nl/ams", entry.CodeUnknownShard},
 		{reader, "de/ham", entry.CodeUnknownCountry},

@@ -144,7 +144,7 @@ func printRow(scenario scenario, systemName string, results []result) {
 	var rates, ackLatencies, visibleLatencies []float64
 	for _, measured := range results {
 		rates = append(rates, measured.Rate)
-		ackLatencies, visibleLatencies = append(ackLatencies, orInfinity(measured.AckP99)), append(visibleLatencies, orInfinity(measured.VisibleP99))
+		ackLatencies, visibleLatencies = append(ackLatencies, getLatencyOrInfinity(measured.AckP99)), append(visibleLatencies, getLatencyOrInfinity(measured.VisibleP99))
 	}
 	visible := ""
 	if scenario.viewCount > 0 {
@@ -154,7 +154,7 @@ func printRow(scenario scenario, systemName string, results []result) {
 		scenario.name, systemName, getMedian(rates), slices.Min(rates), getMedian(ackLatencies), slices.Max(ackLatencies), visible)
 }
 
-func orInfinity(latency *float64) float64 {
+func getLatencyOrInfinity(latency *float64) float64 {
 	if latency == nil {
 		return math.Inf(1)
 	}

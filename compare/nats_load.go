@@ -119,7 +119,7 @@ func measureNATS(cluster *natsCluster, scenario scenario) (measured result, err 
 	}
 	var slowest float64
 	for _, consumer := range consumers {
-		slowest = math.Max(slowest, orInfinity(getP99([]*recorder{consumer}, sentCount)))
+		slowest = math.Max(slowest, getLatencyOrInfinity(getP99([]*recorder{consumer}, sentCount)))
 	}
 	measured.VisibleP99 = &slowest
 	return measured, nil

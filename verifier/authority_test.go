@@ -155,19 +155,19 @@ func TestRotationsOfOneGrantAreLimited(t *testing.T) {
 
 func TestRootEntriesNeedAThresholdOfCurrentRootKeys(t *testing.T) {
 	log := logtest.NewLog(t)
-	roots, outsider := log.Country.RootSigners, logtest.NewSigner("outsider")
+	roots, nonRoot := log.Country.RootSigners, logtest.NewSigner("non-root")
 	appendAsRoot := func(signers ...*entry.Signer) verifier.Verdict {
 		return appendEvent(log.NewWriter(entry.RootGrant, signers...), "scan")
 	}
 	requireVerdict(t, appendAsRoot(roots[0]), entry.CodeThresholdNotMet)
 	requireVerdict(t, appendAsRoot(roots[0], roots[0]), entry.CodeThresholdNotMet)
-	requireVerdict(t, appendAsRoot(roots[0], outsider), entry.CodeWrongKey)
+	requireVerdict(t, appendAsRoot(roots[0], nonRoot), entry.CodeWrongKey)
 	requireVerdict(t, appendAsRoot(roots[2], roots[0]), "")
-	rotation := entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Roots: entry.NewRoots(2, roots[2].GetPublicKey(), outsider.GetPublicKey())}}
+	rotation := entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Roots: entry.NewRoots(2, roots[2].GetPublicKey(), nonRoot.GetPublicKey())}}
 	requireVerdict(t, log.Admin.AppendUnchecked(rotation), entry.CodePermissionDenied)
 	log.Root.Append(rotation)
 	requireVerdict(t, appendAsRoot(roots[2], roots[0]), entry.CodeWrongKey)
-	requireVerdict(t, appendAsRoot(roots[2], outsider), "")
+	requireVerdict(t, appendAsRoot(roots[2], nonRoot), "")
 	requireVerdict(t, appendEvent(log.Admin, "scan"), "")
 }
 

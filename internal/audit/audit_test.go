@@ -170,9 +170,9 @@ func TestAuditExtendsToATombstoneAppendedWhileItRuns(t *testing.T) {
 
 func TestForgedCheckpointDoesNotChangeLaterVerdicts(t *testing.T) {
 	log := logtest.NewLog(t)
-	thief := log.AddWriter("thief", entry.PermissionAppend)
+	revoked := log.AddWriter("revoked", entry.PermissionAppend)
 	honestState := log.CopyVerifier().EncodeState()
-	log.Admin.Revoke(thief)
+	log.Admin.Revoke(revoked)
 	// The forged state has the real chain, with the grants from before the revocation.
 	rootKey := log.Country.Roots.Keys[0][:] // The encoded grants start with the root keys.
 	chain, _, _ := bytes.Cut(log.CopyVerifier().EncodeState(), rootKey)
@@ -181,7 +181,7 @@ func TestForgedCheckpointDoesNotChangeLaterVerdicts(t *testing.T) {
 	forged, err := verifier.Restore(forgedState)
 	testutil.RequireNoError(t, err)
 	checkpoint := log.AppendData(forged.BuildCheckpoint().Data).Position
-	thief.AppendUnchecked(entry.Entry{Kind: entry.KindEvents})
+	revoked.AppendUnchecked(entry.Entry{Kind: entry.KindEvents})
 	source := audittest.NewSource(log)
 	source.States = map[uint64][]byte{checkpoint: forgedState}
 	if report := runAudit(t, source, audit.Options{FirstPosition: checkpoint}); report.GetError() != nil {
@@ -189,7 +189,7 @@ func TestForgedCheckpointDoesNotChangeLaterVerdicts(t *testing.T) {
 	}
 	report := runAudit(t, source, audit.Options{})
 	if requireFailureAt(t, "forged checkpoint", report, checkpoint); report.RejectedCount != 2 {
-		t.Fatalf("counts are %+v, expected the checkpoint and the thief's entry rejected", report.Counts)
+		t.Fatalf("counts are %+v, expected the checkpoint and the revoked key's entry rejected", report.Counts)
 	}
 }
 

@@ -47,7 +47,7 @@ func alterPages(cluster *fakecluster.Cluster, alteredCount int32) {
 	}})
 }
 
-func TestAuditReportsALyingReplicaAndUsesAnother(t *testing.T) {
+func TestAuditReportsAFaultyReplicaAndUsesAnother(t *testing.T) {
 	cluster, source, warnings := startCluster(t, time.Minute)
 	alterPages(cluster, 1)
 	if report := runAudit(t, source, audit.Options{}); report.GetError() != nil || report.VerifiedCount != 4 || !strings.Contains(warnings.String(), "position 3") {

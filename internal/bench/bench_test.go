@@ -39,7 +39,7 @@ func TestPlanOfPeakLoadCapsBusiestShard(t *testing.T) {
 func TestApportionRelaxesBoundsThatTotalRulesOut(t *testing.T) {
 	weights := []float64{1, 0.5, 0.25}
 	for total, expected := range map[int][]int{0: {0, 0, 0}, 2: {2, 0, 0}, 6: {2, 2, 2}, 25: {10, 10, 5}, 70: {40, 20, 10}} {
-		if parts := apportion(total, weights, 2, 10); !slices.Equal(parts, expected) {
+		if parts := apportionByWeight(total, weights, 2, 10); !slices.Equal(parts, expected) {
 			t.Errorf("total %d: got %v, expected %v", total, parts, expected)
 		}
 	}

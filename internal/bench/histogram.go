@@ -39,10 +39,12 @@ func (h histogram) getQuantile(quantile float64) *float64 {
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(h)) {
 		if seen += h[bucket]; float64(seen) >= quantile*float64(total) && bucket != math.MaxInt16 {
-			return new(toMilliseconds(time.Duration(math.Exp2(float64(bucket)/bucketsPerDoubling) * float64(time.Microsecond))))
+			return new(convertToMilliseconds(time.Duration(math.Exp2(float64(bucket)/bucketsPerDoubling) * float64(time.Microsecond))))
 		}
 	}
 	return nil
 }
 
-func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}

@@ -75,7 +75,7 @@ func (w *worker) countReplicaBytes(ctx context.Context) (total uint64, err error
 	}
 	countries := w.client.ListCountries()
 	counts := make([]uint64, len(countries))
-	err = forEach(ctx, len(countries), len(countries), func(ctx context.Context, index int) error {
+	err = visitConcurrently(ctx, len(countries), len(countries), func(ctx context.Context, index int) error {
 		// A node that is too busy to answer in time is asked again; leaving it out would understate the total.
 		ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 		defer cancel()

@@ -149,15 +149,15 @@ func newPlan(workload Workload, names []entry.ShardName) *Plan {
 	for rank := range weights {
 		weights[rank] = 1 / float64(rank+1)
 	}
-	rates := apportion(workload.Rate, weights, 1, maxShardRate)
+	rates := apportionByWeight(workload.Rate, weights, 1, maxShardRate)
 	if workload.Rate > 0 {
 		for index, rate := range rates {
 			weights[index] = float64(rate)
 		}
 	}
-	connections := apportion(max(workload.Connections, len(names)), weights, 1, math.MaxInt32)
-	views := apportion(workload.Views, weights, attesterCount, maxShardViews)
-	keys := apportion(max(workload.Keys, len(names)), weights, 1, math.MaxInt32)
+	connections := apportionByWeight(max(workload.Connections, len(names)), weights, 1, math.MaxInt32)
+	views := apportionByWeight(workload.Views, weights, attesterCount, maxShardViews)
+	keys := apportionByWeight(max(workload.Keys, len(names)), weights, 1, math.MaxInt32)
 	for index, name := range names {
 		shard := ShardPlan{Name: name, Rate: rates[index], Connections: connections[index], Views: views[index], Keys: keys[index]}
 		shard.SampleInterval = workload.chooseSampleInterval(shard)
@@ -180,9 +180,9 @@ func (w *Workload) chooseSampleInterval(shard ShardPlan) uint64 {
 	return uint64(max(1, math.Ceil(interval)))
 }
 
-// apportion divides total in proportion to weights, which descend, keeping each
+// apportionByWeight divides total in proportion to weights, which descend, keeping each
 // part between minimum and maximum. It relaxes a bound that total rules out.
-func apportion(total int, weights []float64, minimum, maximum int) []int {
+func apportionByWeight(total int, weights []float64, minimum, maximum int) []int {
 	minimum = min(minimum, total/len(weights))
 	if total > maximum*len(weights) {
 		maximum = total

@@ -157,12 +157,12 @@ func mergeResults(plan *Plan, results []*workerResult) *Report {
 		for _, view := range result.Views {
 			views[view.ShardIndex] = append(views[view.ShardIndex], view)
 		}
-		if cores := toCores(result.CPUTime, plan.Duration); len(result.Views) > 0 {
+		if cores := computeCoreCount(result.CPUTime, plan.Duration); len(result.Views) > 0 {
 			b.ViewCores += cores
 		} else {
 			b.WriterCores += cores
 		}
-		b.ClockError = max(b.ClockError, toMilliseconds(2*result.ClockError))
+		b.ClockError = max(b.ClockError, convertToMilliseconds(2*result.ClockError))
 	}
 	b.ViewCores, b.WriterCores = roundToHundredths(b.ViewCores), roundToHundredths(b.WriterCores)
 	for index := range plan.Shards {
@@ -184,7 +184,9 @@ func mergeResults(plan *Plan, results []*workerResult) *Report {
 	return &b.Report
 }
 
-func toCores(cpuTime, duration time.Duration) float64 { return cpuTime.Seconds() / duration.Seconds() }
+func computeCoreCount(cpuTime, duration time.Duration) float64 {
+	return cpuTime.Seconds() / duration.Seconds()
+}
 
 func roundToHundredths(value float64) float64 { return math.Round(value*100) / 100 }
 
@@ -195,7 +197,7 @@ func (b *reportBuilder) addShard(index int, writers []*writerResult, views []*vi
 	visibility := newVisibility(views)
 	for _, writer := range writers {
 		shard.AcknowledgedPerSecond += math.Round(float64(writer.AcknowledgedCount) / b.plan.Duration.Seconds())
-		shard.MaxReceiptGap = max(shard.MaxReceiptGap, toMilliseconds(writer.MaxReceiptGap))
+		shard.MaxReceiptGap = max(shard.MaxReceiptGap, convertToMilliseconds(writer.MaxReceiptGap))
 		latencies.ack.addHistogram(writer.AckLatency)
 		for code, count := range writer.ErrorCounts {
 			shard.ErrorCount += count

@@ -79,7 +79,7 @@ func (r *viewRunner) getCacheDirectory(index int) string {
 }
 
 func (r *viewRunner) forEachInstance(ctx context.Context, visit func(ctx context.Context, index int) error) error {
-	return forEach(ctx, len(r.instances), len(r.instances), visit)
+	return visitConcurrently(ctx, len(r.instances), len(r.instances), visit)
 }
 
 func (r *viewRunner) prepare(ctx context.Context) error {

@@ -111,7 +111,7 @@ func loadClientOptions(configPath, keyFile string) (client.Options, error) {
 func (w *worker) runTasks(ctx context.Context, runners []runner, result *workerResult) error {
 	prepareContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	if err := forEach(prepareContext, len(runners), len(runners), func(ctx context.Context, index int) error { return runners[index].prepare(ctx) }); err != nil {
+	if err := visitConcurrently(prepareContext, len(runners), len(runners), func(ctx context.Context, index int) error { return runners[index].prepare(ctx) }); err != nil {
 		return fmt.Errorf("prepare the load: %w", err)
 	}
 	startTime, err := w.GetStartTime()
@@ -229,8 +229,8 @@ func (w *worker) getConfirmedPosition(ctx context.Context, shard entry.ShardName
 	return position, err
 }
 
-// forEach calls visit with each index below count, at most limit at a time, until one fails.
-func forEach(ctx context.Context, count, limit int, visit func(ctx context.Context, index int) error) error {
+// visitConcurrently calls visit with each index below count, at most limit at a time, until one fails.
+func visitConcurrently(ctx context.Context, count, limit int, visit func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(limit)
 	for index := range count {

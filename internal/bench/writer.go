@@ -82,7 +82,7 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 		}
 		r.connections = append(r.connections, &connection{Writer: keyClient.NewWriter(r.shard.Name, options)})
 	}
-	err = forEach(ctx, len(r.connections), maxConcurrentDials, func(ctx context.Context, index int) error {
+	err = visitConcurrently(ctx, len(r.connections), maxConcurrentDials, func(ctx context.Context, index int) error {
 		return wait.RetryUntilSuccess(ctx, pollInterval, func() error { return r.connections[index].Connect(ctx) })
 	})
 	if err == nil {

@@ -1,5 +1,5 @@
 // Package fakecluster serves in-memory logs over the real wire protocols, from nodes that a test
-// can pause, stop, hold back or make lie. It has no consensus: all nodes read one logtest.Log
+// can pause, stop, delay or make answer falsely. It has no consensus: all nodes read one logtest.Log
 // unless a test gives them different ones.
 package fakecluster
 

@@ -115,8 +115,8 @@ func removeNode(nodes []entry.Node, removed entry.Node) []entry.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return node.Number == removed.Number })
 }
 
-func containsNode(nodes []entry.Node, sought entry.Node) bool {
-	return slices.ContainsFunc(nodes, func(node entry.Node) bool { return node.Number == sought.Number })
+func containsNode(nodes []entry.Node, expected entry.Node) bool {
+	return slices.ContainsFunc(nodes, func(node entry.Node) bool { return node.Number == expected.Number })
 }
 
 // newPlacer returns a placer over all nodes, with the replicas that they hold now.

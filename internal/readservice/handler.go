@@ -41,11 +41,11 @@ func (h readHandler) GetHead(ctx context.Context, request *connect.Request[api.G
 		latest, isConfirmed = shard.confirmHead(ctx)
 		minPosition = max(minPosition, latest.size)
 	}
-	slot, adjective := &shard.head, "signed"
+	slot, headKind := &shard.head, "signed"
 	if request.Msg.Cosigned {
-		slot, adjective = &shard.cosignedHead, "cosigned"
+		slot, headKind = &shard.cosignedHead, "cosigned"
 	}
-	head, err := shard.waitForSlot(ctx, slot, adjective, minPosition)
+	head, err := shard.waitForSlot(ctx, slot, headKind, minPosition)
 	if err != nil {
 		return nil, err
 	}

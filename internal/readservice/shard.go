@@ -153,7 +153,7 @@ func (s *Shard) waitForHead(ctx context.Context, minPosition uint64) (*signedHea
 	return s.waitForSlot(ctx, &s.head, "signed", minPosition)
 }
 
-func (s *Shard) waitForSlot(ctx context.Context, slot *headSlot, adjective string, minPosition uint64) (*signedHead, error) {
+func (s *Shard) waitForSlot(ctx context.Context, slot *headSlot, headKind string, minPosition uint64) (*signedHead, error) {
 	minPosition = max(minPosition, 1)
 	head := slot.Load()
 	if head.size >= minPosition {
@@ -167,7 +167,7 @@ func (s *Shard) waitForSlot(ctx context.Context, slot *headSlot, adjective strin
 		case <-s.removed:
 			return nil, entry.Errorf(entry.CodeUnavailable, "this node stopped serving shard %s; use another replica", s.name)
 		case <-ctx.Done():
-			return nil, entry.Errorf(entry.CodePositionNotReached, "the %s head of shard %s is at position %d on this replica, below the requested %d", adjective, s.name, head.size, minPosition)
+			return nil, entry.Errorf(entry.CodePositionNotReached, "the %s head of shard %s is at position %d on this replica, below the requested %d", headKind, s.name, head.size, minPosition)
 		}
 	}
 	return head, nil

@@ -8,7 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 )
 
-func configure(writer *logtest.Writer, changes ...entry.Change) entry.Code {
+func appendChanges(writer *logtest.Writer, changes ...entry.Change) entry.Code {
 	return entry.GetCode(writer.AppendUnchecked(entry.Entry{Kind: entry.KindConfigure, Configure: &entry.Configure{Changes: changes}}).Err)
 }
 
@@ -72,7 +72,7 @@ func TestInvalidChangesAreRejectedAsAWhole(t *testing.T) {
 		"unknown witness":         {entry.RemoveWitness{Name: "witness"}},
 	} {
 		changes = append([]entry.Change{entry.AddCA{Certificate: []byte{1}}}, changes...)
-		if code := configure(country.Registry.Admin, changes...); code != entry.CodeInvalidConfiguration {
+		if code := appendChanges(country.Registry.Admin, changes...); code != entry.CodeInvalidConfiguration {
 			t.Errorf("%s: code is %q", name, code)
 		}
 	}
@@ -88,7 +88,7 @@ func TestShardCreatorIsNoWiderThanItsRegistryGrant(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return configure(writer, entry.CreateShard{Genesis: genesis, Nodes: []uint16{1, 2, 3}})
+		return appendChanges(writer, entry.CreateShard{Genesis: genesis, Nodes: []uint16{1, 2, 3}})
 	}
 	signer := operator.Signers[0]
 	for i, test := range [][2]entry.Code{

@@ -76,7 +76,7 @@ func (h chunkHandler) GetChunk(ctx context.Context, request *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	if err := shard.readers.askReplica(ctx, transport.GetPeer(ctx)); err != nil {
+	if err := shard.readers.authorizeCall(ctx, transport.GetPeer(ctx)); err != nil {
 		return nil, err
 	}
 	chunk, err := shard.getChunk(ctx, hashes[0], hashes[1])

@@ -65,8 +65,8 @@ type Feed struct {
 	addedBytes, addedRecords uint64
 
 	subscriberCount atomic.Int64
-	// audience belongs to Server.mutex.
-	audience audience
+	// subscribers belongs to Server.mutex.
+	subscribers subscriberSet
 }
 
 // Advance makes the stored records up to position available to subscribers.

@@ -71,8 +71,8 @@ func (c *readerCheck) checkStream(ctx context.Context, peer transport.Peer) erro
 	return nil
 }
 
-// askReplica judges a new call.
-func (c *readerCheck) askReplica(ctx context.Context, peer transport.Peer) error {
+// authorizeCall judges a new call.
+func (c *readerCheck) authorizeCall(ctx context.Context, peer transport.Peer) error {
 	position, _ := c.getLocalState(peer.PublicKey)
 	return c.checkApproval(ctx, peer, position)
 }

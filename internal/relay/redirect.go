@@ -115,22 +115,22 @@ func (s *subscriber) holdsPosition(from, recordBytes uint64) bool {
 	return from >= s.from && from <= next+catchUpLag && next <= from+heldBytes/4*3/recordBytes
 }
 
-// audience is the set of a feed's subscribers.
-type audience struct {
-	// subscribers holds every *subscriber, and relays those that offered to relay, oldest first.
-	subscribers list.List
-	relays      []*subscriber
+// subscriberSet holds a feed's subscribers.
+type subscriberSet struct {
+	// all holds every *subscriber, and relays those that offered to relay, oldest first.
+	all    list.List
+	relays []*subscriber
 	// bytesPerSecond is the rate at which the feed grows.
 	bytesPerSecond float64
 	measuredBytes  uint64
 }
 
 // measureDemand updates the rates of the feed and its subscribers, and returns the subscribers' sum.
-func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Duration, catchUpDemand float64) float64 {
-	a.bytesPerSecond = float64(state.addedBytes-a.measuredBytes) / elapsed.Seconds()
-	a.measuredBytes = state.addedBytes
+func (s *subscriberSet) measureDemand(state feedState, now time.Time, elapsed time.Duration, catchUpDemand float64) float64 {
+	s.bytesPerSecond = float64(state.addedBytes-s.measuredBytes) / elapsed.Seconds()
+	s.measuredBytes = state.addedBytes
 	var total float64
-	for element := a.subscribers.Front(); element != nil; element = element.Next() {
+	for element := s.all.Front(); element != nil; element = element.Next() {
 		subscriber := element.Value.(*subscriber)
 		sentBytes := subscriber.sentBytes.Load()
 		subscriber.bytesPerSecond = float64(sentBytes-subscriber.measuredBytes) / elapsed.Seconds()
@@ -153,7 +153,7 @@ func (a *audience) measureDemand(state feedState, now time.Time, elapsed time.Du
 // network. The others are ranked by rendezvous hashing of the candidate's host, which
 // spreads hosts evenly and sends the subscribers of one host down the same branch,
 // where they find each other.
-func (a *audience) chooseRelays(candidate *subscriber, state feedState) []*api.Relay {
+func (s *subscriberSet) chooseRelays(candidate *subscriber, state feedState) []*api.Relay {
 	if candidate.refuseRedirect {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (a *audience) chooseRelays(candidate *subscriber, state feedState) []*api.R
 	recordBytes := max(1, (state.addedBytes+typicalRecordBytes)/(state.addedRecords+1))
 	from := candidate.next.Load()
 	var holders []*subscriber
-	for _, other := range a.relays {
+	for _, other := range s.relays {
 		if other != candidate && other.holdsPosition(from, recordBytes) && !slices.Contains(candidate.failedRelays, other.relay.Address) {
 			holders = append(holders, other)
 		}
@@ -192,19 +192,19 @@ func (s *Server) admitSubscriber(feed *Feed, candidate *subscriber, state feedSt
 	switch {
 	case candidate.isLocal:
 	case candidate.isCatchingUp(state):
-		candidate.demand = max(feed.audience.bytesPerSecond, s.budget*catchUpShare)
+		candidate.demand = max(feed.subscribers.bytesPerSecond, s.budget*catchUpShare)
 	default:
-		candidate.demand = feed.audience.bytesPerSecond
+		candidate.demand = feed.subscribers.bytesPerSecond
 	}
 	if s.demand+candidate.demand > s.budget && candidate.demand >= s.budget*minRedirectShare {
-		if relays := feed.audience.chooseRelays(candidate, state); relays != nil {
+		if relays := feed.subscribers.chooseRelays(candidate, state); relays != nil {
 			return relays
 		}
 	}
 	s.demand += candidate.demand
-	candidate.element = feed.audience.subscribers.PushBack(candidate)
+	candidate.element = feed.subscribers.all.PushBack(candidate)
 	if candidate.relay != nil {
-		feed.audience.relays = append(feed.audience.relays, candidate)
+		feed.subscribers.relays = append(feed.subscribers.relays, candidate)
 	}
 	return nil
 }
@@ -219,20 +219,20 @@ func (s *Server) removeSubscriberLocked(feed *Feed, removed *subscriber) {
 	if removed.element == nil {
 		return
 	}
-	feed.audience.subscribers.Remove(removed.element)
+	feed.subscribers.all.Remove(removed.element)
 	removed.element = nil
 	s.demand -= removed.demand
 	if removed.relay != nil {
-		feed.audience.relays = slices.DeleteFunc(feed.audience.relays, func(other *subscriber) bool { return other == removed })
+		feed.subscribers.relays = slices.DeleteFunc(feed.subscribers.relays, func(other *subscriber) bool { return other == removed })
 	}
 }
 
 // listInSheddingOrder returns first the subscribers whose host an older relay
 // already serves, and then the others. Each part starts with the newest.
-func (a *audience) listInSheddingOrder() []*subscriber {
+func (s *subscriberSet) listInSheddingOrder() []*subscriber {
 	var first, second []*subscriber
 	hasRelay := map[host]bool{}
-	for element := a.subscribers.Front(); element != nil; element = element.Next() {
+	for element := s.all.Front(); element != nil; element = element.Next() {
 		if candidate := element.Value.(*subscriber); hasRelay[candidate.host] {
 			first = append(first, candidate)
 		} else {
@@ -252,23 +252,23 @@ func (s *Server) shedSubscribers(now time.Time) {
 	}
 	var feeds []*Feed
 	for feed := range s.feeds {
-		if len(feed.audience.relays) > 0 {
+		if len(feed.subscribers.relays) > 0 {
 			feeds = append(feeds, feed)
 		}
 	}
-	slices.SortFunc(feeds, func(a, b *Feed) int { return cmp.Compare(b.audience.bytesPerSecond, a.audience.bytesPerSecond) })
+	slices.SortFunc(feeds, func(a, b *Feed) int { return cmp.Compare(b.subscribers.bytesPerSecond, a.subscribers.bytesPerSecond) })
 	var shed []func()
 	for _, feed := range feeds {
 		state := feed.getState()
-		for _, candidate := range feed.audience.listInSheddingOrder() {
+		for _, candidate := range feed.subscribers.listInSheddingOrder() {
 			if s.demand <= s.budget || now.Sub(candidate.subscribedAt) < settleTime || candidate.demand < s.budget*minRedirectShare {
 				continue
 			}
-			if relays := feed.audience.chooseRelays(candidate, state); relays != nil {
+			if relays := feed.subscribers.chooseRelays(candidate, state); relays != nil {
 				s.removeSubscriberLocked(feed, candidate)
 				shed = append(shed, func() {
 					// Prefer the relays that remain over those shed after this subscriber.
-					if remaining := feed.audience.chooseRelays(candidate, state); remaining != nil {
+					if remaining := feed.subscribers.chooseRelays(candidate, state); remaining != nil {
 						relays = remaining
 					}
 					candidate.redirect <- relays

@@ -123,7 +123,7 @@ func (r *Relay) AddShard(name entry.ShardName, readCachedChunk func(hash entry.H
 		return nil
 	}
 	shard := &Shard{relay: r, name: name, readers: newReaderCheck(r.client, name), chunks: newRecentChunks(r.options.RetentionBytes), readCachedChunk: readCachedChunk}
-	shard.feed = r.tails.AddFeed(name, FeedOptions{Admit: shard.readers.askReplica, Authorize: shard.readers.checkStream, RetentionBytes: r.options.RetentionBytes})
+	shard.feed = r.tails.AddFeed(name, FeedOptions{Admit: shard.readers.authorizeCall, Authorize: shard.readers.checkStream, RetentionBytes: r.options.RetentionBytes})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.shards[name] = shard

@@ -82,7 +82,7 @@ func (s *Server) maintainFeeds(now time.Time, elapsed time.Duration) {
 	s.demand = 0
 	for feed := range s.feeds {
 		feed.dropPagesBefore(now.Add(-maxPageAge))
-		s.demand += feed.audience.measureDemand(feed.getState(), now, elapsed, s.budget*catchUpShare)
+		s.demand += feed.subscribers.measureDemand(feed.getState(), now, elapsed, s.budget*catchUpShare)
 	}
 	s.shedSubscribers(now)
 }

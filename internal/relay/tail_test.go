@@ -250,7 +250,7 @@ func TestRedirectsSpreadHostsAndPreferOwnHost(t *testing.T) {
 		address := netip.AddrFrom4([4]byte{192, 0, 2, byte(hostNumber)})
 		return &subscriber{host: host{address: address}, relay: &api.Relay{Address: address.String()}, offer: &api.RelayOffer{}}
 	}
-	relays := audience{relays: []*subscriber{newRelay(0), newRelay(1)}}
+	relays := subscriberSet{relays: []*subscriber{newRelay(0), newRelay(1)}}
 	counts := map[string]int{}
 	for hostNumber := range 250 {
 		chosen := relays.chooseRelays(newRelay(hostNumber), feedState{})[0].Address

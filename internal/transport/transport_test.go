@@ -77,13 +77,13 @@ func TestDialRefusesUnexpectedServer(t *testing.T) {
 
 func TestMalformedFrameGetsCodedError(t *testing.T) {
 	target := startEchoServer(t)
-	bomb := transport.CompressFrame(transport.EndFrame(append(transport.BeginFrame(nil, transport.FrameTailRequest), make([]byte, 1<<20)...), 0))
+	oversized := transport.CompressFrame(transport.EndFrame(append(transport.BeginFrame(nil, transport.FrameTailRequest), make([]byte, 1<<20)...), 0))
 	cases := map[string][]byte{
 		"oversized length":        {0xff, 0xff, 0xff, 0xff, byte(transport.FrameTailRequest)},
 		"unexpected type":         {0, 0, 0, 0, byte(transport.FramePage)},
 		"invalid protobuf":        {0, 0, 0, 1, byte(transport.FrameTailRequest), 0xff},
 		"invalid compression":     {0, 0, 0, 2, 0x80 | byte(transport.FrameTailRequest), 9, 9},
-		"oversized decompression": bomb,
+		"oversized decompression": oversized,
 	}
 	for name, frame := range cases {
 		conn := dialTail(t, nil, target)

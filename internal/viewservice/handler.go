@@ -86,16 +86,16 @@ func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.G
 		response := &api.GetShipmentResponse{Position: position}
 		if shipment != nil {
 			response.Shipment = &api.Shipment{
-				Holder: toText(shipment.Holder), CustomsHold: shipment.IsOnCustomsHold, Container: toText(shipment.Container),
-				EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: toText(shipment.LastType), LastPayload: shipment.LastPayload,
+				Holder: replaceInvalidUTF8(shipment.Holder), CustomsHold: shipment.IsOnCustomsHold, Container: replaceInvalidUTF8(shipment.Container),
+				EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: replaceInvalidUTF8(shipment.LastType), LastPayload: shipment.LastPayload,
 			}
 		}
 		return response, err
 	})
 }
 
-// toText replaces the bytes that a protobuf string cannot hold.
-func toText(value string) string { return strings.ToValidUTF8(value, "\uFFFD") }
+// replaceInvalidUTF8 replaces the bytes that a protobuf string cannot hold.
+func replaceInvalidUTF8(value string) string { return strings.ToValidUTF8(value, "\uFFFD") }
 
 func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
 	limit := int(cmp.Or(request.Msg.Limit, DefaultHoldingsLimit))
@@ -107,7 +107,7 @@ func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.
 		response := &api.ListHoldingsResponse{Position: holdings.Position, Truncated: holdings.IsTruncated}
 		byteCount := 0
 		for _, key := range holdings.Keys {
-			key = toText(key)
+			key = replaceInvalidUTF8(key)
 			if byteCount += len(key); byteCount > maxHoldingsBytes {
 				response.Truncated = true
 				break
@@ -135,7 +135,7 @@ func (h handler) GetViewStatus(context.Context, *connect.Request[api.GetViewStat
 	response := &api.GetViewStatusResponse{}
 	for _, status := range h.view.GetStatus() {
 		response.Shards = append(response.Shards, &api.ViewShardStatus{
-			Shard: string(status.Shard), Phase: string(status.Phase), Description: toText(status.Describe()), Position: status.Position,
+			Shard: string(status.Shard), Phase: string(status.Phase), Description: replaceInvalidUTF8(status.Describe()), Position: status.Position,
 			RestoredFrom: status.RestoredFrom, AttestedCheckpoint: status.AttestedCheckpoint, AlarmCount: status.AlarmCount,
 		})
 	}

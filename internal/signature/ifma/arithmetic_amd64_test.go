@@ -21,9 +21,9 @@ func combineLimbs(limbBits uint, limbs []uint64) *big.Int {
 
 func toInteger(a uint256) *big.Int { return combineLimbs(64, []uint64{a.w0, a.w1, a.w2, a.w3}) }
 
-func add(a, b *big.Int) *big.Int      { return new(big.Int).Add(a, b) }
-func subtract(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
-func multiply(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
+func addIntegers(a, b *big.Int) *big.Int      { return new(big.Int).Add(a, b) }
+func subtractIntegers(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
+func multiplyIntegers(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
 
 func (e *element) getLimbs(lane int) []uint64 {
 	return []uint64{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
@@ -69,10 +69,10 @@ func TestFieldKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
 			x, y := a.getInteger(lane), b.getInteger(lane)
 			requireLane(t, "pack", &a, lane, x)
 			requireLane(t, "unpack", &unpacked, lane, x)
-			requireLane(t, "sum", &sum, lane, add(x, y))
-			requireLane(t, "difference", &difference, lane, subtract(x, y))
-			requireLane(t, "product", &product, lane, multiply(x, y))
-			requireLane(t, "square", &square, lane, multiply(x, x))
+			requireLane(t, "sum", &sum, lane, addIntegers(x, y))
+			requireLane(t, "difference", &difference, lane, subtractIntegers(x, y))
+			requireLane(t, "product", &product, lane, multiplyIntegers(x, y))
+			requireLane(t, "square", &square, lane, multiplyIntegers(x, x))
 		}
 	}
 }
@@ -95,12 +95,12 @@ func TestPointKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
 				requireLane(t, name+" h", &actual.h, lane, h)
 			}
 			e, f, g, h := p.e.getInteger(lane), p.f.getInteger(lane), p.g.getInteger(lane), p.h.getInteger(lane)
-			x, y, z := multiply(e, f), multiply(g, h), multiply(f, g)
-			xx, yy := multiply(x, x), multiply(y, y)
-			requirePoint("double", &doubled, multiply(add(x, x), y), subtract(multiply(add(z, z), z), subtract(yy, xx)), subtract(yy, xx), add(yy, xx))
-			a, b := multiply(subtract(y, x), q.yMinusX.getInteger(lane)), multiply(add(y, x), q.yPlusX.getInteger(lane))
-			c, d := multiply(multiply(e, h), q.t2D.getInteger(lane)), multiply(add(z, z), q.z.getInteger(lane))
-			requirePoint("sum", &sum, subtract(b, a), subtract(d, c), add(d, c), add(b, a))
+			x, y, z := multiplyIntegers(e, f), multiplyIntegers(g, h), multiplyIntegers(f, g)
+			xx, yy := multiplyIntegers(x, x), multiplyIntegers(y, y)
+			requirePoint("double", &doubled, multiplyIntegers(addIntegers(x, x), y), subtractIntegers(multiplyIntegers(addIntegers(z, z), z), subtractIntegers(yy, xx)), subtractIntegers(yy, xx), addIntegers(yy, xx))
+			a, b := multiplyIntegers(subtractIntegers(y, x), q.yMinusX.getInteger(lane)), multiplyIntegers(addIntegers(y, x), q.yPlusX.getInteger(lane))
+			c, d := multiplyIntegers(multiplyIntegers(e, h), q.t2D.getInteger(lane)), multiplyIntegers(addIntegers(z, z), q.z.getInteger(lane))
+			requirePoint("sum", &sum, subtractIntegers(b, a), subtractIntegers(d, c), addIntegers(d, c), addIntegers(b, a))
 		}
 	}
 }
@@ -114,7 +114,7 @@ func TestReducedScalarsAreOddCongruentAndInRange(t *testing.T) {
 		}
 		input := combineLimbs(64, words[:])
 		actual := toInteger(makeOdd(reduceScalar(uint256{words[0], words[1], words[2], words[3]}, uint256{words[4], words[5], words[6], words[7]})))
-		if actual.Bit(0) != 1 || actual.BitLen() > scalarBits || new(big.Int).Mod(subtract(input, actual), order).Sign() != 0 {
+		if actual.Bit(0) != 1 || actual.BitLen() > scalarBits || new(big.Int).Mod(subtractIntegers(input, actual), order).Sign() != 0 {
 			t.Fatalf("%x reduced to %x", input, actual)
 		}
 	}

@@ -15,7 +15,7 @@ func TestBaseMultiplicationMatchesTheLibraryForEdgeScalars(t *testing.T) {
 	for bit := range uint(256) {
 		power := new(big.Int).Lsh(big.NewInt(1), bit)
 		for offset := int64(-2); offset <= 2; offset++ {
-			for _, value := range []*big.Int{add(big.NewInt(offset), power), subtract(big.NewInt(offset), power)} {
+			for _, value := range []*big.Int{addIntegers(big.NewInt(offset), power), subtractIntegers(big.NewInt(offset), power)} {
 				encoding := value.Mod(value, toInteger(groupOrder)).FillBytes(make([]byte, 32))
 				slices.Reverse(encoding)
 				k, _ := scalar.NewFromCanonicalBytes(encoding)

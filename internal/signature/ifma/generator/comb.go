@@ -26,7 +26,7 @@ func recodeScalars(digits, scalars Mem, toothCount int) {
 	for i := range teeth {
 		teeth[i] = extractBits(words, 1+i*spacing)
 	}
-	signs := apply(VPORQ_BCST, getConstant(1<<(spacing-1)), teeth[toothCount-1])
+	signs := applyInstruction(VPORQ_BCST, getConstant(1<<(spacing-1)), teeth[toothCount-1])
 	teeth = teeth[:toothCount-1]
 	for _, tooth := range teeth {
 		VPXORQ(signs, tooth, tooth)
@@ -70,7 +70,7 @@ func gatherElement(getAddress func(lane int) Mem) element {
 	}
 	words := make([]VecVirtual, 4)
 	for parity, interleave := range []func(...Op){VPUNPCKLQDQ, VPUNPCKHQDQ} {
-		low, high := apply(interleave, rows[1], rows[0]), apply(interleave, rows[3], rows[2])
+		low, high := applyInstruction(interleave, rows[1], rows[0]), applyInstruction(interleave, rows[3], rows[2])
 		for half, selector := range []U8{0x88, 0xdd} {
 			word := ZMM()
 			VSHUFI64X2(selector, high, low, word)

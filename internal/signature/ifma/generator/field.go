@@ -44,7 +44,7 @@ func storeElement(target Mem, a element) {
 func storeReduced(target Mem, a element) { storeElement(target, reduceElement(a)) }
 
 func addElements(a, b element) element {
-	return mapLimbs(func(i int) VecVirtual { return apply(VPADDQ, a[i], b[i]) })
+	return mapLimbs(func(i int) VecVirtual { return applyInstruction(VPADDQ, a[i], b[i]) })
 }
 
 // addBias adds a multiple of p, after which up to two products can be subtracted limb by limb.
@@ -54,13 +54,13 @@ func addBias(a element) element {
 		if i == 0 {
 			limb -= 18
 		}
-		return apply(VPADDQ_BCST, getConstant(limb<<biasShift), a[i])
+		return applyInstruction(VPADDQ_BCST, getConstant(limb<<biasShift), a[i])
 	})
 }
 
 // subtractLimbs requires that no limb of b exceeds that of a.
 func subtractLimbs(a, b element) element {
-	return mapLimbs(func(i int) VecVirtual { return apply(VPSUBQ, b[i], a[i]) })
+	return mapLimbs(func(i int) VecVirtual { return applyInstruction(VPSUBQ, b[i], a[i]) })
 }
 
 func subtractElements(a, b element) element { return subtractLimbs(addBias(a), b) }
@@ -68,8 +68,8 @@ func subtractElements(a, b element) element { return subtractLimbs(addBias(a), b
 // reduceElement carries all limbs at once, which leaves each below 2^51 + 19 * 2^13.
 func reduceElement(a element) element {
 	return mapLimbs(func(i int) VecVirtual {
-		carry := apply(VPSRLQ, U8(limbBits), a[(i+limbCount-1)%limbCount])
-		limb := apply(VPANDQ_BCST, getConstant(limbMask), a[i])
+		carry := applyInstruction(VPSRLQ, U8(limbBits), a[(i+limbCount-1)%limbCount])
+		limb := applyInstruction(VPANDQ_BCST, getConstant(limbMask), a[i])
 		if i == 0 {
 			VPMADD52LUQ_BCST(getConstant(19), carry, limb)
 		} else {
@@ -107,7 +107,7 @@ func (c *columns) double() {
 
 // fold returns the columns as a wide element, using 2^255 = 19.
 func (c *columns) fold() element {
-	high := mapLimbs(func(i int) VecVirtual { return apply(VPMULLQ_BCST, getConstant(19), c[i+limbCount]) })
+	high := mapLimbs(func(i int) VecVirtual { return applyInstruction(VPMULLQ_BCST, getConstant(19), c[i+limbCount]) })
 	return addElements(high, element(c[:limbCount]))
 }
 
@@ -155,7 +155,7 @@ func (c *columns) addShifted(terms *columns, shift U8) {
 		if term == nil {
 			continue
 		}
-		term = apply(VPSLLQ, shift, term)
+		term = applyInstruction(VPSLLQ, shift, term)
 		if c[i] != nil {
 			VPADDQ(c[i], term, term)
 		}
@@ -175,7 +175,7 @@ func unpackElement(words []VecVirtual) element {
 		if i == limbCount-1 {
 			return limb
 		}
-		return apply(VPANDQ_BCST, getConstant(limbMask), limb)
+		return applyInstruction(VPANDQ_BCST, getConstant(limbMask), limb)
 	})
 }
 
@@ -185,18 +185,18 @@ func packElement(a element) (words [4]VecVirtual) {
 	// The value is at least p exactly if adding 19 carries out of bit 255.
 	carry := broadcastConstant(19)
 	for _, limb := range a {
-		carry = apply(VPSRLQ, U8(limbBits), apply(VPADDQ, limb, carry))
+		carry = applyInstruction(VPSRLQ, U8(limbBits), applyInstruction(VPADDQ, limb, carry))
 	}
 	VPMADD52LUQ_BCST(getConstant(19), carry, a[0])
 	for i, limb := range a {
 		if i+1 < limbCount {
-			VPADDQ(apply(VPSRLQ, U8(limbBits), limb), a[i+1], a[i+1])
+			VPADDQ(applyInstruction(VPSRLQ, U8(limbBits), limb), a[i+1], a[i+1])
 		}
 		VPANDQ_BCST(getConstant(limbMask), limb, limb)
 	}
 	for i := range words {
 		usedBits := i * (64 - limbBits)
-		words[i] = apply(VPORQ, apply(VPSRLQ, U8(usedBits), a[i]), apply(VPSLLQ, U8(limbBits-usedBits), a[i+1]))
+		words[i] = applyInstruction(VPORQ, applyInstruction(VPSRLQ, U8(usedBits), a[i]), applyInstruction(VPSLLQ, U8(limbBits-usedBits), a[i+1]))
 	}
 	return words
 }

@@ -96,8 +96,8 @@ func loadVector(source Mem, index int) VecVirtual {
 	return result
 }
 
-// apply emits a three-operand instruction into a new register.
-func apply(instruction func(...Op), first, second Op) VecVirtual {
+// applyInstruction emits a three-operand instruction into a new register.
+func applyInstruction(instruction func(...Op), first, second Op) VecVirtual {
 	result := ZMM()
 	instruction(first, second, result)
 	return result
@@ -107,7 +107,7 @@ func apply(instruction func(...Op), first, second Op) VecVirtual {
 func extractBits(words []VecVirtual, offset int) VecVirtual {
 	index, shift := offset/64, U8(offset%64)
 	if index == len(words)-1 {
-		return apply(VPSRLQ, shift, words[index])
+		return applyInstruction(VPSRLQ, shift, words[index])
 	}
 	result := ZMM()
 	VPSHRDQ(shift, words[index+1], words[index], result)

@@ -50,7 +50,7 @@ func generateSHA256Kernel() {
 		for lane := range sha256LaneCount {
 			offset := GP64()
 			MOVL(offsets.Offset(4*lane), offset.As32())
-			w = append(w, apply(VPSHUFB, byteReversal, loadVector(blocks.Idx(offset, 1), 0)))
+			w = append(w, applyInstruction(VPSHUFB, byteReversal, loadVector(blocks.Idx(offset, 1), 0)))
 		}
 		w = transposeWords(w, interleaving)
 		for i := range 8 {
@@ -58,7 +58,7 @@ func generateSHA256Kernel() {
 		}
 		sha256Variant.emitAllRounds(state, w, table)
 		for i := range state {
-			VMOVDQU64(apply(VPADDD, states.Offset(i*vectorSize), state[i]), states.Offset(i*vectorSize))
+			VMOVDQU64(applyInstruction(VPADDD, states.Offset(i*vectorSize), state[i]), states.Offset(i*vectorSize))
 		}
 	})
 }

@@ -60,8 +60,8 @@ var sha512Variant = hashVariant{
 
 // computeSigma is two rotations and a third rotation or shift of x, combined with XOR.
 func (v hashVariant) computeSigma(x VecVirtual, counts [3]U8, thirdInstruction func(...Op)) VecVirtual {
-	result := apply(v.rotate, counts[0], x)
-	VPTERNLOGQ(ternaryXOR, apply(v.rotate, counts[1], x), apply(thirdInstruction, counts[2], x), result)
+	result := applyInstruction(v.rotate, counts[0], x)
+	VPTERNLOGQ(ternaryXOR, applyInstruction(v.rotate, counts[1], x), applyInstruction(thirdInstruction, counts[2], x), result)
 	return result
 }
 
@@ -79,7 +79,7 @@ func (v hashVariant) emitRounds(state, w []VecVirtual, roundConstants Mem, shoul
 		}
 		get := func(index int) VecVirtual { return state[(index+16-i)%8] }
 		a, b, c, d, e, f, g, h := get(0), get(1), get(2), get(3), get(4), get(5), get(6), get(7)
-		v.addVectors(h, apply(v.addBroadcast, roundConstants.Offset(v.wordSize*i), w[i]), applyTernary(ternaryChoose, e, f, g), v.computeSigma(e, v.roundSigma1, v.rotate))
+		v.addVectors(h, applyInstruction(v.addBroadcast, roundConstants.Offset(v.wordSize*i), w[i]), applyTernary(ternaryChoose, e, f, g), v.computeSigma(e, v.roundSigma1, v.rotate))
 		v.addVectors(d, h)
 		v.addVectors(h, applyTernary(ternaryMajority, a, b, c), v.computeSigma(a, v.roundSigma0, v.rotate))
 	}
@@ -114,13 +114,13 @@ func generateHashKernel() {
 			state = append(state, broadcastConstant(value))
 		}
 		for i := range messageWordCount {
-			w = append(w, apply(VPSHUFB, byteReversal, loadVector(arguments[1], i)))
+			w = append(w, applyInstruction(VPSHUFB, byteReversal, loadVector(arguments[1], i)))
 		}
 		w = append(w, broadcastConstant(0x80<<56), createZeroVector(), createZeroVector(), broadcastConstant(64*messageWordCount)) // padding
 		sha512Variant.emitAllRounds(state, w, table)
 		for i, value := range initialState {
 			VPADDQ_BCST(getConstant(value), state[i], state[i])
-			VMOVDQU64(apply(VPSHUFB, byteReversal, state[i]), arguments[0].Offset(i*vectorSize))
+			VMOVDQU64(applyInstruction(VPSHUFB, byteReversal, state[i]), arguments[0].Offset(i*vectorSize))
 		}
 	})
 }

@@ -50,7 +50,7 @@ func generateSigningKernels() {
 	generateKernel("permuteLanes", "result, p, sources", func(arguments ...Mem) {
 		sources := loadVector(arguments[2], 0)
 		for i := range 4 * limbCount {
-			VMOVDQU64(apply(VPERMQ, arguments[1].Offset(i*vectorSize), sources), arguments[0].Offset(i*vectorSize))
+			VMOVDQU64(applyInstruction(VPERMQ, arguments[1].Offset(i*vectorSize), sources), arguments[0].Offset(i*vectorSize))
 		}
 	})
 }
