@@ -29,7 +29,6 @@ var importOrder = []string{
 	"internal/api",
 	"internal/transport",
 	"internal/snapshot",
-	"internal/chunkfile",
 	"internal/tombstonecache",
 	"client",
 	"internal/fakecluster",

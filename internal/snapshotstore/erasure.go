@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/chunkfile"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
@@ -70,7 +69,7 @@ func (s *shardStore) stubChunks(ctx context.Context, erasures *erasureSet) error
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := chunkfile.Stub(s.getChunkPath(hash), &erasures.Erasures); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := stubChunkFile(s.getChunkPath(hash), &erasures.Erasures); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

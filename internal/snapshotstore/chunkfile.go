@@ -1,5 +1,4 @@
-// Package chunkfile erases rows from snapshot chunks that are stored one to a file.
-package chunkfile
+package snapshotstore
 
 import (
 	"errors"
@@ -11,10 +10,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
-// Stub durably replaces the rows that erasures match, in the chunk file at path,
+// stubChunkFile durably replaces the rows that erasures match, in the chunk file at path,
 // by stubs. It reads only the key hashes of a chunk without a match. It removes
 // a file that does not decode, since that may hold erased content too.
-func Stub(path string, erasures *snapshot.Erasures) error {
+func stubChunkFile(path string, erasures *snapshot.Erasures) error {
 	err := stubRows(path, erasures)
 	if errors.Is(err, snapshot.ErrMalformed) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.Join(os.Remove(path), fileutil.SyncDirectory(filepath.Dir(path)))
