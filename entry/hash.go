@@ -19,22 +19,14 @@ const (
 	tagState     = "CL1S"
 )
 
-func hashTagged(tag string, data []byte) (sum Hash) {
-	hasher := sha256.New()
-	hasher.Write([]byte(tag))
-	hasher.Write(data)
-	hasher.Sum(sum[:0])
-	return sum
-}
-
 // ComputeShardID returns the ID of the shard that starts with the encoded genesis entry.
-func ComputeShardID(genesis []byte) Hash { return hashTagged(tagGenesis, genesis) }
+func ComputeShardID(genesis []byte) Hash { return codec.HashTagged(tagGenesis, genesis) }
 
 // ComputeMalformedDigest returns the digest of bytes that do not decode.
-func ComputeMalformedDigest(data []byte) Hash { return hashTagged(tagMalformed, data) }
+func ComputeMalformedDigest(data []byte) Hash { return codec.HashTagged(tagMalformed, data) }
 
 // ComputeStateHash returns the hash that a checkpoint holds of an encoded verifier state.
-func ComputeStateHash(state []byte) Hash { return hashTagged(tagState, state) }
+func ComputeStateHash(state []byte) Hash { return codec.HashTagged(tagState, state) }
 
 // HashKey returns the key hash of an event key in a shard.
 func HashKey(shardID Hash, key []byte) KeyHash {

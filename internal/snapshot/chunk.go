@@ -71,7 +71,7 @@ func NewChunk(rows []Row) *Chunk {
 	var body []byte
 	for index := range rows {
 		body = rows[index].appendBody(body[:0])
-		chunk.commitments[index] = hashTagged(commitmentTag, body)
+		chunk.commitments[index] = codec.HashTagged(commitmentTag, body)
 	}
 	chunk.computeHash()
 	return chunk
@@ -140,7 +140,7 @@ func DecodeChunk(data []byte) (*Chunk, error) {
 		input.ReadInto(row.Salt[:])
 		row.SkippedCount, row.Key, row.State = input.ReadUint32(), input.ReadBytes(), input.ReadBytes()
 		if input.GetError() == nil {
-			chunk.commitments[index] = hashTagged(commitmentTag, data[bodyOffset:input.GetOffset()])
+			chunk.commitments[index] = codec.HashTagged(commitmentTag, data[bodyOffset:input.GetOffset()])
 		}
 	}
 	if err := input.Finish(); err != nil {

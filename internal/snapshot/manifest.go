@@ -39,7 +39,7 @@ type ChunkReference struct {
 }
 
 // HashManifest returns the hash of an encoded manifest.
-func HashManifest(data []byte) entry.Hash { return hashTagged(manifestTag, data) }
+func HashManifest(data []byte) entry.Hash { return codec.HashTagged(manifestTag, data) }
 
 // Encode returns the manifest's only valid encoding.
 func (m *Manifest) Encode() []byte {

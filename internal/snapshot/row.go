@@ -6,7 +6,6 @@
 package snapshot
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 
@@ -91,13 +90,4 @@ func (r *Row) appendBody(buffer []byte) []byte {
 	buffer = append(buffer, r.Salt[:]...)
 	buffer = binary.BigEndian.AppendUint32(buffer, r.SkippedCount)
 	return codec.AppendBytes(codec.AppendBytes(buffer, r.Key), r.State)
-}
-
-// hashTagged returns SHA-256 of tag followed by data.
-func hashTagged(tag string, data []byte) (sum entry.Hash) {
-	hasher := sha256.New()
-	hasher.Write([]byte(tag))
-	hasher.Write(data)
-	hasher.Sum(sum[:0])
-	return sum
 }
