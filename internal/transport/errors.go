@@ -106,13 +106,6 @@ func newErrorInterceptor(convert func(error) error) connect.UnaryInterceptorFunc
 	}
 }
 
-// HandlerOptions belongs on every Connect handler. It limits requests, and sends
-// a returned *entry.Error with its code.
-var HandlerOptions = connect.WithHandlerOptions(
-	connect.WithReadMaxBytes(MaxMessageBytes),
-	connect.WithInterceptors(newErrorInterceptor(encodeConnectError)),
-)
-
 // ClientOptions belongs on every Connect client. It limits responses, and turns
 // a server's coded error into an *entry.Error; any other error is a transport
 // failure. It declines gzip, which costs more than the records' signatures.

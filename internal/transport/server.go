@@ -71,10 +71,10 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	return &http.Server{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		Handler: limitBodies(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			peer := newPeer(request.TLS, request.RemoteAddr)
 			s.Handler.ServeHTTP(writer, request.WithContext(WithPeer(request.Context(), peer)))
-		}),
+		})),
 		Protocols:    &protocols,
 		HTTP2:        &http.HTTP2Config{MaxConcurrentStreams: 1000, WriteByteTimeout: idleTimeout},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){},
