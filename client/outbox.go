@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -60,6 +61,8 @@ type Outbox struct {
 	shard       entry.ShardName
 	database    *bbolt.DB
 	uploadMutex sync.Mutex
+	// closeMutex is held for reading by read transactions, which may use the pages that Close overwrites.
+	closeMutex sync.RWMutex
 }
 
 // outboxRecord is the stored state of one entry.
@@ -146,8 +149,51 @@ func (o *Outbox) convertError(err error) error {
 	return entry.AsError(fmt.Errorf("outbox %s: %w", o.database.Path(), err))
 }
 
-// Close releases the outbox. Queued entries stay in it.
-func (o *Outbox) Close() error { return o.convertError(o.database.Close()) }
+// Close releases the outbox. Queued and refused entries stay in it, and what is left of the
+// events of saved entries is overwritten.
+func (o *Outbox) Close() error {
+	o.closeMutex.Lock()
+	defer o.closeMutex.Unlock()
+	err := o.database.Update(zeroFreePages)
+	if errors.Is(err, bolterrors.ErrDatabaseNotOpen) {
+		return nil
+	}
+	return errors.Join(o.convertError(err), o.convertError(o.database.Close()))
+}
+
+func (o *Outbox) runReadTransaction(read func(*bbolt.Tx) error) error {
+	o.closeMutex.RLock()
+	defer o.closeMutex.RUnlock()
+	return o.database.View(read)
+}
+
+// zeroFreePages overwrites the pages that earlier transactions have freed. No read transaction may
+// be open. The commit of tx syncs the file.
+func zeroFreePages(tx *bbolt.Tx) (err error) {
+	file, err := os.OpenFile(tx.DB().Path(), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	pageBytes := tx.DB().Info().PageSize
+	content, zeros := make([]byte, pageBytes), make([]byte, pageBytes)
+	for id := 0; ; id++ {
+		page, err := tx.Page(id)
+		if err != nil || page == nil {
+			return err
+		}
+		if page.Type != "free" {
+			continue
+		}
+		offset := int64(id) * int64(pageBytes)
+		if _, err = file.ReadAt(content, offset); err == nil && !bytes.Equal(content, zeros) {
+			_, err = file.WriteAt(zeros, offset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
 
 // Enqueue durably queues entries, all or none, with one sync. It skips an entry whose ID is queued
 // or saved, whatever its events; an ID that was refused is queued again.
@@ -183,7 +229,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 // GetResult returns the state of the entry with id. If there is none, the error has
 // entry.CodeNotFound.
 func (o *Outbox) GetResult(id []byte) (result OutboxResult, _ error) {
-	err := o.database.View(func(tx *bbolt.Tx) error {
+	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
 		encoded := tx.Bucket(entriesBucket).Get(id)
 		if encoded == nil {
 			return entry.Errorf(entry.CodeNotFound, "the outbox has no entry with ID %x", id)
@@ -217,7 +263,7 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 
 // CountQueued returns the number of entries that have no final result.
 func (o *Outbox) CountQueued() (count int, _ error) {
-	err := o.database.View(func(tx *bbolt.Tx) error {
+	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
 		// Entries leave the queue in order, so its keys are consecutive.
 		queue := tx.Bucket(queueBucket)
 		if first, _ := queue.Cursor().First(); first != nil {

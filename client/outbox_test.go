@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -222,5 +223,36 @@ func TestOutboxReusesTheSpaceOfSavedEntries(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if payloadBytes := int64(roundCount * entryCount * len(payload)); info.Size() > payloadBytes {
 		t.Fatalf("the file has %d bytes, expected fewer than the %d of the uploaded payloads", info.Size(), payloadBytes)
+	}
+}
+
+func TestClosedOutboxHoldsNoPayloadOfASavedEntry(t *testing.T) {
+	f := newFixture(t, 1)
+	directory := t.TempDir()
+	countOnDisk := func(text string) int {
+		content, err := os.ReadFile(filepath.Join(directory, "nl.rtm.outbox"))
+		requireNoError(t, err)
+		return bytes.Count(content, []byte(text))
+	}
+	outbox := openOutbox(t, directory)
+	for i := range 60 {
+		// The larger entries take several pages each.
+		requireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte{byte(i)}, Events: []entry.Event{newEvent(strings.Repeat("uploaded", 1+i*i))}}))
+	}
+	if countOnDisk("uploaded") == 0 {
+		t.Fatal("the search does not find the queued payloads")
+	}
+	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	enqueuePayloads(t, outbox, "queued")
+	requireNoError(t, outbox.Close())
+	requireEqual(t, "copies of uploaded payloads", countOnDisk("uploaded"), 0)
+
+	outbox = openOutbox(t, directory)
+	requireQueuedCount(t, outbox, 1)
+	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	for _, id := range [][]byte{{0}, {59}, []byte("queued")} {
+		result, err := outbox.GetResult(id)
+		requireNoError(t, err)
+		requireEqual(t, "outcome", result.Outcome, client.Saved)
 	}
 }

@@ -81,7 +81,7 @@ func (o *Outbox) checkShardID(ctx context.Context, c *Client) error {
 		return err
 	}
 	var storedID []byte
-	err = o.database.View(func(tx *bbolt.Tx) error {
+	err = o.runReadTransaction(func(tx *bbolt.Tx) error {
 		storedID = bytes.Clone(tx.Bucket(shardBucket).Get([]byte(o.shard)))
 		return nil
 	})
@@ -96,7 +96,7 @@ func (o *Outbox) checkShardID(ctx context.Context, c *Client) error {
 
 // readBatch returns all signed entries if there are any, and otherwise the next unsigned ones.
 func (u *upload) readBatch() (batch []queuedEntry, _ error) {
-	err := u.database.View(func(tx *bbolt.Tx) error {
+	err := u.runReadTransaction(func(tx *bbolt.Tx) error {
 		cursor, records, sizeBytes := tx.Bucket(queueBucket).Cursor(), tx.Bucket(entriesBucket), 0
 		for key, id := cursor.First(); key != nil; key, id = cursor.Next() {
 			queued := queuedEntry{queueKey: bytes.Clone(key), id: bytes.Clone(id)}
