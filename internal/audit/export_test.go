@@ -202,3 +202,22 @@ func FuzzDecodePageFile(f *testing.F) {
 		}
 	})
 }
+
+func TestAuditNamesNoPositionAfterAMutationWhenTheListedHashesAreAlteredToo(t *testing.T) {
+	log := buildLog(t)
+	directory := exportLog(t, log, audit.Options{})
+	path := getPagePath(directory, 7)
+	page, records := readPage(t, path), log.ListRecords(7, 10)
+	// The first record's signature stays valid, and only the last listed hash differs from the computed one.
+	records[0].Timestamp++
+	chain := log.Fork(6).CopyVerifier().GetChain()
+	for i, prepared := range verifier.PrepareRecords(log.ID, records[:3]) {
+		page.ChainHashes[i] = chain.Append(&prepared, records[i].Timestamp)
+	}
+	page.Records = audittest.EncodeRecords(records)
+	withFile(t, path, audit.EncodePageFile(page), func() {
+		report, err := auditExport(t, log, directory)
+		requireNoError(t, err)
+		requireFailureAt(t, "altered timestamp and hashes", report, 7)
+	})
+}

@@ -126,13 +126,15 @@ func (t *rangeTask) checkPage(ctx context.Context, page Page) (*checkedPage, err
 	}
 	checked := &checkedPage{Page: page, records: records, prepared: verifier.PrepareRecords(t.shardID, records)}
 	checked.ChainHashes = chain.AppendRecords(checked.prepared, records)
-	if page.ChainHashes != nil && !slices.Equal(page.ChainHashes, checked.ChainHashes) {
-		return nil, newMismatchFailure(first + uint64(countEqualPrefix(page.ChainHashes, checked.ChainHashes)))
-	}
 	if err := t.source.VerifyHead(ctx, page.Head); err != nil {
 		return nil, err
 	}
-	if chain.CheckHead(page.Head, page.ConsistencyPath) != nil {
+	isSigned := chain.CheckHead(page.Head, page.ConsistencyPath) == nil
+	// The listed hashes locate a mismatch only if they, or the computed ones, are the signed history.
+	if page.ChainHashes != nil && !slices.Equal(page.ChainHashes, checked.ChainHashes) && (isSigned || t.isInHead(page.ChainHashes, page.Head, page.ConsistencyPath)) {
+		return nil, newMismatchFailure(first + uint64(countEqualPrefix(page.ChainHashes, checked.ChainHashes)))
+	}
+	if !isSigned {
 		return nil, t.locateMismatch(ctx, checked)
 	}
 	if chain.GetPosition() > t.last {
@@ -147,6 +149,16 @@ func (t *rangeTask) checkPage(ctx context.Context, page Page) (*checkedPage, err
 		}
 	}
 	return checked, nil
+}
+
+// isInHead reports whether path proves that the verified records, followed by chainHashes, are a prefix of head.
+func (t *rangeTask) isInHead(chainHashes []entry.Hash, head proof.Head, path []entry.Hash) bool {
+	chain := t.state.GetChain()
+	frontier := chain.GetFrontier()
+	for _, chainHash := range chainHashes {
+		frontier.Append(chainHash)
+	}
+	return proof.CheckConsistency(path, frontier.GetSize(), frontier.ComputeRoot(), head.Size, head.Root) == nil
 }
 
 func countEqualPrefix(a, b []entry.Hash) int {
@@ -167,17 +179,13 @@ func newMismatchFailure(position uint64) *Failure {
 func (t *rangeTask) locateMismatch(ctx context.Context, page *checkedPage) *Failure {
 	var proofErr error
 	index := sort.Search(len(page.records), func(index int) bool {
-		chain := t.state.GetChain()
-		frontier := chain.GetFrontier()
-		for _, chainHash := range page.ChainHashes[:index+1] {
-			frontier.Append(chainHash)
-		}
-		if proofErr != nil || frontier.GetSize() > page.Head.Size {
+		size := page.records[index].Position
+		if proofErr != nil || size > page.Head.Size {
 			return true
 		}
 		var path []entry.Hash
-		path, proofErr = t.source.ProveConsistency(ctx, frontier.GetSize(), page.Head.Size)
-		return proof.CheckConsistency(path, frontier.GetSize(), frontier.ComputeRoot(), page.Head.Size, page.Head.Root) != nil
+		path, proofErr = t.source.ProveConsistency(ctx, size, page.Head.Size)
+		return !t.isInHead(page.ChainHashes[:index+1], page.Head, path)
 	})
 	if proofErr != nil {
 		index = slices.IndexFunc(page.prepared, func(prepared verifier.Prepared) bool { return prepared.Err != nil })
