@@ -31,30 +31,37 @@ type chunkTree struct {
 	rotation int
 }
 
+// treeKey includes the shard whose read permission admitted the tree's members.
+type treeKey struct {
+	shard        entry.ShardName
+	manifestHash entry.Hash
+}
+
 // ChunkTrees arranges the views that download the same snapshot from a replica
 // into a tree, so that the replica sends each chunk once. It is safe for concurrent use.
 type ChunkTrees struct {
 	mutex sync.Mutex
-	trees *simplelru.LRU[entry.Hash, *chunkTree]
+	trees *simplelru.LRU[treeKey, *chunkTree]
 }
 
 // NewChunkTrees returns an empty set of trees.
 func NewChunkTrees() *ChunkTrees {
 	// NewLRU fails only for a size below 1.
-	trees, _ := simplelru.NewLRU[entry.Hash, *chunkTree](maxTreeCount, nil)
+	trees, _ := simplelru.NewLRU[treeKey, *chunkTree](maxTreeCount, nil)
 	return &ChunkTrees{trees: trees}
 }
 
 // AssignSources returns the relays from which peer should fetch the chunks of a
 // manifest, nearest first, and adds peer to the tree if it is its host's first
 // relay. A relay that returns keeps its index, so it is never sent to its own descendant.
-func (c *ChunkTrees) AssignSources(manifestHash entry.Hash, offer *api.RelayOffer, peer transport.Peer) []*api.Relay {
+func (c *ChunkTrees) AssignSources(shard entry.ShardName, manifestHash entry.Hash, offer *api.RelayOffer, peer transport.Peer) []*api.Relay {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	tree, found := c.trees.Get(manifestHash)
+	key := treeKey{shard, manifestHash}
+	tree, found := c.trees.Get(key)
 	if !found || time.Since(tree.updatedAt) > treeIdleTimeout {
 		tree = &chunkTree{indexes: map[host]int{}}
-		c.trees.Add(manifestHash, tree)
+		c.trees.Add(key, tree)
 	}
 	relay := resolveOffer(offer, peer)
 	index, found := tree.indexes[getHost(peer)]

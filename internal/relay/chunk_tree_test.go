@@ -13,7 +13,7 @@ func TestChunkTreeHasOneRootAndOneRelayOfEachHost(t *testing.T) {
 	trees := NewChunkTrees()
 	assignParent := func(hostNumber byte, port uint32) string {
 		peer := transport.Peer{PublicKey: entry.PublicKey{1}, Address: netip.AddrFrom4([4]byte{192, 0, 2, hostNumber})}
-		if relays := trees.AssignSources(entry.Hash{}, &api.RelayOffer{Port: port}, peer); len(relays) > 0 {
+		if relays := trees.AssignSources("nl/rtm", entry.Hash{}, &api.RelayOffer{Port: port}, peer); len(relays) > 0 {
 			return relays[0].Address
 		}
 		return "replica"
@@ -37,5 +37,8 @@ func TestChunkTreeHasOneRootAndOneRelayOfEachHost(t *testing.T) {
 		if parent := assignParent(step.hostNumber, step.port); parent != step.expected {
 			t.Fatalf("host %d, port %d: got parent %s, expected %s", step.hostNumber, step.port, parent, step.expected)
 		}
+	}
+	if relays := trees.AssignSources("nl/ams", entry.Hash{}, nil, transport.Peer{}); len(relays) > 0 {
+		t.Errorf("a reader of another shard got the relays %v", relays)
 	}
 }

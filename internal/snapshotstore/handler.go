@@ -25,8 +25,17 @@ func (s *Store) RegisterHandlers(mux *http.ServeMux) {
 // handler implements apiconnect.SnapshotServiceHandler.
 type handler struct{ *Store }
 
-func (h handler) openAuthorized(ctx context.Context, name string, permission entry.Permissions) (*readservice.Shard, *shardStore, error) {
+// authorizeCaller refuses a registry, which anyone may read.
+func (h handler) authorizeCaller(ctx context.Context, name string, permission entry.Permissions) (*readservice.Shard, error) {
 	served, err := h.reads.AuthorizeCaller(ctx, name, permission)
+	if err == nil && served.GetName().IsRegistry() {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "shard %s is a registry, which has no snapshots", served.GetName())
+	}
+	return served, err
+}
+
+func (h handler) openAuthorized(ctx context.Context, name string, permission entry.Permissions) (*readservice.Shard, *shardStore, error) {
+	served, err := h.authorizeCaller(ctx, name, permission)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -110,13 +119,14 @@ func (h handler) readFile(ctx context.Context, shard, fieldName string, encodedH
 }
 
 func (h handler) AssignChunkSource(ctx context.Context, request *connect.Request[api.AssignChunkSourceRequest]) (*connect.Response[api.AssignChunkSourceResponse], error) {
-	if _, err := h.reads.AuthorizeCaller(ctx, request.Msg.Shard, entry.PermissionRead); err != nil {
+	served, err := h.authorizeCaller(ctx, request.Msg.Shard, entry.PermissionRead)
+	if err != nil {
 		return nil, err
 	}
 	manifestHash, err := transport.DecodeHash("manifest_hash", request.Msg.ManifestHash)
 	if err != nil {
 		return nil, err
 	}
-	relays := h.trees.AssignSources(manifestHash, request.Msg.RelayOffer, transport.GetPeer(ctx))
+	relays := h.trees.AssignSources(served.GetName(), manifestHash, request.Msg.RelayOffer, transport.GetPeer(ctx))
 	return connect.NewResponse(&api.AssignChunkSourceResponse{Relays: relays}), nil
 }

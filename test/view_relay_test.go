@@ -1,0 +1,237 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// newReader returns the client of a new key with the read permission.
+func (c viewCluster) newReader() *client.Client {
+	c.t.Helper()
+	config, err := client.LoadConfig(c.ConfigPath)
+	c.requireNoError(err)
+	options, err := client.LoadOptions(config)
+	c.requireNoError(err)
+	options.Signer = entry.GenerateSigner()
+	c.MustRun("", "grant", "nl/rtm", "--public-key", options.Signer.GetPublicKey().String(), "--subject", "reader", "--allow", "read")
+	reader, err := client.New(options)
+	c.requireNoError(err)
+	c.t.Cleanup(func() { reader.Close() })
+	return reader
+}
+
+func (c viewCluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// openView opens a custody view in the test's process.
+func (c viewCluster) openView(reader *client.Client, options view.Options) *view.View {
+	c.t.Helper()
+	options.Logger = slog.New(slog.DiscardHandler)
+	opened, err := view.Open(harness.NewContext(c.t), reader, custody.NewDefinition(), []entry.ShardName{"nl/rtm"}, options)
+	c.requireNoError(err)
+	c.t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+// requireRestored fails the test unless each view started from checkpoint, and has the attesters' state at the head.
+func (c viewCluster) requireRestored(checkpoint uint64, views ...*view.View) {
+	c.t.Helper()
+	ctx := harness.NewContext(c.t)
+	head, _, err := c.Client.GetHead(ctx, "nl/rtm", 0)
+	c.requireNoError(err)
+	expected := c.getDigest(c.Views[0]).StateDigest
+	for index, opened := range views {
+		digest, err := opened.ComputeDigest(ctx, "nl/rtm", head.Size)
+		c.requireNoError(err)
+		if restoredFrom := opened.GetStatus()[0].RestoredFrom; digest.StateDigest.String() != expected || restoredFrom != checkpoint {
+			c.t.Fatalf("view %d has digest %s from checkpoint %d, expected %s from %d", index, digest.StateDigest, restoredFrom, expected, checkpoint)
+		}
+	}
+}
+
+// listSnapshotServices returns each replica's snapshot API, as caller sees it.
+func (c viewCluster) listSnapshotServices(caller *client.Client) (services []apiconnect.SnapshotServiceClient) {
+	endpoints, err := caller.ListEndpoints(harness.NewContext(c.t), "nl/rtm")
+	c.requireNoError(err)
+	for _, endpoint := range endpoints {
+		services = append(services, apiconnect.NewSnapshotServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions))
+	}
+	return services
+}
+
+// offerRelay gives the relay at address, whose key is owner's, the same index in every replica's chunk tree.
+func (c viewCluster) offerRelay(owner *client.Client, address string, manifestHash entry.Hash) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	c.requireNoError(err)
+	for _, service := range c.listSnapshotServices(owner) {
+		_, err := service.AssignChunkSource(harness.NewContext(c.t), connect.NewRequest(&api.AssignChunkSourceRequest{
+			Shard: "nl/rtm", ManifestHash: manifestHash[:], RelayOffer: &api.RelayOffer{Port: uint32(resolved.Port)},
+		}))
+		c.requireNoError(err)
+	}
+}
+
+// findFirstChunk returns the request for a snapshot's first chunk, and the chunk.
+func (c viewCluster) findFirstChunk(manifestHash entry.Hash) (*api.GetChunkRequest, []byte) {
+	request := &api.GetChunkRequest{Shard: "nl/rtm", ManifestHash: manifestHash[:]}
+	var chunk []byte
+	harness.WaitUntil(c.t, "the first replica has the snapshot", func() bool {
+		service := c.listSnapshotServices(c.Client)[0]
+		encoded, err := service.GetManifest(c.t.Context(), connect.NewRequest(&api.GetManifestRequest{Shard: request.Shard, ManifestHash: request.ManifestHash}))
+		if err != nil {
+			return false
+		}
+		manifest, err := snapshot.DecodeManifest(encoded.Msg.Manifest)
+		c.requireNoError(err)
+		request.ChunkHash = manifest.Chunks[0].Hash[:]
+		response, err := service.GetChunk(c.t.Context(), connect.NewRequest(request))
+		if err == nil {
+			chunk = response.Msg.Chunk
+		}
+		return err == nil
+	})
+	return request, chunk
+}
+
+func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) {
+	c := startViewCluster(t)
+	c.MustRun(formatEvents("key", 300), "append", "nl/rtm")
+	c.appendEvent("marker-key", "loaded", `{}`)
+	created := c.createSnapshot()
+	request, chunk := c.findFirstChunk(created.ManifestHash)
+	owner, reader, listener := c.newReader(), c.newReader(), transporttest.Listen(t)
+	target := transport.Target{Address: listener.Addr().String(), PublicKey: owner.GetSigner().GetPublicKey()}
+	c.offerRelay(owner, target.Address, created.ManifestHash)
+	upstream := c.openView(owner, view.Options{Listener: listener, CacheDirectory: t.TempDir()})
+	c.requireRestored(created.Checkpoint, upstream)
+
+	downstream := c.openView(reader, view.Options{Relays: []string{target.Address}})
+	c.requireRestored(created.Checkpoint, downstream)
+	if relayedBytes := upstream.GetRelayedBytes(); relayedBytes < uint64(len(chunk)) {
+		t.Errorf("the upstream view relayed %d bytes, expected the %d of the chunk", relayedBytes, len(chunk))
+	}
+	// The relay keeps pages for seconds, so on a slow machine the first ones come from a replica.
+	harness.WaitUntil(t, "the upstream view relays a page", func() bool {
+		const payloadBytes = 100_000
+		relayedBytes := upstream.GetRelayedBytes()
+		c.appendEvent("large", "loaded", `"`+generateRandomText(payloadBytes)+`"`)
+		c.requireRestored(created.Checkpoint, upstream, downstream)
+		return upstream.GetRelayedBytes() > relayedBytes+payloadBytes/2
+	})
+
+	fetchChunk := func(signer *entry.Signer) ([]byte, error) {
+		service := apiconnect.NewSnapshotServiceClient(transporttest.NewHTTPClient(t, signer, target), target.GetURL(), transport.ClientOptions)
+		response, err := service.GetChunk(harness.NewContext(t), connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		return response.Msg.Chunk, nil
+	}
+	if _, err := fetchChunk(entry.GenerateSigner()); entry.GetCode(err) != entry.CodePermissionDenied {
+		t.Errorf("a key without a grant got error %v, expected %s", err, entry.CodePermissionDenied)
+	}
+	if relayed, err := fetchChunk(reader.GetSigner()); !bytes.Contains(relayed, []byte("marker-key")) {
+		t.Fatalf("before the erasure, the relayed chunk lacks the marker; the error is %v", err)
+	}
+	c.MustRun("", "erase", "nl/rtm", "--key", "marker-key")
+	c.MustRun("", "compact", "nl/rtm")
+	c.requireRestored(created.Checkpoint, upstream, downstream)
+	if relayed, err := fetchChunk(reader.GetSigner()); err != nil || bytes.Contains(relayed, []byte("marker-key")) {
+		t.Errorf("after the erasure, the relay sent the marker or failed; the error is %v", err)
+	}
+
+	c.requireNoError(upstream.Close())
+	c.appendEvent("after", "loaded", `{}`)
+	c.requireRestored(created.Checkpoint, downstream, c.openView(c.newReader(), view.Options{}))
+}
+
+func generateRandomText(length int) string {
+	var text strings.Builder
+	for text.Len() < length {
+		text.WriteString(rand.Text())
+	}
+	return text.String()
+}
+
+// falseChunkRelay answers every request for a chunk with its present bytes.
+type falseChunkRelay struct {
+	apiconnect.UnimplementedSnapshotServiceHandler
+	chunk atomic.Pointer[[]byte]
+}
+
+func (r *falseChunkRelay) GetChunk(context.Context, *connect.Request[api.GetChunkRequest]) (*connect.Response[api.GetChunkResponse], error) {
+	return connect.NewResponse(&api.GetChunkResponse{Chunk: *r.chunk.Load()}), nil
+}
+
+func TestViewRestoresFromReplicasWhenItsRelaySendsFalseChunks(t *testing.T) {
+	c := startViewCluster(t)
+	c.appendEvent("box", "loaded", `{"holder":"carrier"}`)
+	created := c.createSnapshot()
+	_, honest := c.findFirstChunk(created.ManifestHash)
+	otherTombstone := harness.DecodeLine[harness.ResultLine](t, c.MustRun("", "erase", "nl/rtm", "--key", "other")).Position
+	withholdRow := func(citedPosition uint64) []byte {
+		chunk, err := snapshot.DecodeChunk(honest)
+		c.requireNoError(err)
+		chunk.Rows[0].ErasedBy = citedPosition
+		return chunk.Encode()
+	}
+	owner, reader, falseRelay := c.newReader(), c.newReader(), &falseChunkRelay{}
+	_, handler := apiconnect.NewSnapshotServiceHandler(falseRelay, transport.HandlerOptions)
+	address := transporttest.StartServer(t, owner.GetSigner(), handler, nil).Address
+	for name, chunk := range map[string][]byte{
+		"altered row":                         bytes.Replace(honest, []byte("carrier"), []byte("CARRIER"), 1),
+		"truncated chunk":                     honest[:len(honest)-1],
+		"empty response":                      nil,
+		"stub citing another key's tombstone": withholdRow(otherTombstone),
+		"stub beyond the head":                withholdRow(1 << 60),
+	} {
+		falseRelay.chunk.Store(&chunk)
+		c.offerRelay(owner, address, created.ManifestHash)
+		var alarmCount atomic.Int64
+		c.requireRestored(created.Checkpoint, c.openView(reader, view.Options{OnAlarm: func(entry.ShardName, *entry.Error) { alarmCount.Add(1) }}))
+		if alarmCount.Load() == 0 {
+			t.Errorf("%s: the view raised no alarm", name)
+		}
+	}
+}
+
+func TestPublicRegistryGivesNoAccessToTheChunkTreeOfAShard(t *testing.T) {
+	t.Parallel()
+	c := viewCluster{harness.StartCluster(t, devcluster.Options{}), t}
+	manifestHash := entry.Hash{1}
+	c.offerRelay(c.Client, "127.0.0.1:1", manifestHash)
+	outsider := c.newReader()
+	c.MustRun("", "revoke", "nl/rtm", "--public-key", outsider.GetSigner().GetPublicKey().String())
+	for _, service := range c.listSnapshotServices(outsider) {
+		response, err := service.AssignChunkSource(harness.NewContext(t), connect.NewRequest(&api.AssignChunkSourceRequest{
+			Shard: "nl/_registry", ManifestHash: manifestHash[:], RelayOffer: &api.RelayOffer{Port: 2},
+		}))
+		if entry.GetCode(err) != entry.CodeInvalidArgument {
+			t.Errorf("got %v and error %v, expected %s", response, err, entry.CodeInvalidArgument)
+		}
+	}
+}
