@@ -46,3 +46,33 @@ tests:
             exp_annotations:
               summary: stuck has held erased content of nl/rtm for over an hour.
               runbook: docs/operations.md#erasure-is-late
+  - name: a witness conflict alerts at once, and not again as a general problem
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_node_problem{instance="a", code="witness_conflict"}', values: 0 1+0x20}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: ChainlogWitnessConflict, exp_alerts: []}
+      - eval_time: 1m
+        alertname: ChainlogWitnessConflict
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, code: witness_conflict}
+            exp_annotations:
+              summary: A witness holds a head that a shard on a does not extend.
+              runbook: docs/witnesses.md#how-cosignatures-are-collected
+      - {eval_time: 15m, alertname: ChainlogProblem, exp_alerts: []}
+  - name: a witness alerts only after an hour without a cosignature for any replica
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_witness_cosigning{instance="a", shard="nl/rtm", witness="silent"}', values: 0+0x70}
+      - {series: 'chainlog_witness_cosigning{instance="b", shard="nl/rtm", witness="silent"}', values: 0+0x70}
+      - {series: 'chainlog_witness_cosigning{instance="a", shard="nl/rtm", witness="working"}', values: 0+0x70}
+      - {series: 'chainlog_witness_cosigning{instance="b", shard="nl/rtm", witness="working"}', values: 1+0x70}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: ChainlogWitnessDoesNotCosign, exp_alerts: []}
+      - eval_time: 65m
+        alertname: ChainlogWitnessDoesNotCosign
+        exp_alerts:
+          - exp_labels: {severity: warning, shard: nl/rtm, witness: silent}
+            exp_annotations:
+              summary: silent has not cosigned nl/rtm for an hour.
+              runbook: docs/witnesses.md#how-cosignatures-are-collected

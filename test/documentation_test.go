@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,9 +15,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
+	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
+	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
 )
 
 func readProjectFile(t *testing.T, path string) string {
@@ -123,6 +128,7 @@ func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 
 	cluster := harness.AttachCluster(t, filepath.Join(directory, "exchange", "config.json"), filepath.Join(directory, "*.log"))
 	loads := []*harness.Load{cluster.StartLoad("nl", 1), cluster.StartLoad("nl/rtm", 2)}
+	promiseRecorder, recordedLoad := startPromiseCheck(t, cluster.ConfigPath, "nl", "nl/rtm")
 	for section := range strings.SplitSeq(changes, "\n## ") {
 		shell.runExamples(section)
 		for _, load := range loads {
@@ -132,6 +138,7 @@ func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 	for _, load := range loads {
 		load.StopAndCheck()
 	}
+	recordedLoad.Stop(harness.NewContext(t))
 
 	before := cluster.MustRun("", "read", "nl/rtm").Stdout
 	shell.runExamples(restoration)
@@ -139,6 +146,39 @@ func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 	if after := cluster.MustRun("", "read", "nl/rtm").Stdout; !strings.HasPrefix(after, before) || !strings.Contains(after, "restored-0") {
 		t.Error("the restored log does not extend the one that was backed up")
 	}
+	// The final log is the restored one, so it must hold every receipt from before the backup.
+	promiseRecorder.Finish(harness.NewContext(t), nil)
+	for _, report := range checker.Check(promiseRecorder.TakeHistory()) {
+		for promise, violations := range report.Violations {
+			t.Errorf("%s has %d violations of %s: %q", report.Shard, violations.Count, promise, violations.Examples)
+		}
+		if report.Counts["saved"] == 0 {
+			t.Errorf("the promise check saw no receipt of %s: %v", report.Shard, report.Counts)
+		}
+	}
+}
+
+// startPromiseCheck records a light load with every kind of operation.
+func startPromiseCheck(t *testing.T, configPath string, shards ...string) (*recorder.Recorder, *recorder.Load) {
+	config, err := client.LoadConfig(configPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	promiseRecorder, err := recorder.New(harness.NewContext(t), config, shards, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(promiseRecorder.Close)
+	load, err := promiseRecorder.StartLoad(harness.NewContext(t), recorder.LoadOptions{
+		Seed: 1, WriterCount: 2, Rate: 100, KeyCount: 200, PayloadBytes: 100, AppendTimeout: harness.Timeout,
+		ConsumeReplicas: true, ConsumerLifetime: time.Second, ReadInterval: 200 * time.Millisecond,
+		EraseInterval: time.Second, CheckpointInterval: 3 * time.Second, ForgeInterval: 2 * time.Second,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(load.Abort)
+	return promiseRecorder, load
 }
 
 func TestReadmeCommandsRun(t *testing.T) {

@@ -170,6 +170,41 @@ func TestSnapshotAttestedUnderForgedGrantsIsRefused(t *testing.T) {
 	f.openView(source, Options{}).requireFallback(checkpoint, "does not derive from the genesis")
 }
 
+// appendForgedEntry appends content under the administrator's grant and key, with an invalid signature.
+func (f *fixture) appendForgedEntry(content entry.Entry) uint64 {
+	forged, err := entry.Decode(f.admin.Sign(content))
+	requireNoError(f.t, err)
+	forged.Signatures[0].Value[0] ^= 1
+	return f.Log.AppendWithoutSignatureCheck(forged.Encode())
+}
+
+func TestNoViewStartsFromCheckpointWithForgedAuthority(t *testing.T) {
+	forgeGrant := func(f *fixture, subject string, permissions entry.Permissions, depth uint8) *logtest.Writer {
+		signer := logtest.NewSigner(subject)
+		grant := entry.Grant{PublicKey: signer.GetPublicKey(), Subject: subject, Permissions: permissions, Depth: depth}
+		return f.Log.NewWriter(f.appendForgedEntry(entry.Entry{Kind: entry.KindGrant, NewGrant: &grant}), signer)
+	}
+	for name, forgeAttester := range map[string]func(*fixture) *logtest.Writer{
+		"forged attester": func(f *fixture) *logtest.Writer { return forgeGrant(f, "forged", entry.PermissionAttest, 0) },
+		"forged issuer": func(f *fixture) *logtest.Writer {
+			return forgeGrant(f, "issuer", entry.PermissionAttest|entry.PermissionGrant, 1).Delegate(entry.Grant{Subject: "forged", Permissions: entry.PermissionAttest})
+		},
+		"forged rotation": func(f *fixture) *logtest.Writer {
+			grant, signer := f.Log.AddWriter("victim", entry.PermissionAttest).Grant, logtest.NewSigner("forged")
+			f.appendForgedEntry(entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: grant, PublicKey: signer.GetPublicKey()}})
+			return f.Log.NewWriter(grant, signer)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, checkpoint := newRestoreFixture(t)
+			// One of the two attesters is genuine, so a single forgery would complete the snapshot.
+			accomplice, forged := f.Log.AddWriter("accomplice", entry.PermissionAttest), forgeAttester(f)
+			f.attestManifest(f.forgeSnapshot(), accomplice, forged)
+			f.openView(f.Shard, Options{}).requireFallback(checkpoint, "does not derive from the genesis")
+		})
+	}
+}
+
 func TestChunkWithFalseStubIsReplaced(t *testing.T) {
 	f := newFixture(t)
 	attesters := f.openAttesters()

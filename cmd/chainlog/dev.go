@@ -28,7 +28,8 @@ func newDevCommand(app *application) *cobra.Command {
 and runs until interrupted. It reopens an existing directory, and does not restart a killed process.
 
 The directory holds config.json (with the administrator's key), trust.json, three root keys of which
-two must sign, and nodes.json and views.json with each process's address, pid, log and command.`,
+two must sign, and nodes.json and views.json with each process's address, pid, log and command.
+The nodes' restart markers, a few bytes each, stay outside it until a reboot, for the next start.`,
 		Example: `  chainlog dev
   chainlog dev --directory /tmp/exchange --shards nl/rtm,nl/ams,de/ham --base-port 7400`,
 		Args: cobra.NoArgs,

@@ -89,6 +89,17 @@ func (l *Log) AppendData(data []byte) verifier.Verdict {
 	return l.applyLocked(prepared)
 }
 
+// AppendWithoutSignatureCheck is AppendData for a compromised majority that also takes an invalid
+// signature as valid. From then on the log's verdicts and checkpoints are that majority's.
+func (l *Log) AppendWithoutSignatureCheck(data []byte) uint64 {
+	l.t.Helper()
+	prepared := &verifier.Prepare(l.ID, [][]byte{data})[0]
+	prepared.Err = nil
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.requireAccepted(l.applyLocked(prepared))
+}
+
 func (l *Log) applyLocked(prepared *verifier.Prepared) verifier.Verdict {
 	verdict := l.verifier.Apply(prepared, l.clock)
 	l.records = append(l.records, entry.Record{Position: verdict.Position, Timestamp: l.clock, Data: prepared.Data})
