@@ -231,28 +231,28 @@ func TestClosedOutboxHoldsNoPayloadOfASavedEntry(t *testing.T) {
 	directory := t.TempDir()
 	countOnDisk := func(text string) int {
 		content, err := os.ReadFile(filepath.Join(directory, "nl.rtm.outbox"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return bytes.Count(content, []byte(text))
 	}
 	outbox := openOutbox(t, directory)
 	for i := range 60 {
 		// The larger entries take several pages each.
-		requireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte{byte(i)}, Events: []entry.Event{newEvent(strings.Repeat("uploaded", 1+i*i))}}))
+		testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte{byte(i)}, Events: []entry.Event{newEvent(strings.Repeat("uploaded", 1+i*i))}}))
 	}
 	if countOnDisk("uploaded") == 0 {
 		t.Fatal("the search does not find the queued payloads")
 	}
-	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	enqueuePayloads(t, outbox, "queued")
-	requireNoError(t, outbox.Close())
+	testutil.RequireNoError(t, outbox.Close())
 	requireEqual(t, "copies of uploaded payloads", countOnDisk("uploaded"), 0)
 
 	outbox = openOutbox(t, directory)
 	requireQueuedCount(t, outbox, 1)
-	requireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	for _, id := range [][]byte{{0}, {59}, []byte("queued")} {
 		result, err := outbox.GetResult(id)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireEqual(t, "outcome", result.Outcome, client.Saved)
 	}
 }

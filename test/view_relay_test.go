@@ -19,6 +19,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -29,22 +30,15 @@ import (
 func (c viewCluster) newReader() *client.Client {
 	c.t.Helper()
 	config, err := client.LoadConfig(c.ConfigPath)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	options, err := client.LoadOptions(config)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	options.Signer = entry.GenerateSigner()
 	c.MustRun("", "grant", "nl/rtm", "--public-key", options.Signer.GetPublicKey().String(), "--subject", "reader", "--allow", "read")
 	reader, err := client.New(options)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { reader.Close() })
 	return reader
-}
-
-func (c viewCluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
 }
 
 // openView opens a custody view in the test's process.
@@ -52,7 +46,7 @@ func (c viewCluster) openView(reader *client.Client, options view.Options) *view
 	c.t.Helper()
 	options.Logger = slog.New(slog.DiscardHandler)
 	opened, err := view.Open(harness.NewContext(c.t), reader, custody.NewDefinition(), []entry.ShardName{"nl/rtm"}, options)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -62,11 +56,11 @@ func (c viewCluster) requireRestored(checkpoint uint64, views ...*view.View) {
 	c.t.Helper()
 	ctx := harness.NewContext(c.t)
 	head, _, err := c.Client.GetHead(ctx, "nl/rtm", 0)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	expected := c.getDigest(c.Views[0]).StateDigest
 	for index, opened := range views {
 		digest, err := opened.ComputeDigest(ctx, "nl/rtm", head.Size)
-		c.requireNoError(err)
+		testutil.RequireNoError(c.t, err)
 		if restoredFrom := opened.GetStatus()[0].RestoredFrom; digest.StateDigest.String() != expected || restoredFrom != checkpoint {
 			c.t.Fatalf("view %d has digest %s from checkpoint %d, expected %s from %d", index, digest.StateDigest, restoredFrom, expected, checkpoint)
 		}
@@ -76,9 +70,9 @@ func (c viewCluster) requireRestored(checkpoint uint64, views ...*view.View) {
 // listSnapshotServices returns each replica's snapshot API, as caller sees it.
 func (c viewCluster) listSnapshotServices(caller *client.Client) (services []apiconnect.SnapshotServiceClient) {
 	endpoints, err := caller.ListEndpoints(harness.NewContext(c.t), "nl/rtm")
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	for _, endpoint := range endpoints {
-		services = append(services, apiconnect.NewSnapshotServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions))
+		services = append(services, transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL))
 	}
 	return services
 }
@@ -86,12 +80,12 @@ func (c viewCluster) listSnapshotServices(caller *client.Client) (services []api
 // offerRelay gives the relay at address, whose key is owner's, the same index in every replica's chunk tree.
 func (c viewCluster) offerRelay(owner *client.Client, address string, manifestHash entry.Hash) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	for _, service := range c.listSnapshotServices(owner) {
 		_, err := service.AssignChunkSource(harness.NewContext(c.t), connect.NewRequest(&api.AssignChunkSourceRequest{
 			Shard: "nl/rtm", ManifestHash: manifestHash[:], RelayOffer: &api.RelayOffer{Port: uint32(resolved.Port)},
 		}))
-		c.requireNoError(err)
+		testutil.RequireNoError(c.t, err)
 	}
 }
 
@@ -106,7 +100,7 @@ func (c viewCluster) findFirstChunk(manifestHash entry.Hash) (*api.GetChunkReque
 			return false
 		}
 		manifest, err := snapshot.DecodeManifest(encoded.Msg.Manifest)
-		c.requireNoError(err)
+		testutil.RequireNoError(c.t, err)
 		request.ChunkHash = manifest.Chunks[0].Hash[:]
 		response, err := service.GetChunk(c.t.Context(), connect.NewRequest(request))
 		if err == nil {
@@ -144,7 +138,7 @@ func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) 
 	})
 
 	fetchChunk := func(signer *entry.Signer) ([]byte, error) {
-		service := apiconnect.NewSnapshotServiceClient(transporttest.NewHTTPClient(t, signer, target), target.GetURL(), transport.ClientOptions)
+		service := transport.NewSnapshotClient(transporttest.NewHTTPClient(t, signer, target), target.GetURL())
 		response, err := service.GetChunk(harness.NewContext(t), connect.NewRequest(request))
 		if err != nil {
 			return nil, err
@@ -164,7 +158,7 @@ func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) 
 		t.Errorf("after the erasure, the relay sent the marker or failed; the error is %v", err)
 	}
 
-	c.requireNoError(upstream.Close())
+	testutil.RequireNoError(c.t, upstream.Close())
 	c.appendEvent("after", "loaded", `{}`)
 	c.requireRestored(created.Checkpoint, downstream, c.openView(c.newReader(), view.Options{}))
 }
@@ -195,7 +189,7 @@ func TestViewRestoresFromReplicasWhenItsRelaySendsFalseChunks(t *testing.T) {
 	otherTombstone := harness.DecodeLine[harness.ResultLine](t, c.MustRun("", "erase", "nl/rtm", "--key", "other")).Position
 	withholdRow := func(citedPosition uint64) []byte {
 		chunk, err := snapshot.DecodeChunk(honest)
-		c.requireNoError(err)
+		testutil.RequireNoError(c.t, err)
 		chunk.Rows[0].ErasedBy = citedPosition
 		return chunk.Encode()
 	}

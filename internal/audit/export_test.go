@@ -217,7 +217,7 @@ func TestAuditNamesNoPositionAfterAMutationWhenTheListedHashesAreAlteredToo(t *t
 	page.Records = audittest.EncodeRecords(records)
 	withFile(t, path, audit.EncodePageFile(page), func() {
 		report, err := auditExport(t, log, directory)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireFailureAt(t, "altered timestamp and hashes", report, 7)
 	})
 }
