@@ -1,63 +1,20 @@
 package test
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
-const modulePath = "github.com/ridgeway-exchange/chainlog"
-
-// importOrder lists every package. Outside its tests, a package imports only packages before it.
-// A package that is not listed has the rank of its nearest listed parent, and may import it.
-var importOrder = []string{
-	"internal/signature/ifma",
-	"internal/signature",
-	"internal/batchhash",
-	"internal/codec",
-	"entry",
-	"proof",
-	"internal/authority",
-	"internal/registry",
-	"verifier",
-	"epcis",
-	"internal/testutil",
-	"internal/logtest",
-	"internal/fileutil",
-	"internal/wait",
-	"internal/api",
-	"internal/transport",
-	"internal/snapshot",
-	"internal/tombstonecache",
-	"client",
-	"internal/fakecluster",
-	"internal/relay",
-	"internal/rowstore",
-	"internal/viewsource",
-	"view",
-	"custody",
-	"internal/viewservice",
-	"internal/wal",
-	"internal/storage/index",
-	"internal/storage",
-	"internal/backup",
-	"internal/replica",
-	"internal/simulation",
-	"internal/readservice",
-	"internal/snapshotstore",
-	"internal/witness",
-	"internal/node",
-	"internal/audit",
-	"internal/jsonlines",
-	"internal/provision",
-	"internal/operator",
-	"internal/devcluster",
-	"internal/bench",
-	"cmd/chainlog",
-	"examples",
-	"test",
-}
+const (
+	modulePath       = "github.com/ridgeway-exchange/chainlog"
+	architecturePath = "docs/architecture.md"
+)
 
 // purePackages compute verdicts, which must not depend on a file, a socket or another process.
 var purePackages = []string{"entry", "proof", "internal/authority", "internal/registry", "verifier", "internal/snapshot", "internal/replica"}
@@ -80,20 +37,39 @@ func listImports(t *testing.T) map[string][]string {
 	return imports
 }
 
-func getImportRank(name string) int {
-	return slices.IndexFunc(importOrder, func(listed string) bool { return name == listed || strings.HasPrefix(name, listed+"/") })
+// readImportOrder returns the directories in the first column of the architecture's package table.
+func readImportOrder(t *testing.T) (directories []string) {
+	document, err := os.ReadFile(filepath.Join("..", architecturePath))
+	testutil.RequireNoError(t, err)
+	_, section, _ := strings.Cut(string(document), "## Packages")
+	for line := range strings.Lines(section) {
+		if row, isRow := strings.CutPrefix(line, "| `"); isRow {
+			firstColumn, _, _ := strings.Cut(row, "` |")
+			directories = append(directories, strings.Split(firstColumn, "`, `")...)
+		}
+	}
+	return directories
 }
 
 func TestPackagesImportOnlyEarlierPackages(t *testing.T) {
+	importOrder := readImportOrder(t)
+	for _, directory := range importOrder {
+		if _, err := os.Stat(filepath.Join("..", directory)); err != nil {
+			t.Errorf("%s lists %s: %v", architecturePath, directory, err)
+		}
+	}
+	getRank := func(name string) int {
+		return slices.IndexFunc(importOrder, func(listed string) bool { return name == listed || strings.HasPrefix(name, listed+"/") })
+	}
 	for name, imports := range listImports(t) {
-		rank := getImportRank(name)
+		rank := getRank(name)
 		if rank < 0 {
-			t.Errorf("package %s is missing from importOrder", name)
+			t.Errorf("package %s is missing from the table in %s", name, architecturePath)
 			continue
 		}
 		for _, path := range imports {
-			if imported, found := strings.CutPrefix(path, modulePath+"/"); found && getImportRank(imported) > rank {
-				t.Errorf("%s imports %s, which follows it in importOrder", name, imported)
+			if imported, found := strings.CutPrefix(path, modulePath+"/"); found && getRank(imported) > rank {
+				t.Errorf("%s imports %s, which follows it in %s", name, imported, architecturePath)
 			}
 		}
 	}
