@@ -131,6 +131,10 @@ func (r *Reader) ReadBool() bool {
 
 // ReadUvarint reads an unsigned varint that must have the minimal length.
 func (r *Reader) ReadUvarint() uint64 {
+	if r.offset < len(r.data) && r.data[r.offset] < 0x80 {
+		r.offset++
+		return uint64(r.data[r.offset-1])
+	}
 	value, length := binary.Uvarint(r.data[r.offset:])
 	if length <= 0 || (length > 1 && r.data[r.offset+length-1] == 0) {
 		r.Fail("varint is truncated, too large or not minimal")
