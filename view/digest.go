@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"errors"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,8 +12,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
-// hashWorkerCount is the number of goroutines that hash the pages of one capture.
-const hashWorkerCount = 4
+// getHashWorkerCount returns the number of goroutines that hash the pages of one capture. It
+// leaves cores for the tail and the garbage collector, since goroutines have no priorities.
+func getHashWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), 4) }
 
 // Digest summarizes the keys and states of one shard. Views of one Definition
 // have equal digests at equal positions.
@@ -102,7 +104,7 @@ func newHashingTimeout(ctx context.Context) error {
 func (h *pageHasher) hashPages(ctx context.Context, capture *rowstore.Capture) ([]*pageSummary, error) {
 	summaries := make([]*pageSummary, len(capture.Pages))
 	var group errgroup.Group
-	group.SetLimit(hashWorkerCount)
+	group.SetLimit(getHashWorkerCount())
 	for index, page := range capture.Pages {
 		if summaries[index] = h.summaries[page]; summaries[index] != nil {
 			continue

@@ -86,6 +86,11 @@ func (c *Capture) appendMembers(rows []snapshot.Row, number uint32, end int) ([]
 	end = min(end, len(p.members))
 	start := max(end-rowsPerLock, 0)
 	rows = slices.Grow(rows, end)
+	fingerprints := make([]fingerprint, 0, rowsPerLock)
+	for _, m := range p.members[start:end] {
+		fingerprints = append(fingerprints, m.fingerprint)
+	}
+	c.store.prefetchRecords(fingerprints)
 	var row snapshot.Row
 	for index := start; index < end; index++ {
 		c.store.findMember(number, p, index).decodeRow(&row)

@@ -1,6 +1,8 @@
 package rowstore
 
 import (
+	"runtime"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
@@ -20,8 +22,7 @@ type staging struct {
 	changes []stagedChange
 	indexes map[entry.KeyHash]int
 	// buffer backs the keys and states of the changes.
-	buffer      []byte
-	prefetchSum uint64
+	buffer []byte
 }
 
 type stagedChange struct {
@@ -145,29 +146,33 @@ func (s *Store) setReadState(position uint64, isStagingVisible bool) {
 // Its loads are independent, so their misses overlap; in GetRow they cannot.
 func (s *Store) Prefetch(keyHashes []entry.KeyHash) {
 	var fingerprints [MaxPrefetchCount]fingerprint
-	var records [MaxPrefetchCount]record
 	for index, keyHash := range keyHashes {
 		fingerprints[index] = s.getFingerprint(keyHash)
 	}
+	s.prefetchRecords(fingerprints[:len(keyHashes)])
+}
+
+// prefetchRecords takes at most MaxPrefetchCount fingerprints.
+func (s *Store) prefetchRecords(fingerprints []fingerprint) {
+	var records [MaxPrefetchCount]record
 	var sum uint64
-	for _, f := range fingerprints[:len(keyHashes)] {
+	for _, f := range fingerprints {
 		if t := s.getTable(f); t.capacity != 0 {
 			sum += t.getSlot(t.getHomeIndex(f.getTag()))
 		}
 	}
-	for index, f := range fingerprints[:len(keyHashes)] {
+	for index, f := range fingerprints {
 		if found, _, ok := s.getTable(f).findLocation(f, func(location) bool { return true }); ok {
 			records[index] = s.getRecord(found)
 		}
 	}
 	const cacheLineSize, maxPrefetchBytes = 64, 2048
 	for offset := 0; offset < maxPrefetchBytes; offset += cacheLineSize {
-		for _, r := range records[:len(keyHashes)] {
+		for _, r := range records[:len(fingerprints)] {
 			if offset < len(r) {
 				sum += uint64(r[offset])
 			}
 		}
 	}
-	// The store keeps the compiler from dropping the loads.
-	s.staging.prefetchSum = sum
+	runtime.KeepAlive(sum) // or the compiler drops the loads
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // rowsPerLock bounds the work that a capture does in one critical section.
-const rowsPerLock = 64
+const rowsPerLock = MaxPrefetchCount
 
 // Store is a set of rows at a position. ReadRow, GetUsage and StartCapture are
 // safe for concurrent use; the other methods belong to the writer.

@@ -8,6 +8,7 @@ import (
 	"hash"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
 
@@ -68,11 +69,14 @@ func SplitRows(rows []Row) [][]Row {
 // NewChunk hashes rows, which are one element of the result of SplitRows and include no stub.
 func NewChunk(rows []Row) *Chunk {
 	chunk := &Chunk{Rows: rows, commitments: make([]entry.Hash, len(rows))}
+	batch := batchhash.Acquire()
+	defer batch.Release()
 	var body []byte
 	for index := range rows {
 		body = rows[index].appendBody(body[:0])
-		chunk.commitments[index] = codec.HashTagged(commitmentTag, body)
+		batch.AddMessage(chunk.commitments[index][:], []byte(commitmentTag), body)
 	}
+	batch.Flush()
 	chunk.computeHash()
 	return chunk
 }
@@ -127,6 +131,8 @@ func DecodeChunk(data []byte) (*Chunk, error) {
 			input.Fail("key hash of row %d is not above its predecessor's", index)
 		}
 	}
+	batch := batchhash.Acquire()
+	defer batch.Release()
 	for index := range chunk.Rows {
 		row := &chunk.Rows[index]
 		row.FirstPosition, row.LastPosition, row.Expiry = input.ReadUvarint(), input.ReadUvarint(), input.ReadUint32()
@@ -140,9 +146,10 @@ func DecodeChunk(data []byte) (*Chunk, error) {
 		input.ReadInto(row.Salt[:])
 		row.SkippedCount, row.Key, row.State = input.ReadUint32(), input.ReadBytes(), input.ReadBytes()
 		if input.GetError() == nil {
-			chunk.commitments[index] = codec.HashTagged(commitmentTag, data[bodyOffset:input.GetOffset()])
+			batch.AddMessage(chunk.commitments[index][:], []byte(commitmentTag), data[bodyOffset:input.GetOffset()])
 		}
 	}
+	batch.Flush()
 	if err := input.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: chunk: %w", ErrMalformed, err)
 	}
