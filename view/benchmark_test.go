@@ -213,3 +213,19 @@ func BenchmarkCustodyRows(b *testing.B) {
 	b.ReportMetric(halvedBytes/(getResidentBytes(b)-baseline), "halved/fresh")
 	_ = fresh.view.Close()
 }
+
+// BenchmarkUpdatesDuringDigests reports the tail's time for each update, lock waits included,
+// while the rows are hashed continuously. Run it with -benchtime 1x -cpu 4.
+func BenchmarkUpdatesDuringDigests(b *testing.B) {
+	l := openSyntheticLog(b)
+	defer func() { _ = l.view.Close() }()
+	l.appendEvents(*rowCount, func(index int) int { return index })
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			_, _ = l.view.ComputeDigest(ctx, benchmarkShard, 0)
+		}
+	}()
+	b.ReportMetric(l.appendEvents(*rowCount/2, func(int) int { return rand.IntN(*rowCount) }), "ns/update")
+}

@@ -61,10 +61,19 @@ func (c *Capture) Close() {
 // It is safe for concurrent use.
 func (c *Capture) ReadPage(number uint32) ([]snapshot.Row, error) {
 	var rows []snapshot.Row
+	var buffer []byte
+	var offsets []int
+	var row snapshot.Row
 	// A removal moves the last member down, so a descending scan that releases the
 	// lock can see a row twice but misses none.
 	for end := math.MaxInt; end > 0; {
-		rows, end = c.appendMembers(rows, number, end)
+		buffer, offsets, end = c.copyMembers(buffer[:0], offsets[:0], number, end)
+		// An allocation can fault or assist the garbage collector, so it happens without the lock.
+		rows = slices.Grow(rows, end+len(offsets))
+		for _, offset := range offsets {
+			record(buffer[offset:]).decodeRow(&row)
+			rows = append(rows, row.Clone())
+		}
 	}
 	rows, err := c.applyPreimages(rows, number)
 	if err != nil {
@@ -74,35 +83,33 @@ func (c *Capture) ReadPage(number uint32) ([]snapshot.Row, error) {
 	return slices.CompactFunc(rows, func(a, b snapshot.Row) bool { return a.KeyHash == b.KeyHash }), nil
 }
 
-// appendMembers appends the current rows of up to rowsPerLock members below the
-// index end, and returns the lowest index that it read.
-func (c *Capture) appendMembers(rows []snapshot.Row, number uint32, end int) ([]snapshot.Row, int) {
-	c.store.captureMutex.Lock()
-	defer c.store.captureMutex.Unlock()
+// copyMembers appends to buffer the current records of up to rowsPerLock members below the index
+// end. It returns their offsets in buffer, and the lowest index that it read.
+func (c *Capture) copyMembers(buffer []byte, offsets []int, number uint32, end int) ([]byte, []int, int) {
+	c.store.captureMutex.RLock()
+	defer c.store.captureMutex.RUnlock()
 	p := c.store.pages[number]
 	if p == nil {
-		return rows, 0
+		return buffer, offsets, 0
 	}
 	end = min(end, len(p.members))
 	start := max(end-rowsPerLock, 0)
-	rows = slices.Grow(rows, end)
 	fingerprints := make([]fingerprint, 0, rowsPerLock)
 	for _, m := range p.members[start:end] {
 		fingerprints = append(fingerprints, m.fingerprint)
 	}
 	c.store.prefetchRecords(fingerprints)
-	var row snapshot.Row
 	for index := start; index < end; index++ {
-		c.store.findMember(number, p, index).decodeRow(&row)
-		rows = append(rows, row.Clone())
+		offsets = append(offsets, len(buffer))
+		buffer = append(buffer, c.store.findMember(number, p, index)...)
 	}
-	return rows, start
+	return buffer, offsets, start
 }
 
 // applyPreimages replaces the rows that have changed since the capture's start.
 func (c *Capture) applyPreimages(rows []snapshot.Row, number uint32) ([]snapshot.Row, error) {
-	c.store.captureMutex.Lock()
-	defer c.store.captureMutex.Unlock()
+	c.store.captureMutex.RLock()
+	defer c.store.captureMutex.RUnlock()
 	if c.preimages == nil {
 		return nil, ErrCaptureClosed
 	}

@@ -12,7 +12,6 @@ package rowstore
 import (
 	"hash/maphash"
 	"math"
-	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
@@ -28,7 +27,8 @@ type Store struct {
 	staging staging
 
 	// captureMutex excludes captures from all changes, and is locked before the other mutexes.
-	captureMutex sync.Mutex
+	// Captures take the read lock, so that the writer waits for one critical section at most.
+	captureMutex spinningMutex
 	captures     []*Capture
 	commitCount  uint64
 	rowCount     int
