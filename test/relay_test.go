@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -148,4 +150,25 @@ func TestRelaysThatSubscribeToEachOtherBothCatchUp(t *testing.T) {
 			follower.waitForPosition(t, position)
 		}
 	}
+}
+
+func TestNewAllowlistEndsARelaysOpenStream(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	// The relay and the nodes stay inside the allowlist, and only the subscriber's address leaves it.
+	dialer := tls.Dialer{NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}, Config: &tls.Config{
+		Certificates: []tls.Certificate{*cluster.Client.GetCertificate()}, NextProtos: []string{string(transport.ProtocolTail)},
+		InsecureSkipVerify: true, //nolint:gosec // The relay's certificate is self-signed.
+	}}
+	tlsConn, err := dialer.DialContext(t.Context(), "tcp", startRelayProcess(t, cluster).Address)
+	testutil.RequireNoError(t, err)
+	conn := transport.NewConn(tlsConn, transport.Peer{})
+	context.AfterFunc(harness.NewContext(t), func() { conn.Close() })
+	testutil.RequireNoError(t, conn.WriteMessage(transport.FrameTailRequest, &api.TailRequest{Shard: "nl/rtm", FromPosition: 2}))
+	testutil.RequireNoError(t, conn.ReadMessage(transport.FrameTailStatus, &api.TailStatus{}))
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
+	for err == nil {
+		_, _, err = conn.ReadFrame()
+	}
+	testutil.RequireCode(t, err, entry.CodeNetworkNotAllowed)
 }

@@ -23,7 +23,7 @@ type noSnapshotError struct {
 }
 
 func (e *noSnapshotError) Error() string {
-	return fmt.Sprintf("the shard has more than %d entries and no usable snapshot of view %s version %d; run %d attesters of this version, or raise the maximum replay length",
+	return fmt.Sprintf("the shard has more than %d entries and no usable snapshot of view %s version %d; run %d attesters of this version and then 'chainlog checkpoint', or raise the maximum replay length",
 		e.options.MaxReplayLength, e.definition.Name, e.definition.Version, e.options.MinAttestationCount)
 }
 

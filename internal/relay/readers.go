@@ -36,7 +36,8 @@ type approval struct {
 
 // readerCheck enforces the read permission on a relay, whose own state may trail
 // both a reader's grant and its revocation. A replica judges each new call, the
-// network allowlist included; the relay's state then ends streams at a revocation.
+// network allowlist included; the relay's state then ends streams at a revocation or a
+// change of the allowlist.
 type readerCheck struct {
 	client    *client.Client
 	shard     entry.ShardName
@@ -65,7 +66,11 @@ func (c *readerCheck) getLocalState(key entry.PublicKey) (position uint64, canRe
 
 // checkStream passes a reader whom the relay's own state permits, and asks about any other.
 func (c *readerCheck) checkStream(ctx context.Context, peer transport.Peer) error {
-	if position, canRead := c.getLocalState(peer.PublicKey); !canRead {
+	registry, err := c.client.GetCachedRegistry(ctx, c.shard.GetCountry())
+	if err != nil {
+		return err
+	}
+	if position, canRead := c.getLocalState(peer.PublicKey); !canRead || !registry.AllowsAddress(peer.Address) {
 		return c.checkApproval(ctx, peer, position)
 	}
 	return nil

@@ -101,7 +101,8 @@ func resolveOffer(offer *api.RelayOffer, peer transport.Peer) *api.Relay {
 }
 
 func (s *subscriber) isCatchingUp(state feedState) bool {
-	return s.next.Load()+catchUpLag < state.position
+	// The subscriber chooses next, so a sum with it could overflow.
+	return s.next.Load() < state.position-min(state.position, catchUpLag)
 }
 
 // holdsPosition estimates whether the relay s can serve a subscriber from position from.
