@@ -42,7 +42,7 @@ payload. Ranges are over four runs.
 
 The aim was 1.5 µs for the first two together, and these runs miss it. An entry takes 21 SHA-256 blocks in 6 calls, 12 of the blocks
 for the payload, and a profile puts about 70% of the time in those calls. Decoding is about 0.3 µs. The remaining gain is in hashing
-several entries at once in vector lanes, which was not tried.
+several entries at once in vector lanes: see view-cost.md.
 
 That entry has 849 bytes: 727 of salt, key and payload, 96 of key and signature, and 26 of header, type and lengths.
 

@@ -24,6 +24,7 @@ var batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier
 // isAccelerated selects package ifma wherever the processor supports it. Setting the environment
 // variable CHAINLOG_DISABLE_AVX512 to any value turns it off, to measure other processors' speed
 // or to save the memory of its key tables (journal/signatures.md). Verdicts are the same.
+// Package batchhash follows this setting.
 var isAccelerated = ifma.IsSupported() && os.Getenv("CHAINLOG_DISABLE_AVX512") == ""
 
 // IsAccelerated reports whether VerifyBatch uses AVX-512 IFMA, which is several times faster.

@@ -1,0 +1,87 @@
+# The CPU cost of a view
+
+## Problem
+
+Up to 200 views verify and apply each event. One core caught up at 100,000 to 160,000 events/s against a goal
+of 250,000, and an attester on 4 cores fell seconds behind the log at each checkpoint.
+
+All figures are from a 32-vCPU AMD EPYC (Zen 5) shared with other work, at load averages of 12 to 120. One
+binary's replay took from 5.3 to 10.8 µs an entry within minutes, which hides a gain of a few percent even in
+alternating runs. A *paired* run therefore time-slices all variants on one core and compares their CPU time.
+It inflates the times, to 8 to 12 µs, but every variant meets the same noise.
+
+## Roofline of one event
+
+The entry has 849 bytes. The profile is of `go test ./client -run '^$' -bench ViewCatchUp -cpu 1` before these
+changes, in a run that took 9.1 µs an entry. The limits are estimates.
+
+| Work | Limit, µs | Profile, µs |
+|---|---|---|
+| One signature (signatures.md) | 0.8 | 2.1 |
+| SHA-256: 18 independent blocks at 8 ns in lanes, and 5 serial ones (chain, row history) at 40 ns | 0.35 | 1.8 |
+| Receiving: the socket's copy, AES-GCM and two more copies | 0.3 | 0.9 |
+| Decoding and the verdict | 0.2 | 0.7 |
+| `Reduce`, with two searches of the payload | 0.2 | 0.8 |
+| Rows and index: overlapped cache misses, four copies, and 0.05 page faults at 2 µs | 0.5 | 1.5 |
+| The source's encryption and writes, which the benchmark includes | | 0.7 |
+| Garbage collection and the rest | | 0.6 |
+| Total | 2.4 | 9.1 |
+
+After the signature, no step has more than a fifth, so no one change could reach 4 µs. A live view at
+40,000/s takes about 14.5 µs. Its profile has the same steps, with 15% in copies to cold or fresh memory and 5%
+in waking threads.
+
+## Replay
+
+| Change | By itself | In three paired replays | Kept |
+|---|---|---|---|
+| Commitments, key hashes and digests in 16 AVX-512 lanes | 1,020 to 640 ns an entry in batches of 64; equal at 8; 100 ns worse at 1 | 4.2, 5.6 and 0.9% less CPU | yes |
+| Merkle leaves and nodes in lanes, level by level | With the chain hash, 610 to 450 ns in pages of 1,024; equal at 16; 130 ns worse at 1 | 1.9, -1.9 and 0.8% | yes, for the isolated gain |
+| A fast path for one-byte varints | | 0.7, 0.9 and 2.4% | yes |
+| All three | | 6.1, 7.0 and 4.4% | |
+| Pages that alias their frame instead of copying it | | -0.1, -1.3 and 2.6% | no |
+| `GOGC=800`, as a stand-in for a heap ballast | | 8 to 11% **more** CPU; collection is 2% of a live view's profile | no |
+| `MADV_POPULATE_WRITE` for rows, 16 / 64 / 256 KiB ahead | 2.2 / 2.0 / 1.8 µs a page, against 2.2 for a fault | | no |
+| Huge pages for rows | 6 to 13 µs per 4 KiB at first touch | | no |
+
+The lanes hash a 730-byte message in 230 ns and a 65-byte one in 62, against 500 and 132 with SHA-NI
+(`go test ./internal/batchhash -bench Batch`). A step of all lanes takes about 220 ns, where 130 was
+expected; over half of that is the Go code that fills and empties them. With four messages they lose, so a
+batch needs a mean of six busy lanes. Two interleaved SHA-NI streams were not built. `CHAINLOG_DISABLE_AVX512`
+turns the lanes off too.
+
+**The goal of 250,000/s for a view is still missed.** Its best replay took 5.1 µs an entry (196,000/s), and the
+worst 11.0. An offline audit, which has no rows and no TLS, gains more. In three alternating pairs it went
+from 213,000, 201,000 and 168,000 events/s to 239,000, 249,000 and 191,000:
+
+    go test ./internal/audit -run '^$' -bench AuditExport -benchtime 3x -cpu 1 -audit.events 262144 -audit.directory DIRECTORY
+
+## Attesters
+
+An attester read and hashed each changed page four times: once for the manifest, on 4 goroutines, and once
+for each replica's upload. Every reader held the mutex that a commit needs, allocated under it, and could take
+it again before the writer woke. The tail then needed 27 µs an update, and 40,000/s allows 25.
+
+    go test ./view -run '^$' -bench UpdatesDuringDigests -benchtime 1x -cpu 4 -args -rows 200000
+
+| Version | µs an update while pages are hashed, four runs |
+|---|---|
+| Before | 26.4 to 27.8 |
+| A quarter of the cores hash; row commitments in lanes; a capture prefetches its rows | 13.3 to 16.0 |
+| Also: captures take a read lock, and allocate outside it | 9.3 to 11.1 |
+
+The uploads now share each page's encoding, which halves the number of page reads; that was not timed alone.
+In `BenchmarkHashPage` of `internal/rowstore`, two paired runs gave 3.5% for the lanes, 3% for the prefetch and
+5% for the locking. Sorting pointers instead of rows was slower, and was dropped.
+
+The cost is that a view with 4 cores hashes on one instead of four, so a digest of many changed pages takes
+longer, at about 2 µs a row.
+
+End to end, with `chainlog bench --rate 40000 --writers 2000 --duration 30s --timeline` and the views' processes
+patched to `GOMAXPROCS=4`, this is the worst second from the checkpoint to the end of the run:
+
+| Version | Visible p99, ms | Ack p99 in that second, ms |
+|---|---|---|
+| Before | 2,312 and 1,274 | 66 and 53 |
+| All but the locking | 86 and 431 | 63 and 194 |
+| All, one run | 55 | 40 |
