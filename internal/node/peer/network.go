@@ -129,7 +129,7 @@ func (n *Network) ListPeers() iter.Seq[uint16] { return maps.Keys(*n.links.Load(
 // Send queues message for a peer without blocking.
 func (n *Network) Send(peer uint16, message Message) {
 	if target := (*n.links.Load())[peer]; target != nil {
-		if queue := target.queue.Load(); queue != nil && !queue.send(message) {
+		if queue := target.queue.Load(); queue != nil && !queue.add(message) {
 			n.handler.HandleOverflow(peer)
 		}
 	}

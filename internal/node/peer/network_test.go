@@ -132,14 +132,14 @@ func TestFullGroupsNeitherExcludeNorDelayAQuietOne(t *testing.T) {
 	}
 }
 
-func TestMessagesStayInOrderAcrossInlineQueuedAndCompressedWrites(t *testing.T) {
+func TestMessagesStayInOrderAcrossPlainAndCompressedFrames(t *testing.T) {
 	senderEnd, receiverEnd := net.Pipe()
 	defer receiverEnd.Close()
 	queue, receiver := newSendQueue(transport.NewConn(senderEnd, transport.Peer{}), true), transport.NewConn(receiverEnd, transport.Peer{})
 	var payloads [][]byte
-	for i, length := range []int{10, minCompressedBytes, 10, 4 * maxInlineBytes, 10} {
+	for i, length := range []int{10, minCompressedBytes, 10, 2 * maxWriteBytes, 10} {
 		payloads = append(payloads, bytes.Repeat([]byte{byte(i)}, length))
-		queue.send(Message{Type: transport.FramePeerBase, Group: 1, Parts: payloads[i:]})
+		queue.add(Message{Type: transport.FramePeerBase, Group: 1, Parts: payloads[i:]})
 	}
 	go queue.runWriter(t.Context())
 	var received [][]byte

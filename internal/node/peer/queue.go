@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
@@ -19,11 +18,6 @@ const (
 	maxQueueBytes = 128 << 20
 	// maxWriteBytes is the soft limit of one write to the connection.
 	maxWriteBytes = 256 << 10
-	// A message of at most maxInlineBytes, on a connection that has been idle for minInlineIdleTime,
-	// is written by its sender, which costs less than waking the writer. On a busier connection the
-	// writer's delay lets messages share a system call.
-	maxInlineBytes    = 32 << 10
-	minInlineIdleTime = 100 * time.Microsecond
 	// minCompressedBytes is the size from which a frame has enough entries to share their headers.
 	minCompressedBytes = 4 << 10
 	// groupBytes is the size of the group number that starts each frame's payload.
@@ -59,11 +53,7 @@ type sendQueue struct {
 	conn        *transport.Conn
 	// shouldCompress is false on loopback, where bytes cost less than compressing them.
 	shouldCompress bool
-	// writeMutex is held from taking messages until they are sent.
-	writeMutex sync.Mutex
-	// writtenAt, hasUnsentBytes and the buffers belong to writeMutex.
-	writtenAt       time.Time
-	hasUnsentBytes  bool
+	// buffer and scratch belong to runWriter.
 	buffer, scratch []byte
 
 	mutex  sync.Mutex
@@ -77,60 +67,25 @@ func newSendQueue(conn *transport.Conn, shouldCompress bool) *sendQueue {
 	return &sendQueue{conn: conn, shouldCompress: shouldCompress, hasMessages: wakeup.NewSignal(), groups: map[uint64]*groupQueue{}}
 }
 
-// send writes or queues message without blocking, or returns false if a limit is reached.
-func (q *sendQueue) send(message Message) bool {
-	return message.countBytes() <= maxInlineBytes && q.writeInline(message) || q.add(message)
-}
-
-// writeInline writes message if the connection is idle.
-func (q *sendQueue) writeInline(message Message) bool {
-	if !q.writeMutex.TryLock() {
-		return false
-	}
-	defer q.writeMutex.Unlock()
-	q.mutex.Lock()
-	isEmpty := len(q.active) == 0
-	q.mutex.Unlock()
-	if !isEmpty || q.hasUnsentBytes || time.Since(q.writtenAt) < minInlineIdleTime {
-		return false
-	}
-	q.buffer = q.buffer[:0]
-	q.encodeMessage(message)
-	isSent, err := q.conn.TryWrite(q.buffer)
-	q.writtenAt, q.hasUnsentBytes = time.Now(), !isSent
-	if err != nil {
-		q.conn.Close()
-	} else if !isSent {
-		q.hasMessages.Notify()
-	}
-	return true
-}
-
 // runWriter sends the queued messages until ctx ends or a write fails.
 func (q *sendQueue) runWriter(ctx context.Context) {
 	var messages []Message
 	for {
-		q.writeMutex.Lock()
-		messages, q.buffer = q.take(messages[:0]), q.buffer[:0]
+		if messages = q.take(messages[:0]); len(messages) == 0 {
+			select {
+			case <-q.hasMessages:
+				continue
+			case <-ctx.Done():
+				return
+			}
+		}
+		q.buffer = q.buffer[:0]
 		for _, message := range messages {
 			q.encodeMessage(message)
 		}
 		clear(messages)
-		var err error
-		if len(messages) > 0 || q.hasUnsentBytes {
-			_, err = q.conn.Write(q.buffer)
-			q.writtenAt, q.hasUnsentBytes = time.Now(), false
-		}
-		q.writeMutex.Unlock()
-		if err != nil {
+		if _, err := q.conn.Write(q.buffer); err != nil {
 			return
-		}
-		if len(messages) == 0 {
-			select {
-			case <-q.hasMessages:
-			case <-ctx.Done():
-				return
-			}
 		}
 	}
 }

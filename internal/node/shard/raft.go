@@ -94,7 +94,7 @@ func (s *Shard) runRaft() {
 }
 
 func (s *Shard) performEffects(effects replica.Effects) {
-	// The log and the apply goroutine come first, because a send may make a system call here.
+	s.sendMessages(FrameRaft, effects.Messages)
 	s.appendWrites(effects.Writes)
 	s.log.Release(effects.ReleasedWrite)
 	if effects.StatusChanged {
@@ -109,7 +109,6 @@ func (s *Shard) performEffects(effects replica.Effects) {
 	if effects.Snapshot != nil {
 		s.applyTasks <- applyTask{snapshot: effects.Snapshot}
 	}
-	s.sendMessages(FrameRaft, effects.Messages)
 	if effects.NeedsStore {
 		s.syncs.requestSync()
 	}
