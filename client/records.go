@@ -280,21 +280,19 @@ func (c *Client) verifyRecords(ctx context.Context, shard entry.ShardName, respo
 	if err != nil {
 		return nil, head, err
 	}
-	data := make([][]byte, len(messages))
+	proved := make([]verifier.ProvedRecord, len(messages))
 	for i, message := range messages {
-		data[i] = message.GetEntry()
+		if proved[i], err = transport.DecodeProvedRecord(message); err != nil {
+			return nil, head, err
+		}
 	}
-	prepared := verifier.Prepare(shardID, data)
-	records := make([]Record, len(messages))
-	for i, message := range messages {
-		proved, err := transport.DecodeProvedRecord(message)
-		if err != nil {
-			return nil, head, err
-		}
-		records[i] = Record{Record: proved.Record, Entry: &prepared[i].Entry, Rejected: prepared[i].Err}
-		if records[i].ChainHash, err = proved.CheckInclusion(&prepared[i], head); err != nil {
-			return nil, head, err
-		}
+	prepared, chainHashes, err := verifier.CheckInclusions(shardID, proved, head)
+	if err != nil {
+		return nil, head, err
+	}
+	records := make([]Record, len(proved))
+	for i := range proved {
+		records[i] = Record{Record: proved[i].Record, ChainHash: chainHashes[i], Entry: &prepared[i].Entry, Rejected: prepared[i].Err}
 	}
 	return records, head, nil
 }

@@ -117,3 +117,20 @@ func VerifyRecord(shardID entry.Hash, record ProvedRecord, head proof.Head) (*Pr
 func newRejectionError(position uint64, reason *entry.Error) error {
 	return entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: %v", position, reason)
 }
+
+// CheckInclusions prepares records in one batch, checks that each is in head's tree, and returns
+// their chain hashes. A record that is included may still be invalid, which Prepared.Err reports.
+func CheckInclusions(shardID entry.Hash, records []ProvedRecord, head proof.Head) ([]Prepared, []entry.Hash, error) {
+	data := make([][]byte, len(records))
+	for i := range records {
+		data[i] = records[i].Data
+	}
+	prepared, chainHashes := Prepare(shardID, data), make([]entry.Hash, len(records))
+	for i := range records {
+		var err error
+		if chainHashes[i], err = records[i].CheckInclusion(&prepared[i], head); err != nil {
+			return nil, nil, err
+		}
+	}
+	return prepared, chainHashes, nil
+}

@@ -193,24 +193,8 @@ func checkProvedRecords(shardID entry.Hash, messages []*api.ProvedRecord, reques
 		}
 		records[i].Position = requested[i] // A record from another position fails its inclusion proof.
 	}
-	_, err := checkInclusions(shardID, records, head)
+	_, _, err := verifier.CheckInclusions(shardID, records, head)
 	return records, err
-}
-
-// checkInclusions checks that each record is in head, and returns their chain hashes.
-func checkInclusions(shardID entry.Hash, records []verifier.ProvedRecord, head proof.Head) ([]entry.Hash, error) {
-	data := make([][]byte, len(records))
-	for i := range records {
-		data[i] = records[i].Data
-	}
-	prepared, chainHashes := verifier.Prepare(shardID, data), make([]entry.Hash, len(records))
-	for i := range records {
-		var err error
-		if chainHashes[i], err = records[i].CheckInclusion(&prepared[i], head); err != nil {
-			return nil, err
-		}
-	}
-	return chainHashes, nil
 }
 
 // ListCheckpoints implements Source.

@@ -60,7 +60,7 @@ func verifyReceiptBatch(ctx context.Context, source OnlineSource, shardID entry.
 	if err != nil {
 		return err
 	}
-	chainHashes, err := checkInclusions(shardID, records, head)
+	_, chainHashes, err := verifier.CheckInclusions(shardID, records, head)
 	for i, chainHash := range chainHashes {
 		if err := CheckReceipt(receipts[i], chainHash); err != nil {
 			return err
