@@ -245,7 +245,7 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 	w.connection = nil
 	w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.leader.node.Name, err))
 	w.mutex.Unlock()
-	w.notifySender()
+	w.wakeSender.Notify()
 }
 
 func (w *Writer) handleResponse(connection *appendConnection, response *api.AppendResponse) (err error) {
@@ -265,7 +265,7 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 		w.leaders.observeHint(hint)
 	}
 	if w.pipeline.getNextAction() != actionWait {
-		w.notifySender()
+		w.wakeSender.Notify()
 	}
 	w.deliverAndUnlock()
 	return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // Defaults of WriterOptions.
@@ -53,7 +54,7 @@ type Writer struct {
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
-	wakeSender chan struct{}
+	wakeSender wait.Signal
 	goroutines sync.WaitGroup
 
 	mutex      sync.Mutex // guards the fields below
@@ -80,7 +81,7 @@ func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer
 	w := &Writer{
 		client: c, shard: shard, options: options, leaders: &c.cluster.getShard(shard).leaders,
 		timeoutError: newTimeoutError(shard),
-		wakeSender:   make(chan struct{}, 1),
+		wakeSender:   wait.NewSignal(),
 		pipeline:     pipeline{window: window{size: float64(options.MaxPendingEntries)}},
 	}
 	w.ctx, w.cancel = context.WithCancelCause(c.ctx)
@@ -205,7 +206,7 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 		return nil
 	}
 	w.mutex.Unlock()
-	w.notifySender()
+	w.wakeSender.Notify()
 	return nil
 }
 
@@ -273,13 +274,6 @@ func (w *Writer) deliverAndUnlock() {
 	}
 }
 
-func (w *Writer) notifySender() {
-	select {
-	case w.wakeSender <- struct{}{}:
-	default:
-	}
-}
-
 func (w *Writer) armTimer(now, deadline time.Time) {
 	delay := min(stallTimeout, deadline.Sub(now))
 	if w.timer == nil {
@@ -303,5 +297,5 @@ func (w *Writer) handleTimer() {
 		}
 	}
 	w.deliverAndUnlock()
-	w.notifySender()
+	w.wakeSender.Notify()
 }

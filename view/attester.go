@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -31,7 +32,7 @@ type attester struct {
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 	// queued is signaled when queue grows.
-	queued chan struct{}
+	queued wait.Signal
 	mutex  sync.Mutex
 	queue  []*pendingSnapshot
 }
@@ -42,7 +43,7 @@ func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stre
 	if err != nil {
 		return nil, err
 	}
-	a := &attester{shard: shard, stream: stream, firstAttestations: map[uint64]*entry.Attest{}, queued: make(chan struct{}, 1)}
+	a := &attester{shard: shard, stream: stream, firstAttestations: map[uint64]*entry.Attest{}, queued: wait.NewSignal()}
 	if len(checkpoints) != 0 {
 		a.firstCheckpoint = checkpoints[len(checkpoints)-1].Position
 	}
@@ -84,10 +85,7 @@ func (a *attester) captureCheckpoint(record *client.Record) {
 		a.queue = slices.Delete(a.queue, dropped, dropped+1)
 	}
 	a.queue = append(a.queue, pending)
-	select {
-	case a.queued <- struct{}{}:
-	default:
-	}
+	a.queued.Notify()
 }
 
 func (a *attester) getQueueLength() int {

@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -212,10 +213,8 @@ func (n *Node) runLogErasure(ctx context.Context) error {
 	interval := n.env.ErasureDeadline / shard.ErasureCyclesPerDeadline
 	// The log may be as old as the time for which the node was down, so the first wipe comes early.
 	for delay := min(interval, 10*time.Second); ; delay = interval {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return nil
-		case <-time.After(delay):
 		}
 		overdue := time.AfterFunc(n.env.ErasureDeadline-interval, func() {
 			n.health.recordProblem(n.logger, problemLogErasureOverdue, fmt.Errorf("the write-ahead log was not wiped within %s", n.env.ErasureDeadline))

@@ -24,13 +24,13 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/node/raftlog"
 	"github.com/ridgeway-exchange/chainlog/internal/node/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/readservice"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshotstore"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/internal/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/witness"
 )
@@ -65,8 +65,8 @@ type Node struct {
 	// placementMutex orders the changes of the shards' placements.
 	placementMutex sync.Mutex
 	// hasRegistryHead is signalled when the node's own replica of the registry has a new head.
-	hasRegistryHead wakeup.Signal
-	salvageRequests wakeup.Signal
+	hasRegistryHead wait.Signal
+	salvageRequests wait.Signal
 
 	// failure ends, with the cause, when the node cannot continue.
 	failure context.Context
@@ -97,7 +97,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config.fillDefaults(), logger: logger, hasRegistryHead: wakeup.NewSignal(), salvageRequests: wakeup.NewSignal(), stopped: make(chan struct{})}
+	n := &Node{config: config.fillDefaults(), logger: logger, hasRegistryHead: wait.NewSignal(), salvageRequests: wait.NewSignal(), stopped: make(chan struct{})}
 	n.failure, n.fail = context.WithCancelCause(context.Background())
 	n.shards.Store(&shardSet{})
 	n.metrics, n.collector = newMetrics(n), n.newCollector()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -53,7 +55,7 @@ func (p *peerRecord) isHeard() bool { return p.isConnected && p.silence < silenc
 type Monitor struct {
 	self    NodeID
 	clock   Clock
-	changes chan struct{}
+	changes wait.Signal
 
 	mutex              sync.Mutex
 	peers              map[NodeID]*peerRecord
@@ -66,7 +68,7 @@ func NewMonitor(self NodeID, clock Clock) *Monitor {
 	return &Monitor{
 		self:     self,
 		clock:    clock,
-		changes:  make(chan struct{}, 1),
+		changes:  wait.NewSignal(),
 		peers:    make(map[NodeID]*peerRecord),
 		lastTick: clock().Monotonic,
 	}
@@ -179,8 +181,5 @@ func (m *Monitor) publishPeer(peer *peerRecord, before Peer) {
 }
 
 func (m *Monitor) signalChange() {
-	select {
-	case m.changes <- struct{}{}:
-	default:
-	}
+	m.changes.Notify()
 }

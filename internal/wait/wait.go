@@ -1,4 +1,4 @@
-// Package wait holds the waits that end with a context.
+// Package wait holds the waits that end with a context, and a signal that wakes a worker.
 package wait
 
 import (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -68,7 +68,7 @@ type Queue struct {
 	observeLatency func(time.Duration)
 	// pendingBytes is the shard's part of the budget.
 	pendingBytes atomic.Int64
-	hasWork      wakeup.Signal
+	hasWork      wait.Signal
 
 	mutex sync.Mutex
 	// active lists the writers with waiting entries, the next to be served first.
@@ -82,7 +82,7 @@ type Queue struct {
 
 // NewQueue returns the queue of a shard. Call Run to process it.
 func NewQueue(name entry.ShardName, shardID entry.Hash, shard Shard, budget *Budget, observeLatency func(time.Duration)) *Queue {
-	return &Queue{name: name, shardID: shardID, shard: shard, budget: budget, observeLatency: observeLatency, hasWork: wakeup.NewSignal()}
+	return &Queue{name: name, shardID: shardID, shard: shard, budget: budget, observeLatency: observeLatency, hasWork: wait.NewSignal()}
 }
 
 // Run checks and submits the waiting entries until ctx ends, and then refuses the rest. A batch is

@@ -19,6 +19,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -169,10 +170,7 @@ func (n *Network) maintainConnection(target *link) {
 		if time.Since(startTime) > silenceTimeout {
 			delay = minRedialDelay
 		}
-		select {
-		case <-time.After(delay):
-		case <-target.ctx.Done():
-		}
+		wait.Sleep(target.ctx, delay)
 		delay = min(2*delay, maxRedialDelay)
 	}
 }

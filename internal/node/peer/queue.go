@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -49,7 +49,7 @@ type groupQueue struct {
 // sendQueue holds the messages for one connection, and serves the groups round-robin.
 type sendQueue struct {
 	// hasMessages is signalled by every add.
-	hasMessages wakeup.Signal
+	hasMessages wait.Signal
 	conn        *transport.Conn
 	// shouldCompress is false on loopback, where bytes cost less than compressing them.
 	shouldCompress bool
@@ -64,7 +64,7 @@ type sendQueue struct {
 }
 
 func newSendQueue(conn *transport.Conn, shouldCompress bool) *sendQueue {
-	return &sendQueue{conn: conn, shouldCompress: shouldCompress, hasMessages: wakeup.NewSignal(), groups: map[uint64]*groupQueue{}}
+	return &sendQueue{conn: conn, shouldCompress: shouldCompress, hasMessages: wait.NewSignal(), groups: map[uint64]*groupQueue{}}
 }
 
 // runWriter sends the queued messages until ctx ends or a write fails.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/internal/wal"
 )
 
@@ -102,7 +102,7 @@ func TestRemovedGroupStartsEmpty(t *testing.T) {
 
 // openRewritingGroup opens group 1 with an owner that restates it as "restated" on each request.
 func openRewritingGroup(t *testing.T, log *Log) {
-	requests := wakeup.NewSignal()
+	requests := wait.NewSignal()
 	group, _ := log.OpenGroup(1, requests.Notify)
 	go func() {
 		for write := uint64(1); ; write++ {

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -73,14 +75,11 @@ func (l *Log) eraseFiles(ctx context.Context) error {
 	for _, group := range l.listGroups() {
 		group.releaseBefore(boundary)
 	}
-	ticker := time.NewTicker(releasePollInterval)
-	defer ticker.Stop()
-	for slices.ContainsFunc(l.listGroups(), func(group *Group) bool { return group.needsBefore(boundary) }) {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-		}
+	isReleased := func() bool {
+		return !slices.ContainsFunc(l.listGroups(), func(group *Group) bool { return group.needsBefore(boundary) })
+	}
+	if err := wait.PollUntil(ctx, releasePollInterval, isReleased); err != nil {
+		return err
 	}
 	return l.truncate(ctx, boundary, l.wal.Erase)
 }

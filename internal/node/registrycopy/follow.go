@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -64,10 +65,7 @@ func (c *Copy) Follow(ctx context.Context, sources Sources) error {
 				continue
 			}
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, delay)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // spacePollInterval is how often work that found the disk full is tried again.
@@ -56,7 +57,7 @@ func (s *Shard) runApply() {
 func (s *Shard) waitUntilWritable() {
 	for err := s.store.CheckWritable(); err != nil; err = s.store.CheckWritable() {
 		s.failIfFatal(err)
-		if !s.sleep(spacePollInterval) {
+		if !wait.Sleep(s.ctx, spacePollInterval) {
 			return
 		}
 	}

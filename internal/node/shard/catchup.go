@@ -18,6 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -36,12 +37,12 @@ func (s *Shard) handleSnapshot(snapshot replica.Snapshot) {
 	s.isCatchingUp.Store(false)
 	if err != nil {
 		s.failIfFatal(err)
-		s.sleep(catchUpRetryDelay)
+		wait.Sleep(s.ctx, catchUpRetryDelay)
 		s.raftCalls.post(func() { s.replica.ReportSnapshot(false) })
 		return
 	}
 	for s.syncs.markDirty(); s.syncStore() != nil; {
-		if !s.sleep(spacePollInterval) {
+		if !wait.Sleep(s.ctx, spacePollInterval) {
 			return
 		}
 	}

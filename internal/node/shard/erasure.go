@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -37,7 +37,7 @@ type erasureState struct {
 	currentAt atomic.Int64
 	// hasReturned is closed once a restarted replica has tried to catch up, and has compacted.
 	hasReturned                      chan struct{}
-	confirmRequests, compactRequests wakeup.Signal
+	confirmRequests, compactRequests wait.Signal
 	// compactSlot is a mutex whose wait a context can end.
 	compactSlot chan struct{}
 }
@@ -46,7 +46,7 @@ func (s *Shard) initializeErasure(currentAt int64) {
 	erasure := &s.erasure
 	erasure.currentAt.Store(currentAt)
 	erasure.hasReturned, erasure.compactSlot = make(chan struct{}), make(chan struct{}, 1)
-	erasure.confirmRequests, erasure.compactRequests = wakeup.NewSignal(), wakeup.NewSignal()
+	erasure.confirmRequests, erasure.compactRequests = wait.NewSignal(), wait.NewSignal()
 	if s.name.IsRegistry() || s.store.GetPosition() == 0 {
 		close(erasure.hasReturned)
 	}
@@ -148,7 +148,7 @@ func (s *Shard) runCompaction() {
 		}
 		err := s.compactStore(s.ctx)
 		s.recordProblem(problemCompactionFailed, err)
-		if err != nil && s.sleep(erasureRetryDelay) {
+		if err != nil && wait.Sleep(s.ctx, erasureRetryDelay) {
 			s.erasure.compactRequests.Notify()
 		}
 	}
@@ -160,13 +160,9 @@ func (s *Shard) Compact(ctx context.Context, minPosition uint64) (uint64, error)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	for s.applied.Load().Position < minPosition {
-		select {
-		case <-time.After(positionPollInterval):
-		case <-ctx.Done():
-			return 0, entry.Errorf(entry.CodePositionNotReached, "shard %s is at position %d on this replica, below the requested %d",
-				s.name, s.applied.Load().Position, minPosition)
-		}
+	if wait.PollUntil(ctx, positionPollInterval, func() bool { return s.applied.Load().Position >= minPosition }) != nil {
+		return 0, entry.Errorf(entry.CodePositionNotReached, "shard %s is at position %d on this replica, below the requested %d",
+			s.name, s.applied.Load().Position, minPosition)
 	}
 	position := s.applied.Load().Position
 	if err := s.syncStore(); err != nil {

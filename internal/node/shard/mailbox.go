@@ -3,13 +3,13 @@ package shard
 import (
 	"sync"
 
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // mailbox passes functions to one goroutine without blocking the sender. Each kind of sender has
 // its own bound: the append budget, Shard.inboundBytes, or a caller that waits for its answer.
 type mailbox struct {
-	hasCalls wakeup.Signal
+	hasCalls wait.Signal
 	// running is the receiver's buffer, which it swaps with calls.
 	running []func()
 
@@ -18,7 +18,7 @@ type mailbox struct {
 	isClosed bool
 }
 
-func newMailbox() *mailbox { return &mailbox{hasCalls: wakeup.NewSignal()} }
+func newMailbox() *mailbox { return &mailbox{hasCalls: wait.NewSignal()} }
 
 // post queues call, or returns false if the mailbox is closed.
 func (m *mailbox) post(call func()) bool {

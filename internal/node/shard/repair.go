@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // repairState schedules the backfill, the scrub and repairs.
 type repairState struct {
-	requests wakeup.Signal
+	requests wait.Signal
 	// scrubbedAt is the time, in Unix microseconds, at which the last complete scrub ended, and
 	// scrubPosition the next position of the one in progress, or 0. Both survive a restart.
 	scrubbedAt    atomic.Int64
@@ -86,7 +86,7 @@ func (s *Shard) runRepair() {
 		hasWorked, err := s.performRepairStep()
 		s.failIfFatal(err)
 		if err != nil {
-			s.sleep(repairRetryDelay)
+			wait.Sleep(s.ctx, repairRetryDelay)
 		} else if !hasWorked {
 			// An empty store is never due, so the wait has a lower bound.
 			delay := max(repairRetryDelay, s.env.ScrubInterval-time.Since(time.UnixMicro(s.repairs.scrubbedAt.Load())))

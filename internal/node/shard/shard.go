@@ -26,11 +26,11 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/node/ingest"
 	"github.com/ridgeway-exchange/chainlog/internal/node/peer"
 	"github.com/ridgeway-exchange/chainlog/internal/node/raftlog"
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // removalWipeTimeout bounds how long the removal of a replica delays changes of the registry.
@@ -137,8 +137,8 @@ func Open(env *Environment, definition registry.Shard, placement replica.Placeme
 		logger:    env.Logger.With("shard", definition.Name),
 		raftCalls: newMailbox(), applyTasks: make(chan applyTask, replica.MaxOutstandingBatches+1),
 		checkpointSlot: make(chan struct{}, 1),
-		repairs:        repairState{requests: wakeup.NewSignal()},
-		syncs:          syncState{dirty: wakeup.NewSignal(), urgent: wakeup.NewSignal()},
+		repairs:        repairState{requests: wait.NewSignal()},
+		syncs:          syncState{dirty: wait.NewSignal(), urgent: wait.NewSignal()},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.queue = ingest.NewQueue(s.name, s.id, (*ingestTarget)(s), env.Budget, env.ObserveAppendLatency)
@@ -255,16 +255,6 @@ func (s *Shard) GetQueue() *ingest.Queue { return s.queue }
 
 func (s *Shard) newStoppedError() *entry.Error {
 	return entry.Errorf(entry.CodeUnavailable, "this node stopped its replica of shard %s; use another replica", s.name)
-}
-
-// sleep waits for duration, and returns false if the shard stops first.
-func (s *Shard) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-s.ctx.Done():
-		return false
-	}
 }
 
 // failIfFatal stops the node if err means that a write or an fsync failed.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
-	"github.com/ridgeway-exchange/chainlog/internal/node/wakeup"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -62,7 +62,7 @@ type syncState struct {
 	isReleaseRequested atomic.Bool
 	// isSyncing is set from the capture of an apply point until the replica knows that it is stored.
 	isSyncing     atomic.Bool
-	dirty, urgent wakeup.Signal
+	dirty, urgent wait.Signal
 	// mutex is held while an apply point is captured and stored.
 	mutex sync.Mutex
 }
@@ -106,7 +106,7 @@ func (s *Shard) runSync() {
 		due = nil
 		isReleaseRequested := s.syncs.isReleaseRequested.Swap(false)
 		for err := s.syncStore(); err != nil; err = s.syncStore() {
-			if !s.sleep(spacePollInterval) {
+			if !wait.Sleep(s.ctx, spacePollInterval) {
 				return
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
 )
@@ -114,10 +115,7 @@ func recordLoad(s *session, r *recorder.Recorder, options recorder.LoadOptions, 
 		return err
 	}
 	fmt.Println("ready")
-	select {
-	case <-interrupted.Done():
-	case <-time.After(duration):
-	}
+	wait.Sleep(interrupted, duration)
 	stopSignals()
 	stopContext, cancel := s.newContext()
 	defer cancel()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 )
@@ -94,7 +95,7 @@ func (s *Shard) consumeReplicas(ctx context.Context, from uint64) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	var consumedNodes sync.Map
-	for isLive := true; isLive; isLive = sleep(ctx, replicaPollInterval) {
+	for isLive := true; isLive; isLive = wait.Sleep(ctx, replicaPollInterval) {
 		endpoints, _ := s.client.ListEndpoints(ctx, s.Name) // The next round repeats a call that failed.
 		for _, endpoint := range endpoints {
 			name := endpoint.Node.Name

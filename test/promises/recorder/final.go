@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -95,7 +96,7 @@ func (s *Shard) compareViews(ctx context.Context) error {
 		readers = append(readers, func(minPosition uint64) (uint64, error) { return s.computeDigest(ctx, name, opened, minPosition) })
 	}
 	// Late attestations can move the head between two reads.
-	return retryUntilDone(ctx, func() error {
+	return wait.RetryUntilSuccess(ctx, pollInterval, func() error {
 		head, err := s.getConfirmedHead(ctx)
 		if err != nil {
 			return err

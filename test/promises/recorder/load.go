@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // writersPerKey is the number of writers that share a key, and so compete for its streams.
@@ -57,7 +58,7 @@ func (g *taskGroup) stopTasks() {
 func (g *taskGroup) repeatTask(interval time.Duration, task func(context.Context)) {
 	if interval > 0 {
 		g.Go(func() {
-			for sleep(g.ctx, interval) {
+			for wait.Sleep(g.ctx, interval) {
 				task(g.ctx)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 )
@@ -108,8 +109,7 @@ func (w *PinnedWriter) CountPending() int {
 func (w *PinnedWriter) Stop(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { w.conn.Close() })()
 	w.sender.stopTasks()
-	for w.CountPending() > 0 && sleep(ctx, pollInterval) { //nolint:revive // The condition does the waiting.
-	}
+	_ = wait.PollUntil(ctx, pollInterval, func() bool { return w.CountPending() == 0 }) // Entries that remain have an unknown outcome.
 	w.conn.Close()
 	w.receiver.Wait()
 }

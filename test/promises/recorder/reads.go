@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
@@ -100,7 +101,7 @@ func (s *Shard) getConfirmedHead(ctx context.Context) (proof.Head, error) {
 }
 
 func (s *Shard) waitForConfirmedHead(ctx context.Context) (head proof.Head, err error) {
-	err = retryUntilDone(ctx, func() (err error) {
+	err = wait.RetryUntilSuccess(ctx, pollInterval, func() (err error) {
 		head, err = s.getConfirmedHead(ctx)
 		return err
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 )
@@ -166,7 +167,7 @@ func (s *Shard) pickSample(random *rand.Rand) savedAppend {
 
 // waitForAll returns once isReached holds for every value of progress, which s.mutex guards.
 func waitForAll[T any](ctx context.Context, s *Shard, progress map[uint64]T, isReached func(T) bool) error {
-	return retryUntilDone(ctx, func() error {
+	return wait.RetryUntilSuccess(ctx, pollInterval, func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for id, value := range progress {
@@ -176,24 +177,6 @@ func waitForAll[T any](ctx context.Context, s *Shard, progress map[uint64]T, isR
 		}
 		return nil
 	})
-}
-
-// retryUntilDone calls attempt until it succeeds. If ctx ends first, it returns the last error.
-func retryUntilDone(ctx context.Context, attempt func() error) error {
-	for {
-		if err := attempt(); err == nil || !sleep(ctx, pollInterval) {
-			return err
-		}
-	}
-}
-
-// sleep reports whether ctx is still live after duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }
 
 func convertResult(result client.Result) history.Result {

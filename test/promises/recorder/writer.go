@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 )
@@ -77,7 +78,7 @@ func callAtRate(ctx context.Context, rate float64, send func(number uint64) bool
 	startTime := time.Now()
 	for number := uint64(0); ctx.Err() == nil && send(number); number++ {
 		if delay := time.Duration(float64(number+1)/rate*float64(time.Second)) - time.Since(startTime); delay > 0 {
-			sleep(ctx, max(delay, time.Millisecond))
+			wait.Sleep(ctx, max(delay, time.Millisecond))
 		}
 	}
 }

@@ -1,5 +1,4 @@
-// Package wakeup lets any goroutine wake a worker without blocking.
-package wakeup
+package wait
 
 // Signal is a channel from which one worker receives. Notifications that the worker has not
 // consumed merge into one.
