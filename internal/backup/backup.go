@@ -136,7 +136,7 @@ func (b *Backup) openShard(name entry.ShardName, shardID entry.Hash) (*storage.S
 
 // describeDamage gives a storage corruption its error code, and advice.
 func (b *Backup) describeDamage(err error, advice string) error {
-	if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt {
+	if storage.IsCorruption(err) {
 		return entry.Errorf(entry.CodeCorruptData, "the backup in %s is damaged: %v; %s", b.directory, err, advice)
 	}
 	return err

@@ -225,7 +225,7 @@ func (n *Node) joinRegistry(ctx context.Context) error {
 		return n.registry.Follow(ctx, registrycopy.Sources{
 			Self: key, SeedAddresses: n.config.SeedAddresses,
 			GetClient: func(target transport.Target) apiconnect.ReadServiceClient {
-				return apiconnect.NewReadServiceClient(n.credentials.getHTTPClient(target, false), target.GetURL(), transport.ClientOptions)
+				return transport.NewReadClient(n.credentials.getHTTPClient(target, false), target.GetURL())
 			},
 		})
 	})
@@ -317,7 +317,7 @@ func (n *Node) completeEnvironment() {
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }
 	env.GetPeerClient = func(node entry.Node) apiconnect.PeerServiceClient {
 		target := getTarget(node)
-		return apiconnect.NewPeerServiceClient(n.credentials.getHTTPClient(target, true), target.GetURL(), transport.ClientOptions)
+		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())
 	}
 	env.AuthenticateNode, env.CheckSpace, env.CompactCopies = n.authenticateNode, n.health.spaceError.Load, n.compactCopies
 	env.ObserveAppendLatency = func(latency time.Duration) { n.metrics.appendLatency.Observe(latency.Seconds()) }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/node/peer"
 	"github.com/ridgeway-exchange/chainlog/internal/node/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
@@ -261,7 +260,7 @@ func (n *Node) fetchStatus(ctx context.Context, node entry.Node) *api.GetStatusR
 	ctx, cancel := context.WithTimeout(ctx, recheckInterval)
 	defer cancel()
 	target := getTarget(node)
-	client := apiconnect.NewAdminServiceClient(n.credentials.getHTTPClient(target, false), target.GetURL(), transport.ClientOptions)
+	client := transport.NewAdminClient(n.credentials.getHTTPClient(target, false), target.GetURL())
 	response, err := client.GetStatus(ctx, connect.NewRequest(&api.GetStatusRequest{}))
 	if err != nil {
 		return nil

@@ -122,7 +122,7 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 		return result, entry.Errorf(entry.CodeUnknownShard, "node %s has no replica of %s in the backup's registry; its shards are %v", r.self.Name, name, r.ListShards())
 	}
 	target, err := r.store.OpenShard(name, definition.ID)
-	if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt {
+	if storage.IsCorruption(err) {
 		return result, entry.Errorf(entry.CodeAlreadyExists, "the node has damaged records that may be newer than the backup (%v); move its data_directory aside and restore again", err)
 	}
 	if err != nil {

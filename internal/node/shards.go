@@ -152,7 +152,7 @@ func (r *registryReplica) ConfirmPosition(ctx context.Context) (uint64, error) {
 
 // ReportError implements readservice.Replica. A restart replaces a damaged copy.
 func (r *registryReplica) ReportError(err error) {
-	if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt {
+	if storage.IsCorruption(err) {
 		r.health.recordProblem(r.logger, problemRegistryCopyCorrupt, err)
 	}
 }

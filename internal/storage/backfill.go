@@ -40,7 +40,7 @@ func (s *Shard) StartAt(start Start, applyPoint []byte) error {
 		err := kept.sync(&keptState, min(kept.getPosition(), start.Position))
 		keptState.CompactedPosition = min(keptState.CompactedPosition, keptState.Position)
 		switch {
-		case isCorruption(err): // Backfill fetches everything.
+		case IsCorruption(err): // Backfill fetches everything.
 		case err != nil:
 			return s.setSpaceError(err)
 		case keptState.Position < start.Position:
@@ -148,7 +148,7 @@ func (b *backfill) repairPrefix(ctx context.Context, positions Range) error {
 	if err == nil {
 		err = b.shard.repairLog(ctx, b.prefix, b.log, damage, b.fetch)
 	}
-	if isCorruption(err) {
+	if IsCorruption(err) {
 		return errors.Join(err, b.discardPrefix())
 	}
 	return err
@@ -170,7 +170,7 @@ func (b *backfill) syncPrefix(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := b.shard.compactLog(ctx, b.prefix, position, new(CompactionStats)); !isCorruption(err) {
+	if err := b.shard.compactLog(ctx, b.prefix, position, new(CompactionStats)); !IsCorruption(err) {
 		return err
 	}
 	return nil // The final scrub repairs the damage.
@@ -182,7 +182,7 @@ func (b *backfill) fetchRecords(ctx context.Context) error {
 		return b.syncPrefix(ctx)
 	}
 	state, err := b.shard.replayLog(ctx, b.prefix, position, position)
-	if isCorruption(err) {
+	if IsCorruption(err) {
 		if err = b.repairPrefix(ctx, allPositions); err == nil {
 			state, err = b.shard.replayLog(ctx, b.prefix, position, position)
 		}

@@ -59,7 +59,7 @@ func Check(ctx context.Context, directory string, options Options, onProgress fu
 func checkShard(files FileStore, name entry.ShardName, onBatch func(recordCount, byteCount int) error) (Report, error) {
 	report, directory := Report{Shard: name}, getShardDirectory(name)
 	state, err := readShardState(files, directory)
-	if isCorruption(err) || errors.Is(err, fs.ErrNotExist) {
+	if IsCorruption(err) || errors.Is(err, fs.ErrNotExist) {
 		report.StateError = err.Error()
 		return report, nil
 	}

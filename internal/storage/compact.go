@@ -72,7 +72,7 @@ func (l *recordLog) eraseBodies(ctx context.Context, erasures *erasureSet, maxTo
 			positions[i] = number<<l.segmentHeight + uint64(offset) + 1
 		}
 		slices.Sort(positions)
-		if err := c.compactSegment(ctx, slices.Compact(positions)); err != nil && !isCorruption(err) {
+		if err := c.compactSegment(ctx, slices.Compact(positions)); err != nil && !IsCorruption(err) {
 			return err
 		} else if firstDamage == nil {
 			firstDamage = err

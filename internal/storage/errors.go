@@ -43,7 +43,8 @@ func (e *CorruptionError) Error() string {
 	return fmt.Sprintf("file %s is corrupt at position %d: %s", e.File, e.Position, e.Reason)
 }
 
-func isCorruption(err error) bool {
-	var corruption *CorruptionError
-	return errors.As(err, &corruption)
+// IsCorruption reports whether err wraps a *CorruptionError.
+func IsCorruption(err error) bool {
+	_, isCorrupt := errors.AsType[*CorruptionError](err)
+	return isCorrupt
 }

@@ -72,7 +72,7 @@ func (l *recordLog) replayJournal() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case isCorruption(err):
+	case IsCorruption(err):
 		return removeDurably(l.files, name)
 	case err != nil:
 		return err

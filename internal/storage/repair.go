@@ -97,7 +97,7 @@ type repair struct{ log, later *recordLog }
 // step, whose chain hash is readable. Both ends of a log have theirs in memory.
 func (r *repair) findIntactRow(position uint64, step int) (uint64, entry.Hash, error) {
 	for ; ; position += uint64(step) {
-		if chainHash, err := r.log.getChainHash(position); !isCorruption(err) {
+		if chainHash, err := r.log.getChainHash(position); !IsCorruption(err) {
 			return position, chainHash, err
 		}
 	}

@@ -62,7 +62,7 @@ func TestDamageToAnyFileIsFoundAndRepaired(t *testing.T) {
 				}
 				store := openTestStore(t, newTestOptions(fileSystem))
 				shard, err := store.OpenShard(h.Name, h.ID)
-				if isCorruption(err) {
+				if IsCorruption(err) {
 					shard = must(store.SalvageShard(h.Name, h.ID))
 					requireNoError(t, shard.StartAt(h.getStart(h.GetPosition()), nil))
 					err = shard.Backfill(t.Context(), h.fetch)
@@ -106,7 +106,7 @@ func TestRepairAndBackfillRefuseAlteredAndWithheldContent(t *testing.T) {
 		for _, position := range []uint64{65, 129} {
 			requireNoError(t, store.files.RemoveAll(shard.log.getSegment(position).name+tableSuffix))
 		}
-		if _, err := shard.GetRecord(70); !isCorruption(err) {
+		if _, err := shard.GetRecord(70); !IsCorruption(err) {
 			t.Fatalf("reading a lost record returned %v", err)
 		}
 		damage := must(shard.Scrub(t.Context(), allPositions))

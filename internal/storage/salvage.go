@@ -50,7 +50,7 @@ func (s *Shard) findOldestLog() (logState, error) {
 	oldest := s.newEmptyState().Log
 	state, err := readShardState(s.store.files, s.directory)
 	switch {
-	case err != nil && !isCorruption(err) && !errors.Is(err, fs.ErrNotExist):
+	case err != nil && !IsCorruption(err) && !errors.Is(err, fs.ErrNotExist):
 		return oldest, err
 	case err == nil && state.ShardID != s.id:
 		return oldest, s.newWrongShardError(state.ShardID)

@@ -94,7 +94,7 @@ func (s *scrubber) readBatch(batch *readBatch, from, to uint64) error {
 	defer s.readLock.Unlock()
 	if source := s.getSegment(from); from == source.first {
 		for suffix, magic := range map[string]string{recordsSuffix: magicRecords, tableSuffix: magicTable} {
-			if _, err := s.codec.readHeader(s.files, source, suffix, magic); isCorruption(err) {
+			if _, err := s.codec.readHeader(s.files, source, suffix, magic); IsCorruption(err) {
 				s.damage.addPosition(from)
 			} else if err != nil {
 				return err
@@ -117,7 +117,7 @@ func (s *scrubber) checkRecord(hasher *chainHasher, previous entry.Hash, stored 
 	}
 	if decoded.Checkpoint != nil && !stored.isRejected {
 		state, err := s.checkpoints.read(stored.Position)
-		if err != nil && !isCorruption(err) && !errors.Is(err, ErrNotStored) {
+		if err != nil && !IsCorruption(err) && !errors.Is(err, ErrNotStored) {
 			return false, err
 		}
 		if entry.ComputeStateHash(state) != decoded.Checkpoint.StateHash {
@@ -141,7 +141,7 @@ func (s *scrubber) checkStub(position uint64, eventIndex int, stub *entry.Event)
 	targets, isCached := s.targets[stub.ErasedBy]
 	if !isCached {
 		tombstone, err := s.readTombstone(stub.ErasedBy)
-		if err != nil && !isCorruption(err) {
+		if err != nil && !IsCorruption(err) {
 			return false, err
 		}
 		if s.targets == nil || s.targetCount > maxCachedTargetCount {
@@ -166,7 +166,7 @@ func (s *Shard) scrubLog(ctx context.Context, log, later *recordLog, positions R
 		return Damage{}, nil
 	}
 	previous, err := log.getChainHash(from - 1)
-	if err != nil && !isCorruption(err) {
+	if err != nil && !IsCorruption(err) {
 		return Damage{}, err
 	}
 	checker := scrubber{
@@ -213,7 +213,7 @@ func (s *Shard) Scrub(ctx context.Context, positions Range) (Damage, error) {
 	if log.lifetime.Err() != nil {
 		return damage, ErrClosed
 	}
-	if _, err = readShardState(s.store.files, s.directory); isCorruption(err) || errors.Is(err, fs.ErrNotExist) {
+	if _, err = readShardState(s.store.files, s.directory); IsCorruption(err) || errors.Is(err, fs.ErrNotExist) {
 		err = s.writeState(*s.state.Load())
 	}
 	return damage, err

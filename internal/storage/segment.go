@@ -62,7 +62,7 @@ func (c *segmentCodec) readHeader(files FileStore, source segment, suffix, magic
 		return 0, err
 	}
 	payload, err := decodeEnvelope(name, magic, header)
-	if isCorruption(err) || err == nil && (entry.Hash(payload) != c.shardID || binary.BigEndian.Uint64(payload[32:]) != source.first) {
+	if IsCorruption(err) || err == nil && (entry.Hash(payload) != c.shardID || binary.BigEndian.Uint64(payload[32:]) != source.first) {
 		return 0, &CorruptionError{File: name, Position: source.first, Reason: "the header is damaged or belongs to another segment"}
 	}
 	if err != nil {

@@ -105,7 +105,7 @@ func TestInvalidCallsAreRefused(t *testing.T) {
 	}
 	h.checkShard(t, shard)
 	requireNoError(t, shard.Close())
-	if _, err := store.OpenShard(h.Name, entry.Hash{1}); err == nil || isCorruption(err) {
+	if _, err := store.OpenShard(h.Name, entry.Hash{1}); err == nil || IsCorruption(err) {
 		t.Errorf("opening with another shard ID returned %v", err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -105,7 +104,7 @@ func waitForSuccessor(f *fixture, leader, follower *devcluster.Process) string {
 	ctx := f.newContext()
 	endpoint, err := f.Client.GetEndpoint(ctx, follower.Country, follower.Name)
 	f.requireNoError("connect to a follower", err)
-	service := apiconnect.NewAppendServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
+	service := transport.NewAppendClient(endpoint.HTTPClient, endpoint.URL)
 	for term := uint64(0); ; {
 		response, err := service.GetLeader(ctx, connect.NewRequest(&api.GetLeaderRequest{Shard: string(mainShard), AfterTerm: term, WaitMs: 1000}))
 		f.requireNoError("ask for the leader", err)

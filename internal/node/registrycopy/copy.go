@@ -6,7 +6,6 @@
 package registrycopy
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -89,7 +88,7 @@ func Open(store *storage.Store, initial *registry.State, logger *slog.Logger) (*
 		first.Creations = append(first.Creations, Creation{shard.Name, 1})
 	}
 	err := c.load(store, first)
-	if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt || entry.GetCode(err).IsIntegrityFailure() {
+	if storage.IsCorruption(err) || entry.GetCode(err).IsIntegrityFailure() {
 		logger.Warn("the copy of the registry is damaged; reading it again from other nodes", "error", err)
 		if err = store.RemoveShard(getStorageName(c.name)); err == nil {
 			err = c.load(store, first)

@@ -148,7 +148,7 @@ func (s *Shard) repairSlice(from uint64) error {
 	if err == nil && !damage.IsEmpty() {
 		if err = s.store.Repair(s.ctx, damage, s.fetchFromAnyPeer); err == nil {
 			s.logger.Warn("repaired damaged storage from peers", "ranges", damage.Ranges, "checkpoints", damage.Checkpoints)
-		} else if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); isCorrupt {
+		} else if storage.IsCorruption(err) {
 			s.repairs.needsSalvage.Store(true)
 			s.env.RequestSalvage()
 		}

@@ -175,7 +175,7 @@ func (s *Shard) openStore() (applyPoint, error) {
 	var point applyPoint
 	var err error
 	if s.store, err = s.env.Store.OpenShard(s.name, s.id); err != nil {
-		if _, isCorrupt := errors.AsType[*storage.CorruptionError](err); !isCorrupt {
+		if !storage.IsCorruption(err) {
 			return point, err
 		}
 		s.logger.Warn("storage is damaged; the replica will catch up from its peers", "error", err)

@@ -11,7 +11,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -131,7 +130,7 @@ func (s *Shard) readFinalLog(ctx context.Context, final history.Final) error {
 	for position := uint64(1); position <= head.Size; {
 		request := &api.ReadRequest{Shard: string(s.Name), FromPosition: position, ToPosition: head.Size, MinPosition: head.Size}
 		response, err := client.CallReplicas(ctx, s.client, s.Name, func(ctx context.Context, endpoint client.Endpoint) (*connect.Response[api.ReadResponse], error) {
-			return apiconnect.NewReadServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions).Read(ctx, connect.NewRequest(request))
+			return transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).Read(ctx, connect.NewRequest(request))
 		})
 		if err != nil {
 			return err

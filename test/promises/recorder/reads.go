@@ -28,7 +28,7 @@ func (r *Recorder) getViewService(address string) apiconnect.ViewServiceClient {
 	if !found {
 		target := transport.Target{Address: address, Unauthenticated: true}
 		httpClient := transport.NewHTTPClient(r.client.GetCertificate(), target)
-		service, _ = r.viewServices.LoadOrStore(address, apiconnect.NewViewServiceClient(httpClient, target.GetURL(), transport.ClientOptions))
+		service, _ = r.viewServices.LoadOrStore(address, transport.NewViewClient(httpClient, target.GetURL()))
 	}
 	return service.(apiconnect.ViewServiceClient)
 }
