@@ -4,15 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
-	"net/http/pprof"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/monitoring"
 )
 
 // startMonitoring serves the metrics and the probes, if they have an address.
@@ -24,34 +20,15 @@ func (n *Node) startMonitoring(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("monitoring_address: %w", err)
 	}
-	gatherer := prometheus.NewRegistry()
-	gatherer.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		n.metrics, n.metrics.appendLatency, n.metrics.appendStreams, n.metrics.droppedMessages)
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
-	mux.Handle("GET /livez", newProbeHandler(n.checkLiveness))
-	mux.Handle("GET /readyz", newProbeHandler(n.checkReadiness))
-	if n.config.EnableProfiling {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+	server := monitoring.NewServer(monitoring.Options{
+		Collectors:    []prometheus.Collector{n.metrics, n.metrics.appendLatency, n.metrics.appendStreams, n.metrics.droppedMessages},
+		CheckLiveness: n.checkLiveness, CheckReadiness: n.checkReadiness, EnableProfiling: n.config.EnableProfiling,
+	})
 	n.startTask(func(ctx context.Context) error {
 		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 		return server.Serve(listener)
 	})
 	return nil
-}
-
-func newProbeHandler(check func() error) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		if err := check(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(writer, "ok")
-	}
 }
 
 // metrics holds the few metrics that are updated as things happen. It collects all others from the
