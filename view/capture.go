@@ -47,10 +47,10 @@ func (s *shardView) captureSnapshot(record *client.Record) *pendingSnapshot {
 
 // completeManifest sets the manifest's chunks.
 func (p *pendingSnapshot) completeManifest(ctx context.Context, hasher *pageHasher) error {
-	if err := hasher.acquireTurn(ctx); err != nil {
+	if err := hasher.acquireLock(ctx); err != nil {
 		return err
 	}
-	defer hasher.releaseTurn()
+	defer hasher.releaseLock()
 	summaries, err := hasher.hashPages(ctx, p.capture)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
@@ -49,10 +50,10 @@ func (v *View) ComputeDigest(ctx context.Context, shardName entry.ShardName, min
 // computeDigest returns ErrCaptureClosed if the shard stops serving before it is done.
 func (s *shardView) computeDigest(ctx context.Context, minPosition uint64) (Digest, error) {
 	// Queueing before the capture keeps concurrent callers from each holding one.
-	if err := s.pageHasher.acquireTurn(ctx); err != nil {
+	if err := s.pageHasher.acquireLock(ctx); err != nil {
 		return Digest{}, err
 	}
-	defer s.pageHasher.releaseTurn()
+	defer s.pageHasher.releaseLock()
 	capture := s.table.store.StartCapture()
 	defer capture.Close()
 	if !isReached(capture.Position, minPosition) {
@@ -80,27 +81,25 @@ type pageSummary struct {
 
 // pageHasher caches the summaries of the last capture, for digests and snapshots.
 type pageHasher struct {
-	// turn is a mutex that a context can interrupt. It guards summaries.
-	turn      chan struct{}
+	// lock is a mutex whose wait a context can end. It guards summaries.
+	lock      *semaphore.Weighted
 	summaries map[rowstore.PageVersion]*pageSummary
 }
 
-func (h *pageHasher) acquireTurn(ctx context.Context) error {
-	select {
-	case h.turn <- struct{}{}:
-		return nil
-	case <-ctx.Done():
+func (h *pageHasher) acquireLock(ctx context.Context) error {
+	if h.lock.Acquire(ctx, 1) != nil {
 		return newHashingTimeout(ctx)
 	}
+	return nil
 }
 
-func (h *pageHasher) releaseTurn() { <-h.turn }
+func (h *pageHasher) releaseLock() { h.lock.Release(1) }
 
 func newHashingTimeout(ctx context.Context) error {
 	return entry.Errorf(entry.CodeTimeout, "hashing the view's rows did not finish (%v); a retry continues where it stopped", ctx.Err())
 }
 
-// hashPages returns the summary of each of capture.Pages. The caller holds the turn.
+// hashPages returns the summary of each of capture.Pages. The caller holds the lock.
 func (h *pageHasher) hashPages(ctx context.Context, capture *rowstore.Capture) ([]*pageSummary, error) {
 	summaries := make([]*pageSummary, len(capture.Pages))
 	var group errgroup.Group

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
@@ -45,7 +47,7 @@ func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shar
 	s := &shardView{
 		name: name, id: source.GetShardID(), view: v, source: source, progress: Progress{Phase: PhaseStarting},
 		logger:     v.options.Logger.With("view", v.definition.Name, "shard", name),
-		pageHasher: pageHasher{turn: make(chan struct{}, 1)},
+		pageHasher: pageHasher{lock: semaphore.NewWeighted(1)},
 		catalog:    snapshotCatalog{source: source, filter: SnapshotFilter{ViewName: v.definition.Name, ViewVersion: v.definition.Version}},
 	}
 	s.table = table{

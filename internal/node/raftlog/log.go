@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/wal"
 )
@@ -48,7 +50,7 @@ type Log struct {
 
 	// eraseSlot is held during an erasure. startedErasureCount numbers them, and lastErasure is
 	// the number of the last one that succeeded.
-	eraseSlot           chan struct{}
+	eraseSlot           *semaphore.Weighted
 	startedErasureCount atomic.Uint64
 	lastErasure         uint64
 
@@ -122,7 +124,7 @@ func discardDirectory(directory string) error {
 func (l *Log) RemoveDiscarded() error { return os.RemoveAll(l.directory + discardedSuffix) }
 
 func replay(directory string, options wal.Options) (*Log, wal.Report, error) {
-	log := &Log{directory: directory, eraseSlot: make(chan struct{}, 1), groups: map[uint64]*Group{}}
+	log := &Log{directory: directory, eraseSlot: semaphore.NewWeighted(1), groups: map[uint64]*Group{}}
 	var report wal.Report
 	var err error
 	log.wal, report, err = wal.Open(directory, options, log.replayRecord)

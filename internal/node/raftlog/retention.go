@@ -53,12 +53,10 @@ func (l *Log) Run(ctx context.Context) {
 // Calls that wait at the same time share one pass.
 func (l *Log) Erase(ctx context.Context) error {
 	startedBefore := l.startedErasureCount.Load()
-	select {
-	case l.eraseSlot <- struct{}{}:
-		defer func() { <-l.eraseSlot }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := l.eraseSlot.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer l.eraseSlot.Release(1)
 	if l.lastErasure > startedBefore {
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -39,13 +41,13 @@ type erasureState struct {
 	hasReturned                      chan struct{}
 	confirmRequests, compactRequests wait.Signal
 	// compactSlot is a mutex whose wait a context can end.
-	compactSlot chan struct{}
+	compactSlot *semaphore.Weighted
 }
 
 func (s *Shard) initializeErasure(currentAt int64) {
 	erasure := &s.erasure
 	erasure.currentAt.Store(currentAt)
-	erasure.hasReturned, erasure.compactSlot = make(chan struct{}), make(chan struct{}, 1)
+	erasure.hasReturned, erasure.compactSlot = make(chan struct{}), semaphore.NewWeighted(1)
 	erasure.confirmRequests, erasure.compactRequests = wait.NewSignal(), wait.NewSignal()
 	if s.name.IsRegistry() || s.store.GetPosition() == 0 {
 		close(erasure.hasReturned)
@@ -177,12 +179,10 @@ func (s *Shard) Compact(ctx context.Context, minPosition uint64) (uint64, error)
 
 // compactStore removes what the applied tombstones erase from segments, caches and snapshots.
 func (s *Shard) compactStore(ctx context.Context) error {
-	select {
-	case s.erasure.compactSlot <- struct{}{}:
-		defer func() { <-s.erasure.compactSlot }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := s.erasure.compactSlot.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer s.erasure.compactSlot.Release(1)
 	// The store compacts only the tombstones that it has synced.
 	if s.store.GetErasureBacklog().TargetCount > 0 {
 		if err := s.syncStore(); err != nil {

@@ -65,12 +65,10 @@ func (s *Shard) EnsureCheckpoint(ctx context.Context) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	select {
-	case s.checkpointSlot <- struct{}{}:
-	case <-ctx.Done():
-		return Receipt{}, ctx.Err()
+	if err := s.checkpointSlot.Acquire(ctx, 1); err != nil {
+		return Receipt{}, err
 	}
-	releaseSlot := func() { <-s.checkpointSlot }
+	releaseSlot := func() { s.checkpointSlot.Release(1) }
 	position, err := s.store.FindCheckpoint(s.applied.Load().Position)
 	if err == nil && position < minPosition {
 		defer time.AfterFunc(minCheckpointInterval, releaseSlot)

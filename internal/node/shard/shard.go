@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/node/ingest"
@@ -113,7 +115,7 @@ type Shard struct {
 	erasure erasureState
 
 	// checkpointSlot is held while a reader's checkpoint is appended, and for a while after.
-	checkpointSlot chan struct{}
+	checkpointSlot *semaphore.Weighted
 	// fetchCount rotates the peer that is asked first.
 	fetchCount atomic.Uint32
 	// problems maps a problem's code to the error that a background task last met.
@@ -136,7 +138,7 @@ func Open(env *Environment, definition registry.Shard, placement replica.Placeme
 		env: env, name: definition.Name, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:    env.Logger.With("shard", definition.Name),
 		raftCalls: newMailbox(), applyTasks: make(chan applyTask, replica.MaxOutstandingBatches+1),
-		checkpointSlot: make(chan struct{}, 1),
+		checkpointSlot: semaphore.NewWeighted(1),
 		repairs:        repairState{requests: wait.NewSignal()},
 		syncs:          syncState{dirty: wait.NewSignal(), urgent: wait.NewSignal()},
 	}
