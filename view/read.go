@@ -6,8 +6,10 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // Row is a copy of what a view holds for one key.
@@ -168,6 +170,34 @@ func (r *Reader) FindRows(shard entry.ShardName, term string) iter.Seq[Row] {
 			if !yield(r.GetByKeyHash(shard, keyHash)) {
 				return
 			}
+		}
+	}
+}
+
+// CheckReadPermission fails unless key may read the shard, by the view's verified
+// log. A server in front of a View calls it for each request. While the view is
+// starting, it waits and is refused like Get.
+func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardName, key entry.PublicKey) error {
+	shard, err := v.getShard(ctx, shardName)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := v.withReadTimeout(ctx)
+	defer cancel()
+	for {
+		shard.mutex.Lock()
+		stream := shard.trustedStream
+		shard.mutex.Unlock()
+		if stream != nil {
+			stream.InspectVerifier(func(state *verifier.Verifier) {
+				if !state.HasPermission(key, entry.PermissionRead, time.Now().UnixMicro()) {
+					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s at position %d; ask for a grant", key, shardName, state.GetPosition())
+				}
+			})
+			return err
+		}
+		if err := shard.waitForPosition(ctx, 0); err != nil {
+			return err
 		}
 	}
 }

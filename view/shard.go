@@ -8,7 +8,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
-	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // shardView runs one shard of a View.
@@ -239,33 +237,5 @@ func (s *shardView) reportAlarm(alarm *entry.Error, isLogged bool) {
 	}
 	if s.view.options.OnAlarm != nil {
 		s.view.options.OnAlarm(s.name, alarm)
-	}
-}
-
-// CheckReadPermission fails unless key may read the shard, by the view's verified
-// log. A server in front of a View calls it for each request. While the view is
-// starting, it waits and is refused like Get.
-func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardName, key entry.PublicKey) error {
-	shard, err := v.getShard(ctx, shardName)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := v.withReadTimeout(ctx)
-	defer cancel()
-	for {
-		shard.mutex.Lock()
-		stream := shard.trustedStream
-		shard.mutex.Unlock()
-		if stream != nil {
-			stream.InspectVerifier(func(state *verifier.Verifier) {
-				if !state.HasPermission(key, entry.PermissionRead, time.Now().UnixMicro()) {
-					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s at position %d; ask for a grant", key, shardName, state.GetPosition())
-				}
-			})
-			return err
-		}
-		if err := shard.waitForPosition(ctx, 0); err != nil {
-			return err
-		}
 	}
 }

@@ -13,8 +13,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -205,25 +203,4 @@ func (n *Node) checkReadiness() error {
 		return fmt.Errorf("the replicas of shards %v are not ready; run `chainlog status`", unready)
 	}
 	return nil
-}
-
-// runLogErasure wipes the write-ahead log by age. Besides erased events, it holds rejected and
-// resent entries, which no tombstone names.
-func (n *Node) runLogErasure(ctx context.Context) error {
-	interval := n.env.ErasureDeadline / shard.ErasureCyclesPerDeadline
-	// The log may be as old as the time for which the node was down, so the first wipe comes early.
-	for delay := min(interval, 10*time.Second); ; delay = interval {
-		if !wait.Sleep(ctx, delay) {
-			return nil
-		}
-		overdue := time.AfterFunc(n.env.ErasureDeadline-interval, func() {
-			n.health.recordProblem(n.logger, problemLogErasureOverdue, fmt.Errorf("the write-ahead log was not wiped within %s", n.env.ErasureDeadline))
-		})
-		err := n.env.Log.Erase(ctx)
-		overdue.Stop()
-		if err != nil {
-			return fmt.Errorf("wipe the write-ahead log: %w", err)
-		}
-		n.health.recordProblem(n.logger, problemLogErasureOverdue, nil)
-	}
 }

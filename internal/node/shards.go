@@ -93,16 +93,6 @@ func (n *Node) findRegistryReplica() *hostedShard {
 	return n.shards.Load().byName[n.registry.GetVersion().GetName()]
 }
 
-// compactCopies is shard.Environment.CompactCopies.
-func (n *Node) compactCopies(ctx context.Context, name entry.ShardName, store *storage.Shard) error {
-	hosted := n.shards.Load().byName[name]
-	if hosted == nil || hosted.reads == nil {
-		return nil
-	}
-	hosted.reads.DropCachedPages()
-	return n.snapshots.Compact(ctx, name, store)
-}
-
 // readBackend is a Node as a readservice.Backend.
 type readBackend Node
 

@@ -93,7 +93,7 @@ type Shard struct {
 	replica   *replica.Replica
 	raftCalls *mailbox
 	status    atomic.Pointer[status]
-	// inboundBytes counts the peers' messages that wait in raftCalls or headCalls.
+	// inboundBytes counts the peers' messages that wait in raftCalls or heads.calls.
 	inboundBytes atomic.Int64
 
 	applyTasks chan applyTask
