@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -76,19 +75,14 @@ func startBenchmarkCluster(b *testing.B, entryCount uint64) *fakecluster.Cluster
 // measureEntries runs read repeatedly, and reports the wall time and the process's CPU time for
 // each of its entryCount entries. Both include the source's TLS encryption and system calls.
 func measureEntries(b *testing.B, entryCount uint64, read func()) {
-	getCPUTime := func() int64 {
-		var usage syscall.Rusage
-		testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return usage.Utime.Nano() + usage.Stime.Nano()
-	}
 	read() // This fills the cache of the signers' keys.
-	startTime := getCPUTime()
+	startTime := testutil.GetCPUTime()
 	for b.Loop() {
 		read()
 	}
 	totalCount := float64(uint64(b.N) * entryCount)
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/totalCount, "ns/entry")
-	b.ReportMetric(float64(getCPUTime()-startTime)/totalCount, "cpu-ns/entry")
+	b.ReportMetric(float64(testutil.GetCPUTime()-startTime)/totalCount, "cpu-ns/entry")
 }
 
 // BenchmarkConsumer reads pages of several sizes. A live source sends a page only after the

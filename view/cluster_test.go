@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // openClusterView opens the trail view over the wire protocols, and counts its alarms.
@@ -20,8 +21,8 @@ func openClusterView(t *testing.T, cluster *fakecluster.Cluster, signer *entry.S
 	v, err := Open(t.Context(), cluster.NewClient(signer), newTrailDefinition(), []entry.ShardName{testShard}, Options{
 		Logger: slog.New(slog.DiscardHandler), ReadTimeout: testTimeout, OnAlarm: func(entry.ShardName, *entry.Error) { alarmCount.Add(1) },
 	})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, v.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, v.Close()) })
 	return v, alarmCount
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -229,7 +230,7 @@ func (m *equivalenceMachine) togglePause(*rapid.T) {
 }
 
 func (m *equivalenceMachine) restartAttester(t *rapid.T) {
-	requireNoError(t, m.attesters[1].Close())
+	testutil.RequireNoError(t, m.attesters[1].Close())
 	m.attesters[1] = m.openObserved("restarted attester", m.attesterSource, Options{Attest: true})
 	m.attesters[1].getAtHead("a")
 	if count := len(m.checkpoints); count != 0 && m.attesters[1].getStatus().RestoredFrom != m.checkpoints[count-1] {
@@ -292,7 +293,7 @@ func TestLivePausedReplayedAndRestoredViewsServeOneState(t *testing.T) {
 		}
 		for _, v := range slices.Concat(m.views, m.attesters) {
 			v.getAtHead("a")
-			requireNoError(t, v.Close())
+			testutil.RequireNoError(t, v.Close())
 			if alarms := v.listAlarms(); len(alarms) != 0 {
 				t.Fatalf("unexpected alarms: %v", alarms)
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -129,7 +130,7 @@ func TestViewServesNothingBetweenStubAndItsTombstone(t *testing.T) {
 	f.admin.AppendEvent("plain", "k", "e2")
 	f.admin.EraseEvent("k", 2, 0)
 	f.Publish()
-	waitUntil(t, "the view is before the tombstone", func() bool { return v.getStatus().AppliedPosition == tombstone-1 })
+	testutil.WaitUntil(t, "the view is before the tombstone", func() bool { return v.getStatus().AppliedPosition == tombstone-1 })
 	row, err := v.Get(newExpiredContext(t), testShard, []byte("k"), 0)
 	if _, isRefusal := errors.AsType[*RefusalError](err); !isRefusal || entry.GetCode(err) != entry.CodeNotReady {
 		t.Errorf("Get = %+v, %v; expected a refusal with CodeNotReady", row, err)

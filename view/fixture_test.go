@@ -100,7 +100,7 @@ func (f *fixture) openView(source viewsource.Source, options Options) *testView 
 	}
 	var err error
 	opened.View, err = OpenSources(f.definition, map[entry.ShardName]viewsource.Source{testShard: source}, options)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -122,7 +122,7 @@ func (f *fixture) appendSnapshot(attesters ...*testView) uint64 {
 	checkpoint := f.Log.AppendCheckpoint()
 	f.Publish()
 	for _, attester := range attesters {
-		waitUntil(f.t, "the checkpoint is attested", func() bool { return attester.getStatus().AttestedCheckpoint == checkpoint })
+		testutil.WaitUntil(f.t, "the checkpoint is attested", func() bool { return attester.getStatus().AttestedCheckpoint == checkpoint })
 	}
 	return checkpoint
 }
@@ -140,7 +140,7 @@ func (v *testView) getAtHead(key string) Row {
 	v.fixture.t.Helper()
 	v.fixture.Publish()
 	row, err := v.Get(context.Background(), testShard, []byte(key), v.fixture.Log.GetPosition())
-	requireNoError(v.fixture.t, err)
+	testutil.RequireNoError(v.fixture.t, err)
 	return row
 }
 
@@ -156,24 +156,8 @@ func (v *testView) computeDigestAtHead() entry.Hash {
 	v.fixture.t.Helper()
 	v.fixture.Publish()
 	digest, err := v.ComputeDigest(context.Background(), testShard, v.fixture.Log.GetPosition())
-	requireNoError(v.fixture.t, err)
+	testutil.RequireNoError(v.fixture.t, err)
 	return digest.StateDigest
-}
-
-func requireNoError(t testutil.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func waitUntil(t testutil.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(200 * time.Microsecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
 
 func newExpiredContext(t *testing.T) context.Context {

@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -57,8 +58,8 @@ func TestReadAtSeesWholeEntriesOfSeveralShards(t *testing.T) {
 		sources[name] = shards[name]
 	}
 	v, err := OpenSources(newTrailDefinition(), sources, Options{Logger: slog.New(slog.DiscardHandler)})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, v.Close()) }()
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, v.Close()) }()
 	const entryCount, keyCount = 30, 200
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -85,7 +86,7 @@ func TestReadAtSeesWholeEntriesOfSeveralShards(t *testing.T) {
 			}
 			return nil
 		})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 }
 
@@ -103,7 +104,7 @@ func TestLongReadAtDoesNotBlockGet(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	v.requireState("new")
 }
 
@@ -127,7 +128,7 @@ func TestFailedReduceSkipsEventAndIsCounted(t *testing.T) {
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(v.NewCollector())
 	families, err := registry.Gather()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	skipped := families[len(families)-1]
 	if skipped.GetName() != "chainlog_view_skipped_events_total" || skipped.GetMetric()[0].GetCounter().GetValue() != 3 {
 		t.Errorf("metric = %v, expected 3 skipped events", skipped)
@@ -161,8 +162,8 @@ func TestStoppedOrClosedViewRefusesReads(t *testing.T) {
 	if err := forked.WaitForFailure(t.Context()); entry.GetCode(err) != entry.CodeForkDetected {
 		t.Errorf("WaitForFailure = %v, expected CodeForkDetected", err)
 	}
-	requireNoError(t, closed.WaitUntilReady(t.Context()))
-	requireNoError(t, closed.Close())
+	testutil.RequireNoError(t, closed.WaitUntilReady(t.Context()))
+	testutil.RequireNoError(t, closed.Close())
 	for v, expected := range map[*testView]entry.Code{forked: entry.CodeForkDetected, closed: entry.CodeClosed} {
 		if _, err := v.Get(t.Context(), testShard, []byte("k"), 0); entry.GetCode(err) != expected {
 			t.Errorf("Get error = %v, expected %s", err, expected)

@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -23,7 +24,7 @@ import (
 func (f *fixture) getLatestManifest() *snapshot.Manifest {
 	records, _ := f.FindRecords(context.Background(), entry.KindAttest, 1, f.Log.GetPosition())
 	manifest, err := f.GetManifest(context.Background(), records[len(records)-1].Entry.Attest.ManifestHash)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return manifest
 }
 
@@ -55,7 +56,7 @@ func newRestoreFixture(t *testing.T) (f *fixture, checkpoint uint64) {
 	attesters := f.openAttesters()
 	checkpoint = f.appendSnapshot(attesters...)
 	for _, attester := range attesters {
-		requireNoError(t, attester.Close())
+		testutil.RequireNoError(t, attester.Close())
 	}
 	f.admin.AppendEvent("plain", "k", "e2")
 	return f, checkpoint
@@ -163,7 +164,7 @@ func TestSnapshotAttestedUnderForgedGrantsIsRefused(t *testing.T) {
 	attesters := []*logtest.Writer{f.Log.AddWriter("a", entry.PermissionAttest), f.Log.AddWriter("b", entry.PermissionAttest)}
 	for _, attester := range attesters {
 		grant, err := entry.Decode(f.Log.GetRecord(attester.Grant).Data)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		source.forgedRecords[attester.Grant] = majority.Sign(entry.Entry{Kind: entry.KindGrant, NewGrant: grant.NewGrant})
 	}
 	f.attestManifest(f.forgeSnapshot(), attesters...)
@@ -173,7 +174,7 @@ func TestSnapshotAttestedUnderForgedGrantsIsRefused(t *testing.T) {
 // appendForgedEntry appends content under the administrator's grant and key, with an invalid signature.
 func (f *fixture) appendForgedEntry(content entry.Entry) uint64 {
 	forged, err := entry.Decode(f.admin.Sign(content))
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	forged.Signatures[0].Value[0] ^= 1
 	return f.Log.AppendWithoutSignatureCheck(forged.Encode())
 }
@@ -234,7 +235,7 @@ func TestNewVersionWaitsForItsAttestersAndOldVersionStillRestores(t *testing.T) 
 	newCheckpoint := f.Log.AppendCheckpoint()
 	f.definition.Version++
 	waiting := f.openView(f.Shard, options)
-	waitUntil(t, "the view waits", func() bool { return waiting.getStatus().Phase == PhaseWaiting })
+	testutil.WaitUntil(t, "the view waits", func() bool { return waiting.getStatus().Phase == PhaseWaiting })
 	if _, err := waiting.Get(newExpiredContext(t), testShard, []byte("k"), 0); entry.GetCode(err) != entry.CodeNotReady || !strings.Contains(err.Error(), "run 2 attesters") {
 		t.Errorf("Get error = %v, expected CodeNotReady with advice", err)
 	}
@@ -289,7 +290,7 @@ func TestSnapshotsAndCacheMoveOnlyChangedPages(t *testing.T) {
 		if status := v.getStatus(); uploads.chunkCount != expected.uploadCount || status.CachedChunkCount != expected.cachedCount || status.LoadedChunkCount != 3 {
 			t.Errorf("round %d: %d chunks uploaded, status %+v; expected %+v", round, uploads.chunkCount, status, expected)
 		}
-		requireNoError(t, v.Close())
+		testutil.RequireNoError(t, v.Close())
 	}
 }
 
@@ -304,7 +305,7 @@ func TestDisagreeingAttestersRaiseAlarmThatNamesPage(t *testing.T) {
 		return reduceTrail(state, event)
 	}
 	f.appendSnapshot(honest, f.openView(f.newAttesterSource("different"), Options{Attest: true}))
-	waitUntil(t, "the alarm is raised", func() bool { return len(honest.listAlarms()) != 0 })
+	testutil.WaitUntil(t, "the alarm is raised", func() bool { return len(honest.listAlarms()) != 0 })
 	if message := honest.listAlarms()[0].Message; !strings.Contains(message, "differ in page 1,") {
 		t.Errorf("alarm = %q, expected page 1", message)
 	}
@@ -315,7 +316,7 @@ func TestDisagreeingAttestersRaiseAlarmThatNamesPage(t *testing.T) {
 }
 
 func containsText(t *testing.T, directory, text string) (found bool) {
-	requireNoError(t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() {
 			return err
 		}
@@ -339,7 +340,7 @@ func TestErasureReachesChunkCache(t *testing.T) {
 				t.Fatal("the cache does not hold the marker before the erasure")
 			}
 			if scenario != "running" {
-				requireNoError(t, v.Close())
+				testutil.RequireNoError(t, v.Close())
 			}
 			f.admin.EraseEvent("k", position, 0)
 			if scenario == "away past the next snapshot" {
@@ -363,8 +364,8 @@ func TestDamagedCacheFileIsFetchedAgainAndDirectoryHasOneUser(t *testing.T) {
 	if _, err := OpenSources(f.definition, map[entry.ShardName]viewsource.Source{testShard: f.Shard}, options); entry.GetCode(err) != entry.CodeInvalidArgument {
 		t.Errorf("second user of the directory: error = %v, expected CodeInvalidArgument", err)
 	}
-	requireNoError(t, first.Close())
-	requireNoError(t, os.Truncate(first.shards.Load().byName[testShard].cache.getPath(f.getLatestManifest().Chunks[0].Hash), 10))
+	testutil.RequireNoError(t, first.Close())
+	testutil.RequireNoError(t, os.Truncate(first.shards.Load().byName[testShard].cache.getPath(f.getLatestManifest().Chunks[0].Hash), 10))
 	second := f.openView(f.Shard, options)
 	if second.requireState("e1;e2;"); second.getStatus().RestoredFrom != checkpoint || second.getStatus().CachedChunkCount != 0 {
 		t.Errorf("status = %+v, expected a restore from %d without cached chunks", second.getStatus(), checkpoint)

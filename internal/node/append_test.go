@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/node/ingest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
@@ -79,10 +80,10 @@ func TestInvalidEntriesAreRefusedBesideValidOnes(t *testing.T) {
 	}
 	for name, code := range map[entry.ShardName]entry.Code{"nl/ams": entry.CodeUnknownShard, "de/ham": entry.CodeWrongCountry, "?": entry.CodeInvalidArgument} {
 		_, err := sendEntries(c.nodes[0], name, forged)
-		requireCode(t, err, code)
+		testutil.RequireCode(t, err, code)
 	}
 	_, err := sendEntries(c.nodes[0], testShard, make([][]byte, ingest.MaxRequestEntries+1)...)
-	requireCode(t, err, entry.CodeLimitExceeded)
+	testutil.RequireCode(t, err, entry.CodeLimitExceeded)
 }
 
 func TestResentEntryGetsItsOriginalReceiptAfterRevocationErasureAndRestart(t *testing.T) {
@@ -111,16 +112,16 @@ func TestStreamAnswersPipelinedRequestsAndFollowersNameTheLeader(t *testing.T) {
 	const requestCount = 50
 	for id := range uint64(requestCount) {
 		request := &api.AppendRequest{Shard: "NLRTM", FirstId: id, Entries: [][]byte{writer.signEntry(newEventEntry("key", ""))}}
-		requireNoError(t, conn.WriteMessage(transport.FrameAppendRequest, request))
+		testutil.RequireNoError(t, conn.WriteMessage(transport.FrameAppendRequest, request))
 	}
 	// A malformed frame ends the stream only after the earlier requests are answered.
-	requireNoError(t, conn.WriteMessage(transport.FramePage, &api.Page{}))
+	testutil.RequireNoError(t, conn.WriteMessage(transport.FramePage, &api.Page{}))
 	var response api.AppendResponse
 	for len(writer.receipts) < requestCount {
-		requireNoError(t, conn.ReadMessage(transport.FrameAppendResponse, &response))
+		testutil.RequireNoError(t, conn.ReadMessage(transport.FrameAppendResponse, &response))
 		writer.receipts = append(writer.receipts, response.Results...)
 	}
-	requireCode(t, conn.ReadMessage(transport.FrameAppendResponse, &response), entry.CodeMalformedFrame)
+	testutil.RequireCode(t, conn.ReadMessage(transport.FrameAppendResponse, &response), entry.CodeMalformedFrame)
 	for _, result := range writer.receipts {
 		if result.Position != result.Id+2 {
 			t.Fatalf("result is %v, expected position %d", result, result.Id+2)
@@ -139,13 +140,13 @@ func TestShardWithoutMajorityRefusesWhileAnotherContinues(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.changeRegistry(entry.CreateShard{Genesis: c.buildGenesis("nl/ams", nil), Nodes: []uint16{1}})
 	writer := c.writers[testShard]
-	requireNoError(t, writer.appendEvents(3))
+	testutil.RequireNoError(t, writer.appendEvents(3))
 	c.checkReceipts(c.nodes[:1], writer)
 	c.stopNodes(c.nodes[1:]...)
 	c.nodes[0].waitForStatus(t, testShard, "has no leader", func(status *api.ShardStatus) bool { return status.Leader == "" })
 	data := writer.signEntry(newEventEntry("key", ""))
 	requireRefusal(t, requireValue(sendEntries(c.nodes[0], testShard, data))(t)[0], entry.CodeNoQuorum)
-	requireNoError(t, c.writers["nl/ams"].appendEvents(3))
+	testutil.RequireNoError(t, c.writers["nl/ams"].appendEvents(3))
 
 	// The last signed head stays readable, even after a restart.
 	c.stopNodes(c.nodes[0])
@@ -167,18 +168,18 @@ func TestRecordsNeedPermissionAndAnAllowedNetwork(t *testing.T) {
 		node.signer: entry.CodePermissionDenied,
 	} {
 		_, err := readPage(node, signer, request)
-		requireCode(t, err, code)
+		testutil.RequireCode(t, err, code)
 		_, err = call(node, signer, apiconnect.NewPeerServiceClient, apiconnect.PeerServiceClient.FetchRecords,
 			&api.FetchRecordsRequest{Shard: string(testShard), FromPosition: 1, ToPosition: 1})
-		requireCode(t, err, entry.CodePermissionDenied)
+		testutil.RequireCode(t, err, entry.CodePermissionDenied)
 	}
 	admin.appendEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: reader.grant}})
 	_, err := readPage(node, reader.signer, request)
-	requireCode(t, err, entry.CodePermissionDenied)
+	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 
 	c.changeRegistry(entry.SetNetworks{Networks: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}})
 	_, err = readPage(node, c.admin, request)
-	requireCode(t, err, entry.CodeNetworkNotAllowed)
+	testutil.RequireCode(t, err, entry.CodeNetworkNotAllowed)
 	requireValue(readPage(node, nil, &api.ReadRequest{Shard: "nl/_registry", FromPosition: 1}))(t)
 }
 
@@ -186,7 +187,7 @@ func TestWriterStateCoversAcknowledgedEntriesOnAFollower(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	writer := c.writers[testShard].delegate(entry.PermissionAppend)
 	_, followers := c.findLeader(testShard)
-	requireNoError(t, writer.appendEvents(7))
+	testutil.RequireNoError(t, writer.appendEvents(7))
 	getState := func(caller *entry.Signer, key []byte) (*api.GetWriterStateResponse, error) {
 		return call(followers[0], caller, apiconnect.NewAppendServiceClient, apiconnect.AppendServiceClient.GetWriterState,
 			&api.GetWriterStateRequest{Shard: string(testShard), PublicKey: key})
@@ -197,5 +198,5 @@ func TestWriterStateCoversAcknowledgedEntriesOnAFollower(t *testing.T) {
 	}
 	adminKey := c.admin.GetPublicKey()
 	_, err := getState(writer.signer, adminKey[:])
-	requireCode(t, err, entry.CodePermissionDenied)
+	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 }

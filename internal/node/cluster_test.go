@@ -19,6 +19,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 const (
@@ -57,22 +58,8 @@ type testNode struct {
 func requireValue[T any](value T, err error) func(*testing.T) T {
 	return func(t *testing.T) T {
 		t.Helper()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return value
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireCode(t *testing.T, err error, expected entry.Code) {
-	t.Helper()
-	if entry.GetCode(err) != expected {
-		t.Fatalf("error is %v, expected code %s", err, expected)
 	}
 }
 
@@ -113,10 +100,10 @@ func startCluster(t *testing.T, nodeCount int, configure func(*Config)) *cluster
 	changes = append(changes, entry.AddReplicaSet{Shard: "nl/_registry", Nodes: numbers, StartPosition: 1},
 		entry.CreateShard{Genesis: c.buildGenesis(testShard, nil), Nodes: numbers})
 	c.genesis = c.buildGenesis("nl/_registry", changes)
-	requireNoError(t, os.WriteFile(filepath.Join(c.directory, "genesis"), c.genesis, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(c.directory, "genesis"), c.genesis, 0o600))
 	t.Cleanup(func() { c.stopNodes(c.listRunning()...) })
 	for _, node := range c.nodes {
-		requireNoError(t, Bootstrap(node.config))
+		testutil.RequireNoError(t, Bootstrap(node.config))
 	}
 	c.startNodes(c.nodes...)
 	c.waitUntilReady()
@@ -127,7 +114,7 @@ func (c *cluster) buildGenesis(name entry.ShardName, changes []entry.Change) []b
 	genesis, shardID, err := entry.BuildGenesis(entry.Genesis{
 		Name: name, Roots: c.roots, Changes: changes, Creator: entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, Depth: 8},
 	}, c.admin)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	c.writers[name] = &testWriter{cluster: c, shard: name, shardID: shardID, signer: c.admin, grant: entry.GenesisPosition}
 	return genesis
 }
@@ -138,7 +125,7 @@ func reserveAddress(t *testing.T) string {
 	var host [3]byte
 	rand.Read(host[:])
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+host[0]%254, host[1], 1+host[2]%254))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
 }
@@ -156,9 +143,9 @@ func (c *cluster) createNode() *testNode {
 	if c.configure != nil {
 		c.configure(&node.config)
 	}
-	requireNoError(c.t, os.MkdirAll(directory, 0o700))
+	testutil.RequireNoError(c.t, os.MkdirAll(directory, 0o700))
 	key := requireValue(x509.MarshalPKCS8PrivateKey(signer.GetPrivateKey()))(c.t)
-	requireNoError(c.t, os.WriteFile(node.config.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	testutil.RequireNoError(c.t, os.WriteFile(node.config.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	c.issueCertificate(node, time.Now().AddDate(1, 0, 0))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -169,7 +156,7 @@ func (c *cluster) createNode() *testNode {
 func (c *cluster) issueCertificate(node *testNode, expiry time.Time) {
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: node.Name}, NotBefore: time.Now().Add(-time.Hour), NotAfter: expiry}
 	encoded := requireValue(x509.CreateCertificate(rand.Reader, template, c.ca, node.signer.GetPrivateKey().Public(), c.caSigner.GetPrivateKey()))(c.t)
-	requireNoError(c.t, os.WriteFile(node.config.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+	testutil.RequireNoError(c.t, os.WriteFile(node.config.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
 }
 
 func (c *cluster) startNodes(nodes ...*testNode) {

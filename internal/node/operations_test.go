@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 const (
@@ -56,11 +57,11 @@ func TestCompactRemovesErasedContentFromEveryFile(t *testing.T) {
 				&api.CompactRequest{Shard: string(testShard), MinPosition: tombstone.Position})
 		}
 		_, err := compact(reader.signer)
-		requireCode(t, err, entry.CodePermissionDenied)
+		testutil.RequireCode(t, err, entry.CodePermissionDenied)
 		if response := requireValue(compact(eraser.signer))(t); response.CompactedPosition < tombstone.Position {
 			t.Fatalf("compacted_position is %d, expected at least %d", response.CompactedPosition, tombstone.Position)
 		}
-		requireNoError(t, node.checkErased(t))
+		testutil.RequireNoError(t, node.checkErased(t))
 	}
 	c.checkReceipts(c.nodes, admin)
 }
@@ -82,7 +83,7 @@ func TestErasureRunsByItselfAndBeforeAReturningReplicaServes(t *testing.T) {
 	request := &api.ReadRequest{Shard: string(testShard), FromPosition: 1}
 	c.startNodes(away)
 	_, err := readPage(away, c.admin, request)
-	requireCode(t, err, entry.CodeNotReady)
+	testutil.RequireCode(t, err, entry.CodeNotReady)
 	c.startNodes(c.nodes[0])
 	waitUntil(t, "the returning replica serves", func() error {
 		page, err := readPage(away, c.admin, request)
@@ -101,7 +102,7 @@ func TestReadersShareACheckpointAndOperatorsGetANewOne(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	node, reader := c.nodes[0], c.writers[testShard].delegate(entry.PermissionRead)
 	_, err := createCheckpoint(node, entry.GenerateSigner())
-	requireCode(t, err, entry.CodePermissionDenied)
+	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 	for i, signer := range []*entry.Signer{reader.signer, reader.signer, c.admin} {
 		expected := reader.grant + 1 + uint64(i/2)
 		if response := requireValue(createCheckpoint(node, signer))(t); response.Position != expected {
@@ -124,12 +125,12 @@ func (n *testNode) waitForPage(t *testing.T, path string, expectedStatus int, ex
 func TestProbesAndMetricsFollowTheMajority(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	leader, followers := c.findLeader(testShard)
-	requireNoError(t, c.writers[testShard].appendEvents(7))
+	testutil.RequireNoError(t, c.writers[testShard].appendEvents(7))
 	leader.waitForPage(t, "/readyz", http.StatusOK, "ok")
 	leader.waitForPage(t, "/metrics", http.StatusOK, `chainlog_appends_total{outcome="saved",shard="nl/rtm"} 7`)
 	leader.waitForPage(t, "/debug/pprof/", http.StatusNotFound, "")
 	c.stopNodes(followers[0])
-	requireNoError(t, c.writers[testShard].appendEvents(3))
+	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
 	leader.waitForPage(t, "/metrics", http.StatusOK, fmt.Sprintf(`chainlog_peer_up{peer=%q} 0`, followers[0].Name))
 	leader.waitForStatus(t, testShard, "reports the lag", func(status *api.ShardStatus) bool {
 		member := status.Replicas[followers[0].Number-1]
@@ -144,7 +145,7 @@ func TestProbesAndMetricsFollowTheMajority(t *testing.T) {
 func TestNodeWithoutDiskSpaceRefusesAppendsAndStillServes(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	node, writer := c.nodes[0], c.writers[testShard]
-	requireNoError(t, writer.appendEvents(3))
+	testutil.RequireNoError(t, writer.appendEvents(3))
 	c.stopNodes(node)
 	node.config.ReserveBytes = math.MaxInt64
 	c.startNodes(node)
@@ -179,7 +180,7 @@ func TestLoadConfigResolvesPathsAndNamesInvalidFields(t *testing.T) {
 	directory := t.TempDir()
 	load := func(extraFields string) (Config, error) {
 		path := filepath.Join(directory, "node.json")
-		requireNoError(t, os.WriteFile(path, []byte(`{"version": 1, "name": "nl-1", "listen_address": "127.0.0.1:0", "data_directory": "data",
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(`{"version": 1, "name": "nl-1", "listen_address": "127.0.0.1:0", "data_directory": "data",
 			"key_file": "key.pem", "certificate_file": "certificate.pem", "registry_genesis_file": "genesis"`+extraFields+`}`), 0o600))
 		return LoadConfig(path)
 	}

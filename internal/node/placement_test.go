@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 func (c *cluster) addNode() *testNode {
@@ -57,7 +58,7 @@ func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.
 	writer := c.writers[testShard]
 	first := writer.signEntry(newEventEntry("key", keptMarker))
 	requireValue(writer.sendUntilSaved(first))(t)
-	requireNoError(t, writer.appendEvents(100))
+	testutil.RequireNoError(t, writer.appendEvents(100))
 	leader, followers := c.findLeader(testShard)
 	requireValue(createCheckpoint(leader, c.admin))(t)
 	// A restart drops the Raft log from memory, so the new replica needs stored records.
@@ -78,7 +79,7 @@ func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.
 		t.Fatalf("the new replica answers a resent entry with %v, expected position 2", result)
 	}
 	_, err := sendEntries(leader, testShard, first)
-	requireCode(t, err, entry.CodeUnavailable)
+	testutil.RequireCode(t, err, entry.CodeUnavailable)
 }
 
 func TestReplacedReplicaDoesNotOutliveTheErasureDeadlineForOneMissingSuccessor(t *testing.T) {
@@ -91,14 +92,14 @@ func TestReplacedReplicaDoesNotOutliveTheErasureDeadlineForOneMissingSuccessor(t
 	c.stopNodes(c.nodes[1])
 	c.changeRegistry(entry.EndReplicaSet{Shard: testShard, EndPosition: 1})
 	c.nodes[2].waitUntilDeleted(t, testShard)
-	requireNoError(t, c.writers[testShard].appendEvents(3))
+	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
 }
 
 func TestOnlyReplicaMovesAwayAndBack(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	writer, first, second := c.writers[testShard], c.nodes[0], c.addNode()
 	for _, nodes := range [][]*testNode{{first, second}, {second, first}} {
-		requireNoError(t, writer.appendEvents(10))
+		testutil.RequireNoError(t, writer.appendEvents(10))
 		c.moveShard(testShard, nodes...)
 		c.moveShard(testShard, nodes[1])
 		nodes[0].waitUntilDeleted(t, testShard)
@@ -111,10 +112,10 @@ func TestNodeOutsideTheRegistryReplicaSetServesItsCopyAlone(t *testing.T) {
 	added := c.addNode()
 	c.changeRegistry(entry.CreateShard{Genesis: c.buildGenesis("nl/ams", nil), Nodes: []uint16{added.Number}})
 	writer := c.writers["nl/ams"]
-	requireNoError(t, writer.appendEvents(3))
+	testutil.RequireNoError(t, writer.appendEvents(3))
 	c.stopNodes(c.nodes...)
 	c.startNodes(added)
-	requireNoError(t, writer.appendEvents(3))
+	testutil.RequireNoError(t, writer.appendEvents(3))
 	c.checkReceipts([]*testNode{added}, writer)
 	c.checkReceipts([]*testNode{added}, c.writers["nl/_registry"])
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -67,7 +68,7 @@ func openAppendStream(t *testing.T, node *testNode) *transport.Conn {
 	t.Helper()
 	conn := requireValue(transport.Dial(t.Context(), nil, getTarget(node.Node), transport.ProtocolAppend))(t)
 	t.Cleanup(func() { conn.Close() })
-	requireNoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+	testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
 	return conn
 }
 
@@ -188,7 +189,7 @@ func (c *cluster) readChain(node *testNode, writer *testWriter, minPosition uint
 		records, decodeError := entry.DecodeRecords(page.FirstPosition, page.Records)
 		head, headError := proof.ParseHead(page.Head)
 		path, pathError := transport.DecodeHashes("consistency_proof", page.ConsistencyProof)
-		requireNoError(c.t, errors.Join(decodeError, headError, pathError))
+		testutil.RequireNoError(c.t, errors.Join(decodeError, headError, pathError))
 		prepared := verifier.PrepareRecords(writer.shardID, records)
 		for i, record := range records {
 			verdict := state.Apply(&prepared[i], record.Timestamp)
@@ -198,7 +199,7 @@ func (c *cluster) readChain(node *testNode, writer *testWriter, minPosition uint
 			hashes = append(hashes, verdict.ChainHash)
 		}
 		chain := state.GetChain()
-		requireNoError(c.t, errors.Join(chain.CheckHead(head, path), node.running.registry.GetVersion().VerifyHead(writer.shard, head)))
+		testutil.RequireNoError(c.t, errors.Join(chain.CheckHead(head, path), node.running.registry.GetVersion().VerifyHead(writer.shard, head)))
 	}
 	return hashes, nil
 }

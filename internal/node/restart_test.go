@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 func hasProblem(problems []*api.Problem, code string) bool {
@@ -24,7 +25,7 @@ func hasProblem(problems []*api.Problem, code string) bool {
 // findFiles returns the files under directory that contain marker.
 func findFiles(t *testing.T, directory, marker string) (paths []string) {
 	t.Helper()
-	requireNoError(t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
 		if err == nil && file.Type().IsRegular() {
 			var content []byte
 			if content, err = os.ReadFile(path); bytes.Contains(content, []byte(marker)) {
@@ -59,7 +60,7 @@ func TestRollingRestartUnderLoadKeepsEveryReceipt(t *testing.T) {
 	stopLoad := c.startLoad()
 	for _, node := range c.nodes {
 		c.stopNodes(node)
-		requireNoError(t, c.writers[testShard].appendEvents(3))
+		testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
 		c.startNodes(node)
 		c.waitUntilReady()
 	}
@@ -70,23 +71,23 @@ func TestRollingRestartUnderLoadKeepsEveryReceipt(t *testing.T) {
 func TestNodeRejoinsByItselfAfterLosingData(t *testing.T) {
 	const marker = "marker-of-the-first-event"
 	restoreImage := func(t *testing.T, node *testNode, image string) {
-		requireNoError(t, os.RemoveAll(node.config.DataDirectory))
-		requireNoError(t, os.Rename(image, node.config.DataDirectory))
+		testutil.RequireNoError(t, os.RemoveAll(node.config.DataDirectory))
+		testutil.RequireNoError(t, os.Rename(image, node.config.DataDirectory))
 	}
 	for name, damage := range map[string]func(t *testing.T, node *testNode, image string){
 		"empty disk": func(t *testing.T, node *testNode, _ string) {
-			requireNoError(t, os.RemoveAll(node.config.DataDirectory))
+			testutil.RequireNoError(t, os.RemoveAll(node.config.DataDirectory))
 		},
 		"old image": restoreImage,
 		"old image after a reboot": func(t *testing.T, node *testNode, image string) {
 			restoreImage(t, node, image)
-			requireNoError(t, os.RemoveAll(node.config.MarkerDirectory))
+			testutil.RequireNoError(t, os.RemoveAll(node.config.MarkerDirectory))
 		},
 		"corrupt log": func(t *testing.T, node *testNode, _ string) {
 			corruptMarker(t, filepath.Join(node.config.DataDirectory, walDirectory), marker)
 		},
 		"missing storage": func(t *testing.T, node *testNode, _ string) {
-			requireNoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, storageDirectory)))
+			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, storageDirectory)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -95,9 +96,9 @@ func TestNodeRejoinsByItselfAfterLosingData(t *testing.T) {
 			writer.appendEntry(newEventEntry("key", marker))
 			c.checkReceipts(c.nodes, writer)
 			c.stopNodes(victim)
-			requireNoError(t, os.CopyFS(image, os.DirFS(victim.config.DataDirectory)))
+			testutil.RequireNoError(t, os.CopyFS(image, os.DirFS(victim.config.DataDirectory)))
 			c.startNodes(victim)
-			requireNoError(t, writer.appendEvents(20))
+			testutil.RequireNoError(t, writer.appendEvents(20))
 			c.checkReceipts(c.nodes, writer)
 			c.stopNodes(victim)
 			damage(t, victim, image)
@@ -106,7 +107,7 @@ func TestNodeRejoinsByItselfAfterLosingData(t *testing.T) {
 
 			// The shard's majority now depends on the node that rejoined.
 			c.stopNodes(c.nodes[0])
-			requireNoError(t, writer.appendEvents(3))
+			testutil.RequireNoError(t, writer.appendEvents(3))
 			c.checkReceipts(c.nodes[1:], writer)
 		})
 	}
@@ -115,16 +116,16 @@ func TestNodeRejoinsByItselfAfterLosingData(t *testing.T) {
 func TestRebootedNodesWaitForTheirPeersOrForRecovery(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	writer := c.writers[testShard]
-	requireNoError(t, writer.appendEvents(5))
+	testutil.RequireNoError(t, writer.appendEvents(5))
 	reboot := func(nodes ...*testNode) {
 		c.stopNodes(c.listRunning()...)
 		for _, node := range nodes {
-			requireNoError(t, os.RemoveAll(node.config.MarkerDirectory))
+			testutil.RequireNoError(t, os.RemoveAll(node.config.MarkerDirectory))
 		}
 		c.startNodes(nodes...)
 	}
 	reboot(c.nodes...)
-	requireNoError(t, writer.appendEvents(5))
+	testutil.RequireNoError(t, writer.appendEvents(5))
 	c.checkReceipts(c.nodes, writer)
 
 	reboot(c.nodes[:2]...)
@@ -132,20 +133,20 @@ func TestRebootedNodesWaitForTheirPeersOrForRecovery(t *testing.T) {
 		if status := node.getStatus(testShard); status.State != "unconfirmed" || !hasProblem(status.Problems, "unconfirmed") {
 			t.Fatalf("status is %v, expected an unconfirmed replica", status)
 		}
-		requireCode(t, requestHead(node, testShard, 0), entry.CodeNotReady)
+		testutil.RequireCode(t, requestHead(node, testShard, 0), entry.CodeNotReady)
 	}
 	recoverShard := func(node *testNode, signer *entry.Signer) error {
 		_, err := call(node, signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(testShard)})
 		return err
 	}
-	requireCode(t, recoverShard(c.nodes[0], entry.GenerateSigner()), entry.CodePermissionDenied)
+	testutil.RequireCode(t, recoverShard(c.nodes[0], entry.GenerateSigner()), entry.CodePermissionDenied)
 	waitUntil(t, "a node recovers the shard", func() error {
 		if recoverShard(c.nodes[0], c.admin) == nil {
 			return nil
 		}
 		return recoverShard(c.nodes[1], c.admin)
 	})
-	requireNoError(t, writer.appendEvents(5))
+	testutil.RequireNoError(t, writer.appendEvents(5))
 	c.checkReceipts(c.nodes[:2], writer)
 }
 
@@ -157,7 +158,7 @@ func TestDamagedSegmentIsReportedOfflineAndRepairedFromPeers(t *testing.T) {
 			writer, victim := c.writers[testShard], c.nodes[2]
 			directory := filepath.Join(victim.config.DataDirectory, storageDirectory)
 			writer.appendEntry(newEventEntry("key", marker))
-			requireNoError(t, writer.appendEvents(300))
+			testutil.RequireNoError(t, writer.appendEvents(300))
 			c.checkReceipts(c.nodes, writer)
 			if _, err := Check(t.Context(), victim.config, func(int) {}); err == nil {
 				t.Fatal("Check accepted the directory of a running node")

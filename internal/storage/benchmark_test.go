@@ -10,11 +10,11 @@ import (
 	mathrand "math/rand/v2"
 	"path/filepath"
 	"runtime"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 var (
@@ -41,7 +41,7 @@ func newLoad(b *testing.B, recordCount uint64, options Options) *load {
 	l := &load{directory: b.TempDir(), keyCount: recordCount / *benchmarkEventsPerKey + 1, random: mathrand.New(mathrand.NewPCG(1, 2))}
 	options.MaintenanceBytesPerSecond = math.MaxInt
 	l.open(options)
-	b.Cleanup(func() { requireNoError(b, l.store.Close()) })
+	b.Cleanup(func() { testutil.RequireNoError(b, l.store.Close()) })
 	for range 256 {
 		event := entry.NewEvent("departed", make([]byte, 16), make([]byte, *benchmarkPayloadBytes))
 		rand.Read(event.Payload)
@@ -51,8 +51,8 @@ func newLoad(b *testing.B, recordCount uint64, options Options) *load {
 }
 
 func (l *load) open(options Options) {
-	l.store = must(Open(l.directory, options))
-	l.shard = must(l.store.OpenShard("nl/rtm", entry.Hash{1}))
+	l.store = testutil.Must(Open(l.directory, options))
+	l.shard = testutil.Must(l.store.OpenShard("nl/rtm", entry.Hash{1}))
 }
 
 func (l *load) hashKey(number uint64) entry.KeyHash {
@@ -89,11 +89,11 @@ func (l *load) appendRecords(b *testing.B, count uint64) (generating time.Durati
 		start := time.Now()
 		l.fillBatch(l.shard.GetPosition() + 1)
 		generating += time.Since(start)
-		requireNoError(b, l.shard.Append(l.batch))
+		testutil.RequireNoError(b, l.shard.Append(l.batch))
 	}
-	must(l.shard.GetRoot(l.shard.GetPosition())) // Waits for the Merkle nodes.
+	testutil.Must(l.shard.GetRoot(l.shard.GetPosition())) // Waits for the Merkle nodes.
 	close(stop)
-	requireNoError(b, <-stopped)
+	testutil.RequireNoError(b, <-stopped)
 	return generating
 }
 
@@ -109,12 +109,6 @@ func (l *load) getDirectoryBytes(name string) (byteCount float64) {
 	return byteCount
 }
 
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 func getHeapBytes() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
@@ -126,12 +120,12 @@ func getHeapBytes() float64 {
 // Run with a fixed count, such as -benchtime 5000000x.
 func BenchmarkAppend(b *testing.B) {
 	l, count := newLoad(b, uint64(b.N), Options{}), float64(b.N)
-	start := getCPUTime()
+	start := testutil.GetCPUTime()
 	b.ResetTimer()
 	generating := l.appendRecords(b, uint64(b.N))
 	b.StopTimer()
 	b.ReportMetric(count/b.Elapsed().Seconds(), "records/s")
-	b.ReportMetric(float64(getCPUTime()-start-generating)/count, "cpu-ns/record")
+	b.ReportMetric(float64(testutil.GetCPUTime()-start-generating)/count, "cpu-ns/record")
 	time.Sleep(min(b.Elapsed(), 10*time.Second)) // Merges and Pebble's compactions free their inputs.
 	b.ReportMetric(l.getDirectoryBytes(shardsDirectory)/count-float64(16+16+*benchmarkPayloadBytes), "segment-overhead-B/record")
 	b.ReportMetric(l.getDirectoryBytes(indexDirectory)/count, "index-B/record")
@@ -146,21 +140,24 @@ func BenchmarkLookups(b *testing.B) {
 		name string
 		run  func()
 	}{
-		{"Open", func() { requireNoError(b, l.store.Close()); l.open(Options{}) }},
-		{"GetRecord", func() { must(l.shard.GetRecord(pickPosition())) }},
+		{"Open", func() { testutil.RequireNoError(b, l.store.Close()); l.open(Options{}) }},
+		{"GetRecord", func() { testutil.Must(l.shard.GetRecord(pickPosition())) }},
 		{"Get1000Records", func() {
 			positions := []uint64{1 + l.random.Uint64N(count/2)}
 			for len(positions) < 1000 {
 				positions = append(positions, positions[len(positions)-1]+1+l.random.Uint64N(100))
 			}
-			must(l.shard.GetRecords(positions, math.MaxInt))
+			testutil.Must(l.shard.GetRecords(positions, math.MaxInt))
 		}},
-		{"FindKey", func() { must(l.shard.FindKey(l.hashKey(l.random.Uint64N(l.keyCount)), 1, count, 1000)) }},
+		{"FindKey", func() { testutil.Must(l.shard.FindKey(l.hashKey(l.random.Uint64N(l.keyCount)), 1, count, 1000)) }},
 		{"FindSequence", func() {
-			must(l.shard.FindSequence(l.random.Uint64N(benchmarkWriterCount), 0, 1+l.random.Uint64N(count/benchmarkWriterCount)))
+			testutil.Must(l.shard.FindSequence(l.random.Uint64N(benchmarkWriterCount), 0, 1+l.random.Uint64N(count/benchmarkWriterCount)))
 		}},
-		{"ProveInclusion", func() { must(l.shard.NewProver(count).ProveInclusion(pickPosition())) }},
-		{"ReadMegabyte", func() { _, _, err := l.shard.ReadRecords(pickPosition(), count, 1<<20); requireNoError(b, err) }},
+		{"ProveInclusion", func() { testutil.Must(l.shard.NewProver(count).ProveInclusion(pickPosition())) }},
+		{"ReadMegabyte", func() {
+			_, _, err := l.shard.ReadRecords(pickPosition(), count, 1<<20)
+			testutil.RequireNoError(b, err)
+		}},
 	} {
 		b.Run(lookup.name, func(b *testing.B) {
 			for b.Loop() {
@@ -184,12 +181,12 @@ func BenchmarkCompact(b *testing.B) {
 						tombstone.Tombstone.Targets = append(tombstone.Tombstone.Targets, entry.Target{KeyHash: l.hashKey(number)})
 					}
 					record := entry.Record{Position: l.shard.GetPosition() + 1, Data: tombstone.Encode()}
-					requireNoError(b, l.shard.Append([]Record{{Record: record, ChainHash: entry.Hash{1}, Entry: tombstone}}))
+					testutil.RequireNoError(b, l.shard.Append([]Record{{Record: record, ChainHash: entry.Hash{1}, Entry: tombstone}}))
 				}
-				requireNoError(b, l.shard.Sync(l.shard.GetPosition(), nil))
+				testutil.RequireNoError(b, l.shard.Sync(l.shard.GetPosition(), nil))
 				sizeBefore, heapBytes := l.getDirectoryBytes(shardsDirectory), getHeapBytes()
 				b.ResetTimer()
-				stats := must(l.shard.Compact(b.Context()))
+				stats := testutil.Must(l.shard.Compact(b.Context()))
 				b.StopTimer()
 				erasedBytes := float64(stats.ErasedRecordCount * (16 + 16 + *benchmarkPayloadBytes))
 				b.ReportMetric(100*float64(stats.WrittenBytes)/sizeBefore, "%-of-shard-written")
@@ -207,9 +204,9 @@ func BenchmarkIdleShards(b *testing.B) {
 	heapBefore, diskBefore, goroutinesBefore := getHeapBytes(), l.getDirectoryBytes(""), runtime.NumGoroutine()
 	l.fillBatch(1)
 	for number := range shardCount {
-		shard := must(l.store.OpenShard(entry.ShardName(fmt.Sprint("nl/p", number)), entry.Hash{1}))
-		requireNoError(b, shard.Append(l.batch[:1]))
-		requireNoError(b, shard.Sync(1, nil))
+		shard := testutil.Must(l.store.OpenShard(entry.ShardName(fmt.Sprint("nl/p", number)), entry.Hash{1}))
+		testutil.RequireNoError(b, shard.Append(l.batch[:1]))
+		testutil.RequireNoError(b, shard.Sync(1, nil))
 	}
 	b.ReportMetric((getHeapBytes()-heapBefore)/shardCount, "heap-B/shard")
 	b.ReportMetric((l.getDirectoryBytes("")-diskBefore)/shardCount, "disk-B/shard")

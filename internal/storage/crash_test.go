@@ -11,10 +11,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 const scenarioPosition = 170
@@ -58,10 +59,10 @@ func checkRecovery(t *testing.T, h *history, fileSystem vfs.FS, confirmedPositio
 	if position < confirmedPosition || (position > 0 && !bytes.Equal(shard.GetApplyPoint(), makeApplyPoint(position))) {
 		t.Fatalf("recovered position %d with apply point %q after position %d was confirmed", position, shard.GetApplyPoint(), confirmedPosition)
 	}
-	requireNoError(t, runScenario(t.Context(), h, shard, new(atomic.Uint64)))
+	testutil.RequireNoError(t, runScenario(t.Context(), h, shard, new(atomic.Uint64)))
 	h.checkShard(t, shard)
 	h.checkMarkers(t, fileSystem, scenarioPosition)
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, store.Close())
 }
 
 func TestCrashAtEveryWriteLosesNothingConfirmed(t *testing.T) {
@@ -86,8 +87,8 @@ func TestCrashAtEveryWriteLosesNothingConfirmed(t *testing.T) {
 		return nil
 	}))
 	store := openTestStore(t, newTestOptions(fileSystem))
-	requireNoError(t, runScenario(t.Context(), h, h.openShard(t, store), &confirmed))
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, runScenario(t.Context(), h, h.openShard(t, store), &confirmed))
+	testutil.RequireNoError(t, store.Close())
 	for _, crashed := range crashes {
 		t.Run(crashed.operation, func(t *testing.T) {
 			t.Parallel()
@@ -168,23 +169,14 @@ func TestEveryWriteOnAFullDiskCanBeRepeated(t *testing.T) {
 		if run.err != nil && !errors.Is(run.err, ErrNoSpace) {
 			t.Fatalf("the scenario returned %v, expected ErrNoSpace", run.err)
 		}
-		waitUntil(t, func() bool {
+		testutil.WaitUntil(t, "the prefix has no write error", func() bool {
 			log, prefix := run.shard.getLogs()
 			return prefix == nil || log == nil || prefix.getWriteError() == nil
 		})
-		requireNoError(t, runScenario(t.Context(), h, run.shard, &run.confirmed))
+		testutil.RequireNoError(t, runScenario(t.Context(), h, run.shard, &run.confirmed))
 		h.checkShard(t, run.shard)
 		h.checkMarkers(t, run.memory, scenarioPosition)
 	})
-}
-
-func waitUntil(t *testing.T, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the condition was not met within a minute")
-		}
-	}
 }
 
 func TestFullDiskKeepsRecordsReadableAndResumes(t *testing.T) {
@@ -197,15 +189,15 @@ func TestFullDiskKeepsRecordsReadableAndResumes(t *testing.T) {
 				}
 				return nil
 			})))))
-			requireNoError(t, h.syncTo(shard, 100))
+			testutil.RequireNoError(t, h.syncTo(shard, 100))
 			isFull.Store(true)
 			if err := h.syncTo(shard, 300); !errors.Is(err, ErrNoSpace) || !errors.Is(shard.CheckWritable(), ErrNoSpace) {
 				t.Fatalf("Sync returned %v and CheckWritable %v, expected ErrNoSpace", err, shard.CheckWritable())
 			}
 			h.checkShard(t, shard)
 			isFull.Store(false)
-			waitUntil(t, func() bool { return h.syncTo(shard, 300) == nil })
-			requireNoError(t, shard.CheckWritable())
+			testutil.WaitUntil(t, "the sync succeeds", func() bool { return h.syncTo(shard, 300) == nil })
+			testutil.RequireNoError(t, shard.CheckWritable())
 			h.checkShard(t, shard)
 		})
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -26,20 +27,6 @@ const (
 	testDirectory     = "/storage"
 	testSegmentHeight = 6
 )
-
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // memoryFileStore adds Truncate, which vfs.FS lacks.
 type memoryFileStore struct{ localFileStore }
@@ -76,7 +63,7 @@ func newTestOptions(fileSystem vfs.FS) Options {
 func openTestStore(t *testing.T, options Options) *Store {
 	t.Helper()
 	store, err := Open(testDirectory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
 }
@@ -143,7 +130,7 @@ func (h *history) extend(position uint64) *history {
 func (h *history) openShard(t *testing.T, store *Store) *Shard {
 	t.Helper()
 	shard, err := store.OpenShard(h.Name, h.ID)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return shard
 }
 
@@ -205,7 +192,7 @@ func (h *history) listVisibleRecords(size uint64) []entry.Record {
 	}
 	decoded := make([]*entry.Tombstone, len(tombstones))
 	for i := range tombstones {
-		decoded[i] = must(entry.Decode(tombstones[i].Data)).Tombstone
+		decoded[i] = testutil.Must(entry.Decode(tombstones[i].Data)).Tombstone
 	}
 	visible := slices.Clone(records)
 	for i := range visible {
@@ -231,7 +218,7 @@ func (h *history) checkShard(t *testing.T, shard *Shard) {
 	expected := h.listVisibleRecords(last)[first-1:]
 	for from := first; from <= last; {
 		page, count, err := shard.ReadRecords(from, math.MaxUint64, 5000)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var expectedPage []byte
 		for _, record := range expected[from-first:][:count] {
 			expectedPage = entry.AppendRecord(expectedPage, record)
@@ -246,22 +233,22 @@ func (h *history) checkShard(t *testing.T, shard *Shard) {
 		positions = append(positions, position)
 	}
 	positions = append(positions, first)
-	if !slices.EqualFunc(must(shard.GetRecords(positions, math.MaxInt)), positions, func(record entry.Record, position uint64) bool {
+	if !slices.EqualFunc(testutil.Must(shard.GetRecords(positions, math.MaxInt)), positions, func(record entry.Record, position uint64) bool {
 		return record.Position == position && bytes.Equal(record.Data, expected[position-first].Data)
 	}) {
 		t.Fatalf("the records at positions %v differ from the history", positions)
 	}
 	h.checkIndexes(t, shard, expected)
-	root := must(proof.ComputeRoot(last, h.ReadSubtree))
-	if actual := must(shard.GetRoot(last)); actual != root {
+	root := testutil.Must(proof.ComputeRoot(last, h.ReadSubtree))
+	if actual := testutil.Must(shard.GetRoot(last)); actual != root {
 		t.Fatalf("root at size %d is %s, expected %s", last, actual, root)
 	}
 	prover := shard.NewProver(last)
 	for _, position := range []uint64{first, min(first+1, last), (first + last) / 2, last} {
-		requireNoError(t, proof.CheckInclusion(must(prover.ProveInclusion(position)), position, must(shard.GetChainHash(position)), last, root))
-		requireNoError(t, proof.CheckConsistency(must(shard.ProveConsistency(position, last)), position, must(shard.GetRoot(position)), last, root))
+		testutil.RequireNoError(t, proof.CheckInclusion(testutil.Must(prover.ProveInclusion(position)), position, testutil.Must(shard.GetChainHash(position)), last, root))
+		testutil.RequireNoError(t, proof.CheckConsistency(testutil.Must(shard.ProveConsistency(position, last)), position, testutil.Must(shard.GetRoot(position)), last, root))
 	}
-	if damage := must(shard.Scrub(t.Context(), allPositions)); !damage.IsEmpty() {
+	if damage := testutil.Must(shard.Scrub(t.Context(), allPositions)); !damage.IsEmpty() {
 		t.Fatalf("the scrub found %+v", damage)
 	}
 }
@@ -288,12 +275,12 @@ func (h *history) checkIndexes(t *testing.T, shard *Shard, records []entry.Recor
 			}
 		}
 		if decoded.Sequence != 0 && isSampled(position) {
-			if actual := must(shard.FindSequence(decoded.Grant, decoded.Stream, decoded.Sequence)); actual != position {
+			if actual := testutil.Must(shard.FindSequence(decoded.Grant, decoded.Stream, decoded.Sequence)); actual != position {
 				t.Fatalf("FindSequence returned %d, expected %d", actual, position)
 			}
 		} else if verdict.State != nil {
-			must(verifier.RestoreAtCheckpoint(h.ID, must(shard.GetCheckpoint(position)), must(shard.GetRecord(position))))
-			if actual := must(shard.FindCheckpoint(position)); actual != position {
+			testutil.Must(verifier.RestoreAtCheckpoint(h.ID, testutil.Must(shard.GetCheckpoint(position)), testutil.Must(shard.GetRecord(position))))
+			if actual := testutil.Must(shard.FindCheckpoint(position)); actual != position {
 				t.Fatalf("FindCheckpoint returned %d, expected %d", actual, position)
 			}
 		}
@@ -303,12 +290,12 @@ func (h *history) checkIndexes(t *testing.T, shard *Shard, records []entry.Recor
 		if !isSampled(expected[0]) {
 			continue
 		}
-		if actual := must(shard.FindKey(keyHash, first, math.MaxUint64, math.MaxInt)); !slices.Equal(actual, slices.Compact(expected)) {
+		if actual := testutil.Must(shard.FindKey(keyHash, first, math.MaxUint64, math.MaxInt)); !slices.Equal(actual, slices.Compact(expected)) {
 			t.Fatalf("FindKey returned %v, expected %v", actual, expected)
 		}
 	}
 	for _, kind := range []entry.Kind{entry.KindGrant, entry.KindTombstone, entry.KindCheckpoint} {
-		if actual := must(shard.FindKind(kind, first, math.MaxUint64, math.MaxInt)); !slices.Equal(actual, kindPositions[kind]) {
+		if actual := testutil.Must(shard.FindKind(kind, first, math.MaxUint64, math.MaxInt)); !slices.Equal(actual, kindPositions[kind]) {
 			t.Fatalf("FindKind(%s) returned %v, expected %v", kind, actual, kindPositions[kind])
 		}
 	}
@@ -317,7 +304,7 @@ func (h *history) checkIndexes(t *testing.T, shard *Shard, records []entry.Recor
 // readAllFiles returns the content of every file under directory.
 func readAllFiles(fileSystem vfs.FS, directory string) map[string][]byte {
 	files := map[string][]byte{}
-	for _, name := range must(fileSystem.List(directory)) {
+	for _, name := range testutil.Must(fileSystem.List(directory)) {
 		name = path.Join(directory, name)
 		if info, err := fileSystem.Stat(name); err == nil && info.IsDir() {
 			for child, content := range readAllFiles(fileSystem, name) {
@@ -356,7 +343,7 @@ func (h *history) checkMarkers(t *testing.T, fileSystem vfs.FS, size uint64) {
 }
 
 func writeFile(fileSystem vfs.FS, name string, content []byte) {
-	file := must(fileSystem.Create(name, vfs.WriteCategoryUnspecified))
-	must(file.WriteAt(content, 0))
+	file := testutil.Must(fileSystem.Create(name, vfs.WriteCategoryUnspecified))
+	testutil.Must(file.WriteAt(content, 0))
 	_ = file.Close()
 }

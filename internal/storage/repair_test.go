@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // buildCompactedFiles returns the files of a closed store that holds all of h, compacted.
@@ -21,9 +22,9 @@ func buildCompactedFiles(t *testing.T, h *history) *vfs.MemFS {
 	for _, position := range []uint64{h.GetPosition() / 2, h.GetPosition()} { // Reopening makes Pebble write a table.
 		store := openTestStore(t, newTestOptions(fileSystem))
 		shard := h.openShard(t, store)
-		requireNoError(t, h.syncTo(shard, position))
-		must(shard.Compact(t.Context()))
-		requireNoError(t, store.Close())
+		testutil.RequireNoError(t, h.syncTo(shard, position))
+		testutil.Must(shard.Compact(t.Context()))
+		testutil.RequireNoError(t, store.Close())
 	}
 	return fileSystem
 }
@@ -53,7 +54,7 @@ func TestDamageToAnyFileIsFoundAndRepaired(t *testing.T) {
 				fileSystem := intact.CrashClone(vfs.CrashCloneCfg{})
 				damageFile(fileSystem, name, content)
 				before := readAllFiles(fileSystem, testDirectory+"/"+shardsDirectory)
-				report := must(Check(t.Context(), testDirectory, newTestOptions(fileSystem), func(int) {}))[0]
+				report := testutil.Must(Check(t.Context(), testDirectory, newTestOptions(fileSystem), func(int) {}))[0]
 				if report.IsIntact() == strings.Contains(name, shardsDirectory) {
 					t.Fatalf("Check reported %+v", report)
 				}
@@ -63,17 +64,17 @@ func TestDamageToAnyFileIsFoundAndRepaired(t *testing.T) {
 				store := openTestStore(t, newTestOptions(fileSystem))
 				shard, err := store.OpenShard(h.Name, h.ID)
 				if IsCorruption(err) {
-					shard = must(store.SalvageShard(h.Name, h.ID))
-					requireNoError(t, shard.StartAt(h.getStart(h.GetPosition()), nil))
+					shard = testutil.Must(store.SalvageShard(h.Name, h.ID))
+					testutil.RequireNoError(t, shard.StartAt(h.getStart(h.GetPosition()), nil))
 					err = shard.Backfill(t.Context(), h.fetch)
 				}
-				requireNoError(t, err)
-				requireNoError(t, shard.Repair(t.Context(), must(shard.Scrub(t.Context(), allPositions)), h.fetch))
+				testutil.RequireNoError(t, err)
+				testutil.RequireNoError(t, shard.Repair(t.Context(), testutil.Must(shard.Scrub(t.Context(), allPositions)), h.fetch))
 				if shard.GetFirstPosition() != 1 || shard.GetPosition() != h.GetPosition() {
 					t.Fatalf("the shard holds positions %d to %d", shard.GetFirstPosition(), shard.GetPosition())
 				}
 				h.checkShard(t, shard)
-				must(shard.Compact(t.Context()))
+				testutil.Must(shard.Compact(t.Context()))
 				h.checkMarkers(t, fileSystem, h.GetPosition())
 			})
 		}
@@ -83,7 +84,7 @@ func TestDamageToAnyFileIsFoundAndRepaired(t *testing.T) {
 // alterFetch returns a Fetch of h in which alter has changed each entry with events.
 func alterFetch(h *history, alter func(*entry.Event)) Fetch {
 	return func(ctx context.Context, from, to uint64) ([]entry.Record, error) {
-		records := slices.Clone(must(h.fetch(ctx, from, to)))
+		records := slices.Clone(testutil.Must(h.fetch(ctx, from, to)))
 		for i := range records {
 			if _, decoded := (&chainHasher{shardID: h.ID}).hashRecord(entry.Hash{}, &records[i]); decoded != nil && len(decoded.Events) > 0 {
 				alter(&decoded.Events[0])
@@ -104,27 +105,27 @@ func TestRepairAndBackfillRefuseAlteredAndWithheldContent(t *testing.T) {
 		store := openTestStore(t, newTestOptions(fileSystem))
 		shard := h.openShard(t, store)
 		for _, position := range []uint64{65, 129} {
-			requireNoError(t, store.files.RemoveAll(shard.log.getSegment(position).name+tableSuffix))
+			testutil.RequireNoError(t, store.files.RemoveAll(shard.log.getSegment(position).name+tableSuffix))
 		}
 		if _, err := shard.GetRecord(70); !IsCorruption(err) {
 			t.Fatalf("reading a lost record returned %v", err)
 		}
-		damage := must(shard.Scrub(t.Context(), allPositions))
+		damage := testutil.Must(shard.Scrub(t.Context(), allPositions))
 		if err := shard.Repair(t.Context(), damage, fetch); entry.GetCode(err) != code {
 			t.Fatalf("Repair returned %v, expected %s", err, code)
 		}
-		requireNoError(t, shard.Repair(t.Context(), damage, h.fetch))
+		testutil.RequireNoError(t, shard.Repair(t.Context(), damage, h.fetch))
 		h.checkShard(t, shard)
 		h.checkMarkers(t, fileSystem, h.GetPosition())
 
-		requireNoError(t, store.RemoveShard(h.Name))
+		testutil.RequireNoError(t, store.RemoveShard(h.Name))
 		shard = h.openShard(t, store)
-		requireNoError(t, shard.StartAt(h.getStart(200), nil))
-		requireNoError(t, h.syncTo(shard, 220))
+		testutil.RequireNoError(t, shard.StartAt(h.getStart(200), nil))
+		testutil.RequireNoError(t, h.syncTo(shard, 220))
 		if err := shard.Backfill(t.Context(), fetch); entry.GetCode(err) != code || shard.GetFirstPosition() != 201 {
 			t.Fatalf("Backfill returned %v, expected %s", err, code)
 		}
-		requireNoError(t, shard.Backfill(t.Context(), h.fetch))
+		testutil.RequireNoError(t, shard.Backfill(t.Context(), h.fetch))
 		h.checkShard(t, shard)
 	}
 }
@@ -132,9 +133,9 @@ func TestRepairAndBackfillRefuseAlteredAndWithheldContent(t *testing.T) {
 func TestShardServesFromItsStartUntilBackfillFetchesTheGap(t *testing.T) {
 	h, fileSystem := newHistory(t, 9).extend(800), vfs.NewMem()
 	shard := h.openShard(t, openTestStore(t, newTestOptions(fileSystem)))
-	requireNoError(t, h.syncTo(shard, 100))
-	requireNoError(t, shard.StartAt(h.getStart(301), nil))
-	requireNoError(t, h.syncTo(shard, 600))
+	testutil.RequireNoError(t, h.syncTo(shard, 100))
+	testutil.RequireNoError(t, shard.StartAt(h.getStart(301), nil))
+	testutil.RequireNoError(t, h.syncTo(shard, 600))
 	h.checkShard(t, shard)
 	_, recordErr := shard.GetRecord(100)
 	_, keyErr := shard.FindKey(entry.KeyHash{}, 1, math.MaxUint64, 1)
@@ -145,20 +146,20 @@ func TestShardServesFromItsStartUntilBackfillFetchesTheGap(t *testing.T) {
 			t.Errorf("call %d returned %v, expected ErrNotStored", i, err)
 		}
 	}
-	if must(shard.Compact(t.Context())); shard.GetCompactedPosition() > 100 {
+	if testutil.Must(shard.Compact(t.Context())); shard.GetCompactedPosition() > 100 {
 		t.Errorf("compacted position is %d, although the tombstones after position 100 are unknown", shard.GetCompactedPosition())
 	}
 
 	appendResult := make(chan error)
 	go func() { appendResult <- h.syncTo(shard, 800) }()
-	requireNoError(t, shard.Backfill(t.Context(), func(ctx context.Context, from, to uint64) ([]entry.Record, error) {
+	testutil.RequireNoError(t, shard.Backfill(t.Context(), func(ctx context.Context, from, to uint64) ([]entry.Record, error) {
 		if from <= 100 || to > 301 {
 			t.Errorf("fetched positions %d to %d, which the shard had", from, to)
 		}
 		return h.fetch(ctx, from, to)
 	}))
-	requireNoError(t, <-appendResult)
-	must(shard.Compact(t.Context()))
+	testutil.RequireNoError(t, <-appendResult)
+	testutil.Must(shard.Compact(t.Context()))
 	h.checkShard(t, shard)
 	h.checkMarkers(t, fileSystem, 800)
 }
@@ -169,26 +170,26 @@ func TestSalvagedRecordsAreReusedOnlyOnTheSameChain(t *testing.T) {
 	fork.writers = append(fork.writers, fork.Admin)
 	fork.extend(200)
 	for _, startPosition := range []uint64{100, 200} {
-		shard := must(openTestStore(t, newTestOptions(buildCompactedFiles(t, h))).SalvageShard(h.Name, h.ID))
-		requireNoError(t, shard.StartAt(fork.getStart(startPosition), nil))
+		shard := testutil.Must(openTestStore(t, newTestOptions(buildCompactedFiles(t, h))).SalvageShard(h.Name, h.ID))
+		testutil.RequireNoError(t, shard.StartAt(fork.getStart(startPosition), nil))
 		if err := shard.Backfill(t.Context(), fork.fetch); err != nil {
-			requireNoError(t, shard.Backfill(t.Context(), fork.fetch))
+			testutil.RequireNoError(t, shard.Backfill(t.Context(), fork.fetch))
 		}
-		requireNoError(t, fork.syncTo(shard, 200))
+		testutil.RequireNoError(t, fork.syncTo(shard, 200))
 		fork.checkShard(t, shard)
 	}
 
-	shard := must(openTestStore(t, newTestOptions(buildCompactedFiles(t, h))).SalvageShard(h.Name, h.ID))
-	requireNoError(t, shard.StartAt(h.getStart(100), nil))
+	shard := testutil.Must(openTestStore(t, newTestOptions(buildCompactedFiles(t, h))).SalvageShard(h.Name, h.ID))
+	testutil.RequireNoError(t, shard.StartAt(h.getStart(100), nil))
 	if shard.GetFirstPosition() != 1 {
 		t.Fatal("the salvaged records were not reused")
 	}
-	requireNoError(t, h.syncTo(shard, 150))
+	testutil.RequireNoError(t, h.syncTo(shard, 150))
 	h.checkShard(t, shard)
 
 	fileSystem := buildCompactedFiles(t, h)
-	shard = must(openTestStore(t, newTestOptions(fileSystem)).SalvageShard(h.Name, h.ID))
-	requireNoError(t, h.syncTo(shard, 20))
-	must(shard.Compact(t.Context()))
+	shard = testutil.Must(openTestStore(t, newTestOptions(fileSystem)).SalvageShard(h.Name, h.ID))
+	testutil.RequireNoError(t, h.syncTo(shard, 20))
+	testutil.Must(shard.Compact(t.Context()))
 	h.checkMarkers(t, fileSystem, 20)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 func TestRandomOperationsMatchTheHistory(t *testing.T) {
@@ -28,25 +29,25 @@ func TestRandomOperationsMatchTheHistory(t *testing.T) {
 			shard := h.openShard(t, store)
 			for shard.GetPosition() < h.GetPosition() {
 				position := min(shard.GetPosition()+1+h.random.Uint64N(50), h.GetPosition())
-				requireNoError(t, h.appendTo(shard, position))
+				testutil.RequireNoError(t, h.appendTo(shard, position))
 				switch h.random.IntN(8) {
 				case 0:
 					synced := shard.GetSyncedPosition()
-					requireNoError(t, store.Close())
+					testutil.RequireNoError(t, store.Close())
 					store = openTestStore(t, options)
 					if shard = h.openShard(t, store); shard.GetPosition() != synced {
 						t.Fatalf("reopened at position %d, expected %d", shard.GetPosition(), synced)
 					}
 					h.checkShard(t, shard)
 				case 1:
-					must(shard.Compact(t.Context()))
+					testutil.Must(shard.Compact(t.Context()))
 					h.checkShard(t, shard)
 				default:
-					requireNoError(t, h.syncTo(shard, max(shard.GetSyncedPosition(), position-min(position, h.random.Uint64N(9)))))
+					testutil.RequireNoError(t, h.syncTo(shard, max(shard.GetSyncedPosition(), position-min(position, h.random.Uint64N(9)))))
 				}
 			}
-			requireNoError(t, h.syncTo(shard, h.GetPosition()))
-			must(shard.Compact(t.Context()))
+			testutil.RequireNoError(t, h.syncTo(shard, h.GetPosition()))
+			testutil.Must(shard.Compact(t.Context()))
 			h.checkShard(t, shard)
 			h.checkMarkers(t, fileSystem, h.GetPosition())
 			if shard.GetCompactedPosition() != h.GetPosition() || shard.GetErasureBacklog() != (ErasureBacklog{}) {
@@ -58,29 +59,29 @@ func TestRandomOperationsMatchTheHistory(t *testing.T) {
 
 func TestLocalFilesRecoverToTheLastSync(t *testing.T) {
 	h, directory := newHistory(t, 1).extend(300), filepath.Join(t.TempDir(), "storage")
-	store := must(Open(directory, Options{}))
+	store := testutil.Must(Open(directory, Options{}))
 	shard := h.openShard(t, store)
-	requireNoError(t, h.appendTo(shard, 300))
-	requireNoError(t, h.syncTo(shard, 200))
+	testutil.RequireNoError(t, h.appendTo(shard, 300))
+	testutil.RequireNoError(t, h.syncTo(shard, 200))
 	if _, err := Open(directory, Options{}); err == nil {
 		t.Fatal("a second Open of one directory succeeded")
 	}
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, store.Close())
 	if _, err := shard.GetRecord(1); !errors.Is(err, ErrClosed) {
 		t.Fatalf("GetRecord after Close returned %v", err)
 	}
 
-	store = must(Open(directory, Options{}))
+	store = testutil.Must(Open(directory, Options{}))
 	defer store.Close() //nolint:errcheck // The test ends.
 	shard = h.openShard(t, store)
 	if shard.GetPosition() != 200 || !bytes.Equal(shard.GetApplyPoint(), makeApplyPoint(200)) {
 		t.Fatalf("reopened at position %d with apply point %q", shard.GetPosition(), shard.GetApplyPoint())
 	}
-	requireNoError(t, h.syncTo(shard, 300))
-	must(shard.Compact(t.Context()))
+	testutil.RequireNoError(t, h.syncTo(shard, 300))
+	testutil.Must(shard.Compact(t.Context()))
 	h.checkShard(t, shard)
-	requireNoError(t, store.RemoveShard(h.Name))
-	if names := must(os.ReadDir(filepath.Join(directory, shardsDirectory))); len(names) > 0 {
+	testutil.RequireNoError(t, store.RemoveShard(h.Name))
+	if names := testutil.Must(os.ReadDir(filepath.Join(directory, shardsDirectory))); len(names) > 0 {
 		t.Fatalf("RemoveShard left %v", names)
 	}
 }
@@ -89,7 +90,7 @@ func TestInvalidCallsAreRefused(t *testing.T) {
 	h := newHistory(t, 1).extend(20)
 	store := openTestStore(t, newTestOptions(vfs.NewMem()))
 	shard := h.openShard(t, store)
-	requireNoError(t, h.syncTo(shard, 10))
+	testutil.RequireNoError(t, h.syncTo(shard, 10))
 	_, _, readErr := shard.ReadRecords(11, 20, 1000)
 	_, recordErr := shard.GetRecord(0)
 	_, proofErr := shard.NewProver(11).ProveInclusion(1)
@@ -104,7 +105,7 @@ func TestInvalidCallsAreRefused(t *testing.T) {
 		t.Error("an append after a gap, or a sync below the last one, succeeded")
 	}
 	h.checkShard(t, shard)
-	requireNoError(t, shard.Close())
+	testutil.RequireNoError(t, shard.Close())
 	if _, err := store.OpenShard(h.Name, entry.Hash{1}); err == nil || IsCorruption(err) {
 		t.Errorf("opening with another shard ID returned %v", err)
 	}
@@ -113,15 +114,15 @@ func TestInvalidCallsAreRefused(t *testing.T) {
 func TestTilesMatchTheTree(t *testing.T) {
 	h := newHistory(t, 1).extend(2*TileWidth + 10)
 	shard := h.openShard(t, openTestStore(t, newTestOptions(vfs.NewMem())))
-	requireNoError(t, h.syncTo(shard, 300))
-	requireNoError(t, h.appendTo(shard, h.GetPosition()))
+	testutil.RequireNoError(t, h.syncTo(shard, 300))
+	testutil.RequireNoError(t, h.appendTo(shard, h.GetPosition()))
 	for _, tile := range [][3]int{{0, 0, TileWidth}, {0, 1, TileWidth}, {0, 2, 10}, {1, 0, 2}} {
 		level, tileIndex, width := tile[0], uint64(tile[1]), tile[2]
 		var expected []entry.Hash
 		for i := range uint64(width) {
-			expected = append(expected, must(h.ReadSubtree(level*TileHeight, tileIndex*TileWidth+i)))
+			expected = append(expected, testutil.Must(h.ReadSubtree(level*TileHeight, tileIndex*TileWidth+i)))
 		}
-		if !slices.Equal(must(shard.ReadTile(level, tileIndex, width)), expected) {
+		if !slices.Equal(testutil.Must(shard.ReadTile(level, tileIndex, width)), expected) {
 			t.Errorf("tile %v differs from the tree", tile)
 		}
 	}
@@ -143,8 +144,8 @@ func TestCompactionPatchesSparseErasuresAndRewritesDenseOnes(t *testing.T) {
 	options.segmentHeight = 10
 	shard := h.openShard(t, openTestStore(t, options))
 	eraseKey := func(key string) (stats CompactionStats, recordsBytes int) {
-		requireNoError(t, h.syncTo(shard, h.Admin.EraseKey(key)))
-		stats = must(shard.Compact(t.Context()))
+		testutil.RequireNoError(t, h.syncTo(shard, h.Admin.EraseKey(key)))
+		stats = testutil.Must(shard.Compact(t.Context()))
 		h.checkMarkers(t, fileSystem, h.GetPosition())
 		return stats, len(readAllFiles(fileSystem, testDirectory)[testDirectory+"/"+shard.log.getSegment(1).name+recordsSuffix])
 	}
@@ -166,7 +167,7 @@ func TestReadersSeeNoErasedBodyDuringAppendsAndCompaction(t *testing.T) {
 	h := newHistory(t, 2).extend(600)
 	final := h.listVisibleRecords(600)
 	shard := h.openShard(t, openTestStore(t, newTestOptions(vfs.NewMem())))
-	requireNoError(t, h.syncTo(shard, 10))
+	testutil.RequireNoError(t, h.syncTo(shard, 10))
 	var workers sync.WaitGroup
 	repeatUntilSynced := func(step func() error) {
 		workers.Go(func() {
@@ -192,12 +193,12 @@ func TestReadersSeeNoErasedBodyDuringAppendsAndCompaction(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		for i, record := range must(entry.DecodeRecords(1, page)) {
+		for i, record := range testutil.Must(entry.DecodeRecords(1, page)) {
 			actual, err := entry.Decode(record.Data)
 			if err != nil {
 				continue
 			}
-			for j, expected := range must(entry.Decode(final[i].Data)).Events {
+			for j, expected := range testutil.Must(entry.Decode(final[i].Data)).Events {
 				if erasedBy := actual.Events[j].ErasedBy; erasedBy != expected.ErasedBy && (erasedBy != 0 || expected.ErasedBy <= position) {
 					return fmt.Errorf("at position %d, event %d of record %d cites %d, expected %d", position, j, i+1, erasedBy, expected.ErasedBy)
 				}
@@ -215,21 +216,21 @@ func TestBusyShardIsErasedInFilesAndInMemory(t *testing.T) {
 	for i := range 1500 {
 		h.writers[0].AppendEvent("scan", fmt.Sprint("key-", i%2, i/1490), fmt.Sprintf("marker-%d;", i)+strings.Repeat("x", 3000+i))
 	}
-	store := must(Open(directory, Options{segmentHeight: 10}))
+	store := testutil.Must(Open(directory, Options{segmentHeight: 10}))
 	defer store.Close() //nolint:errcheck // The test ends.
 	shard := h.openShard(t, store)
 	for _, key := range []string{"key-0 1", "key-1 0"} {
-		requireNoError(t, h.syncTo(shard, h.Admin.EraseKey(key)))
-		if stats := must(shard.Compact(t.Context())); stats.ErasedRecordCount == 0 {
+		testutil.RequireNoError(t, h.syncTo(shard, h.Admin.EraseKey(key)))
+		if stats := testutil.Must(shard.Compact(t.Context())); stats.ErasedRecordCount == 0 {
 			t.Fatalf("erasing %s did %+v", key, stats)
 		}
 		for _, expected := range h.listVisibleRecords(h.GetPosition()) {
-			if !bytes.Equal(must(shard.GetRecord(expected.Position)).Data, expected.Data) {
+			if !bytes.Equal(testutil.Must(shard.GetRecord(expected.Position)).Data, expected.Data) {
 				t.Fatalf("the record at position %d differs from the history", expected.Position)
 			}
 		}
 	}
-	if damage := must(shard.Scrub(t.Context(), allPositions)); !damage.IsEmpty() {
+	if damage := testutil.Must(shard.Scrub(t.Context(), allPositions)); !damage.IsEmpty() {
 		t.Fatalf("the scrub found %+v", damage)
 	}
 }
@@ -239,13 +240,13 @@ func TestTreeNodesCatchUpWithoutAReader(t *testing.T) {
 	options := newTestOptions(vfs.Default)
 	directory := t.TempDir()
 	options.Files, options.segmentHeight = nil, 0
-	store := must(Open(directory, options))
+	store := testutil.Must(Open(directory, options))
 	defer store.Close() //nolint:errcheck // The test ends.
-	shard := must(store.OpenShard("nl/rtm", entry.Hash{1}))
+	shard := testutil.Must(store.OpenShard("nl/rtm", entry.Hash{1}))
 	records := make([]Record, recordCount)
 	for i := range records {
 		records[i] = Record{Record: entry.Record{Position: uint64(i + 1)}, ChainHash: entry.Hash{1}, Rejected: true}
 	}
-	requireNoError(t, shard.Append(records))
-	waitUntil(t, func() bool { return shard.log.index.GetTreeSize() == recordCount })
+	testutil.RequireNoError(t, shard.Append(records))
+	testutil.WaitUntil(t, "the index is complete", func() bool { return shard.log.index.GetTreeSize() == recordCount })
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // BenchmarkWriteModes compares ways to write chunks to a file. Run it with -benchtime 2000x.
@@ -17,22 +19,22 @@ func BenchmarkWriteModes(b *testing.B) {
 			if mode == "direct" {
 				flags |= unix.O_DIRECT
 			}
-			file := must(os.OpenFile(filepath.Join(b.TempDir(), "file"), flags, 0o600))
+			file := testutil.Must(os.OpenFile(filepath.Join(b.TempDir(), "file"), flags, 0o600))
 			defer file.Close()
-			aligned := must(unix.Mmap(-1, 0, chunkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
+			aligned := testutil.Must(unix.Mmap(-1, 0, chunkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
 			defer unix.Munmap(aligned) //nolint:errcheck // The benchmark ends.
 			clear(aligned)
 			b.SetBytes(chunkBytes)
-			start, descriptor := getCPUTime(), int(file.Fd())
+			start, descriptor := testutil.GetCPUTime(), int(file.Fd())
 			for size := int64(chunkBytes); size <= int64(b.N)*chunkBytes; size += chunkBytes {
-				must(file.Write(aligned))
-				requireNoError(b, unix.SyncFileRange(descriptor, 0, size, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE))
+				testutil.Must(file.Write(aligned))
+				testutil.RequireNoError(b, unix.SyncFileRange(descriptor, 0, size, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE))
 				if mode == "dropping-cache" && size > cachedTailBytes {
-					requireNoError(b, unix.Fadvise(descriptor, 0, size-cachedTailBytes, unix.FADV_DONTNEED))
+					testutil.RequireNoError(b, unix.Fadvise(descriptor, 0, size-cachedTailBytes, unix.FADV_DONTNEED))
 				}
 			}
-			requireNoError(b, file.Sync())
-			b.ReportMetric(float64(getCPUTime()-start)/float64(b.N*chunkBytes/1024), "cpu-ns/KiB")
+			testutil.RequireNoError(b, file.Sync())
+			b.ReportMetric(float64(testutil.GetCPUTime()-start)/float64(b.N*chunkBytes/1024), "cpu-ns/KiB")
 		})
 	}
 }

@@ -5,9 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // cachedDisk writes through the page cache, for comparison with direct I/O.
@@ -16,12 +17,6 @@ type cachedDisk struct{ systemDisk }
 func (d cachedDisk) openFile(name string) (diskFile, error) {
 	file, err := os.OpenFile(d.getPath(name), os.O_WRONLY|os.O_CREATE, 0o600)
 	return systemFile{file}, err
-}
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkAppend syncs one record at a time. With drop=true it keeps about 128 MiB of log.
@@ -42,18 +37,18 @@ func benchmarkAppend(b *testing.B, d disk, size int, shouldDrop bool) {
 	dropInterval := uint64((64 << 20) / roundUpToBlock(int64(size)))
 	var latencies []time.Duration
 	b.SetBytes(int64(size))
-	startCPU := getCPUTime(b)
+	startCPU := testutil.GetCPUTime()
 	for b.Loop() {
 		startTime := time.Now()
 		sequence := l.Append(records, true, done)
-		requireNoError(b, <-result)
+		testutil.RequireNoError(b, <-result)
 		latencies = append(latencies, time.Since(startTime))
 		if shouldDrop && sequence%dropInterval == 0 {
 			l.Drop(sequence-dropInterval, nil)
 		}
 	}
 	slices.Sort(latencies)
-	b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64((testutil.GetCPUTime()-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
 }

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // crashModel is what the log must hold after any failure.
@@ -33,7 +35,7 @@ func (m *crashModel) openAndVerify(t *testing.T, d *memoryDisk, options Options)
 	if errors.Is(err, syscall.EIO) {
 		return nil, report, err
 	}
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if report.LastSequence < m.lastRequired || report.FirstSequence > m.firstRequired || !m.endsAppend[report.LastSequence] {
 		t.Fatalf("report = %+v, expected whole appends and at least records %d to %d", report, m.firstRequired, m.lastRequired)
 	}
@@ -114,21 +116,21 @@ func TestDurableRecordsSurviveIOErrorsAndPowerLoss(t *testing.T) {
 func buildImage(t testing.TB, options Options) (*memoryDisk, []string) {
 	d := newMemoryDisk()
 	l, _, _ := openTestLog(t, d, options)
-	requireNoError(t, l.EnableMarker())
+	testutil.RequireNoError(t, l.EnableMarker())
 	var values []string
 	for i := range 8 {
 		if i%3 == 2 {
 			l.Rotate()
-			requireNoError(t, waitForDrop(l.Drop, 0))
+			testutil.RequireNoError(t, waitForDrop(l.Drop, 0))
 			continue
 		}
 		values = append(values, fmt.Sprint("record ", i))
 		appendEach(t, l, values[len(values)-1])
 	}
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	scan, err := scanLog(d, "", nil)
-	requireNoError(t, err)
-	requireNoError(t, removeUnusedSpace(d, scan))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, removeUnusedSpace(d, scan))
 	return d, values
 }
 
@@ -143,7 +145,7 @@ func classifyDamage(t *testing.T, d *memoryDisk, options Options, expected []str
 	if _, ok := errors.AsType[*CorruptionError](err); ok {
 		return "corrupt"
 	}
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if scan.report.Marker == MarkerAhead {
 		requireRecords(t, replayed, expected[:len(replayed)]...)
 		return "short"
@@ -156,7 +158,7 @@ func TestEveryBitFlipIsCorruptionExceptInTheLastBatch(t *testing.T) {
 	options := newTestOptions(t)
 	d, values := buildImage(t, options)
 	scan, err := scanLog(d, "", nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, file := range scan.files {
 		content := d.files[file.name.String()].cached
 		for offset := int64(0); offset < file.endOffset; offset += blockSize {

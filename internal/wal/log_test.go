@@ -14,14 +14,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+)
 
 func newTestOptions(t testing.TB) Options {
 	return Options{MarkerPath: filepath.Join(t.TempDir(), "marker"), MaxFileSize: 8 * blockSize}
@@ -35,7 +30,7 @@ func openTestLog(t testing.TB, d disk, options Options) (*Log, Report, []string)
 		replayed = append(replayed, string(record.Data))
 		return nil
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = l.Close() })
 	return l, report, replayed
 }
@@ -49,7 +44,7 @@ func startAppend(l *Log, data string, needsSync bool) <-chan error {
 func appendEach(t testing.TB, l *Log, values ...string) {
 	t.Helper()
 	for _, data := range values {
-		requireNoError(t, <-startAppend(l, data, true))
+		testutil.RequireNoError(t, <-startAppend(l, data, true))
 	}
 }
 
@@ -79,8 +74,8 @@ func TestConcurrentAppendsAreReplayedFromRealFiles(t *testing.T) {
 	const groupCount, recordCount = 8, 100
 	directory, options := filepath.Join(t.TempDir(), "wal"), newTestOptions(t)
 	l, _, err := Open(directory, options, nil)
-	requireNoError(t, err)
-	requireNoError(t, l.EnableMarker())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, l.EnableMarker())
 	var completed []uint64
 	var sequences [groupCount][recordCount]uint64
 	var writers sync.WaitGroup
@@ -93,7 +88,7 @@ func TestConcurrentAppendsAreReplayedFromRealFiles(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 
 	report, err := Check(directory, options.MarkerPath, func(sequence uint64, record Record) error {
 		group, i := completed[sequence-1]/recordCount, completed[sequence-1]%recordCount
@@ -102,7 +97,7 @@ func TestConcurrentAppendsAreReplayedFromRealFiles(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if report.Marker != MarkerCurrent || report.LastSequence != groupCount*recordCount || report.Bytes != l.GetStatus().Bytes {
 		t.Fatalf("report = %+v, status = %+v", report, l.GetStatus())
 	}
@@ -119,7 +114,7 @@ func TestQuietLogPreallocatesTwoSmallFiles(t *testing.T) {
 			appendEach(t, l, "record")
 			time.Sleep(time.Second)
 		}
-		requireNoError(t, waitForDrop(l.Erase, l.Rotate()))
+		testutil.RequireNoError(t, waitForDrop(l.Erase, l.Rotate()))
 		synctest.Wait()
 		var size int
 		for _, file := range d.copyImage().files {
@@ -136,7 +131,7 @@ func TestAppendsDuringStalledSyncShareTheNextSync(t *testing.T) {
 		d := newMemoryDisk()
 		l, _, _ := openTestLog(t, d, newTestOptions(t))
 		appendEach(t, l, "first")
-		requireNoError(t, <-startAppend(l, "needs no sync", false))
+		testutil.RequireNoError(t, <-startAppend(l, "needs no sync", false))
 		time.Sleep(time.Hour)
 		if status := l.GetStatus(); status.SyncCount != 1 || status.StallDuration != 0 {
 			t.Fatalf("idle status = %+v", status)
@@ -154,7 +149,7 @@ func TestAppendsDuringStalledSyncShareTheNextSync(t *testing.T) {
 		}
 		close(release)
 		for _, result := range results {
-			requireNoError(t, <-result)
+			testutil.RequireNoError(t, <-result)
 		}
 		if status := l.GetStatus(); status.SyncCount != 3 || status.SyncedSequence != 103 || status.PendingBytes != 0 || status.StallDuration != 0 {
 			t.Fatalf("final status = %+v", status)
@@ -181,12 +176,12 @@ func TestFullDiskDelaysWritesUntilThereIsSpace(t *testing.T) {
 			t.Fatalf("%d callbacks ran on a full disk, and CheckSpace = %v", len(result), err)
 		}
 		d.setHook(nil)
-		requireNoError(t, <-result)
-		requireNoError(t, l.CheckSpace())
+		testutil.RequireNoError(t, <-result)
+		testutil.RequireNoError(t, l.CheckSpace())
 
 		failOperation(d, "write", syscall.ENOSPC)
 		result = startAppend(l, "interrupted", true)
-		requireNoError(t, l.Close())
+		testutil.RequireNoError(t, l.Close())
 		if err := <-result; !errors.Is(err, ErrClosed) {
 			t.Fatalf("Append interrupted by Close = %v", err)
 		}
@@ -226,7 +221,7 @@ func TestEraseLeavesNoDroppedBytesInRecycledFiles(t *testing.T) {
 			synctest.Wait()
 		}
 		firstKept := l.Rotate()
-		requireNoError(t, waitForDrop(l.Drop, firstKept))
+		testutil.RequireNoError(t, waitForDrop(l.Drop, firstKept))
 		for range 3 { // leaves recycled files as older files, as the active one and as spares
 			l.Rotate()
 			appendEach(t, l, "kept")
@@ -234,7 +229,7 @@ func TestEraseLeavesNoDroppedBytesInRecycledFiles(t *testing.T) {
 		if !d.containsBytes("secret") {
 			t.Fatal("Drop recycled no file")
 		}
-		requireNoError(t, waitForDrop(l.Erase, firstKept))
+		testutil.RequireNoError(t, waitForDrop(l.Erase, firstKept))
 		if d.containsBytes("secret") {
 			t.Fatal("dropped content survived Erase")
 		}
@@ -256,10 +251,10 @@ func TestMarkerIsUnchangedUntilEnabled(t *testing.T) {
 			t.Fatalf("marker is %v, expected %v", report.Marker, expected)
 		}
 		if shouldEnable {
-			requireNoError(t, l.EnableMarker())
+			testutil.RequireNoError(t, l.EnableMarker())
 		}
 		appendEach(t, l, "a", "b", "c")
-		requireNoError(t, l.Close())
+		testutil.RequireNoError(t, l.Close())
 	}
 	restart(d, MarkerMissing, false)
 	restart(d, MarkerMissing, true)
@@ -273,19 +268,19 @@ func TestMarkerIsUnchangedUntilEnabled(t *testing.T) {
 	restart(oldImage, MarkerAhead, true)
 	restart(d, MarkerAhead, false)
 	restart(oldImage, MarkerCurrent, false)
-	requireNoError(t, os.WriteFile(options.MarkerPath, []byte("damaged"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(options.MarkerPath, []byte("damaged"), 0o600))
 	restart(oldImage, MarkerMissing, false)
 }
 
 func TestMarkerIsUpdatedBeforeCallbacks(t *testing.T) {
 	d, options := newMemoryDisk(), newTestOptions(t)
 	l, _, _ := openTestLog(t, d, options)
-	requireNoError(t, l.EnableMarker())
+	testutil.RequireNoError(t, l.EnableMarker())
 	image := d.copyImage()
 	l.Append([]Record{{}}, true, func(error) {
 		if scan, err := scanLog(image, options.MarkerPath, nil); err != nil || scan.report.Marker != MarkerAhead {
 			t.Errorf("the image from before the append still counts as current (error %v)", err)
 		}
 	})
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 }

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
 // BenchmarkLayouts compares packed runs with the two layouts that have one Pebble
@@ -34,10 +34,10 @@ func BenchmarkLayouts(b *testing.B) {
 		b.Run(layout.name, func(b *testing.B) {
 			database, random := openTestDatabase(b, vfs.Default, b.TempDir()), rand.New(rand.NewPCG(1, 2))
 			x, err := database.OpenIndex(1, 0, 0)
-			requireNoError(b, err)
+			testutil.RequireNoError(b, err)
 			var postings Postings
 			var sequences [2000]uint64
-			start := getCPUTime()
+			start := testutil.GetCPUTime()
 			for first := uint64(1); first <= uint64(b.N); first += batchRecordCount {
 				postings.Reset()
 				for position := first; position < first+batchRecordCount; position++ {
@@ -46,19 +46,13 @@ func BenchmarkLayouts(b *testing.B) {
 					postings.Add(TableKey, Term{key.Uint64(), key.Uint64()}, position)
 					postings.Add(TableSequence, Term{uint64(writer) << 8, sequences[writer]}, position)
 				}
-				requireNoError(b, layout.write(x, first, &postings))
+				testutil.RequireNoError(b, layout.write(x, first, &postings))
 			}
 			x.background.Wait()
-			b.ReportMetric(float64(getCPUTime()-start)/float64(b.N), "cpu-ns/record")
-			requireNoError(b, x.Close())
+			b.ReportMetric(float64(testutil.GetCPUTime()-start)/float64(b.N), "cpu-ns/record")
+			testutil.RequireNoError(b, x.Close())
 		})
 	}
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func visitSortedKeys(postings *Postings, visit func(key []byte) error) error {

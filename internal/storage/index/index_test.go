@@ -9,19 +9,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+)
 
 func openTestDatabase(t testing.TB, fileSystem vfs.FS, directory string) *Database {
 	database, err := Open(fileSystem, directory, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, database.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, database.Close()) })
 	return database
 }
 
@@ -42,7 +37,7 @@ func TestLookupsMatchAModelAcrossMergesAndTruncations(t *testing.T) {
 	}
 	var model []Term // the term at each position, from 1
 	x, err := database.OpenIndex(1, 0, 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for step := range 600 {
 		var postings Postings
 		first := uint64(len(model)) + 1
@@ -62,38 +57,38 @@ func TestLookupsMatchAModelAcrossMergesAndTruncations(t *testing.T) {
 		if actual, err := findPositions(x, term, from, to); err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("step %d found %v, %v; expected %v", step, actual, err, expected)
 		}
-		requireNoError(t, x.Sync())
+		testutil.RequireNoError(t, x.Sync())
 		if step%37 == 36 {
-			requireNoError(t, x.Close())
+			testutil.RequireNoError(t, x.Close())
 			model = model[:len(model)-random.IntN(300)]
 			x, err = database.OpenIndex(1, 0, uint64(len(model)))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 	}
 	x.background.Wait()
 	if len(x.runs) > 3*mergeFanIn {
 		t.Errorf("600 flushes left %d runs", len(x.runs))
 	}
-	requireNoError(t, x.Close())
+	testutil.RequireNoError(t, x.Close())
 }
 
 func TestMissingPageResetsTheIndexInsteadOfHidingPostings(t *testing.T) {
 	for _, lastPosition := range []uint64{pagePostingCount, 2 * pagePostingCount} {
 		database := openTestDatabase(t, vfs.NewMem(), "/index")
 		x, err := database.OpenIndex(1, 0, 0)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var postings Postings
 		for position := range uint64(2 * pagePostingCount) {
 			postings.Add(TableKey, Term{}, position+1)
 		}
 		x.Add(1, 2*pagePostingCount, &postings)
-		requireNoError(t, x.Sync())
+		testutil.RequireNoError(t, x.Sync())
 		key := appendPostingKey(append(x.runs[0].makePrefix(1), byte(TableKey)), Posting{Position: lastPosition})
-		requireNoError(t, database.pebble.Delete(key, pebble.Sync))
+		testutil.RequireNoError(t, database.pebble.Delete(key, pebble.Sync))
 		if _, err := findPositions(x, Term{}, 1, 2*pagePostingCount); !errors.Is(err, ErrIncomplete) || x.GetPosition() != 0 {
 			t.Fatalf("the lookup returned %v with the index at position %d, expected ErrIncomplete at 0", err, x.GetPosition())
 		}
-		requireNoError(t, x.Close())
+		testutil.RequireNoError(t, x.Close())
 	}
 }
 

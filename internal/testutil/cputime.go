@@ -1,0 +1,13 @@
+package testutil
+
+import (
+	"syscall"
+	"time"
+)
+
+// GetCPUTime returns the user and system time that the process has used.
+func GetCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
