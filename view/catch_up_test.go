@@ -15,7 +15,7 @@ type fixedHeadSource struct {
 
 func (s *fixedHeadSource) GetHeadPosition(context.Context) (uint64, error) { return s.head, nil }
 
-func TestStartingViewChasesHeadWhileItGains(t *testing.T) {
+func TestStartingViewRenewsItsTargetHeadWhileItsLagShrinks(t *testing.T) {
 	source := &fixedHeadSource{}
 	shard, goal := &shardView{source: source}, newCatchUpGoal(1000)
 	for _, step := range []struct {

@@ -107,10 +107,10 @@ func (d *Definition) getExpiry(eventType string, timestamp int64) uint32 {
 	if !expires {
 		return 0
 	}
-	return max(1, toUnixSeconds(timestamp+(duration+time.Second-1).Microseconds()))
+	return max(1, convertToUnixSeconds(timestamp+(duration+time.Second-1).Microseconds()))
 }
 
-// toUnixSeconds rounds a timestamp in Unix microseconds down.
-func toUnixSeconds(timestamp int64) uint32 {
+// convertToUnixSeconds rounds a timestamp in Unix microseconds down.
+func convertToUnixSeconds(timestamp int64) uint32 {
 	return uint32(min(max(timestamp/time.Second.Microseconds(), 0), math.MaxUint32))
 }

@@ -214,10 +214,10 @@ func (m *equivalenceMachine) appendCheckpoint(t *rapid.T) {
 }
 
 func (m *equivalenceMachine) appendRejected(t *rapid.T) {
-	outsider := m.Log.NewWriter(entry.GenesisPosition, logtest.NewSigner("outsider"))
+	unauthorized := m.Log.NewWriter(entry.GenesisPosition, logtest.NewSigner("unauthorized"))
 	key := rapid.SampledFrom(modelKeys).Draw(t, "key")
-	outsider.AppendUnchecked(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{outsider.NewEvent("plain", key, "forged")}})
-	outsider.AppendUnchecked(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.HashKey(m.Log.ID, []byte(key))}}}})
+	unauthorized.AppendUnchecked(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{unauthorized.NewEvent("plain", key, "forged")}})
+	unauthorized.AppendUnchecked(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.HashKey(m.Log.ID, []byte(key))}}}})
 	m.Publish()
 }
 

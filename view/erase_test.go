@@ -142,7 +142,7 @@ func TestViewServesNothingBetweenStubAndItsTombstone(t *testing.T) {
 func TestStubThatCitesRejectedTombstoneRestartsView(t *testing.T) {
 	f := newFixture(t)
 	position := f.admin.AppendEvent("plain", "k", "kept")
-	rejected := f.Log.NewWriter(entry.GenesisPosition, logtest.NewSigner("outsider")).AppendUnchecked(entry.Entry{
+	rejected := f.Log.NewWriter(entry.GenesisPosition, logtest.NewSigner("unauthorized")).AppendUnchecked(entry.Entry{
 		Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.HashKey(f.Log.ID, []byte("k"))}}},
 	})
 	isRejectionKnown := false

@@ -17,14 +17,14 @@ type keySet struct {
 	count int
 }
 
-func (s *keySet) getHomeIndex(keyHash entry.KeyHash) int {
+func (s *keySet) getInitialIndex(keyHash entry.KeyHash) int {
 	index, _ := bits.Mul64(maphash.Comparable(keySetSeed, keyHash), uint64(len(s.slots)))
 	return int(index)
 }
 
 // findSlot returns the index of keyHash, or of the empty slot where it belongs.
 func (s *keySet) findSlot(keyHash entry.KeyHash) int {
-	index := s.getHomeIndex(keyHash)
+	index := s.getInitialIndex(keyHash)
 	for s.slots[index] != keyHash && s.slots[index] != (entry.KeyHash{}) {
 		if index++; index == len(s.slots) {
 			index = 0

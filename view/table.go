@@ -148,7 +148,7 @@ func (t *table) commitRows() {
 func (t *table) removeExpired(timestamp int64) {
 	var absent snapshot.Row
 	t.publishChanges(func(position uint64) {
-		t.store.RemoveExpired(position, toUnixSeconds(timestamp), func(row *snapshot.Row) {
+		t.store.RemoveExpired(position, convertToUnixSeconds(timestamp), func(row *snapshot.Row) {
 			if t.index != nil {
 				t.notifyIndex(row, &absent)
 			}

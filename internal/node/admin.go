@@ -65,7 +65,7 @@ func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api
 	for _, hosted := range shards {
 		response.Shards = append(response.Shards, hosted.GetStatus())
 	}
-	return respond(response, nil)
+	return newResponse(response, nil)
 }
 
 // CreateCheckpoint implements apiconnect.AdminServiceHandler.
@@ -82,7 +82,7 @@ func (s *adminService) CreateCheckpoint(ctx context.Context, request *connect.Re
 		create = hosted.EnsureCheckpoint
 	}
 	receipt, err := create(ctx)
-	return respond(&api.CreateCheckpointResponse{Position: receipt.Position, ChainHash: receipt.ChainHash[:]}, err)
+	return newResponse(&api.CreateCheckpointResponse{Position: receipt.Position, ChainHash: receipt.ChainHash[:]}, err)
 }
 
 // Compact implements apiconnect.AdminServiceHandler.
@@ -92,7 +92,7 @@ func (s *adminService) Compact(ctx context.Context, request *connect.Request[api
 		return nil, err
 	}
 	position, err := hosted.Compact(ctx, request.Msg.MinPosition)
-	return respond(&api.CompactResponse{CompactedPosition: position}, err)
+	return newResponse(&api.CompactResponse{CompactedPosition: position}, err)
 }
 
 // Recover implements apiconnect.AdminServiceHandler.
@@ -107,7 +107,7 @@ func (s *adminService) Recover(ctx context.Context, request *connect.Request[api
 	if version := s.registry.GetVersion(); len(heads) > 0 && hosted.GetName().IsRegistry() && version.Size > 0 {
 		heads = append(heads, version.Note) // The copy follows every other node's.
 	}
-	return respond(&api.RecoverResponse{PreviousState: previousState}, hosted.Recover(ctx, heads))
+	return newResponse(&api.RecoverResponse{PreviousState: previousState}, hosted.Recover(ctx, heads))
 }
 
 // TransferLeadership implements apiconnect.AdminServiceHandler.
@@ -133,5 +133,5 @@ func (s *adminService) TransferLeadership(ctx context.Context, request *connect.
 	if !hosted.WaitUntilLedBy(ctx, leader.Number) {
 		return nil, entry.Errorf(entry.CodeTimeout, "node %s does not lead shard %s yet; it takes over once it is caught up and not draining", leader.Name, hosted.GetName())
 	}
-	return respond(&api.TransferLeadershipResponse{Leader: leader.Name}, nil)
+	return newResponse(&api.TransferLeadershipResponse{Leader: leader.Name}, nil)
 }

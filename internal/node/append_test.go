@@ -56,14 +56,14 @@ func TestConcurrentWritersShareOneOrderOnEveryReplica(t *testing.T) {
 func TestInvalidEntriesAreRefusedBesideValidOnes(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	admin := c.writers[testShard]
-	stranger := &testWriter{shardID: admin.shardID, signer: entry.GenerateSigner(), grant: 99}
+	unauthorized := &testWriter{shardID: admin.shardID, signer: entry.GenerateSigner(), grant: 99}
 	forged := (&testWriter{shardID: admin.shardID, signer: c.admin, grant: admin.grant, stream: 1}).signEntry(newEventEntry("key", "original"))
 	afterGap := &testWriter{shardID: admin.shardID, signer: c.admin, grant: admin.grant, stream: 2, sequence: 5}
 	results := requireValue(sendEntries(c.nodes[0], testShard,
 		admin.signEntry(newEventEntry("first", "")),
 		[]byte("not an entry"),
 		bytes.Replace(forged, []byte("original"), []byte("modified"), 1),
-		stranger.signEntry(newEventEntry("key", "")),
+		unauthorized.signEntry(newEventEntry("key", "")),
 		afterGap.signEntry(newEventEntry("key", "")),
 		admin.signEntry(newEventEntry("key", strings.Repeat("x", 2<<20))),
 	))(t)

@@ -156,8 +156,8 @@ func (f *registryFollower) placeShards() error {
 	if err != nil {
 		return err
 	}
-	var openers errgroup.Group
-	openers.SetLimit(4 * runtime.GOMAXPROCS(0))
+	var openGroup errgroup.Group
+	openGroup.SetLimit(4 * runtime.GOMAXPROCS(0))
 	opened := make([]*hostedShard, len(f.version.Creations))
 	for i, placement := range computePlacements(f.version) {
 		creation := f.version.Creations[i]
@@ -168,13 +168,13 @@ func (f *registryFollower) placeShards() error {
 			hosted.SetPlacement(placement)
 			f.placementMutex.Unlock()
 		} else if definition.HasReplicaOn(f.env.Self) || slices.Contains(stored, creation.Name) || f.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
-			openers.Go(func() (err error) {
+			openGroup.Go(func() (err error) {
 				opened[i], err = f.openShard(definition, placement, f.env.Log.GetIdentity().CreatedAt < creation.Timestamp && len(definition.ReplicaSets) == 1)
 				return err
 			})
 		}
 	}
-	err = openers.Wait()
+	err = openGroup.Wait()
 	if opened = slices.DeleteFunc(opened, func(hosted *hostedShard) bool { return hosted == nil }); len(opened) > 0 {
 		f.updateShards(opened, nil)
 		for _, hosted := range opened {

@@ -92,17 +92,17 @@ func TestNodeRejoinsByItselfAfterLosingData(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3, nil)
-			writer, victim, image := c.writers[testShard], c.nodes[1], filepath.Join(c.directory, "image")
+			writer, faultyNode, image := c.writers[testShard], c.nodes[1], filepath.Join(c.directory, "image")
 			writer.appendEntry(newEventEntry("key", marker))
 			c.checkReceipts(c.nodes, writer)
-			c.stopNodes(victim)
-			testutil.RequireNoError(t, os.CopyFS(image, os.DirFS(victim.config.DataDirectory)))
-			c.startNodes(victim)
+			c.stopNodes(faultyNode)
+			testutil.RequireNoError(t, os.CopyFS(image, os.DirFS(faultyNode.config.DataDirectory)))
+			c.startNodes(faultyNode)
 			testutil.RequireNoError(t, writer.appendEvents(20))
 			c.checkReceipts(c.nodes, writer)
-			c.stopNodes(victim)
-			damage(t, victim, image)
-			c.startNodes(victim)
+			c.stopNodes(faultyNode)
+			damage(t, faultyNode, image)
+			c.startNodes(faultyNode)
 			c.waitUntilReady()
 
 			// The shard's majority now depends on the node that rejoined.
@@ -155,36 +155,36 @@ func TestDamagedSegmentIsReportedOfflineAndRepairedFromPeers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3, func(config *Config) { config.ScrubInterval = Duration(scrubInterval) })
 			const marker = "marker-of-the-damaged-event"
-			writer, victim := c.writers[testShard], c.nodes[2]
-			directory := filepath.Join(victim.config.DataDirectory, storageDirectory)
+			writer, faultyNode := c.writers[testShard], c.nodes[2]
+			directory := filepath.Join(faultyNode.config.DataDirectory, storageDirectory)
 			writer.appendEntry(newEventEntry("key", marker))
 			testutil.RequireNoError(t, writer.appendEvents(300))
 			c.checkReceipts(c.nodes, writer)
-			if _, err := Check(t.Context(), victim.config, func(int) {}); err == nil {
+			if _, err := Check(t.Context(), faultyNode.config, func(int) {}); err == nil {
 				t.Fatal("Check accepted the directory of a running node")
 			}
 			checkOffline := func(isExpectedIntact bool) {
 				t.Helper()
-				if report := requireValue(Check(t.Context(), victim.config, func(int) {}))(t); report.IsIntact() != isExpectedIntact {
+				if report := requireValue(Check(t.Context(), faultyNode.config, func(int) {}))(t); report.IsIntact() != isExpectedIntact {
 					t.Fatalf("the report is %+v, expected IsIntact to be %t", report, isExpectedIntact)
 				}
 			}
-			c.stopNodes(victim)
+			c.stopNodes(faultyNode)
 			checkOffline(true)
 			corruptMarker(t, directory, marker)
 			checkOffline(false)
-			c.startNodes(victim)
+			c.startNodes(faultyNode)
 			if scrubInterval == 0 {
 				c.checkReceipts(c.nodes, writer)
 			}
 			waitUntil(t, "the record is restored", func() error {
 				if len(findFiles(t, directory, marker)) == 0 {
-					return fmt.Errorf("status is %v", victim.getStatus(testShard))
+					return fmt.Errorf("status is %v", faultyNode.getStatus(testShard))
 				}
 				return nil
 			})
 			c.checkReceipts(c.nodes, writer)
-			c.stopNodes(victim)
+			c.stopNodes(faultyNode)
 			checkOffline(true)
 		})
 	}

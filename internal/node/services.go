@@ -20,8 +20,8 @@ const (
 	fetchPageBytes = 4 << 20
 )
 
-// respond wraps the result of a call for Connect.
-func respond[T any](message *T, err error) (*connect.Response[T], error) {
+// newResponse wraps the result of a call for Connect.
+func newResponse[T any](message *T, err error) (*connect.Response[T], error) {
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (s *appendService) Append(ctx context.Context, request *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	return respond(hosted.GetQueue().Append(ctx, request.Msg))
+	return newResponse(hosted.GetQueue().Append(ctx, request.Msg))
 }
 
 // GetLeader implements apiconnect.AppendServiceHandler.
@@ -60,7 +60,7 @@ func (s *appendService) GetLeader(ctx context.Context, request *connect.Request[
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(request.Msg.WaitMs)*time.Millisecond, maxLeaderWait))
 	defer cancel()
-	return respond(&api.GetLeaderResponse{Leader: hosted.WaitForLeader(ctx, request.Msg.AfterTerm)}, nil)
+	return newResponse(&api.GetLeaderResponse{Leader: hosted.WaitForLeader(ctx, request.Msg.AfterTerm)}, nil)
 }
 
 // GetWriterState implements apiconnect.AppendServiceHandler.
@@ -81,7 +81,7 @@ func (s *appendService) GetWriterState(ctx context.Context, request *connect.Req
 	default:
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "public_key has %d bytes, expected %d", len(request.Msg.PublicKey), len(key))
 	}
-	return respond(hosted.GetWriterState(ctx, caller, key))
+	return newResponse(hosted.GetWriterState(ctx, caller, key))
 }
 
 // peerService is a Node as an apiconnect.PeerServiceHandler. It answers even for a replica that
@@ -117,7 +117,7 @@ func (s *peerService) FetchRecords(ctx context.Context, request *connect.Request
 		return len(page), err
 	})
 	hosted.ReportError(err)
-	return respond(&response, err)
+	return newResponse(&response, err)
 }
 
 // FetchCheckpoint implements apiconnect.PeerServiceHandler.
@@ -132,5 +132,5 @@ func (s *peerService) FetchCheckpoint(ctx context.Context, request *connect.Requ
 		response.State, err = hosted.GetStore().GetCheckpoint(position)
 	}
 	hosted.ReportError(err)
-	return respond(&response, err)
+	return newResponse(&response, err)
 }

@@ -68,11 +68,11 @@ func (n *Node) stopShard(hosted *hostedShard) error {
 func (n *Node) stopShards() error {
 	shards := n.listShards()
 	failures := make([]error, len(shards))
-	var stoppers sync.WaitGroup
+	var stopGroup sync.WaitGroup
 	for i, hosted := range shards {
-		stoppers.Go(func() { failures[i] = n.stopShard(hosted) })
+		stopGroup.Go(func() { failures[i] = n.stopShard(hosted) })
 	}
-	stoppers.Wait()
+	stopGroup.Wait()
 	return errors.Join(failures...)
 }
 

@@ -206,13 +206,13 @@ func (r *Replica) lowerFloor() {
 func (r *Replica) receiveLeaderReport(leader *report) {
 	isWorking := r.leader != 0 && r.hasEnoughVoters(r.membership)
 	// A founder that crashed can leave a generation that is later, by its clock, and leads nowhere.
-	isDeadEnd := !r.isVoter() || r.applied.Position == 0 && !r.hasEnoughVoters(r.membership)
+	cannotProgress := !r.isVoter() || r.applied.Position == 0 && !r.hasEnoughVoters(r.membership)
 	switch {
 	case r.recovery != nil || r.state.generation == 0:
 	case r.isRemovedBy(leader):
 		r.rejoin("the leader has removed the Raft ID")
 	case leader.generation == r.state.generation || isWorking:
-	case leader.generation > r.state.generation || isDeadEnd && r.hasEnoughVoters(leader.membership):
+	case leader.generation > r.state.generation || cannotProgress && r.hasEnoughVoters(leader.membership):
 		r.rejoin("the shard continues in another generation")
 	}
 }

@@ -81,7 +81,7 @@ func newCaseGenerator(seed uint64) *caseGenerator {
 	return g
 }
 
-func pickOne[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
+func chooseElement[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
 
 func (g *caseGenerator) generateBytes(size int) []byte {
 	bytes := make([]byte, size)
@@ -95,7 +95,7 @@ func (g *caseGenerator) generateBytes(size int) []byte {
 func (g *caseGenerator) generateScalar() *scalar.Scalar {
 	value := decodeInteger(g.generateBytes(40))
 	if g.random.IntN(4) == 0 {
-		value.Lsh(big.NewInt(pickOne(g.random, []int64{-1, 0, 1})), g.random.UintN(256)).Add(value, big.NewInt(g.random.Int64N(5)-2))
+		value.Lsh(big.NewInt(chooseElement(g.random, []int64{-1, 0, 1})), g.random.UintN(256)).Add(value, big.NewInt(g.random.Int64N(5)-2))
 	}
 	encoding := encodeInteger(value.Mod(value, groupOrder))
 	result, _ := scalar.NewFromCanonicalBytes(encoding[:])
@@ -105,9 +105,9 @@ func (g *caseGenerator) generateScalar() *scalar.Scalar {
 func (g *caseGenerator) generatePoint() testPoint {
 	switch g.random.IntN(20) {
 	case 0:
-		return pickOne(g.random, g.edgePoints)
+		return chooseElement(g.random, g.edgePoints)
 	case 1, 2:
-		return pickOne(g.random, g.smallPoints)
+		return chooseElement(g.random, g.smallPoints)
 	case 3:
 		return testPoint{encoding: [32]byte(g.generateBytes(32)), logarithm: scalar.New()}
 	case 4, 5:
@@ -121,11 +121,11 @@ func (g *caseGenerator) generatePoint() testPoint {
 // small order s equals the commitment's logarithm, which covers valid edge values of s.
 func (g *caseGenerator) generateCase() (item Item, isHonest bool) {
 	if g.random.IntN(8) == 0 {
-		pool := pickOne(g.random, [][]testPoint{g.keys, g.commitments})
+		pool := chooseElement(g.random, [][]testPoint{g.keys, g.commitments})
 		pool[g.random.IntN(len(pool))] = g.generatePoint()
 	}
-	key, commitment := pickOne(g.random, g.keys), pickOne(g.random, g.commitments)
-	message := g.generateBytes(pickOne(g.random, []int{32, 32, 32, g.random.IntN(200)}))
+	key, commitment := chooseElement(g.random, g.keys), chooseElement(g.random, g.commitments)
+	message := g.generateBytes(chooseElement(g.random, []int{32, 32, 32, g.random.IntN(200)}))
 	isHonest = key.isHonest && commitment.isHonest
 	if g.random.IntN(32) == 0 { // -R has the y coordinate that the equation yields
 		commitment.encoding[31] ^= 0x80
@@ -139,12 +139,12 @@ func (g *caseGenerator) generateCase() (item Item, isHonest bool) {
 
 	switch g.random.IntN(16) {
 	case 0:
-		field := pickOne(g.random, [][]byte{key.encoding[:], message, signature[:32], signature[32:]})
+		field := chooseElement(g.random, [][]byte{key.encoding[:], message, signature[:32], signature[32:]})
 		if len(field) > 0 {
 			field[g.random.IntN(len(field))] ^= 1 << g.random.IntN(8)
 		}
 	case 1: // satisfies the equation, but s is not canonical
-		value := new(big.Int).Mul(groupOrder, big.NewInt(pickOne(g.random, []int64{1, 1, 2, 8, 14})))
+		value := new(big.Int).Mul(groupOrder, big.NewInt(chooseElement(g.random, []int64{1, 1, 2, 8, 14})))
 		*(*[32]byte)(signature[32:]) = encodeInteger(value.Add(value, decodeInteger(signature[32:])))
 	default:
 		return Item{PublicKey: &key.encoding, Message: message, Signature: &signature}, isHonest

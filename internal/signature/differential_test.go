@@ -60,7 +60,7 @@ func TestVerdictsEqualTheLibrarys(t *testing.T) {
 			defer func() { <-limiter }()
 			g := newCaseGenerator(*firstSeed + uint64(worker))
 			for remaining := *caseCount / len(counts); remaining > 0 && !t.Failed(); {
-				batchSize := min(remaining, g.random.IntN(pickOne(g.random, []int{4, 20, 70, 600})))
+				batchSize := min(remaining, g.random.IntN(chooseElement(g.random, []int{4, 20, 70, 600})))
 				if err := compareVerdicts(g, batchSize, &counts[worker]); err != nil {
 					t.Errorf("seed %d: %v", *firstSeed+uint64(worker), err)
 				}

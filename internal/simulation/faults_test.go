@@ -47,7 +47,7 @@ func newFaultInjector(c *cluster) *faultInjector {
 
 func (f *faultInjector) injectFaults(duration time.Duration) {
 	c := f.cluster
-	c.network.chaos = drawElement(c, []float64{0, 0, 0.01, 0.1})
+	c.network.faultProbability = drawElement(c, []float64{0, 0, 0.01, 0.1})
 	c.network.delay = drawElement(c, []time.Duration{500 * time.Microsecond, 5 * time.Millisecond, 40 * time.Millisecond})
 	for _, n := range c.nodes {
 		n.syncDelay = drawElement(c, []time.Duration{time.Millisecond, time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond})
@@ -201,8 +201,8 @@ func (f *faultInjector) restoreBehindPartition(n *node) {
 	c, image, others := f.cluster, n.disk, n.listOthers()
 	c.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	lagging, holders := others[:f.countTolerated()], others[f.countTolerated():]
-	for _, laggard := range lagging {
-		c.network.isolateNode(laggard)
+	for _, laggingNode := range lagging {
+		c.network.isolateNode(laggingNode)
 	}
 	c.runFor(c.drawDuration(0, time.Second))
 	f.rollBackDisk(n, image)
@@ -260,7 +260,7 @@ func (f *faultInjector) drainNode(n *node) {
 func (f *faultInjector) stopFaults() {
 	c := f.cluster
 	c.tracef("faults stop")
-	c.network.chaos = 0
+	c.network.faultProbability = 0
 	c.network.restoreAllLinks()
 	for _, n := range c.nodes {
 		n.resume()

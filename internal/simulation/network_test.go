@@ -21,9 +21,9 @@ const (
 type network struct {
 	cluster *cluster
 	delay   time.Duration
-	// chaos is the probability of each of loss, duplication and reordering for a frame.
-	chaos float64
-	links [maxNodeCount + 1][maxNodeCount + 1]link
+	// faultProbability is the probability of each of loss, duplication and reordering for a frame.
+	faultProbability float64
+	links            [maxNodeCount + 1][maxNodeCount + 1]link
 	// replicaFrameCount counts the frames that are not pings.
 	replicaFrameCount int
 }
@@ -60,14 +60,14 @@ func (w *network) sendFrame(sender *process, to replica.NodeID, kind frameKind, 
 	case l.isHolding:
 		l.held = append(l.held, deliver)
 		return
-	case draw < w.chaos:
+	case draw < w.faultProbability:
 		if kind != framePing {
 			c.schedule(c.drawDuration(0, time.Second), func() { sender.run(func() { sender.monitor.ReportLoss(to) }) })
 		}
 		return
-	case draw < 2*w.chaos:
+	case draw < 2*w.faultProbability:
 		c.schedule(c.drawDuration(0, 3*time.Second), deliver)
-	case draw < 3*w.chaos:
+	case draw < 3*w.faultProbability:
 		c.schedule(c.drawDuration(0, drawElement(c, []time.Duration{10 * time.Millisecond, 3 * time.Second})), deliver)
 		return
 	}

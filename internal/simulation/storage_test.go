@@ -126,7 +126,7 @@ func (p *process) catchUp(snapshot replica.Snapshot) {
 		}
 		source := c.getNode(snapshot.Source).process
 		for v.GetPosition() < snapshot.Point.Position {
-			if source == nil || v.GetPosition() >= uint64(len(source.records)) || c.drawChance(c.network.chaos/4) {
+			if source == nil || v.GetPosition() >= uint64(len(source.records)) || c.drawChance(c.network.faultProbability/4) {
 				p.isCatchingUp = false
 				p.replica.ReportSnapshot(false)
 				return

@@ -29,7 +29,7 @@ func buildCompactedFiles(t *testing.T, h *history) *vfs.MemFS {
 	return fileSystem
 }
 
-var damagers = map[string]func(fileSystem vfs.FS, name string, content []byte){
+var damageMethods = map[string]func(fileSystem vfs.FS, name string, content []byte){
 	"flip": func(fileSystem vfs.FS, name string, content []byte) {
 		content = slices.Clone(content)
 		for offset := 7; offset < len(content); offset += len(content)/5 + 1 {
@@ -48,7 +48,7 @@ func TestDamageToAnyFileIsFoundAndRepaired(t *testing.T) {
 	h := newHistory(t, 7).extend(220)
 	intact := buildCompactedFiles(t, h)
 	for name, content := range readAllFiles(intact, testDirectory) {
-		for method, damageFile := range damagers {
+		for method, damageFile := range damageMethods {
 			t.Run(method+name, func(t *testing.T) {
 				t.Parallel()
 				fileSystem := intact.CrashClone(vfs.CrashCloneCfg{})

@@ -67,7 +67,7 @@ func runCampaign(f *fixture, faults []fault) {
 	}
 }
 
-func pickOne[T any](c *campaign, choices []T) T { return choices[c.random.IntN(len(choices))] }
+func chooseElement[T any](c *campaign, choices []T) T { return choices[c.random.IntN(len(choices))] }
 
 func (c *campaign) flipCoin() bool { return c.random.IntN(2) == 0 }
 
@@ -76,10 +76,10 @@ func (c *campaign) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(c.random.Int64N(int64(limit))))
 }
 
-// pickReplica returns the leader of mainShard half of the time, and otherwise a follower.
-func (c *campaign) pickReplica() *devcluster.Process {
+// chooseReplica returns the leader of mainShard half of the time, and otherwise a follower.
+func (c *campaign) chooseReplica() *devcluster.Process {
 	leader, followers := c.findRoles()
-	target := pickOne(c, append(followers, leader, leader))
+	target := chooseElement(c, append(followers, leader, leader))
 	c.logStep("  target %s, leader %s", target.Name, leader.Name)
 	return target
 }
@@ -90,8 +90,8 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 		Options:    devcluster.Options{Shards: []entry.ShardName{mainShard, "nl/ams", "de/ham"}, NodeCount: 4, ViewCount: 2},
 		hasProxies: true,
 	})
-	relay := startLyingRelay(f)
-	// One view reads through the lying relay, and the brief consumers fall back to it.
+	relay := startTamperingRelay(f)
+	// One view reads through the tampering relay, and the brief consumers fall back to it.
 	f.Views[0].Command = append(f.Views[0].Command, "--relay", relay.address)
 	f.startLoad(newFullLoad(relay.address, f.Views[0].Address))
 	runCampaign(f, slices.Concat(processFaults, networkFaults, storageFaults))
@@ -100,8 +100,8 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 		requiredCounts = append(requiredCounts, "outages", "forgeries", "erased_events", "delivered_stubs", "checkpoints", "restored_digests")
 	}
 	requireNoViolation(t, f.finishHistory(), requiredCounts...)
-	if counts := relay.countLies(); *faultsFlag == "" && len(counts) != len(lies) {
-		t.Errorf("the relay sent only %v, expected each of its %d lies", counts, len(lies))
+	if counts := relay.countAlterations(); *faultsFlag == "" && len(counts) != len(alterations) {
+		t.Errorf("the relay sent only %v, expected each of its %d alterations", counts, len(alterations))
 	}
 }
 

@@ -33,19 +33,19 @@ var networkFaults = []fault{
 }
 
 func (c *campaign) killOneNode() {
-	target := c.pickReplica()
+	target := c.chooseReplica()
 	target.Kill()
 	c.restartAfterReceipts(target)
 }
 
 func (c *campaign) stopOneNode() {
-	target := c.pickReplica()
+	target := c.chooseReplica()
 	target.Stop()
 	c.restartAfterReceipts(target)
 }
 
 func (c *campaign) rebootOneNode() {
-	target := c.pickReplica()
+	target := c.chooseReplica()
 	c.requireNoError("reboot", target.SimulateReboot())
 	c.restartAfterReceipts(target)
 }
@@ -57,7 +57,7 @@ func (c *campaign) restartAfterReceipts(target *devcluster.Process) {
 }
 
 func (c *campaign) pauseOneNode() {
-	target := c.pickReplica()
+	target := c.chooseReplica()
 	c.requireNoError("pause", target.Pause())
 	c.expectAvailability(target)
 	c.sleepUpTo(maxFaultDuration)
@@ -66,7 +66,7 @@ func (c *campaign) pauseOneNode() {
 
 func (c *campaign) killDuringCheckpoints() {
 	for range 3 {
-		target, ctx, done := c.pickReplica(), c.newContext(), make(chan error, 1)
+		target, ctx, done := c.chooseReplica(), c.newContext(), make(chan error, 1)
 		go func() {
 			_, err := c.Client.CreateCheckpoint(ctx, mainShard)
 			done <- err
@@ -80,14 +80,14 @@ func (c *campaign) killDuringCheckpoints() {
 
 // killMajority kills two replicas, and expects appends to resume once one of them is back.
 func (c *campaign) killMajority() {
-	victims := excludeNodes(c.listReplicas(mainShard), c.pickReplica())
-	for _, victim := range victims {
-		victim.Kill()
+	killedNodes := excludeNodes(c.listReplicas(mainShard), c.chooseReplica())
+	for _, killedNode := range killedNodes {
+		killedNode.Kill()
 	}
-	c.expectAvailability(victims...)
-	first := pickOne(c, victims)
+	c.expectAvailability(killedNodes...)
+	first := chooseElement(c, killedNodes)
 	c.MustStart(first)
-	c.restartAfterReceipts(excludeNodes(victims, first)[0])
+	c.restartAfterReceipts(excludeNodes(killedNodes, first)[0])
 }
 
 func (c *campaign) rebootCountry() {
@@ -112,7 +112,7 @@ func (c *campaign) overlapBriefFaults() {
 // shard to recover, so it can meet an election, a rejoin or a move.
 func (c *campaign) injectBriefFault() {
 	nodes := c.ListNodes(mainShard.GetCountry())
-	target := pickOne(c, nodes)
+	target := chooseElement(c, nodes)
 	c.sleepUpTo(maxFaultDuration / 4)
 	switch c.random.IntN(3) {
 	case 0:
@@ -134,9 +134,9 @@ func (c *campaign) injectBriefFault() {
 // moveReplica moves a replica of mainShard or of its registry to the spare node, during another fault.
 func (c *campaign) moveReplica() {
 	country := mainShard.GetCountry()
-	shard := pickOne(c, []entry.ShardName{mainShard, mainShard, entry.GetRegistryName(country)})
+	shard := chooseElement(c, []entry.ShardName{mainShard, mainShard, entry.GetRegistryName(country)})
 	replicas := c.listReplicas(shard)
-	move := operator.Move{Shard: shard, From: pickOne(c, replicas).Name, To: excludeNodes(c.ListNodes(country), replicas...)[0].Name}
+	move := operator.Move{Shard: shard, From: chooseElement(c, replicas).Name, To: excludeNodes(c.ListNodes(country), replicas...)[0].Name}
 	c.logStep("  %+v", move)
 	ctx, done := c.newContext(), make(chan error, 1)
 	go func() { done <- c.finishMove(ctx, move) }()
@@ -187,7 +187,7 @@ func (c *campaign) healAfterReceipts(unavailable ...*devcluster.Process) {
 
 // blockOneDirection makes a node only send or only receive, towards the nodes and perhaps the clients.
 func (c *campaign) blockOneDirection() {
-	target, others, isOutbound := c.pickReplica(), listNames(c.Nodes), c.flipCoin()
+	target, others, isOutbound := c.chooseReplica(), listNames(c.Nodes), c.flipCoin()
 	if c.flipCoin() {
 		others = append(others, clients)
 	}
@@ -205,7 +205,7 @@ func (c *campaign) blockOneDirection() {
 // cutOneLink separates the leader from one follower, while the other follower reaches both.
 func (c *campaign) cutOneLink() {
 	leader, followers := c.findRoles()
-	c.network.separateNodes(leader.Name, pickOne(c, followers).Name)
+	c.network.separateNodes(leader.Name, chooseElement(c, followers).Name)
 	c.healAfterReceipts()
 }
 

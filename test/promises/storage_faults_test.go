@@ -20,7 +20,7 @@ var storageFaults = []fault{
 	{"truncate the write-ahead log", func(c *campaign) { c.damageFile(`\.wal$`, truncateContent) }},
 	{"corrupt a segment", func(c *campaign) { c.damageFile(`nl\.rtm/.*\.(records|table)$`, flipBit) }},
 	{"truncate a segment", func(c *campaign) { c.damageFile(`nl\.rtm/.*\.(records|table)$`, truncateContent) }},
-	{"damage any file", func(c *campaign) { c.damageFile(``, pickOne(c, []damageFunc{flipBit, truncateContent})) }},
+	{"damage any file", func(c *campaign) { c.damageFile(``, chooseElement(c, []damageFunc{flipBit, truncateContent})) }},
 }
 
 // diskFailures need the instrumented build, whose disk testdata/overlay/internal/wal describes.
@@ -29,7 +29,7 @@ var diskFailures = []fault{
 	{"cut the power of one node while another is paused", (*campaign).cutPowerDuringPause},
 	{"fail an fsync", (*campaign).failSync},
 	{"stall the leader's disk", func(c *campaign) { c.failDisks("stall", c.MustFindLeader(mainShard)) }},
-	{"fill one disk", func(c *campaign) { c.failDisks("full", c.pickReplica()) }},
+	{"fill one disk", func(c *campaign) { c.failDisks("full", c.chooseReplica()) }},
 	{"fill every disk", func(c *campaign) { c.failDisks("full", c.Nodes...) }},
 }
 
@@ -48,7 +48,7 @@ func (c *campaign) rejoinNode(target *devcluster.Process) {
 }
 
 func (c *campaign) wipeDisk() {
-	target := c.pickReplica()
+	target := c.chooseReplica()
 	c.requireNoError("wipe", target.Wipe())
 	c.rejoinNode(target)
 }
@@ -72,7 +72,7 @@ func (f *fixture) restoreDisk(process *devcluster.Process, image string, isReboo
 // restoreOldImage uses an image from this fault or from any earlier one, so the image can predate
 // moves, erasures and other Raft IDs.
 func (c *campaign) restoreOldImage(isRebooted bool) {
-	target := c.pickReplica()
+	target := c.chooseReplica()
 	if isReplaced := c.flipCoin(); isReplaced || c.images[target] == "" {
 		target.Kill()
 		c.requireNoError("delete the previous image", os.RemoveAll(c.images[target]))
@@ -98,7 +98,7 @@ func truncateContent(content []byte, offset int) []byte { return content[:offset
 
 // damageFile damages one file that matches pattern on a killed node, before any preallocated zeros.
 func (c *campaign) damageFile(pattern string, damage damageFunc) {
-	target, isRebooted, selection := c.pickReplica(), c.flipCoin(), regexp.MustCompile(pattern)
+	target, isRebooted, selection := c.chooseReplica(), c.flipCoin(), regexp.MustCompile(pattern)
 	if target.Kill(); isRebooted {
 		c.requireNoError("reboot", target.SimulateReboot())
 	}
@@ -143,17 +143,17 @@ func (c *campaign) cutPower(nodes ...*devcluster.Process) {
 }
 
 func (c *campaign) cutPowerDuringPause() {
-	paused := c.pickReplica()
+	paused := c.chooseReplica()
 	c.requireNoError("pause", paused.Pause())
 	c.expectAvailability(paused)
-	c.cutPower(pickOne(c, excludeNodes(c.Nodes, paused)))
+	c.cutPower(chooseElement(c, excludeNodes(c.Nodes, paused)))
 	c.sleepUpTo(maxFaultDuration)
 	c.requireNoError("resume", paused.Resume())
 }
 
 // failSync expects a node to exit when one sync loses its writes, and then cuts the power of all.
 func (c *campaign) failSync() {
-	target := c.pickReplica()
+	target := c.chooseReplica()
 	c.setDiskFailure("sync-error", target)
 	harness.WaitUntil(c.t, target.Name+" exits after a failed fsync", func() bool { return target.GetPID() == 0 })
 	c.restartAfterReceipts(target)

@@ -74,7 +74,7 @@ func Create(directory, markerPath string) error {
 // Open replays the log in directory. A log that is corrupt, or falls short of the restart marker,
 // is moved aside until RemoveDiscarded: its replicas find no records and rejoin from their peers.
 func Open(directory string, options wal.Options, logger *slog.Logger) (*Log, error) {
-	log, report, err := replay(directory, options)
+	log, report, err := replayDirectory(directory, options)
 	_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
 	if isCorrupt || err == nil && report.Marker == wal.MarkerAhead && report.LastSequence > 0 {
 		logger.Warn("discarding the write-ahead log, which has lost synced records; replicas will rejoin from their peers",
@@ -87,7 +87,7 @@ func Open(directory string, options wal.Options, logger *slog.Logger) (*Log, err
 		if err := discardDirectory(directory); err != nil {
 			return nil, err
 		}
-		log, report, err = replay(directory, options)
+		log, report, err = replayDirectory(directory, options)
 	}
 	if err != nil {
 		return nil, err
@@ -123,7 +123,7 @@ func discardDirectory(directory string) error {
 // rejoined; until then the damaged log may be the only copy of an entry.
 func (l *Log) RemoveDiscarded() error { return os.RemoveAll(l.directory + discardedSuffix) }
 
-func replay(directory string, options wal.Options) (*Log, wal.Report, error) {
+func replayDirectory(directory string, options wal.Options) (*Log, wal.Report, error) {
 	log := &Log{directory: directory, eraseSlot: semaphore.NewWeighted(1), groups: map[uint64]*Group{}}
 	var report wal.Report
 	var err error

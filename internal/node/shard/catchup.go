@@ -178,7 +178,7 @@ func (s *Shard) replayRecords(state *verifier.Verifier, snapshot replica.Snapsho
 
 // fetchRecords returns at least one record from position from on, and none after position to.
 func (s *Shard) fetchRecords(ctx context.Context, preferred replica.NodeID, from, to uint64) (records []entry.Record, err error) {
-	err = s.askPeers(ctx, preferred, func(ctx context.Context, client apiconnect.PeerServiceClient) error {
+	err = s.callPeers(ctx, preferred, func(ctx context.Context, client apiconnect.PeerServiceClient) error {
 		response, err := client.FetchRecords(ctx, connect.NewRequest(&api.FetchRecordsRequest{Shard: string(s.name), FromPosition: from, ToPosition: to}))
 		if err != nil {
 			return err
@@ -204,7 +204,7 @@ func decompressPage(block []byte) ([]byte, error) {
 
 // fetchCheckpoint returns the state before the last checkpoint in a range, or nil if there is none.
 func (s *Shard) fetchCheckpoint(preferred replica.NodeID, from, to uint64) (state *verifier.Verifier, err error) {
-	err = s.askPeers(s.ctx, preferred, func(ctx context.Context, client apiconnect.PeerServiceClient) error {
+	err = s.callPeers(s.ctx, preferred, func(ctx context.Context, client apiconnect.PeerServiceClient) error {
 		response, err := client.FetchCheckpoint(ctx, connect.NewRequest(&api.FetchCheckpointRequest{Shard: string(s.name), FromPosition: from, ToPosition: to}))
 		if err != nil || len(response.Msg.State) == 0 {
 			state = nil
@@ -219,10 +219,10 @@ func (s *Shard) fetchCheckpoint(preferred replica.NodeID, from, to uint64) (stat
 	return state, err
 }
 
-// askPeers runs request against the live nodes that hold or held the shard, until one succeeds.
+// callPeers runs request against the live nodes that hold or held the shard, until one succeeds.
 // It starts with preferred, if that is not 0, and otherwise rotates, so that a retry after a bad
 // answer reaches another peer.
-func (s *Shard) askPeers(ctx context.Context, preferred replica.NodeID, request func(context.Context, apiconnect.PeerServiceClient) error) error {
+func (s *Shard) callPeers(ctx context.Context, preferred replica.NodeID, request func(context.Context, apiconnect.PeerServiceClient) error) error {
 	state := s.env.GetRegistry()
 	definition, _ := state.GetShard(s.name)
 	var nodes []entry.Node

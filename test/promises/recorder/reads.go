@@ -39,7 +39,7 @@ func (s *Shard) newViewQuery(minPosition uint64) *api.ViewQuery {
 
 // readView makes one read: of a key at its receipt or at a position that no entry has yet, or of the digest.
 func (s *Shard) readView(ctx context.Context, address string, random *rand.Rand) {
-	sample := s.pickSample(random)
+	sample := s.chooseSample(random)
 	if sample.writer == nil {
 		return
 	}
@@ -110,7 +110,7 @@ func (s *Shard) waitForConfirmedHead(ctx context.Context) (head proof.Head, err 
 
 // readKey records the history of a key up to the latest receipt.
 func (s *Shard) readKey(ctx context.Context, random *rand.Rand) {
-	sample := s.pickSample(random)
+	sample := s.chooseSample(random)
 	if sample.writer == nil {
 		return
 	}

@@ -154,8 +154,8 @@ func (s *Shard) getLatest() savedAppend {
 	return s.latest
 }
 
-// pickSample returns the latest or an earlier saved append.
-func (s *Shard) pickSample(random *rand.Rand) savedAppend {
+// chooseSample returns the latest or an earlier saved append.
+func (s *Shard) chooseSample(random *rand.Rand) savedAppend {
 	index := random.IntN(2 * len(s.samples))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

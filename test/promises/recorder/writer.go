@@ -120,7 +120,7 @@ func (s *Shard) AppendOnce(ctx context.Context) client.Result {
 
 // eraseSample erases a saved event, or every event of its key.
 func (s *Shard) eraseSample(ctx context.Context, random *rand.Rand) {
-	sample := s.pickSample(random)
+	sample := s.chooseSample(random)
 	if sample.writer == nil {
 		return
 	}

@@ -14,14 +14,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
-// lie alters a page, whose records end with an events entry that has its bodies, and returns the
+// alteration alters a page, whose records end with an events entry that has its bodies, and returns the
 // records to send in their place. It returns nil to send nothing from then on.
-type lie struct {
+type alteration struct {
 	name  string
 	alter func(page *api.Page, records []entry.Record, shardID entry.Hash) []entry.Record
 }
 
-var lies = []lie{
+var alterations = []alteration{
 	{"altered payload", func(_ *api.Page, records []entry.Record, _ entry.Hash) []entry.Record {
 		last := &records[len(records)-1]
 		e, _ := entry.Decode(last.Data) // canAlter has decoded it.
@@ -52,37 +52,37 @@ var lies = []lie{
 	{"withheld pages", func(*api.Page, []entry.Record, entry.Hash) []entry.Record { return nil }},
 }
 
-// lyingRelay passes on a replica's tail stream. After a few honest pages of each stream, it tells the next lie.
-type lyingRelay struct {
+// tamperingRelay passes on a replica's tail stream. After a few unaltered pages of each stream, it applies the next alteration.
+type tamperingRelay struct {
 	*fixture
 	address string
 
-	mutex       sync.Mutex
-	streamCount int
-	lieCounts   map[string]int
+	mutex            sync.Mutex
+	streamCount      int
+	alterationCounts map[string]int
 }
 
-func startLyingRelay(f *fixture) *lyingRelay {
+func startTamperingRelay(f *fixture) *tamperingRelay {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	f.requireNoError("listen", err)
-	relay := &lyingRelay{fixture: f, address: listener.Addr().String(), lieCounts: map[string]int{}}
+	relay := &tamperingRelay{fixture: f, address: listener.Addr().String(), alterationCounts: map[string]int{}}
 	server := transport.Server{
 		GetCertificate: func() *tls.Certificate { return f.Client.GetCertificate() },
 		Streams:        map[transport.Protocol]transport.StreamHandler{transport.ProtocolTail: relay.serveStream},
 	}
 	done := make(chan error)
 	go func() { done <- server.Serve(f.t.Context(), listener) }()
-	f.t.Cleanup(func() { f.requireNoError("serve the lying relay", <-done) })
+	f.t.Cleanup(func() { f.requireNoError("serve the tampering relay", <-done) })
 	return relay
 }
 
-func (r *lyingRelay) countLies() map[string]int {
+func (r *tamperingRelay) countAlterations() map[string]int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return maps.Clone(r.lieCounts)
+	return maps.Clone(r.alterationCounts)
 }
 
-func (r *lyingRelay) serveStream(ctx context.Context, subscriber *transport.Conn) error {
+func (r *tamperingRelay) serveStream(ctx context.Context, subscriber *transport.Conn) error {
 	var request api.TailRequest
 	if err := subscriber.ReadMessage(transport.FrameTailRequest, &request); err != nil {
 		return err
@@ -109,24 +109,24 @@ func (r *lyingRelay) serveStream(ctx context.Context, subscriber *transport.Conn
 	return r.forwardFrames(subscriber, upstream, shardID)
 }
 
-func (r *lyingRelay) forwardFrames(subscriber, upstream *transport.Conn, shardID entry.Hash) error {
+func (r *tamperingRelay) forwardFrames(subscriber, upstream *transport.Conn, shardID entry.Hash) error {
 	r.mutex.Lock()
-	chosen, honestPageCount := lies[r.streamCount%len(lies)], r.streamCount%4
+	chosen, unalteredPageCount := alterations[r.streamCount%len(alterations)], r.streamCount%4
 	r.streamCount++
 	r.mutex.Unlock()
-	for hasLied, isWithholding := false, false; ; {
+	for hasAltered, isWithholding := false, false; ; {
 		frameType, payload, err := upstream.ReadFrame()
 		if err != nil {
 			return err
 		}
 		frame := transport.EndFrame(append(transport.BeginFrame(nil, frameType), payload...), 0)
 		var page api.Page
-		if frameType == transport.FramePage && !hasLied && transport.DecodeFrame(payload, &page) == nil {
+		if frameType == transport.FramePage && !hasAltered && transport.DecodeFrame(payload, &page) == nil {
 			records, _ := entry.DecodeRecords(page.FirstPosition, page.Records) // A damaged page is passed on as it is.
-			if honestPageCount--; honestPageCount < 0 && canAlter(records) {
+			if unalteredPageCount--; unalteredPageCount < 0 && canAlter(records) {
 				records = chosen.alter(&page, records, shardID)
-				hasLied, isWithholding = true, records == nil
-				frame = r.encodeLie(chosen, &page, records)
+				hasAltered, isWithholding = true, records == nil
+				frame = r.encodeAlteredPage(chosen, &page, records)
 			}
 		}
 		if frameType == transport.FramePage && isWithholding {
@@ -146,9 +146,9 @@ func canAlter(records []entry.Record) bool {
 	return err == nil && len(last.Events) > 0 && !last.HasStubs()
 }
 
-func (r *lyingRelay) encodeLie(told lie, page *api.Page, records []entry.Record) []byte {
+func (r *tamperingRelay) encodeAlteredPage(applied alteration, page *api.Page, records []entry.Record) []byte {
 	r.mutex.Lock()
-	r.lieCounts[told.name]++
+	r.alterationCounts[applied.name]++
 	r.mutex.Unlock()
 	page.Records, page.RecordCount = nil, uint32(len(records))
 	for _, record := range records {
