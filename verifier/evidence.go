@@ -6,7 +6,6 @@ import (
 	"reflect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -28,7 +27,7 @@ type Trust struct {
 }
 
 // VerifyCosignatures applies the witness policy to head and returns the cosigners' names.
-func (t Trust) VerifyCosignatures(head proof.Head, state *registry.State) ([]string, error) {
+func (t Trust) VerifyCosignatures(head proof.Head, state *Registry) ([]string, error) {
 	policy := t.WitnessPolicy
 	if len(policy.Witnesses) == 0 {
 		policy.Witnesses = state.ListWitnesses()
@@ -44,7 +43,7 @@ type RegistryLog struct {
 
 // Verify replays the records from the genesis that trust pins for country, checks the head against
 // the result, and returns the registry's state.
-func (l *RegistryLog) Verify(country string, trust Trust) (*registry.State, error) {
+func (l *RegistryLog) Verify(country string, trust Trust) (*Registry, error) {
 	registryID, found := trust.RegistryIDs[country]
 	if !found {
 		return nil, entry.Errorf(entry.CodeUnknownCountry, "trust file has no country %.80q", country)
@@ -80,7 +79,7 @@ func NewFileHeader(format string, shard entry.ShardName, registryLog RegistryLog
 
 // VerifyHeader checks the format, the version and the registry, and that heads belong to the shard
 // and have a majority. It returns the registry's state.
-func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Head) (*registry.State, error) {
+func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Head) (*Registry, error) {
 	if h.Format != format || h.Version != fileVersion {
 		return nil, entry.Errorf(entry.CodeUnsupportedVersion, "file is %.80q version %d, expected %q version %d", h.Format, h.Version, format, fileVersion)
 	}

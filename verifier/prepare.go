@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/signature"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -55,7 +54,7 @@ func PrepareRecords(shardID entry.Hash, records []entry.Record) []Prepared {
 
 // PrepareRecordsAndHeads is PrepareRecords for a registered shard, and state.VerifyHead for each
 // of heads. The heads' signatures join the records' batch, which halves the cost of a short page.
-func PrepareRecordsAndHeads(state *registry.State, name entry.ShardName, records []entry.Record, heads []proof.Head) ([]Prepared, error) {
+func PrepareRecordsAndHeads(state *Registry, name entry.ShardName, records []entry.Record, heads []proof.Head) ([]Prepared, error) {
 	var headSignatures extraSignatures
 	isComplete := true
 	for _, head := range heads {

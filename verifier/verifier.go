@@ -36,7 +36,7 @@ type Verifier struct {
 
 	// registry is nil unless the shard is a registry. registryRecords are the accepted genesis and
 	// configure entries that produced it.
-	registry        *registry.State
+	registry        *Registry
 	registryRecords []entry.Record
 }
 
@@ -55,7 +55,7 @@ type Verdict struct {
 // judgment is what judging an entry found, for applying it.
 type judgment struct {
 	grant    *authority.Grant
-	registry *registry.State
+	registry *Registry
 }
 
 // New returns the verifier of a shard before its genesis.
@@ -196,4 +196,4 @@ func (v *Verifier) GetChain() Chain { return v.chain }
 
 // GetRegistry returns a registry shard's configuration, or nil for another shard. The result is
 // immutable, and is a new pointer after each change.
-func (v *Verifier) GetRegistry() *registry.State { return v.registry }
+func (v *Verifier) GetRegistry() *Registry { return v.registry }
