@@ -148,6 +148,24 @@ func (s *subscriberSet) measureDemand(state feedState, now time.Time, elapsed ti
 	return total
 }
 
+// listHolders returns the relays that candidate accepts and that hold its next position.
+func (s *subscriberSet) listHolders(candidate *subscriber, state feedState) (holders []*subscriber) {
+	if candidate.refuseRedirect {
+		return nil
+	}
+	const typicalRecordBytes = 1024
+	recordBytes := max(1, (state.addedBytes+typicalRecordBytes)/(state.addedRecords+1))
+	from := candidate.next.Load()
+	for _, other := range s.relays {
+		if other != candidate && other.holdsPosition(from, recordBytes) && !slices.Contains(candidate.failedRelays, other.relay.Address) {
+			holders = append(holders, other)
+		}
+	}
+	return holders
+}
+
+func (s *subscriber) sharesHost(other *subscriber) bool { return s.host == other.host }
+
 // chooseRelays returns the relays to which candidate can be redirected, the best first, or nil to keep it.
 //
 // A relay on the candidate's own host is the best, because that stream crosses no
@@ -155,20 +173,9 @@ func (s *subscriberSet) measureDemand(state feedState, now time.Time, elapsed ti
 // spreads hosts evenly and sends the subscribers of one host down the same branch,
 // where they find each other.
 func (s *subscriberSet) chooseRelays(candidate *subscriber, state feedState) []*api.Relay {
-	if candidate.refuseRedirect {
-		return nil
-	}
-	const typicalRecordBytes = 1024
-	recordBytes := max(1, (state.addedBytes+typicalRecordBytes)/(state.addedRecords+1))
-	from := candidate.next.Load()
-	var holders []*subscriber
-	for _, other := range s.relays {
-		if other != candidate && other.holdsPosition(from, recordBytes) && !slices.Contains(candidate.failedRelays, other.relay.Address) {
-			holders = append(holders, other)
-		}
-	}
+	holders := s.listHolders(candidate, state)
 	getRank := func(relay *subscriber) uint64 {
-		if relay.host == candidate.host {
+		if relay.sharesHost(candidate) {
 			return 0
 		}
 		return 1 | maphash.Comparable(rankSeed, [2]host{candidate.host, relay.host})
@@ -176,7 +183,7 @@ func (s *subscriberSet) chooseRelays(candidate *subscriber, state feedState) []*
 	slices.SortStableFunc(holders, func(a, b *subscriber) int { return cmp.Compare(getRank(a), getRank(b)) })
 	// A live relay stays to give the tree its width; the feed's catch-up streams differ in position instead.
 	isNeeded := candidate.relay != nil && len(holders) < minFanOut && !candidate.isCatchingUp(state)
-	if len(holders) == 0 || (isNeeded && holders[0].host != candidate.host) {
+	if len(holders) == 0 || (isNeeded && !holders[0].sharesHost(candidate)) {
 		return nil
 	}
 	var relays []*api.Relay
@@ -197,7 +204,10 @@ func (s *Server) admitSubscriber(feed *Feed, candidate *subscriber, state feedSt
 	default:
 		candidate.demand = feed.subscribers.bytesPerSecond
 	}
-	if s.demand+candidate.demand > s.budget && candidate.demand >= s.budget*minRedirectShare {
+	isOverBudget := s.demand+candidate.demand > s.budget && candidate.demand >= s.budget*minRedirectShare
+	// One stream to each host is enough at any rate: a packet costs more than a hop within the host.
+	hasLocalRelay := !candidate.isLocal && slices.ContainsFunc(feed.subscribers.listHolders(candidate, state), candidate.sharesHost)
+	if isOverBudget || hasLocalRelay {
 		if relays := feed.subscribers.chooseRelays(candidate, state); relays != nil {
 			return relays
 		}
