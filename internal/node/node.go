@@ -19,6 +19,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/node/ingest"
 	"github.com/ridgeway-exchange/chainlog/internal/node/peer"
 	"github.com/ridgeway-exchange/chainlog/internal/node/raftlog"
@@ -302,7 +303,9 @@ func (n *Node) completeEnvironment() {
 	n.reads = readservice.New((*readBackend)(n), readservice.Options{
 		EgressBytesPerSecond: n.config.EgressBytesPerSecond, BulkBytesPerSecond: n.config.BulkBytesPerSecond,
 	})
-	n.snapshots = snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectory), n.reads)
+	n.snapshots = snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectory), n.reads, func() (int64, error) {
+		return fileutil.GetFreeBytes(n.config.DataDirectory)
+	})
 	env, origin := &n.env, time.Now()
 	env.Clock = func() replica.Time {
 		now := time.Now()

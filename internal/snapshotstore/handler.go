@@ -64,7 +64,10 @@ func (h handler) PutManifest(ctx context.Context, request *connect.Request[api.P
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "manifest names position %d of shard ID %s, which is not a checkpoint of shard %s",
 			manifest.Checkpoint, manifest.ShardID, served.GetName())
 	}
-	missing, err := stored.putManifest(log, manifest, request.Msg.Manifest)
+	if err := h.checkSpace(len(request.Msg.Manifest)); err != nil {
+		return nil, err
+	}
+	missing, err := stored.putManifest(log, manifest, request.Msg.Manifest, transport.GetPeer(ctx).PublicKey)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +81,9 @@ func (h handler) PutChunk(ctx context.Context, request *connect.Request[api.PutC
 	}
 	manifestHash, err := transport.DecodeHash("manifest_hash", request.Msg.ManifestHash)
 	if err != nil {
+		return nil, err
+	}
+	if err := h.checkSpace(len(request.Msg.Chunk)); err != nil {
 		return nil, err
 	}
 	err = h.reads.RunBulk(ctx, func() (int, error) {

@@ -1,7 +1,9 @@
 package snapshotstore
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -11,13 +13,19 @@ import (
 const (
 	// retainedCount is the number of snapshots kept per view version.
 	retainedCount = 3
-	// fullAttesterCount is the number of attesters that a starting view requires by default.
-	fullAttesterCount = 2
 	// unattestedLifetime is how long an upload is kept without an attest entry.
 	unattestedLifetime = time.Hour
 	// scanBatchSize is the number of entries that one index search returns.
 	scanBatchSize = 1000
 )
+
+// limits holds the number of snapshots of each level that one manifestOwner, and one shard, may
+// have. Those of the earliest checkpoints are removed first.
+var limits = map[attestationLevel]struct{ perOwner, perShard int }{
+	unattested:     {perOwner: 16, perShard: 64},
+	singlyAttested: {perOwner: 8 * retainedCount, perShard: 32 * retainedCount},
+	fullyAttested:  {perOwner: 32 * retainedCount, perShard: 32 * retainedCount},
+}
 
 // visitEntries calls visit for at most scanBatchSize accepted entries of kind after
 // position after, and returns the position through which it has seen them all.
@@ -43,47 +51,45 @@ func visitEntries(log *storage.Shard, kind entry.Kind, after, through uint64, vi
 	return through, nil
 }
 
-// applyRetention reads the new attest entries, and removes the snapshots that they supersede.
+// applyRetention reads the new attestations and revocations, and removes the snapshots that are
+// superseded or over a limit. The limits apply to each attestationLevel separately.
 func (s *shardStore) applyRetention(log *storage.Shard) error {
-	position := log.GetPosition()
-	s.attestedThrough = max(s.attestedThrough, s.getOldestCheckpoint(position))
-	for s.attestedThrough < position {
-		var err error
-		s.attestedThrough, err = visitEntries(log, entry.KindAttest, s.attestedThrough, position, func(_ uint64, decoded *entry.Entry) {
-			if manifest := s.manifests[decoded.Attest.ManifestHash]; manifest != nil {
-				manifest.attesters[decoded.Signatures[0].PublicKey] = struct{}{}
-			}
-		})
-		if err != nil {
-			return err
-		}
+	if err := s.updateAttestations(log); err != nil {
+		return err
 	}
-	return s.removeManifests(s.isSuperseded)
+	isKept := map[*storedManifest]bool{}
+	ownerCounts, levelCounts := map[manifestOwner]int{}, map[attestationLevel]int{}
+	for _, manifest := range slices.SortedFunc(maps.Values(s.manifests), compareLatestFirst) {
+		level, owner := manifest.getLevel(), manifest.getOwner()
+		if s.isSuperseded(manifest) || ownerCounts[owner] == limits[level].perOwner || levelCounts[level] == limits[level].perShard {
+			continue
+		}
+		ownerCounts[owner]++
+		levelCounts[level]++
+		isKept[manifest] = true
+	}
+	return s.removeManifests(func(manifest *storedManifest) bool { return !isKept[manifest] })
+}
+
+func compareLatestFirst(a, b *storedManifest) int {
+	return cmp.Or(cmp.Compare(b.Checkpoint, a.Checkpoint), b.uploadedAt.Compare(a.uploadedAt))
 }
 
 // isSuperseded counts only later snapshots that are as well attested as the
 // candidate, so that one attester cannot displace those that views start from.
 func (s *shardStore) isSuperseded(candidate *storedManifest) bool {
-	if len(candidate.attesters) == 0 {
+	level := candidate.getLevel()
+	if level == unattested {
 		return time.Since(candidate.uploadedAt) > unattestedLifetime
 	}
 	laterCheckpoints := map[uint64]struct{}{}
 	for _, other := range s.manifests {
 		if other.ViewName == candidate.ViewName && other.ViewVersion == candidate.ViewVersion &&
-			other.Checkpoint > candidate.Checkpoint && len(other.attesters) >= min(len(candidate.attesters), fullAttesterCount) {
+			other.Checkpoint > candidate.Checkpoint && other.getLevel() >= level {
 			laterCheckpoints[other.Checkpoint] = struct{}{}
 		}
 	}
 	return len(laterCheckpoints) >= retainedCount
-}
-
-func (s *shardStore) countUnattested() (count int) {
-	for _, manifest := range s.manifests {
-		if len(manifest.attesters) == 0 {
-			count++
-		}
-	}
-	return count
 }
 
 // removeManifests removes the selected manifests, and the chunks that only they list.

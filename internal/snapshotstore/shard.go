@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -20,8 +21,6 @@ const (
 	manifestDirectoryName = "manifests"
 	chunkDirectoryName    = "chunks"
 	erasedThroughFileName = "erased_through"
-	// maxUnattestedCount limits a shard's uploads that no attest entry names yet.
-	maxUnattestedCount = 64
 )
 
 // storedManifest is what the store knows about a manifest on its disk.
@@ -29,8 +28,10 @@ type storedManifest struct {
 	*snapshot.Manifest
 	chunkHashes map[entry.Hash]struct{}
 	uploadedAt  time.Time
-	// attesters holds the keys that attested the manifest up to shardStore.attestedThrough.
-	attesters map[entry.PublicKey]struct{}
+	// uploader is the key that first uploaded the manifest. It is zero after a restart.
+	uploader entry.PublicKey
+	// attesters holds, in log order, the unrevoked attesters up to shardStore.attestedThrough.
+	attesters []attester
 
 	// uploadErasures holds the tombstones after the checkpoint, while chunks arrive.
 	uploadMutex    sync.Mutex
@@ -38,10 +39,7 @@ type storedManifest struct {
 }
 
 func newStoredManifest(manifest *snapshot.Manifest, uploadedAt time.Time) *storedManifest {
-	stored := &storedManifest{
-		Manifest: manifest, uploadedAt: uploadedAt,
-		chunkHashes: map[entry.Hash]struct{}{}, attesters: map[entry.PublicKey]struct{}{},
-	}
+	stored := &storedManifest{Manifest: manifest, uploadedAt: uploadedAt, chunkHashes: map[entry.Hash]struct{}{}}
 	for _, reference := range manifest.Chunks {
 		stored.chunkHashes[reference.Hash] = struct{}{}
 	}
@@ -51,6 +49,8 @@ func newStoredManifest(manifest *snapshot.Manifest, uploadedAt time.Time) *store
 // shardStore is one shard's directory. Files appear and change by rename, so downloads take no lock.
 type shardStore struct {
 	directory string
+	// storedBytes is the size of the files at the last removal, plus that of the later uploads.
+	storedBytes atomic.Int64
 
 	// mutex is held for reading by chunk uploads, and for writing by every other change.
 	mutex     sync.RWMutex
@@ -123,10 +123,25 @@ func (s *shardStore) listChunkHashes() map[entry.Hash]struct{} {
 
 func (s *shardStore) removeUnreferencedChunks() error {
 	referenced := s.listChunkHashes()
+	defer s.measureStoredBytes()
 	return s.removeFiles(chunkDirectoryName, func(hash entry.Hash) bool {
 		_, found := referenced[hash]
 		return !found
 	})
+}
+
+// measureStoredBytes sets storedBytes to the size of the files that can be examined.
+func (s *shardStore) measureStoredBytes() {
+	var totalBytes int64
+	for _, subdirectory := range []string{manifestDirectoryName, chunkDirectoryName} {
+		files, _ := os.ReadDir(filepath.Join(s.directory, subdirectory)) // It does not exist before the first upload.
+		for _, file := range files {
+			if info, err := file.Info(); err == nil {
+				totalBytes += info.Size()
+			}
+		}
+	}
+	s.storedBytes.Store(totalBytes)
 }
 
 // getOldestCheckpoint returns the lowest checkpoint of a stored manifest, or else fallback.
@@ -138,7 +153,7 @@ func (s *shardStore) getOldestCheckpoint(fallback uint64) uint64 {
 }
 
 // putManifest stores a manifest, whose encoding is data, and returns the chunks that it lacks.
-func (s *shardStore) putManifest(log *storage.Shard, manifest *snapshot.Manifest, data []byte) ([]entry.Hash, error) {
+func (s *shardStore) putManifest(log *storage.Shard, manifest *snapshot.Manifest, data []byte, uploader entry.PublicKey) ([]entry.Hash, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.applyRetention(log); err != nil {
@@ -146,9 +161,6 @@ func (s *shardStore) putManifest(log *storage.Shard, manifest *snapshot.Manifest
 	}
 	hash := snapshot.HashManifest(data)
 	if s.manifests[hash] == nil {
-		if count := s.countUnattested(); count >= maxUnattestedCount {
-			return nil, entry.Errorf(entry.CodeLimitExceeded, "%d uploaded snapshots await an attest entry, which is the limit; each expires after %s", count, unattestedLifetime)
-		}
 		err := errors.Join(fileutil.CreateDirectory(filepath.Join(s.directory, manifestDirectoryName)), fileutil.CreateDirectory(filepath.Join(s.directory, chunkDirectoryName)))
 		if err == nil {
 			err = fileutil.WriteFile(s.getManifestPath(hash), data, 0o600)
@@ -157,6 +169,8 @@ func (s *shardStore) putManifest(log *storage.Shard, manifest *snapshot.Manifest
 			return nil, err
 		}
 		s.manifests[hash] = newStoredManifest(manifest, time.Now())
+		s.manifests[hash].uploader = uploader
+		s.storedBytes.Add(int64(len(data)))
 		// Another attester may have attested it before it reached this replica.
 		s.attestedThrough = min(s.attestedThrough, manifest.Checkpoint)
 	}
@@ -193,5 +207,9 @@ func (s *shardStore) putChunk(log *storage.Shard, manifestHash entry.Hash, data 
 	if data, err = manifest.stubUpload(log, data); err != nil {
 		return err
 	}
-	return fileutil.WriteFile(s.getChunkPath(chunk.Hash), data, 0o600)
+	path := s.getChunkPath(chunk.Hash)
+	if _, err := os.Stat(path); err != nil {
+		s.storedBytes.Add(int64(len(data)))
+	}
+	return fileutil.WriteFile(path, data, 0o600)
 }

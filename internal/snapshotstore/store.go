@@ -1,5 +1,6 @@
 // Package snapshotstore keeps view snapshots on a replica and serves them. It
-// retains the latest ones of each view version, and stubs their erased rows.
+// retains the latest ones of each view version, within limits on their number and
+// size, and stubs their erased rows.
 //
 // A shard's directory holds manifests/HASH and chunks/HASH in the snapshot
 // package's versioned encodings, and erased_through, the decimal position up to
@@ -28,14 +29,41 @@ type Store struct {
 	reads     *readservice.Service
 	trees     *relay.ChunkTrees
 	sentBytes atomic.Uint64
+	// getFreeBytes returns the free space of directory's file system.
+	getFreeBytes func() (int64, error)
 
 	mutex  sync.Mutex
 	shards map[entry.ShardName]*shardStore
 }
 
-// New returns a store under directory, for the shards that reads serves.
-func New(directory string, reads *readservice.Service) *Store {
-	return &Store{directory: directory, reads: reads, trees: relay.NewChunkTrees(), shards: map[entry.ShardName]*shardStore{}}
+// New returns a store under directory, for the shards that reads serves. getFreeBytes returns the
+// free space of directory's file system.
+func New(directory string, reads *readservice.Service, getFreeBytes func() (int64, error)) *Store {
+	return &Store{
+		directory: directory, reads: reads, getFreeBytes: getFreeBytes,
+		trees: relay.NewChunkTrees(), shards: map[entry.ShardName]*shardStore{},
+	}
+}
+
+// checkSpace refuses an upload of uploadBytes after which the snapshots would be larger than the
+// free space. They thus take at most half of the space that the log leaves.
+func (s *Store) checkSpace(uploadBytes int) error {
+	freeBytes, err := s.getFreeBytes()
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var storedBytes int64
+	for _, shard := range s.shards {
+		storedBytes += shard.storedBytes.Load()
+	}
+	if storedBytes+int64(uploadBytes) > freeBytes-int64(uploadBytes) {
+		return entry.Errorf(entry.CodeLimitExceeded,
+			"this node's snapshots have %d bytes, and with %d more would exceed its %d free bytes; grow its disk, or revoke unused attesters",
+			storedBytes, uploadBytes, freeBytes)
+	}
+	return nil
 }
 
 // GetSentBytes returns the bytes of the chunks served so far.

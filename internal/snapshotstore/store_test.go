@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -27,17 +28,24 @@ type fixture struct {
 	store     *snapshotstore.Store
 	attesters [2]*logtest.Writer
 	service   apiconnect.SnapshotServiceClient
+	// freeBytes is the free space that the store sees.
+	freeBytes atomic.Int64
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), Replica: readtest.StartReplica(t)}
-	f.store = snapshotstore.New(f.directory, f.Service)
+	f.freeBytes.Store(1 << 40)
+	f.store = f.openStore()
 	f.store.RegisterHandlers(f.Mux)
 	for i, subject := range []string{"first", "second"} {
 		f.attesters[i] = f.Log.AddWriter(subject, entry.PermissionAppend|entry.PermissionRead|entry.PermissionErase|entry.PermissionAttest)
 	}
 	f.service = f.newClient(f.attesters[0])
 	return f
+}
+
+func (f *fixture) openStore() *snapshotstore.Store {
+	return snapshotstore.New(f.directory, f.Service, func() (int64, error) { return f.freeBytes.Load(), nil })
 }
 
 func (f *fixture) newClient(writer *logtest.Writer) apiconnect.SnapshotServiceClient {
@@ -51,14 +59,16 @@ type testSnapshot struct {
 }
 
 // buildSnapshot appends an event and a checkpoint, and returns a snapshot of that event's row.
-func (f *fixture) buildSnapshot(key string) testSnapshot {
+func (f *fixture) buildSnapshot(key string) testSnapshot { return f.buildVersion(key, 1) }
+
+func (f *fixture) buildVersion(key string, viewVersion uint32) testSnapshot {
 	position := f.attesters[0].AppendEvent("shipping", key, "")
 	chunk := snapshot.NewChunk([]snapshot.Row{{
 		KeyHash: entry.HashKey(f.Log.ID, []byte(key)), FirstPosition: position, LastPosition: position,
 		Salt: [16]byte{1}, Key: []byte(key), State: []byte("state"),
 	}})
 	manifest := &snapshot.Manifest{
-		ShardID: f.Log.ID, Checkpoint: f.Log.AppendCheckpoint(), ViewName: "custody", ViewVersion: 1,
+		ShardID: f.Log.ID, Checkpoint: f.Log.AppendCheckpoint(), ViewName: "custody", ViewVersion: viewVersion,
 		Chunks: []snapshot.ChunkReference{{RowCount: 1, Hash: chunk.Hash}},
 	}
 	f.Publish()
@@ -89,8 +99,14 @@ func (f *fixture) upload(s testSnapshot, attesters ...*logtest.Writer) testSnaps
 	if missingCount, err := f.putManifest(s.manifest); err != nil || missingCount != 0 {
 		f.t.Fatalf("PutManifest: got %d missing chunks and error %v, expected 0", missingCount, err)
 	}
+	return f.attestSnapshot(s, attesters...)
+}
+
+func (f *fixture) attestSnapshot(s testSnapshot, attesters ...*logtest.Writer) testSnapshot {
 	for _, attester := range attesters {
-		attester.Append(entry.Entry{Kind: entry.KindAttest, Attest: &entry.Attest{Checkpoint: s.manifest.Checkpoint, ViewName: "custody", ViewVersion: 1, ManifestHash: s.hash}})
+		attester.Append(entry.Entry{Kind: entry.KindAttest, Attest: &entry.Attest{
+			Checkpoint: s.manifest.Checkpoint, ViewName: s.manifest.ViewName, ViewVersion: s.manifest.ViewVersion, ManifestHash: s.hash,
+		}})
 	}
 	f.Publish()
 	return s
@@ -140,7 +156,7 @@ func TestCompactionStubsErasedRowsAfterRestart(t *testing.T) {
 	if !f.isOnDisk("erased-key") {
 		t.Fatal("the search does not find the row before compaction")
 	}
-	f.compact(snapshotstore.New(f.directory, f.Service))
+	f.compact(f.openStore())
 	if f.isOnDisk("erased-key") || !f.isOnDisk("kept-key") {
 		t.Fatal("compaction kept the erased row or lost the other")
 	}

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
-	"golang.org/x/sys/unix"
 )
 
 // disk is the log's directory. Tests substitute one that fails and loses unsynced writes.
@@ -62,13 +61,7 @@ func (d systemDisk) removeFile(name string) error { return os.Remove(d.getPath(n
 
 func (d systemDisk) syncDirectory() error { return fileutil.SyncDirectory(string(d)) }
 
-func (d systemDisk) getFreeBytes() (int64, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(string(d), &status); err != nil {
-		return 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
-	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
-}
+func (d systemDisk) getFreeBytes() (int64, error) { return fileutil.GetFreeBytes(string(d)) }
 
 // truncateFile durably cuts the named file to size bytes.
 func truncateFile(d disk, name fileName, size int64) error {
