@@ -2,7 +2,12 @@ package test
 
 import (
 	"crypto/tls"
+	"encoding/json"
+	"net"
+	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,7 +17,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/provision"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -65,5 +72,87 @@ func TestAnotherCountrysKeyOrNodeGetsNoRecord(t *testing.T) {
 	}
 	if err := readPage(dutchNodes[0], germanNode); entry.GetCode(err) != entry.CodeWrongCountry {
 		t.Errorf("a German node answered for a Dutch shard with error %v, expected %s", err, entry.CodeWrongCountry)
+	}
+}
+
+// callFromAddress posts a JSON request from the loopback address 127.0.0.hostNumber, and returns the error's code, if any.
+func callFromAddress(t *testing.T, hostNumber byte, certificate *tls.Certificate, server *devcluster.Process, method, request string) entry.Code {
+	t.Helper()
+	httpClient := http.Client{Timeout: harness.Timeout, Transport: &http.Transport{
+		DialContext:       (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, hostNumber)}}).DialContext,
+		DisableKeepAlives: true,
+		TLSClientConfig: &tls.Config{
+			Certificates:       []tls.Certificate{*certificate},
+			InsecureSkipVerify: true, //nolint:gosec // A view's certificate is self-signed.
+		},
+	}}
+	response, err := httpClient.Post("https://"+server.Address+"/chainlog.v1."+method, "application/json", strings.NewReader(request))
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	var body struct{ Message string }
+	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(&body))
+	code, _, _ := strings.Cut(body.Message, ":")
+	return entry.Code(code)
+}
+
+func TestEveryMethodWithContentNeedsPermissionAndAnAllowedNetwork(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ViewCount: 1})
+	cluster.MustRun("", "checkpoint", "nl/rtm")
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
+	const zeroHash = `"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="`
+	const chunkRequest = `{"shard":"nl/rtm","manifestHash":` + zeroHash + `,"chunkHash":` + zeroHash + `}`
+	node, view := cluster.Nodes[0], cluster.Views[0]
+	reader, outsider := cluster.Client.GetCertificate(), transporttest.NewCertificate(t, entry.GenerateSigner())
+	for _, call := range []struct {
+		server          *devcluster.Process
+		method, request string
+	}{
+		{node, "ReadService/Read", `{"shard":"nl/rtm","fromPosition":1}`},
+		{node, "ReadService/GetRecords", `{"shard":"nl/rtm","positions":[1]}`},
+		{node, "ReadService/FindRecords", `{"shard":"nl/rtm","kind":1,"fromPosition":1}`},
+		{node, "ReadService/GetCheckpoint", `{"shard":"nl/rtm"}`},
+		{node, "SnapshotService/GetManifest", `{"shard":"nl/rtm","manifestHash":` + zeroHash + `}`},
+		{node, "SnapshotService/GetChunk", chunkRequest},
+		{view, "SnapshotService/GetChunk", chunkRequest},
+		{view, "ViewService/GetShipment", `{"query":{"shard":"nl/rtm"},"key":"box"}`},
+		{view, "ViewService/ListHoldings", `{"query":{"shard":"nl/rtm"},"party":"carrier"}`},
+		{view, "ViewService/GetDigest", `{"query":{"shard":"nl/rtm"}}`},
+	} {
+		name := call.server.Name + " " + call.method
+		harness.WaitUntil(t, name+" refuses an address outside the allowlist", func() bool {
+			return callFromAddress(t, 2, reader, call.server, call.method, call.request) == entry.CodeNetworkNotAllowed
+		})
+		if code := callFromAddress(t, 1, outsider, call.server, call.method, call.request); code != entry.CodePermissionDenied {
+			t.Errorf("%s answered a key without a grant with the code %q, expected %s", name, code, entry.CodePermissionDenied)
+		}
+		if code := callFromAddress(t, 1, reader, call.server, call.method, call.request); code == entry.CodePermissionDenied || code == entry.CodeNetworkNotAllowed {
+			t.Errorf("%s refused a reader inside the allowlist with %s", name, code)
+		}
+	}
+}
+
+func TestLogsAndMetricsHoldNoKeyOrPayload(t *testing.T) {
+	t.Parallel()
+	const event = `{"key":"private-key","type":"loaded","payload":{"holder":"private-holder"}}`
+	cluster := harness.StartCluster(t, devcluster.Options{ViewCount: 2})
+	outsiderKeyFile, _ := generateKey(t)
+	cluster.MustRun(event, "append", "nl/rtm")
+	for _, arguments := range [][]string{{"append", "nl/rtm"}, {"get", "nl/rtm", "private-key"}, {"history", "nl/rtm", "private-key"}, {"holdings", "nl/rtm", "private-holder"}} {
+		cluster.MustRun(event, arguments...)
+		cluster.Run(event, append(arguments, "--key-file", outsiderKeyFile)...).RequireExitCode(t, 3)
+	}
+	cluster.MustRun("", "checkpoint", "nl/rtm", "--wait-attested")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "private-key")
+	cluster.MustRun("", "compact", "nl/rtm")
+	for _, process := range slices.Concat(cluster.Nodes, cluster.Views) {
+		output, err := os.ReadFile(process.LogFile)
+		testutil.RequireNoError(t, err)
+		if process.MonitoringAddress != "" {
+			output = append(output, scrapeMetrics(t, process.MonitoringAddress)...)
+		}
+		if strings.Contains(string(output), "private-") {
+			t.Errorf("the log or the metrics of %s hold an event's key or payload:\n%s", process.Name, output)
+		}
 	}
 }

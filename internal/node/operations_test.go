@@ -98,6 +98,26 @@ func TestErasureRunsByItselfAndBeforeAReturningReplicaServes(t *testing.T) {
 	waitUntil(t, "the content is erased", func() error { return away.checkErased(t) })
 }
 
+func TestRunningReplicaWithoutAMajorityStopsServingRecordsAtTheErasureDeadline(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.ErasureDeadline = Duration(time.Second) })
+	c.writeMarkers()
+	isolated, request := c.nodes[0], &api.ReadRequest{Shard: string(testShard), FromPosition: 1}
+	waitForReadCode := func(expected entry.Code) {
+		waitUntil(t, fmt.Sprintf("a read has the code %q", expected), func() error {
+			if _, err := readPage(isolated, c.admin, request); entry.GetCode(err) != expected {
+				return fmt.Errorf("it has the code %q", entry.GetCode(err))
+			}
+			return nil
+		})
+	}
+	waitForReadCode("")
+	c.stopNodes(c.nodes[1:]...)
+	waitForReadCode(entry.CodeNotReady)
+	isolated.waitForPage(t, "/metrics", http.StatusOK, `chainlog_shard_problem{code="erasure_overdue",shard="nl/rtm"} 1`)
+	c.startNodes(c.nodes[1])
+	waitForReadCode("")
+}
+
 func TestReadersShareACheckpointAndOperatorsGetANewOne(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	node, reader := c.nodes[0], c.writers[testShard].delegate(entry.PermissionRead)

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,10 +13,15 @@ import (
 )
 
 // findCaller returns the name of the node that holds the other end of a loopback connection, or clients.
-func findCaller(conn net.Conn, nodes []*devcluster.Process) string {
+// A failed lookup fails the test, because the connection could then cross a partition.
+func findCaller(t *testing.T, conn net.Conn, nodes []*devcluster.Process) string {
 	socket, err := findSocket(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
 	if err != nil {
-		return clients // The caller has closed the connection.
+		// ENOENT means that the caller has closed the connection.
+		if !errors.Is(err, syscall.ENOENT) {
+			t.Errorf("find the socket of %s: %v", conn.RemoteAddr(), err)
+		}
+		return clients
 	}
 	for _, process := range nodes {
 		directory := fmt.Sprintf("/proc/%d/fd/", process.GetPID())

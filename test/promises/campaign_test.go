@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
-	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
 )
 
@@ -37,15 +36,12 @@ type fault struct {
 
 func newFullLoad(relays ...string) recorder.LoadOptions {
 	// The load does not wait for the cluster, so it must slow down as much as the race detector slows the nodes.
-	slowdown := 1
-	if harness.IsRaceEnabled() {
-		slowdown = 8
-	}
+	slowdown := getSlowdown()
 	second := time.Duration(slowdown) * time.Second
 	return recorder.LoadOptions{
 		Seed: *seedFlag, WriterCount: 3, Rate: max(1, *rateFlag/slowdown), KeyCount: 2 * *rateFlag, PayloadBytes: 150,
-		// Some faults outlast this timeout, so that all three outcomes occur.
-		AppendTimeout:   second * 3 / 4,
+		// An outage outlasts this timeout, so that all three outcomes occur.
+		AppendTimeout:   outageDuration * 3 / 4,
 		ConsumeReplicas: true, ConsumerLifetime: second * 7 / 10, Relays: relays,
 		ReadInterval: second * 6 / 100, EraseInterval: second / 5, ForgeInterval: second,
 		CheckpointInterval: 2 * second, CompactInterval: second * 3 / 2,
@@ -97,7 +93,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	runCampaign(f, slices.Concat(processFaults, networkFaults, storageFaults))
 	requiredCounts := []string{"saved", "delivered", "heads", "view_reads", "compared_digests", "key_reads", "scanned_markers"}
 	if *faultsFlag == "" {
-		requiredCounts = append(requiredCounts, "outages", "forgeries", "erased_events", "delivered_stubs", "checkpoints", "restored_digests")
+		requiredCounts = append(requiredCounts, "outages", "refused", "unknown", "forgeries", "erased_events", "delivered_stubs", "checkpoints", "restored_digests")
 	}
 	requireNoViolation(t, f.finishHistory(), requiredCounts...)
 	if counts := relay.countAlterations(); *faultsFlag == "" && len(counts) != len(alterations) {

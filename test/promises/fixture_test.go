@@ -29,7 +29,15 @@ const mainShard entry.ShardName = "nl/rtm"
 
 // outageDuration is how long a shard without a majority is watched for receipts. It is longer than
 // an election takes.
-const outageDuration = time.Second
+var outageDuration = time.Duration(getSlowdown()) * time.Second
+
+// getSlowdown returns the factor by which this build's nodes are slower than a normal build's.
+func getSlowdown() int {
+	if harness.IsRaceEnabled() {
+		return 8
+	}
+	return 1
+}
 
 func TestMain(m *testing.M) { harness.Main(m) }
 

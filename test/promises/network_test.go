@@ -106,7 +106,7 @@ func (n *network) forwardConnection(conn net.Conn, name string) {
 		return
 	}
 	// Only a partition needs to know the caller.
-	getCaller := sync.OnceValue(func() string { return findCaller(conn, nodes) })
+	getCaller := sync.OnceValue(func() string { return findCaller(n.t, conn, nodes) })
 	go n.copyBytes(backend, conn, func() link { return link{getCaller(), name} })
 	n.copyBytes(conn, backend, func() link { return link{name, getCaller()} })
 }

@@ -89,12 +89,12 @@ func pauseLeader(f *fixture, size pauseSize) {
 		f.t.Error("no entry waited for the old leader")
 	}
 	time.Sleep(overlapDuration) // The pinned writers also send to the old leader while it steps down.
+	f.expectAvailability()
 	var stops sync.WaitGroup
 	for _, pinned := range pinnedWriters {
 		stops.Go(func() { pinned.Stop(f.newContext()) })
 	}
 	stops.Wait()
-	f.expectAvailability()
 	f.waitUntilHealthy()
 	f.requireNoError("wait for the consumers", f.shard.WaitForConsumers(f.newContext()))
 }
