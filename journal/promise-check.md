@@ -50,3 +50,26 @@ a machine whose load average was about 70 for 32 cores:
 
 After 20,000 and 50,000 writers that each appended one entry, a node used 159 to 195 MiB and 187 to 197 MiB. A fixed
 128 MiB allocation of `serve` accounts for most of its heap. A million writers were not run.
+
+## Second review
+
+A reviewer who wrote none of the tests judged the changes that followed failures.
+
+| Change | Verdict |
+|---|---|
+| Former replicas and views are scanned later | As strict as the promise. Current replicas are still scanned as soon as `compact` returns, and other countries' nodes get no time. A former replica has 2 minutes where the deadline is an hour, and must hold no content at all. A view is scanned once, with no retry, after it has answered at a position past the tombstones. |
+| `sock_diag` finds a connection's process | It makes the same decision as the `/proc` lookup, and the outage during "separate all nodes" shows that partitions hold. But any failed lookup counted as a client, whose bytes cross the partition. Now only `ENOENT` does, and another error fails the test. A kernel without `tcp_diag` skips the main campaign, which the guarantees now say. |
+| Race builds at an eighth of the load | Normal builds kept every value. Race builds were weaker than intended: the append timeout grew to 6 s while an outage stayed 1 s, so an outage need not have caused any `refused` or `unknown` outcome. The outage now scales too, and the campaign requires both outcomes in every build. |
+| In the same commit as the first, the paused-leader case stopped its pinned writers before it required receipts | Weaker than before. It again requires receipts while they send, and keeps the added 300 ms. |
+
+The reviewer also listed the promises from the documents alone. These had no check, and have one now. The product passed each:
+
+- Receipts and heads do not wait for a follower that is dead, paused or has a stalled disk. The test shows that they
+  arrive during the fault; it measures no latency.
+- A leader with a stalled disk hands over. The campaign required only receipts, not another leader.
+- Snapshot downloads and view queries apply the allowlist; only `Read` and tails were checked.
+- A running replica that is cut off stops serving at the erasure deadline; only a restarted one was checked.
+- Logs and metrics hold no key or payload.
+
+The README promised more than the product: erasure does not reach "every copy", and a key with `read` can take records
+abroad unless there is an allowlist.

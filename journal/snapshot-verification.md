@@ -70,3 +70,20 @@ A property test runs random entries, tombstones, expiry, compactions and restart
 Live, paused, replaying and restored views must match it, and each other's digests, at every position that
 they serve; it passed 2,500 cases of about 50 steps. Of eight faults put into the code on purpose it caught
 six. One changed no result. The other needs two replicas at different stages of compaction, and got its own test.
+
+## Bounding what an attester can store
+
+Retention kept three snapshots for each view name and version, and an attester chooses both. It could also store any
+number of manifests for one checkpoint, count twice by rotating its key, or take all 64 slots for unattested uploads
+and so block every other attester. One manifest can list 390,000 chunks, so a limit on the count bounds no bytes.
+
+| Option | Verdict |
+|---|---|
+| Refuse new versions past a count | An attester could block every deploy, and old versions would need a command to delete them. |
+| Keep the latest N versions | One attester disslots the snapshots that a rollback needs. |
+| A byte quota for each grant | Chunks are shared between manifests and attesters, and no default suits both a small port and a 40 GB view. |
+| **Count limits for each level of attestation and each grant, and no more bytes than are free** | Chosen. It needs no setting. |
+
+Only the last was built. One attester can still take half of a node's free space, and new snapshots are then refused
+until its grant is revoked and the hour for unattested uploads has passed. Appends and stored snapshots are not affected.
+Revoking only an ancestor of its grant frees nothing, because the store reads revoke entries and not the grant tree.
