@@ -28,6 +28,11 @@ linters:
     nolintlint:
       require-explanation: true
       require-specific: true
+  exclusions:
+    rules:
+      # avo's packages are an assembly language, meant to be imported with a dot.
+      - path: ifma/generator/
+        text: dot-imports
 formatters:
   enable:
     - gofmt
