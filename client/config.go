@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"encoding/json"
-	"os"
 	"path/filepath"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -103,19 +101,16 @@ func SaveTrust(path string, trust *Trust) error {
 
 // readJSONFile decodes a versioned file into value, which must embed fileHeader.
 func readJSONFile(description, path string, value any) error {
-	data, err := os.ReadFile(path)
+	data, err := fileutil.ReadText(path)
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidConfiguration, "read the %s file: %v", description, err)
 	}
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	var header fileHeader
 	if err = json.Unmarshal(data, &header); err == nil {
 		if header.Version != fileVersion {
 			return entry.Errorf(entry.CodeUnsupportedVersion, "%s file %s has version %d, expected %d", description, path, header.Version, fileVersion)
 		}
-		decoder := json.NewDecoder(bytes.NewReader(data))
-		decoder.DisallowUnknownFields()
-		err = decoder.Decode(value)
+		err = fileutil.DecodeJSON(data, value)
 	}
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidConfiguration, "%s file %s is not valid: %v", description, path, err)

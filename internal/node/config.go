@@ -1,14 +1,13 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
 // ConfigVersion is the version of the configuration file format.
@@ -109,14 +108,12 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // LoadConfig reads and validates the configuration file at path.
 func LoadConfig(path string) (Config, error) {
-	data, err := os.ReadFile(path)
+	data, err := fileutil.ReadText(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("read node configuration: %w", err)
 	}
 	var config Config
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&config); err != nil {
+	if err := fileutil.DecodeJSON(data, &config); err != nil {
 		return Config{}, fmt.Errorf("parse node configuration %s: %w", path, err)
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))

@@ -4,19 +4,13 @@ package provision
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
-	"io"
 	"net"
 	"net/netip"
-	"os"
 	"regexp"
 	"strconv"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
 // DefaultReplicaCount is the number of replicas of a shard unless the operator chooses another.
@@ -59,18 +53,12 @@ func LoadTopology(path string) (topology Topology, err error) {
 
 // ReadTopologyFile decodes a file of one JSON object into topology, and refuses unknown fields.
 func ReadTopologyFile(path string, topology any) error {
-	file, err := os.Open(path)
+	data, err := fileutil.ReadText(path)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(topology); err != nil {
+	if err := fileutil.DecodeJSON(data, topology); err != nil {
 		return newConfigurationError("topology %s: %v", path, err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return newConfigurationError("topology %s has text after its JSON object; use one file for each country", path)
 	}
 	return nil
 }
