@@ -73,3 +73,7 @@ The reviewer also listed the promises from the documents alone. These had no che
 
 The README promised more than the product: erasure does not reach "every copy", and a key with `read` can take records
 abroad unless there is an allowlist.
+
+## The early-receipt build could have nothing to lose
+
+Under the race detector on a busy machine, `TestCheckerCatchesReceiptsBeforeTheCommit` once found no lost receipt in the defective build, with 6 unknown outcomes. The likely cause: a leader stops proposing at two uncommitted entries, and if both had reached a follower before the partition, they are committed later and nothing is lost. The defective build now ignores that limit, so it acknowledges everything that arrives between the partition and its stepping down. The scenario and the assertions are unchanged.

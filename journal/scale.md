@@ -35,3 +35,4 @@
 | Commit | Saved | Deliveries checked | Violations |
 |---|---|---|---|
 | Before the speed work on the node | 721,218 | 15.3 million | 0 |
+| `fa18259`, at 3,000 appends/s for 220 s | 661,285 | 14.1 million | 0 |

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -77,7 +78,8 @@ func applySubstitutions(directory string) (map[string]string, error) {
 	}
 	replacements := make(map[string]string)
 	for index, substitution := range substitutions {
-		source, err := os.ReadFile(filepath.Join(harness.GetModuleRoot(), substitution.File))
+		// A file's later substitution applies to the result of its earlier one.
+		source, err := os.ReadFile(cmp.Or(replacements[substitution.File], filepath.Join(harness.GetModuleRoot(), substitution.File)))
 		if err != nil {
 			return nil, err
 		}
