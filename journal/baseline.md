@@ -27,8 +27,8 @@ The first table's 560 ms was therefore mostly the other work, and the later comm
 
 ## Where the throughput went
 
-`chainlog bench --rate 0 --writers 12 --views 0 --payload-bytes 512 --server-cpus 0-11 --duration 3s --warmup 2s`, every run
-listed. CPU for an event is about equal in all; the slower builds keep fewer cores busy.
+`chainlog bench --rate 0 --writers 12 --views 0 --payload-bytes 512 --server-cpus 0-11 --duration 3s --warmup 2s`, in two
+alternating rounds. CPU for an event is about equal in all; the slower builds keep fewer cores busy.
 
 | Build | Events/s | Nodes' cores |
 |---|---|---|
@@ -36,5 +36,16 @@ listed. CPU for an event is about equal in all; the slower builds keep fewer cor
 | 964113b | 158,301 and 160,343 | 6.6, 6.5 |
 | 964113b without the limit of two small batches | 170,871 and 168,000 | 6.6, 6.4 |
 | 964113b without `O_DIRECT` for segments | 176,098 and 183,224 | 7.2, 7.2 |
-| 3bc92f5, which introduced it; a few minutes later | 146,275 | 6.6 |
-| 885bcf7 and 6bf747f, two later commits | 154,231 and 157,851 | 6.8, 7.0 |
+
+Single runs a few minutes later, in this order:
+
+| Build | 3bc92f5, the first with direct I/O | 885bcf7 | 6bf747f | f0302de | 964113b | Baseline |
+|---|---|---|---|---|---|---|
+| Events/s | 146,275 | 154,231 | 157,851 | 222,806 | 177,049 | 251,109 |
+
+The first three pointed at direct I/O for segments, which segment-format.md had measured as a gain. But f0302de has it too, and the
+rate may just have drifted upwards during the series. So the loss is real, since the baseline won every pair on a quiet machine,
+and its cause is open: direct I/O explains about 13% and the limit on small batches about 6%, from two runs each.
+
+Buffered writes followed by `sync_file_range`, as in the baseline, are the next thing to try. One attempt met a load average above
+100, at which that build, 964113b, f0302de and the baseline all gave about 122,000 events/s. Nothing was changed.
