@@ -202,6 +202,10 @@ func (c *country) followRegistry() {
 // updateFrom extends the copy with endpoint's entries, once they reach minPosition.
 func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition uint64) error {
 	base := c.current.Load()
+	// The background update can overtake a caller, whose read would then wait for a further entry.
+	if base.reaches(minPosition) {
+		return nil
+	}
 	replay, log := verifier.New(c.registryID), verifier.RegistryLog{}
 	if base != nil {
 		var err error

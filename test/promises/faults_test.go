@@ -147,11 +147,14 @@ func (c *campaign) moveReplica() {
 // finishMove repeats the move, as an operator would after the concurrent fault has made it fail.
 func (c *campaign) finishMove(ctx context.Context, move operator.Move) error {
 	countryOperator := operator.Operator{Client: c.Client, Country: move.Shard.GetCountry()}
+	lastWait := ""
+	countryOperator.OnWait = func(description string) { lastWait = description }
 	for {
 		err := countryOperator.MoveReplica(ctx, move)
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
+		c.logStep("  the move failed, last waiting for %q: %v", lastWait, err)
 		time.Sleep(maxFaultDuration / 4)
 	}
 }

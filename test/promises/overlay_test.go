@@ -18,7 +18,7 @@ import (
 const (
 	// overlayDirectory mirrors the module, with the files that the instrumented build adds.
 	overlayDirectory = "testdata/overlay"
-	// substitutionsPath lists the changes that call them, at most one for each file of the module.
+	// substitutionsPath lists the changes that call them, which are applied in order.
 	substitutionsPath = "testdata/substitutions.json"
 )
 
