@@ -77,3 +77,35 @@ abroad unless there is an allowlist.
 ## The early-receipt build could have nothing to lose
 
 Under the race detector on a busy machine, `TestCheckerCatchesReceiptsBeforeTheCommit` once found no lost receipt in the defective build, with 6 unknown outcomes. The likely cause: a leader stops proposing at two uncommitted entries, and if both had reached a follower before the partition, they are committed later and nothing is lost. The defective build now ignores that limit, so it acknowledges everything that arrives between the partition and its stepping down. The scenario and the assertions are unchanged.
+
+Second review: sound. The substitution changes only the defective build, the correct build still has to pass the same
+scenario, and the test still requires a lost receipt. The cause of the one failure remains a guess.
+
+## The check after the speed changes and the refactoring
+
+The 32-core machine had a load average of 150 to 200 during these runs, so their times say little. A seed runs both
+campaigns: 23 process, network and storage faults, and 6 disk failures.
+
+| Commit | Run | Result |
+|---|---|---|
+| fa18259 | Seeds 9001, 9002, 9005, 9006, 9009, 9010 and 9014 at 150 appends/s; 9003, 9004, 9007 and 9008 at 1,000 | 10 passed, and **9005 failed**: see below |
+| fa18259 | Seed 9200 with the race detector | Passed, with `refused` and `unknown` outcomes |
+| fa18259 | The paused leader at full size, on 12 cores | No violation in 20 pauses and 2,988,965 receipts at 40,123 a second. A successor led after 323 to 519 ms, 24,433 to 29,914 entries waited on the old leader, and the longest receipt gap was 1,094 ms. |
+| fa18259 | Simulation, `-first-seed 91000001 -seed-count 10000` | No violation in 813,883 positions, 56,372 leaders, 35,899 lost or old disks and 3,223 recoveries |
+| 77f9696, with the fix | Seeds 9005, and 9101 to 9111, at 150 appends/s | All 12 passed |
+
+The fix touches only the client's registry update. The full-size case, the race build and the simulation were not repeated after it.
+
+### Seed 9005: a move that never finished
+
+The replicas completed the move within a second, and the shard kept saving appends. But the operator's call never
+appended the second registry entry, and timed out after 2 minutes.
+
+After `Configure`, the client fetches the registry up to the new entry. Each attempt read from the end of the client's
+copy. If the background update had fetched that entry meanwhile, the attempt asked for the one after it, and waited
+until its caller's deadline while it held the update lock. An attempt now returns at once if the copy has reached its position.
+
+The failed run left no stack, and a seed does not fix the scheduling, so the cause was confirmed by widening the window.
+With a 700 ms sleep before the attempts, the old code hung in `Configure` at the first move, and the new code passed.
+The first guess, that the registry's leader had stopped taking appends, had no support in the nodes' logs. The campaign
+now logs why a move is repeated.
