@@ -1,12 +1,13 @@
 # The baseline
 
 The tag `baseline` is commit `faa49709e41a49cc17ee36cbc10c735713bd2550`, the first version that sustained 40,000 events/s
-on one shard with 2 views. All figures are from a virtual machine with 32 AMD EPYC vCPUs and AVX-512 IFMA: the median of
+on one shard with 2 views. All figures are from virtual machines with 32 AMD EPYC vCPUs: the median of
 three runs, with the worst in parentheses.
 
-## When it was tagged
+## The first figures
 
-Other work loaded the machine.
+These are of commit `5e65421`, ten minutes before the tag, on an idle, freshly booted machine. Every machine of that kind
+that was checked later lacked AVX-512 IFMA.
 
 | `chainlog bench` flags | Acknowledged/s | Ack p99 | Visible p99 |
 |---|---|---|---|
@@ -15,7 +16,7 @@ Other work loaded the machine.
 
 ## Against commit 964113b
 
-`go run -C compare . -baseline DIRECTORY -duration 4s`, alternating, on the same machine with nothing else running:
+`go run -C compare . -baseline DIRECTORY -duration 4s`, alternating, on a machine with IFMA and nothing else running:
 
 | | Baseline | 964113b |
 |---|---|---|
@@ -23,7 +24,7 @@ Other work loaded the machine.
 | 16 shards, maximum events/s | 189,323 (169,410) | 152,725 (143,179) |
 | Visible p99 at 40,000/s, ms | 48.9 (107.9) | 43.9 (48.4) |
 
-The first table's 560 ms was therefore mostly the other work, and the later commits lost throughput.
+The two tables are from different machines and cannot be compared. The later commits lost throughput.
 
 ## Where the throughput went
 
