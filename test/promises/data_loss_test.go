@@ -57,10 +57,13 @@ func TestReplicaThatLostAcknowledgedEntriesWaitsForTheOnlyOtherCopy(t *testing.T
 
 // corruptLastEntry damages the write-ahead log's copy of the last acknowledged entry.
 func corruptLastEntry(f *fixture, process *devcluster.Process) {
-	corruptEntry(f, process, []byte(f.shard.GetLatestEvent().Type))
+	if eventType := f.shard.GetLatestEvent().Type; !corruptEntry(f, process, []byte(eventType)) {
+		f.t.Fatalf("the write-ahead log of %s holds no event of type %s", process.Name, eventType)
+	}
 }
 
-func corruptEntry(f *fixture, process *devcluster.Process, eventType []byte) {
+// corruptEntry damages the write-ahead log's copy of the event of eventType, and reports whether there is one.
+func corruptEntry(f *fixture, process *devcluster.Process, eventType []byte) bool {
 	paths, err := filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*.wal"))
 	f.requireNoError("list the write-ahead log", err)
 	for _, path := range slices.Backward(paths) {
@@ -68,10 +71,32 @@ func corruptEntry(f *fixture, process *devcluster.Process, eventType []byte) {
 		f.requireNoError("read the write-ahead log", err)
 		if offset := bytes.LastIndex(content, eventType); offset >= 0 {
 			f.requireNoError("damage the write-ahead log", os.WriteFile(path, flipBit(content, offset), 0o600))
-			return
+			return true
 		}
 	}
-	f.t.Fatalf("none of %v holds the event of type %s", paths, eventType)
+	return false
+}
+
+// rebootWithCorruptLog stops every node as a reboot does, and damages an entry in the leader's write-ahead log.
+// A checkpoint can release the entry's file before the node stops, in which case the attempt is repeated.
+func rebootWithCorruptLog(f *fixture) {
+	const attemptLimit = 5
+	for range attemptLimit {
+		damaged := f.MustFindLeader(mainShard)
+		// Damage to the last write would pass for a torn one, so later entries must follow it.
+		eventType := []byte(f.shard.GetLatestEvent().Type)
+		f.appendEntries(10)
+		for _, process := range f.Nodes {
+			f.requireNoError("reboot", process.SimulateReboot())
+		}
+		if corruptEntry(f, damaged, eventType) {
+			return
+		}
+		f.MustStart(f.Nodes...)
+		f.waitUntilHealthy()
+		f.appendEntries(1)
+	}
+	f.t.Fatalf("the leader's write-ahead log lacked the entry to damage in %d attempts", attemptLimit)
 }
 
 func TestOnlyReplicaKeepsEveryReceiptThroughPowerLoss(t *testing.T) {
@@ -90,14 +115,7 @@ func TestRecoverKeepsEveryReceiptAfterARebootWithACorruptLog(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, fixtureOptions{})
 	f.startLoad(plainLoad)
-	damaged := f.MustFindLeader(mainShard)
-	// Damage to the last write would pass for a torn one, so later entries must follow it.
-	eventType := []byte(f.shard.GetLatestEvent().Type)
-	f.appendEntries(10)
-	for _, process := range f.Nodes {
-		f.requireNoError("reboot", process.SimulateReboot())
-	}
-	corruptEntry(f, damaged, eventType)
+	rebootWithCorruptLog(f)
 	f.MustStart(f.Nodes...)
 	f.expectAvailability(f.Nodes...)
 	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(f.Run("", "status").Stdout, "chainlog recover") })
