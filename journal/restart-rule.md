@@ -93,6 +93,10 @@ in 2.2 core-hours: 8.2 million positions, 560,048 leaders, 354,863 lost or old d
 32,693 runs of `recover`. Earlier long runs found the faults in the table above, some of them in one seed of tens
 of thousands, so rarer ones may remain.
 
+At commit cc63967, seeds 300001 to 400000 had no safety violation and one failure of progress, which is not fixed.
+`-first-seed 325111 -seed-count 1 -print-trace` reproduces it: after `recover`, all three replicas are current and
+Raft commits entries, but the applied position stays at 5. Whether the replica or the simulation causes it is unknown.
+
 Each clause was removed in turn to see that a test notices:
 
 | Removed | Fails |
