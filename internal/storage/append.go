@@ -146,7 +146,7 @@ func (l *recordLog) writeFrozenChunks() error {
 	frozen := slices.Clone(l.chunks[:l.frozenCount])
 	l.mutex.Unlock()
 	for _, written := range frozen {
-		if err := l.writeChunk(written); err != nil {
+		if err := l.writeChunk(written, len(frozen) > 1); err != nil {
 			return l.setWriteError(err)
 		}
 		l.markWritten()
@@ -154,9 +154,9 @@ func (l *recordLog) writeFrozenChunks() error {
 	return l.setWriteError(nil)
 }
 
-func (l *recordLog) writeChunk(source *chunk) (err error) {
+func (l *recordLog) writeChunk(source *chunk, isUrgent bool) (err error) {
 	if l.tail == nil {
-		if l.tail, err = openSegmentWriter(l.files, &l.codec, l.getSegment(source.first), source.first-1, l.tailSize); err != nil {
+		if l.tail, err = l.openSegmentWriter(l.getSegment(source.first), source.first-1, l.tailSize); err != nil {
 			return err
 		}
 		if source.first == l.tail.segment.first {
@@ -165,7 +165,7 @@ func (l *recordLog) writeChunk(source *chunk) (err error) {
 			}
 		}
 	}
-	if err := l.tail.writeChunk(source); err != nil {
+	if err := l.tail.writeChunk(source, isUrgent); err != nil {
 		return err
 	}
 	l.tailSize = l.tail.size

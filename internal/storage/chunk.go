@@ -2,7 +2,6 @@ package storage
 
 import (
 	"sync"
-	"unsafe"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
@@ -57,13 +56,11 @@ func (c *chunk) finishSlot(chainHash entry.Hash) {
 
 func (c *chunk) reset(first uint64) { c.first, c.slots, c.rows = first, c.slots[:0], c.rows[:0] }
 
-// padSlots returns the bytes to write at offset, and whether they are aligned for
-// direct I/O. Padding extends the last slot to a page boundary, which aligns the
-// next chunk too. It does not change what concurrent readers of c see.
-func (c *chunk) padSlots(offset int64) (data []byte, isAligned bool) {
+// padSlots returns the bytes to write at offset. In a large chunk, padding extends
+// the last slot to a page boundary. It does not change what concurrent readers of c see.
+func (c *chunk) padSlots(offset int64) []byte {
 	if len(c.slots) < minDirectBytes {
-		return c.slots, false
+		return c.slots
 	}
-	data = append(c.slots, make([]byte, -(offset+int64(len(c.slots)))&(pageBytes-1))...) //nolint:gocritic // c.slots keeps its length.
-	return data, offset%pageBytes == 0 && uintptr(unsafe.Pointer(&data[0]))%pageBytes == 0
+	return append(c.slots, make([]byte, -(offset+int64(len(c.slots)))&(pageBytes-1))...)
 }

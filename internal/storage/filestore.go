@@ -42,6 +42,8 @@ type File interface {
 	// WriteUncached is WriteAt for bytes beyond the end of the file that will not be
 	// read soon. offset, and the address and length of data, are multiples of 4,096.
 	WriteUncached(data []byte, offset int64) error
+	// StartWriteback hints that the bytes written so far should go to the device before Sync.
+	StartWriteback()
 	// DropCache hints that the file will not be read soon.
 	DropCache()
 }

@@ -6,6 +6,11 @@ func (f localFile) DropCache() {
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // Only a hint.
 }
 
+// StartWriteback does not wait, so it leaves write errors for Sync to report.
+func (f localFile) StartWriteback() {
+	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // Only a hint.
+}
+
 // WriteUncached uses direct I/O; see journal/segment-format.md. A file system
 // without it refuses the flag, and the write goes through the page cache.
 func (f localFile) WriteUncached(data []byte, offset int64) error {

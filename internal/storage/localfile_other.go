@@ -8,3 +8,5 @@ func (f localFile) WriteUncached(data []byte, offset int64) error {
 	_, err := f.WriteAt(data, offset)
 	return err
 }
+
+func (localFile) StartWriteback() {}

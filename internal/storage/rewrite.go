@@ -32,7 +32,7 @@ func (l *recordLog) rewriteSegment(ctx context.Context, source segment, rewrite 
 			err = errors.Join(err, l.removeRewriteFiles())
 		}
 	}()
-	writer, err := openSegmentWriter(l.files, &l.codec, l.getRewriteSegment(source), source.first-1, 0)
+	writer, err := l.openSegmentWriter(l.getRewriteSegment(source), source.first-1, 0)
 	if err != nil {
 		return 0, err
 	}
@@ -84,7 +84,7 @@ func (l *recordLog) copyRecords(writer *segmentWriter, rewrite slotRewriter, thr
 				return err
 			}
 		}
-		if err := writer.writeChunk(output); err != nil {
+		if err := writer.writeChunk(output, false); err != nil {
 			return err
 		}
 		if err := throttle(len(batch.slots) + len(output.slots)); err != nil {

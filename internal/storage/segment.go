@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
 // A segment holds a fixed range of positions in two files. The records file has
@@ -166,6 +167,7 @@ func readOrZero(files FileStore, name string, buffer []byte, offset int64) error
 // segmentWriter appends to the two files of a segment.
 type segmentWriter struct {
 	codec          *segmentCodec
+	directWriter   *fileutil.DirectWriter
 	segment        segment
 	records, table File
 	position       uint64 // the last position written
@@ -175,7 +177,8 @@ type segmentWriter struct {
 
 // openSegmentWriter opens the files of target to
 // append after position, whose slot ends at size.
-func openSegmentWriter(files FileStore, codec *segmentCodec, target segment, position uint64, size int64) (*segmentWriter, error) {
+func (l *recordLog) openSegmentWriter(target segment, position uint64, size int64) (*segmentWriter, error) {
+	files, codec := l.files, &l.codec
 	records, err := files.OpenForWrite(target.name + recordsSuffix)
 	if err != nil {
 		return nil, err
@@ -184,7 +187,7 @@ func openSegmentWriter(files FileStore, codec *segmentCodec, target segment, pos
 	if err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
-	w := &segmentWriter{codec: codec, segment: target, records: records, table: table, position: position, size: size}
+	w := &segmentWriter{codec: codec, directWriter: &l.store.directWriter, segment: target, records: records, table: table, position: position, size: size}
 	if position < target.first {
 		w.size = headerBytes
 		if _, err = records.WriteAt(codec.encodeHeader(magicRecords, target.first, 0), 0); err == nil {
@@ -199,8 +202,9 @@ func openSegmentWriter(files FileStore, codec *segmentCodec, target segment, pos
 }
 
 // writeChunk appends source. After an error it can be called again with the same chunk.
-func (w *segmentWriter) writeChunk(source *chunk) (err error) {
-	data, isAligned := source.padSlots(w.size)
+// Unless isUrgent, it writes small pieces, between which the write-ahead log gets the device.
+func (w *segmentWriter) writeChunk(source *chunk, isUrgent bool) error {
+	data := source.padSlots(w.size)
 	w.encodedRows = w.encodedRows[:0]
 	for i, value := range source.rows {
 		if i == len(source.rows)-1 {
@@ -213,18 +217,39 @@ func (w *segmentWriter) writeChunk(source *chunk) (err error) {
 		}
 		w.encodedRows = w.codec.appendRow(w.encodedRows, source.first+uint64(i), value)
 	}
-	if isAligned {
-		err = w.records.WriteUncached(data, w.size)
-	} else {
-		_, err = w.records.WriteAt(data, w.size)
-	}
-	if err != nil {
+	if err := w.writeSlots(data, isUrgent); err != nil {
 		return err
 	}
 	if _, err := w.table.WriteAt(w.encodedRows, w.segment.getRowOffset(source.first)); err != nil {
 		return err
 	}
+	if len(data) >= minDirectBytes {
+		w.table.StartWriteback() // Otherwise the segment's sync writes all its rows in one burst.
+	}
 	w.position, w.size = source.getLast(), w.size+int64(len(data))
+	return nil
+}
+
+// writeSlots writes the result of padSlots. Only a small chunk, or the bytes of a
+// large one that complete the file's last page, go through the page cache.
+func (w *segmentWriter) writeSlots(data []byte, isUrgent bool) error {
+	cachedBytes, pieceBytes := int64(len(data)), minDirectBytes
+	if isUrgent {
+		pieceBytes = largeBufferBytes
+	}
+	if len(data) >= minDirectBytes {
+		cachedBytes = -w.size & (pageBytes - 1)
+	}
+	if _, err := w.records.WriteAt(data[:cachedBytes], w.size); err != nil {
+		return err
+	}
+	offset := w.size + cachedBytes
+	for piece := range slices.Chunk(data[cachedBytes:], pieceBytes) {
+		if err := w.directWriter.WriteAt(piece, offset, w.records.WriteUncached); err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
 	return nil
 }
 

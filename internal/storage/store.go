@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
 )
 
@@ -58,6 +59,8 @@ type Store struct {
 	indexes            *index.Database
 	lock               io.Closer
 	maintenanceLimiter *rate.Limiter
+	// directWriter is shared, so that at most one write of records precedes the write-ahead log's in the device's queue.
+	directWriter fileutil.DirectWriter
 
 	mutex  sync.Mutex
 	shards map[entry.ShardName]*Shard // a nil value reserves a name while it is opened or removed

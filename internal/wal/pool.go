@@ -13,6 +13,9 @@ const (
 	// targetFileDuration is how long a file should last at the recent write rate.
 	targetFileDuration = 5 * time.Second
 	maxSpareCount      = 16
+	// maxZeroedFileSize is the size up to which a new file is written with zeros. That saves a small
+	// sync 0.1 ms, but would double the bytes that a busy log writes until its files are recycled.
+	maxZeroedFileSize = 8 << 20
 	// zeroWriteSize bounds how long one preallocating write can delay a sync.
 	zeroWriteSize = 256 << 10
 )
@@ -29,7 +32,8 @@ type dropRequest struct {
 }
 
 // filePool keeps directory changes and preallocation off the writer's goroutine. A spare file is
-// fully written and durably named, so that syncing a batch in it changes no file system metadata.
+// durably named. If it is small or recycled, its blocks are written too, so that syncing a batch
+// in it changes no file system metadata.
 type filePool struct {
 	log      *Log
 	lastName fileName // used only by the pool's goroutine
@@ -129,12 +133,12 @@ func (p *filePool) reportFailure(err error) {
 	}
 }
 
-// createSpare adds a file of zeros. On a full disk it pauses and adds none.
+// createSpare adds a file that takes size bytes. On a full disk it pauses and adds none.
 func (p *filePool) createSpare(size int64) error {
 	p.lastName.number++
 	spare := &logFile{name: p.lastName, size: size}
 	handle, err := p.log.disk.openFile(spare.name.String())
-	if err == nil {
+	if err == nil && size <= maxZeroedFileSize {
 		if err = writeZeros(handle, size); err != nil {
 			_ = handle.Close()
 			if err := p.log.disk.removeFile(spare.name.String()); err != nil {

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"syscall"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 type logFile struct {
 	name         fileName
 	handle       diskFile // open only while the file is active or spare
-	size         int64
+	size         int64    // at which the file is full; a new file may be shorter
 	endOffset    int64  // of the last batch
 	nextSequence uint64 // follows the file's last record
 	isRecycled   bool   // dropped records may follow endOffset
@@ -32,6 +34,7 @@ type writer struct {
 	last          batchHeader
 	nextSequence  uint64
 	marker        *marker
+	directWriter  fileutil.DirectWriter
 }
 
 func (w *writer) run() {
@@ -130,7 +133,10 @@ func (w *writer) writeBatch(b *batch) error {
 // writeBlocks repeats the write while the disk is full. That is safe because no sync has failed.
 func (w *writer) writeBlocks(file *logFile, blocks []byte) error {
 	for {
-		_, err := file.handle.WriteAt(blocks, file.endOffset)
+		err := w.directWriter.WriteAt(blocks, file.endOffset, func(piece []byte, offset int64) error {
+			_, err := file.handle.WriteAt(piece, offset)
+			return err
+		})
 		w.log.isOutOfSpace.Store(isSpaceError(err))
 		if !isSpaceError(err) {
 			return err

@@ -1,0 +1,51 @@
+package fileutil
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePageBytes = 2 << 20
+
+// DirectWriter copies data for direct I/O through one huge page. The device then gets one
+// contiguous range instead of one for every 4 KiB, which journal/disk.md measures. It runs one
+// write at a time. The zero value is ready for use, and maps its page at the first write.
+type DirectWriter struct {
+	mutex sync.Mutex
+	page  []byte
+}
+
+// WriteAt calls write for consecutive pieces of data, each at a page-aligned address and at its
+// own file offset. Every piece but the last is a multiple of 4,096 bytes.
+func (w *DirectWriter) WriteAt(data []byte, offset int64, write func(piece []byte, offset int64) error) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.page == nil {
+		if err := w.mapPage(); err != nil {
+			return err
+		}
+	}
+	for len(data) > 0 {
+		pieceBytes := copy(w.page, data)
+		if err := write(w.page[:pieceBytes], offset); err != nil {
+			return err
+		}
+		data, offset = data[pieceBytes:], offset+int64(pieceBytes)
+	}
+	return nil
+}
+
+func (w *DirectWriter) mapPage() error {
+	mapping, err := unix.Mmap(-1, 0, 2*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return fmt.Errorf("map %d bytes for direct I/O: %w", 2*hugePageBytes, err)
+	}
+	runtime.AddCleanup(w, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	w.page = mapping[-uintptr(unsafe.Pointer(&mapping[0]))&(hugePageBytes-1):][:hugePageBytes]
+	enableHugePages(w.page)
+	return nil
+}

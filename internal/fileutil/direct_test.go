@@ -1,0 +1,30 @@
+package fileutil
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"syscall"
+	"testing"
+	"unsafe"
+)
+
+func TestDirectWriterSplitsDataIntoAlignedPieces(t *testing.T) {
+	const startOffset = 8192
+	var writer DirectWriter
+	expected, actual := make([]byte, 2*hugePageBytes+4096), []byte(nil)
+	rand.Read(expected)
+	err := writer.WriteAt(expected, startOffset, func(piece []byte, offset int64) error {
+		if offset != startOffset+int64(len(actual)) || uintptr(unsafe.Pointer(&piece[0]))%hugePageBytes != 0 {
+			t.Errorf("a piece at address %p has offset %d after %d bytes", piece, offset, len(actual))
+		}
+		actual = append(actual, piece...)
+		return nil
+	})
+	if err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("WriteAt returned %v and wrote %d bytes, which differ from the %d expected", err, len(actual), len(expected))
+	}
+	if err := writer.WriteAt(expected, 0, func([]byte, int64) error { return syscall.ENOSPC }); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("WriteAt returned %v, expected ENOSPC", err)
+	}
+}
