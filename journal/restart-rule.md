@@ -45,6 +45,16 @@ only when every node of its only replica set holds nothing and one of them has h
 before the shard was created. `recover` needs a majority of nodes to answer, runs on the most recent log,
 and first freezes the others, durably, so that the old generation cannot resume behind its back.
 
+**A new generation is provisional** until a membership change gives it enough voters for a receipt. Nobody but
+its founder need know its number, so that number orders nothing. Instead:
+
+- It takes no proposal, and in every comparison it ranks as its *origin*: the log that it started from.
+- A replica gives up its log for a provisional leader only if the origin covers every receipt that it may hold.
+- A provisional leader that hears of a more recent log, and a provisional voter that restarts or sees a node
+  reconnect, become unconfirmed. They resume once the whole placement has answered and holds nothing more recent.
+
+By the time a generation issues a receipt, a majority knows its number, so the next founder draws a higher one.
+
 ## Options that failed
 
 Seeds refer to the simulation as it was at the time.
@@ -63,6 +73,10 @@ Seeds refer to the simulation as it was at the time.
 | Promote a learner as soon as its log is close | It had not applied its own addition, so a delayed report convinced it that it was removed, after it had become a voter. Found at seed 6,562. |
 | Treat a sole voter like any other | Its image from just after the founding lists no peer. It learned a floor, restarted, and lowered the floor again with no answer at all: a fork, at seed 103 of a later run. A sole voter now needs answers from the whole placement, never lowers its floor, and confirms by starting a generation. |
 | Freeze without remembering who asked | A frozen learner confirmed itself from the old voters every 50 ms, and the recovery never finished. Found at seed 1,116. |
+| Order generations by their number, taken from the founder's clock | A founder whose clock was ten years ahead started a generation that no peer heard of, and lost its disk. The shard was founded again under a lower number and issued receipts. An image of the first disk then confirmed itself as the later generation, and both peers gave up their logs for it: lost receipts, with one wrong clock and one old disk. Found at seed 325,111. Two runs of `recover` do the same with no damaged disk. |
+| Number a generation one above the highest known | After one clock in the future, the clock no longer separates numbers, and two founders drew the same. Found in 13 of the first 800 seeds that run `recover` during faults. The low 30 bits are now random. |
+| Let a provisional leader wait for joiners without limit | Cut off before any peer heard of it, it later admits a wiped node of the generation that replaced it. Found by reading; `TestAbandonedGenerationDoesNotResumeWithAWipedNode`. |
+| Take log time from each voter's last ping | A node under two Raft IDs counted twice, and a dead node's reading outlived the correction of its clock. Found by reading. Each live node now counts once. |
 | Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |
 | Fixed Raft IDs for the first members | A wiped founder cannot know whether it has used its ID. |
 
@@ -77,6 +91,10 @@ the case where two of five nodes reboot while a third is down, so they were not 
 - A lost disk followed by a reboot of another replica, before the leader has removed the lost Raft ID,
   needs `recover`. The leader therefore removes a replaced voter first and adds its successor afterwards.
 - A new shard needs all its nodes once.
+- If a node reconnects, or the founder restarts, before a recovered shard takes appends, the shard waits for all its
+  nodes or for another `recover`. Until the others have copied its log, the founder may hold the only copy.
+- If `recover` reaches no node that knows the newest generation, only the clocks order the two. A node that returns
+  with the higher number then stays outside the shard until its disk is replaced.
 - One or two replicas tolerate no lost disk.
 - Nothing in the cluster notices if, after a reboot, a majority returns from old images, or one node returns
   from an image of a time when it was the only replica. Consumers that hold a newer head do.
@@ -93,9 +111,11 @@ in 2.2 core-hours: 8.2 million positions, 560,048 leaders, 354,863 lost or old d
 32,693 runs of `recover`. Earlier long runs found the faults in the table above, some of them in one seed of tens
 of thousands, so rarer ones may remain.
 
-At commit cc63967, seeds 300001 to 400000 had no safety violation and one failure of progress, which is not fixed.
-`-first-seed 325111 -seed-count 1 -print-trace` reproduces it: after `recover`, all three replicas are current and
-Raft commits entries, but the applied position stays at 5. Whether the replica or the simulation causes it is unknown.
+At commit cc63967, seed 325111 of 100,000 failed the progress check: after `recover`, Raft committed entries but the
+applied position stayed at 5. A wrong guess: that a timestamp ten years ahead had expired the grants. The checker
+rejects such a timestamp, and none occurred. Receipts had been lost, as the table above describes, so every later
+entry had a sequence gap. Four in ten seeds now concentrate on that region: a wrong clock from the start, images of
+founders, and `recover` during the faults, twice in a row with different majorities.
 
 Each clause was removed in turn to see that a test notices:
 

@@ -19,4 +19,6 @@
 //     takes a new Raft ID.
 //  4. A Raft ID belongs to one generation. Founding a shard or recovering it starts a generation,
 //     and Raft messages never cross generations.
+//  5. A generation is provisional until it has enough voters for a receipt. Until then it takes no
+//     proposal, and ranks as the log that it started from, whatever its number.
 package replica

@@ -43,6 +43,10 @@ type membership struct {
 	targetSet uint64
 	// activeSet is the newest replica set whose nodes have been exactly the voters.
 	activeSet uint64
+	// isProvisional is true until the generation first has enough voters for a receipt. Until then
+	// its log holds no proposal beyond origin, which is zero afterwards.
+	isProvisional bool
+	origin        logVersion
 }
 
 func (m membership) hasVoter(id uint64) bool { return slices.Contains(m.voters, id) }
@@ -79,19 +83,21 @@ func (m membership) deriveNext(change raftpb.ConfChangeType, id uint64) membersh
 
 func appendMembership(buffer []byte, m membership) []byte {
 	buffer = appendNumbers(buffer, m.generation, m.version, m.removedVoter, m.targetSet, m.activeSet)
+	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional), m.origin)
 	return appendIDs(appendIDs(buffer, m.voters), m.learners)
 }
 
 func (d *decoder) readMembership() membership {
-	return membership{
+	m := membership{
 		generation:   d.ReadUvarint(),
 		version:      d.ReadUvarint(),
 		removedVoter: d.ReadUvarint(),
 		targetSet:    d.ReadUvarint(),
 		activeSet:    d.ReadUvarint(),
-		voters:       d.readIDs(),
-		learners:     d.readIDs(),
 	}
+	d.readFlags(&m.isProvisional)
+	m.origin, m.voters, m.learners = d.readLogVersion(), d.readIDs(), d.readIDs()
+	return m
 }
 
 // decodeChange returns the Raft change and the resulting membership in a configuration entry.

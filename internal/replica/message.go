@@ -116,11 +116,12 @@ type report struct {
 	nonce   uint64
 
 	id, generation, term uint64
-	// last ends the log, or is the apply point of a replica without a log.
+	// last ends the log.
 	last, committed entryID
-	// appliedGeneration and position describe the sender's records.
-	appliedGeneration, position uint64
-	membership                  membership
+	// position counts the sender's records, and applied is the log that produced them.
+	position   uint64
+	applied    logVersion
+	membership membership
 	// pending lists the memberships in the sender's log that it has not applied.
 	pending []membership
 
@@ -140,7 +141,7 @@ func encodeReport(p *report) [][]byte {
 	}
 	buffer := appendFlags([]byte{formatVersion, kindReport}, flags...)
 	buffer = appendNumbers(buffer, uint64(p.purpose), p.nonce, p.id, p.generation, p.term, p.committed.term, p.committed.index)
-	buffer = appendNumbers(buffer, p.last.term, p.last.index, p.appliedGeneration, p.position)
+	buffer = appendLogVersion(appendNumbers(buffer, p.last.term, p.last.index, p.position), p.applied)
 	return [][]byte{codec.AppendList(appendMembership(buffer, p.membership), p.pending, appendMembership)}
 }
 
@@ -149,7 +150,7 @@ func (d *decoder) readReport() *report {
 	d.readFlags(p.listFlags()...)
 	p.purpose, p.nonce = reportPurpose(d.ReadUvarint()), d.ReadUvarint()
 	p.id, p.generation, p.term, p.committed = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.readEntryID()
-	p.last, p.appliedGeneration, p.position = d.readEntryID(), d.ReadUvarint(), d.ReadUvarint()
+	p.last, p.position, p.applied = d.readEntryID(), d.ReadUvarint(), d.readLogVersion()
 	p.membership = d.readMembership()
 	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })
 	return p

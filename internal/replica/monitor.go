@@ -38,7 +38,6 @@ type Peer struct {
 	// suspectsUs is true if the node's last ping said that it does not hear this node.
 	suspectsUs bool
 	// clockOffset is the node's wall clock minus the local monotonic clock, in microseconds.
-	// It is 0 before the first ping.
 	clockOffset int64
 }
 

@@ -144,7 +144,7 @@ func (r *Replica) mayAppend() bool {
 
 func (r *Replica) canPropose() bool {
 	lastIndex := r.log.getLastIndex()
-	return r.mayAppend() &&
+	return r.mayAppend() && !r.membership.isProvisional &&
 		r.log.countBytes(r.applied.id.index, lastIndex) < maxUnappliedBytes &&
 		r.log.countBytes(r.pipeline.storedIndex, lastIndex) < maxUnstoredBytes
 }
@@ -215,23 +215,25 @@ func (r *Replica) propose(submissions []Submission, checkpointTags []any) bool {
 	return true
 }
 
-// computeTimestamp returns the lower median of the voters' clocks, so that a minority of wrong
-// clocks cannot move log time forward.
+// computeTimestamp returns the lower median of the clocks of the voters' nodes, so that a minority of
+// wrong clocks cannot move log time forward. A node counts once, even under two Raft IDs, and only
+// while it is alive: the last reading of a dead node may be of a clock that has been corrected since.
 func (r *Replica) computeTimestamp() (timestamp int64, isKnown bool) {
-	clocks := make([]int64, 0, 8)
-	for _, id := range r.membership.voters {
-		if id == r.state.id {
+	nodes, clocks := listNodesOf(r.membership.voters), make([]int64, 0, 8)
+	for _, node := range nodes {
+		if node == r.config.Node {
 			clocks = append(clocks, r.now.Wall)
-		} else if offset := r.getPeer(getNode(id)).clockOffset; offset != 0 {
-			clocks = append(clocks, r.now.Monotonic.Microseconds()+offset)
+		} else if peer := r.config.Monitor.GetPeer(node); peer.IsAlive {
+			clocks = append(clocks, r.now.Monotonic.Microseconds()+peer.clockOffset)
 		}
 	}
-	if len(clocks) < computeMajority(len(r.membership.voters)) {
+	majority := computeMajority(len(nodes))
+	if len(clocks) < majority {
 		return 0, false
 	}
 	slices.Sort(clocks)
-	// A majority of all voters has reached this time, whatever the unknown clocks show.
-	return max(clocks[len(clocks)-computeMajority(len(r.membership.voters))], 0), true
+	// A majority of all nodes has reached this time, whatever the unknown clocks show.
+	return max(clocks[len(clocks)-majority], 0), true
 }
 
 func (r *Replica) storeProposal(index uint64, proposal *Proposal) {

@@ -69,7 +69,11 @@ func (r *Replica) reconcileMembership() {
 	if next.targetSet == target.Number && next.removedVoter == 0 && next.hasOnlyVotersOf(target) {
 		next.activeSet = target.Number
 	}
-	if changeType == raftpb.ConfChangeUpdateNode && r.membership.removedVoter == 0 && next.activeSet == r.membership.activeSet {
+	if r.hasEnoughVoters(next) {
+		next.isProvisional, next.origin = false, logVersion{}
+	}
+	if changeType == raftpb.ConfChangeUpdateNode && r.membership.removedVoter == 0 && next.activeSet == r.membership.activeSet &&
+		next.isProvisional == r.membership.isProvisional {
 		return
 	}
 	err := r.raft.ProposeConfChange(&raftpb.ConfChangeV2{

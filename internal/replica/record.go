@@ -19,8 +19,9 @@ type durableState struct {
 	// floor is the most recent log that a peer reported when the disk was confirmed. It is zero once
 	// this replica's log is as recent.
 	floor entryID
-	// isFounder is true if this Raft ID began as the only voter of its generation.
+	// isFounder is true if this Raft ID began as the only voter of its generation, with the log origin.
 	isFounder bool
+	origin    logVersion
 	// isNew is Config.IsNew, kept until the replica first has a log.
 	isNew bool
 }
@@ -69,7 +70,7 @@ func encodeRecord(record walRecord) [][]byte {
 	header := appendFlags(append(make([]byte, 0, 96), formatVersion), record.isPartial, s.isFounder, s.isNew)
 	header = appendNumbers(header, s.id, s.generation, s.diskEpoch, s.term, s.vote, s.commit)
 	header = appendNumbers(header, s.floor.term, s.floor.index, record.previous.term, record.previous.index)
-	return appendEntryParts(header, record.entries)
+	return appendEntryParts(appendLogVersion(header, s.origin), record.entries)
 }
 
 func (d *decoder) readEntryID() entryID {
@@ -81,7 +82,7 @@ func decodeRecord(data []byte) (record walRecord, err error) {
 	d.readFlags(&record.isPartial, &s.isFounder, &s.isNew)
 	s.id, s.generation, s.diskEpoch = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	s.term, s.vote, s.commit = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
-	s.floor, record.previous = d.readEntryID(), d.readEntryID()
+	s.floor, record.previous, s.origin = d.readEntryID(), d.readEntryID(), d.readLogVersion()
 	record.entries = d.readEntries(record.previous.index)
 	return record, d.Finish()
 }

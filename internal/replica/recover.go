@@ -99,7 +99,7 @@ func (r *Replica) checkRecovery() (bestNode NodeID, err *entry.Error) {
 			return 0, newHasLeaderError(getNode(p.id))
 		case p.isRecovering && p != own:
 			return 0, newConcurrentRecoveryError(getNode(p.id))
-		case best.holdsLessThan(p):
+		case best.getDataThrough(best.last).isBefore(p.getDataThrough(p.last)):
 			best = p
 		}
 	}
@@ -119,26 +119,6 @@ func (r *Replica) checkRecovery() (bestNode NodeID, err *entry.Error) {
 		return 0, entry.Errorf(entry.CodeNotReady, "node %d was restored from a backup at position %d; give recover the newest known head", r.config.Node, own.position)
 	}
 	return 0, nil
-}
-
-// holdsLessThan compares two replicas' data. Raft indexes are comparable within a generation, and a
-// later generation continues an earlier one. A backup has only a position.
-func (p *report) holdsLessThan(other *report) bool {
-	generation, otherGeneration := p.getDataGeneration(), other.getDataGeneration()
-	switch {
-	case (generation == 0 || otherGeneration == 0) && p.position != other.position:
-		return p.position < other.position
-	case generation != otherGeneration:
-		return generation < otherGeneration
-	}
-	return p.last.isBefore(other.last)
-}
-
-func (p *report) getDataGeneration() uint64 {
-	if p.hasLog {
-		return p.generation
-	}
-	return p.appliedGeneration
 }
 
 // freeze makes a replica with a log unconfirmed, so it needs every voter's answer to resume.

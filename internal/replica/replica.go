@@ -256,6 +256,7 @@ func (r *Replica) refreshPeers() {
 // handleNewSession repeats whatever the node may have missed.
 func (r *Replica) handleNewSession(view peerView) {
 	if view.IsAlive {
+		r.suspendProvisionalVoter("a node reconnected")
 		r.survey.startedAt, r.survey.nextQueryAt = r.now.Monotonic, r.now.Monotonic
 		r.resetElectionBackoff()
 	}

@@ -148,6 +148,19 @@ func TestStoredEntriesLeaveMemory(t *testing.T) {
 	}
 }
 
+func TestClockOfANodeWithTwoRaftIDsCountsOnce(t *testing.T) {
+	leader := newInstantGroup(t).replicas[1]
+	leader.membership.voters = []uint64{leader.state.id, 1<<16 | 2, 2<<16 | 2}
+	ping := appendNumbers([]byte{formatVersion, 0}, uint64(leader.now.Wall+time.Hour.Microseconds()))
+	if err := leader.config.Monitor.ReceivePing(2, ping); err != nil {
+		t.Fatal(err)
+	}
+	leader.refreshPeers()
+	if timestamp, isKnown := leader.computeTimestamp(); !isKnown || timestamp != leader.now.Wall {
+		t.Errorf("timestamp is %d (known: %t), expected the leader's %d", timestamp, isKnown, leader.now.Wall)
+	}
+}
+
 func FuzzDecodeMessage(f *testing.F) {
 	for _, frame := range newInstantGroup(f).frames {
 		f.Add(frame)

@@ -31,6 +31,7 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 	if r.config.TrustDisk && r.state.diskEpoch != 0 {
 		r.state.diskEpoch = r.config.DiskEpoch
 	}
+	r.suspendProvisionalVoter("the process restarted")
 	if r.isUnconfirmed() {
 		r.config.Logger.Warn("replica is unconfirmed until its peers answer")
 		return
@@ -122,10 +123,11 @@ func (r *Replica) listMissingVoters() []uint64 {
 
 // listMissingNodes returns the nodes whose answers are needed to bound what this replica has lost.
 // A sole voter commits membership changes that no other voter holds, so then the answers lead to the
-// newest membership only if they come from the whole placement.
+// newest membership only if they come from the whole placement. Any node may also hold a generation
+// that has replaced a provisional one.
 func (r *Replica) listMissingNodes() []NodeID {
-	ids := r.listMissingVoters()
-	if slices.ContainsFunc(r.listCandidateMemberships(), func(m membership) bool { return m.isSoleVoter(r.state.id) }) {
+	ids, memberships := r.listMissingVoters(), r.listCandidateMemberships()
+	if memberships[0].isProvisional || slices.ContainsFunc(memberships, func(m membership) bool { return m.isSoleVoter(r.state.id) }) {
 		for _, node := range deleteNode(r.config.Placement.listNodes(), r.config.Node) {
 			if r.survey.answers[node] == nil {
 				ids = append(ids, uint64(node))
@@ -159,7 +161,7 @@ func (r *Replica) findFloor() (floor entryID) {
 
 // confirmDisk makes an unconfirmed replica current once every required voter has answered.
 func (r *Replica) confirmDisk() {
-	if len(r.listMissingNodes()) > 0 {
+	if len(r.listMissingNodes()) > 0 || r.isOutdated() {
 		return
 	}
 	r.frozenBy = 0
@@ -204,15 +206,11 @@ func (r *Replica) lowerFloor() {
 
 // receiveLeaderReport gives up the Raft ID if a leader shows it to be obsolete.
 func (r *Replica) receiveLeaderReport(leader *report) {
-	isWorking := r.leader != 0 && r.hasEnoughVoters(r.membership)
-	// A founder that crashed can leave a generation that is later, by its clock, and leads nowhere.
-	cannotProgress := !r.isVoter() || r.applied.Position == 0 && !r.hasEnoughVoters(r.membership)
 	switch {
 	case r.recovery != nil || r.state.generation == 0:
 	case r.isRemovedBy(leader):
 		r.rejoin("the leader has removed the Raft ID")
-	case leader.generation == r.state.generation || isWorking:
-	case leader.generation > r.state.generation || cannotProgress && r.hasEnoughVoters(leader.membership):
+	case leader.generation != r.state.generation && r.shouldJoinGeneration(leader):
 		r.rejoin("the shard continues in another generation")
 	}
 }

@@ -71,22 +71,19 @@ func (r *Replica) listSurveyNodes() []NodeID {
 
 func (r *Replica) buildReport() *report {
 	own := &report{
-		id:                r.state.id,
-		generation:        r.state.generation,
-		term:              r.state.term,
-		committed:         entryID{term: r.log.getTerm(r.state.commit), index: r.state.commit},
-		last:              r.applied.id,
-		appliedGeneration: r.applied.membership.generation,
-		position:          r.applied.Position,
-		membership:        r.membership,
-		hasLog:            r.hasLog(),
-		isNew:             r.state.isNew,
-		isUnconfirmed:     r.isUnconfirmed(),
-		isRecovering:      r.recovery != nil,
-		isLeader:          r.isLeader(),
-	}
-	if own.hasLog {
-		own.last = r.log.getLastID()
+		id:            r.state.id,
+		generation:    r.state.generation,
+		term:          r.state.term,
+		committed:     entryID{term: r.log.getTerm(r.state.commit), index: r.state.commit},
+		last:          r.log.getLastID(),
+		applied:       r.applied.membership.getLogVersion(r.applied.id),
+		position:      r.applied.Position,
+		membership:    r.membership,
+		hasLog:        r.hasLog(),
+		isNew:         r.state.isNew,
+		isUnconfirmed: r.isUnconfirmed(),
+		isRecovering:  r.recovery != nil,
+		isLeader:      r.isLeader(),
 	}
 	for _, e := range r.log.getRange(r.pipeline.queuedIndex, r.log.getLastIndex()) {
 		if e.GetType() != raftpb.EntryConfChangeV2 {
@@ -175,6 +172,8 @@ func (r *Replica) evaluateSurvey() {
 		r.confirmDisk()
 	case !r.hasLog():
 		r.foundShard()
+	case r.isLeader() && r.isOutdated():
+		r.suspendProvisionalVoter("another generation holds a more recent log")
 	case r.state.floor != entryID{}:
 		r.lowerFloor()
 	}

@@ -97,7 +97,7 @@ func TestRetryAfterFailoverReturnsTheOriginalReceipt(t *testing.T) {
 func TestLeaderClockTenYearsAheadExpiresNoGrant(t *testing.T) {
 	runWithLeader(t, threeLedByB, func(s *transcript) {
 		// The writer's grant expires after a year, and the checker rejects any future timestamp.
-		s.b.clockError = 10 * 365 * 24 * time.Hour
+		s.b.clockError = tenYears
 		s.runFor(time.Second)
 		s.appendEntry()
 		s.c.kill()

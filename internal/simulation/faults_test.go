@@ -10,6 +10,9 @@ import (
 // progressTimeout is the virtual time that a cluster has to converge after the faults stop.
 const progressTimeout = 90 * time.Second
 
+// maxFaultDuration bounds an outage, and the delay of a frame.
+const maxFaultDuration = 4 * time.Second
+
 // faultInjector applies any number of crashes, pauses and network faults, and loses or rolls back
 // the disks of at most a minority at a time.
 type faultInjector struct {
@@ -20,8 +23,10 @@ type faultInjector struct {
 	// damaged maps each node that lost data to the chain size that it must serve again.
 	damaged map[*node]uint64
 	// skewed is the one node whose clock may be wrong.
-	skewed                     *node
-	mayNeedRecovery            bool
+	skewed          *node
+	mayNeedRecovery bool
+	// isCopyingAfterRecovery is true while the node that ran recover may hold the only complete log.
+	isCopyingAfterRecovery     bool
 	damageCount, recoveryCount uint64
 }
 
@@ -30,6 +35,15 @@ func newFaultInjector(c *cluster) *faultInjector {
 	all := []func(*node){
 		f.killProcess, f.rebootNode, f.rebootAllNodes, f.pauseProcess, f.stallDisk, f.isolateNode, f.breakLink, f.splitNetwork,
 		f.wipeDisk, f.restoreImage, f.restoreImage, f.restoreBehindPartition, f.corruptWAL, f.changeReplicaSet, f.skewClock, f.drainNode,
+		f.recoverWithoutNode,
+	}
+	convergenceProbability := 0.85
+	if c.drawChance(0.4) {
+		// These runs start many generations, often on the node with the wrong clock.
+		f.faults = []func(*node){f.skewClock, f.restoreImage, drawElement(c, []func(*node){f.wipeDisk, f.recoverWithoutNode, f.changeReplicaSet})}
+		f.faults = append(f.faults, f.recoverWithoutNode, f.rebootAllNodes, drawElement(c, all), drawElement(c, all))
+		f.skewed, convergenceProbability = drawElement(c, []*node{c.nodes[0], f.skewed}), 0.3
+		f.skewClock(nil)
 	}
 	for len(f.faults) < 2 {
 		f.faults = slices.DeleteFunc(slices.Clone(all), func(func(*node)) bool { return c.drawChance(0.5) })
@@ -39,7 +53,7 @@ func newFaultInjector(c *cluster) *faultInjector {
 		c.runFor(c.drawDuration(0, 100*time.Millisecond))
 		f.images[c.nodes[0]] = append(f.images[c.nodes[0]], c.nodes[0].disk)
 	}
-	if c.drawChance(0.85) {
+	if c.drawChance(convergenceProbability) {
 		c.runUntil(progressTimeout, c.isConverged)
 	}
 	return f
@@ -65,11 +79,20 @@ func (f *faultInjector) injectFaults(duration time.Duration) {
 		if leader := c.findLeader(); leader != nil && c.drawChance(0.4) {
 			target = leader
 		}
+		if index := slices.IndexFunc(c.nodes, isStartingGeneration); index >= 0 && c.drawChance(0.5) {
+			target = c.nodes[index]
+			f.images[target] = append(f.images[target], target.disk)
+		}
 		if c.drawChance(0.05) {
 			target.requestCheckpoint()
 		}
 		drawElement(c, f.faults)(target)
 	}
+}
+
+func isStartingGeneration(n *node) bool {
+	status := n.getStatus()
+	return status.IsLeader && len(status.Voters) == 1 && !status.AcceptsAppends
 }
 
 // undoLater runs undo after a short or a long outage.
@@ -79,7 +102,7 @@ func (f *faultInjector) undoLater(undo func()) {
 
 func (f *faultInjector) drawOutage() time.Duration {
 	c := f.cluster
-	return c.drawDuration(0, drawElement(c, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, 4 * time.Second}))
+	return c.drawDuration(0, drawElement(c, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, maxFaultDuration}))
 }
 
 func (f *faultInjector) killProcess(n *node) {
@@ -139,20 +162,23 @@ func (f *faultInjector) splitNetwork(*node) {
 	f.undoLater(c.network.restoreAllLinks)
 }
 
-// countTolerated returns how many disks of the smallest open set may be damaged at once.
-func (f *faultInjector) countTolerated() int {
-	count := maxNodeCount
+func (f *faultInjector) getSmallestSetSize() int {
+	size := maxNodeCount
 	for _, set := range f.cluster.placement.Sets {
 		if set.EndPosition == 0 {
-			count = min(count, (len(set.Nodes)-1)/2)
+			size = min(size, len(set.Nodes))
 		}
 	}
-	return count
+	return size
 }
+
+// countTolerated returns how many disks of the smallest open set may be damaged at once.
+func (f *faultInjector) countTolerated() int { return (f.getSmallestSetSize() - 1) / 2 }
 
 // forgetRepairedNodes removes from damaged the nodes that are current voters under a leader again.
 func (f *faultInjector) forgetRepairedNodes() {
 	c := f.cluster
+	f.isCopyingAfterRecovery = f.isCopyingAfterRecovery && (c.findLeader() == nil || !c.isConverged())
 	for _, n := range c.nodes {
 		size, isDamaged := f.damaged[n]
 		if status := n.getStatus(); isDamaged && status.CanServe && status.AppliedPosition > size {
@@ -164,7 +190,7 @@ func (f *faultInjector) forgetRepairedNodes() {
 // damageDisk runs damage if that leaves the damaged nodes a minority.
 func (f *faultInjector) damageDisk(n *node, damage func()) {
 	f.forgetRepairedNodes()
-	if _, isDamaged := f.damaged[n]; !isDamaged && len(f.damaged) >= f.countTolerated() {
+	if _, isDamaged := f.damaged[n]; f.isCopyingAfterRecovery || !isDamaged && len(f.damaged) >= f.countTolerated() {
 		return
 	}
 	f.damaged[n], f.mayNeedRecovery = f.cluster.checker.getSize(), true
@@ -237,14 +263,66 @@ func (f *faultInjector) changeReplicaSet(n *node) {
 		nodes = append(nodes, added)
 	}
 	f.forgetRepairedNodes()
-	if len(nodes) > 0 && len(nodes) <= 7 && len(f.damaged) <= (len(nodes)-1)/2 && (len(nodes) >= 3 || f.skewed.clockError <= 0) {
+	if len(nodes) > 0 && len(nodes) <= 7 && len(f.damaged) <= (len(nodes)-1)/2 && (len(nodes) >= 2 || f.skewed.clockError <= 0) {
 		c.addReplicaSet(nodes...)
 	}
 }
 
+// recoverWithoutNode reboots the other nodes while absent is cut off, and runs recover on them. That
+// loses no receipt, since no disk is damaged and each receipt is on two nodes. Sometimes the founder is
+// cut off before any node hears of its generation, and the others recover again.
+func (f *faultInjector) recoverWithoutNode(absent *node) {
+	c := f.cluster
+	f.forgetRepairedNodes()
+	if len(f.damaged) > 0 || f.isCopyingAfterRecovery || f.countTolerated() == 0 || c.isChangingSets() || c.checker.getSize() == 0 {
+		return
+	}
+	faultProbability := c.network.faultProbability
+	f.stopFaults()
+	c.runFor(maxFaultDuration)
+	c.network.isolateNode(absent)
+	for _, n := range absent.listOthers() {
+		n.cutPower()
+		n.start()
+	}
+	f.mayNeedRecovery, f.isCopyingAfterRecovery = true, true
+	founder := f.recoverWithout(absent)
+	if founder != nil && c.drawChance(0.5) {
+		c.network.restoreAllLinks()
+		c.network.isolateNode(founder)
+		f.recordFounderImage(founder)
+		founder = f.recoverWithout(founder)
+	}
+	if founder != nil {
+		f.recordFounderImage(founder)
+	}
+	c.network.faultProbability = faultProbability
+	f.undoLater(c.network.restoreAllLinks)
+}
+
+// recoverWithout runs recover on the members other than absent, and returns the one on which it succeeded.
+func (f *faultInjector) recoverWithout(absent *node) *node {
+	c := f.cluster
+	c.runFor(time.Second)
+	for _, n := range slices.DeleteFunc(c.listMembers(), func(n *node) bool { return n == absent }) {
+		c.tracef("the operator runs recover on node %d", n.id)
+		r := n.sendRequest(func(target *replica.Replica, tag *request) { target.Recover(tag, nil) }, func(response) {})
+		if c.runUntil(10*time.Second, func() bool { return r.isFinished }); r.isSuccessful() {
+			f.recoveryCount++
+			return n
+		}
+	}
+	return nil
+}
+
+func (f *faultInjector) recordFounderImage(founder *node) {
+	f.cluster.runFor(f.cluster.drawDuration(0, 4*founder.syncDelay))
+	f.images[founder] = append(f.images[founder], founder.disk)
+}
+
 func (f *faultInjector) skewClock(*node) {
-	if c := f.cluster; f.countTolerated() > 0 {
-		f.skewed.clockError = drawElement(c, []time.Duration{10 * 365 * 24 * time.Hour, time.Minute, -time.Hour})
+	if c := f.cluster; f.getSmallestSetSize() >= 2 {
+		f.skewed.clockError = drawElement(c, []time.Duration{tenYears, time.Minute, -time.Hour})
 		c.tracef("node %d's clock is wrong by %s", f.skewed.id, f.skewed.clockError)
 	}
 }
@@ -290,7 +368,7 @@ func (f *faultInjector) requireProgress() {
 		}
 	}
 	clear(f.damaged)
-	f.mayNeedRecovery = false
+	f.mayNeedRecovery, f.isCopyingAfterRecovery = false, false
 	for _, w := range c.writers {
 		w.limit = entriesPerStream
 		w.scheduleAttempt(0)

@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const tenYears = 10 * 365 * 24 * time.Hour
+
+// abandonFounding lets A found the shard with its clock ten years ahead, unknown to B and C. It returns
+// A's disk of that time, after the shard has been founded again with the right time and has a receipt.
+func (s *transcript) abandonFounding() disk {
+	s.a.clockError = tenYears
+	s.waitUntil("A starts a generation", func() bool { return s.a.getStatus().Generation != 0 })
+	s.network.isolateNode(s.a)
+	s.waitUntil("A leads", func() bool { return s.a.getStatus().IsLeader })
+	image := s.a.disk
+	s.a.wipeDisk()
+	s.a.clockError = 0
+	s.requireRecovery()
+	return image
+}
+
+// abandonRecovery runs recover on A, whose clock is ten years ahead, and cuts A off before B hears of
+// the generation. Then B and C recover without A, and issue a receipt.
+func (s *transcript) abandonRecovery() {
+	s.a.clockError = tenYears
+	s.network.isolateNode(s.c)
+	s.rebootAll()
+	s.runFor(time.Second)
+	s.require(s.waitForResponse(s.a.requestRecovery(nil)).err == nil, "recover must succeed on A")
+	s.network.connectPair(s.b, s.c)
+	s.network.isolateNode(s.a)
+	s.runFor(time.Second)
+	s.require(s.waitForResponse(s.b.requestRecovery(nil)).err == nil, "recover must succeed on B")
+	s.appendEntry()
+}
+
+// recoverOnAdvice waits until a node advises recover, and runs it there.
+func (s *transcript) recoverOnAdvice() {
+	needsRecover := func(n *node) bool { return n.getStatus().NeedsRecover }
+	s.waitUntil("status advises recover", func() bool { return slices.ContainsFunc(s.nodes, needsRecover) })
+	s.nodes[slices.IndexFunc(s.nodes, needsRecover)].requestRecovery(nil)
+}
+
+func TestImageOfAnAbandonedGenerationWithAHigherNumberLosesNoReceipt(t *testing.T) {
+	runTranscript(t, options{replicaCount: 3}, func(s *transcript) {
+		s.a.replaceDisk(s.abandonFounding())
+		s.rebootAll()
+		s.requireNoElection(s.nodes...)
+		s.recoverOnAdvice()
+		s.requireRecovery()
+	})
+}
+
+func TestFounderOfAnAbandonedGenerationWithAHigherNumberRejoins(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.abandonRecovery()
+		s.requireRecovery()
+	})
+}
+
+func TestAbandonedGenerationDoesNotResumeWithAWipedNode(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.abandonRecovery()
+		s.network.isolateNode(s.c)
+		s.b.wipeDisk()
+		s.b.start()
+		s.network.connectPair(s.a, s.b)
+		s.requireNever("A accepted appends without C's receipt", func() bool { return s.a.getStatus().AcceptsAppends })
+		s.network.restoreAllLinks()
+		s.recoverOnAdvice()
+		s.requireRecovery()
+	})
+}
+
+func TestOneWrongClockOfTwoMovesNoLogTime(t *testing.T) {
+	runWithLeader(t, options{replicaCount: 2, preferredLeader: 1}, func(s *transcript) {
+		s.b.clockError = tenYears
+		s.runFor(time.Second)
+		s.appendEntry()
+	})
+}
+
+func TestLastClockReadingOfADeadNodeMovesNoLogTime(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.c.clockError = tenYears
+		s.runFor(time.Second)
+		s.c.kill()
+		s.runFor(time.Second)
+		s.a.clockError, s.c.clockError = tenYears, 0
+		s.runFor(3 * time.Second)
+		s.appendEntry()
+	})
+}
