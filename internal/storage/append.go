@@ -77,15 +77,21 @@ func (l *recordLog) bufferRecord(record *Record) {
 		if l.frozenCount > 0 || len(l.writtenChunks) > 0 {
 			l.chunks[l.frozenCount] = newLargeChunk(record.Position)
 		}
+		l.chunks[l.frozenCount].oldSignerBytes = len(l.signers.keys)
 	}
 	current := l.chunks[len(l.chunks)-1]
 	current.enlarge()
 	start := len(current.slots)
-	current.slots = l.codec.appendSlot(current.slots, record)
+	current.slots = l.codec.appendSlot(current.slots, record, l.signers.assignNumber(record))
+	current.signers = l.signers.keys
 	current.finishSlot(record.ChainHash)
 	l.bufferedBytes += len(current.slots) - start
-	if len(current.slots) >= chunkBytes || record.Position&(1<<l.segmentHeight-1) == 0 {
+	endsSegment := record.Position&(1<<l.segmentHeight-1) == 0
+	if len(current.slots) >= chunkBytes || endsSegment {
 		l.frozenCount++
+	}
+	if endsSegment {
+		l.signers = signerList{}
 	}
 	if !record.Rejected && record.Entry.Kind == entry.KindTombstone {
 		l.erasures.add(record.Position, record.Entry.Tombstone)
@@ -164,6 +170,9 @@ func (l *recordLog) writeChunk(source *chunk, isUrgent bool) (err error) {
 				return err
 			}
 		}
+	}
+	if err := l.tail.writeSigners(l.files, source); err != nil {
+		return err
 	}
 	if err := l.tail.writeChunk(source, isUrgent); err != nil {
 		return err

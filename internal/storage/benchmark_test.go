@@ -64,6 +64,7 @@ func (l *load) fillBatch(first uint64) {
 		record, writer, keyNumber := &l.batch[i], l.random.IntN(benchmarkWriterCount), l.random.Uint64N(l.keyCount)
 		l.sequences[writer]++
 		record.Entry.Grant, record.Entry.Sequence = uint64(writer), l.sequences[writer]
+		binary.BigEndian.PutUint64(record.Entry.Signatures[0].PublicKey[:], uint64(writer))
 		binary.BigEndian.PutUint64(record.Entry.Events[0].Key[8:], keyNumber)
 		record.Entry.Events[0].KeyHash = l.hashKey(keyNumber)
 		record.Position, record.ChainHash, record.Data = first+uint64(i), entry.Hash{1}, record.Entry.AppendEncoding(record.Data[:0])
@@ -154,6 +155,7 @@ func BenchmarkLookups(b *testing.B) {
 			testutil.Must(l.shard.FindSequence(l.random.Uint64N(benchmarkWriterCount), 0, 1+l.random.Uint64N(count/benchmarkWriterCount)))
 		}},
 		{"ProveInclusion", func() { testutil.Must(l.shard.NewProver(count).ProveInclusion(pickPosition())) }},
+		{"ReadTile", func() { testutil.Must(l.shard.ReadTile(0, l.random.Uint64N(count/TileWidth), TileWidth)) }},
 		{"ReadMegabyte", func() {
 			_, _, err := l.shard.ReadRecords(pickPosition(), count, 1<<20)
 			testutil.RequireNoError(b, err)

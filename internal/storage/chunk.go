@@ -22,6 +22,9 @@ type chunk struct {
 	first uint64
 	slots []byte
 	rows  []row // slotEnd is an offset in slots; a zero chain hash is written as a damaged row
+	// signers is the segment's signerList.keys after the last slot. Earlier chunks write its first oldSignerBytes.
+	signers        []byte
+	oldSignerBytes int
 }
 
 var largeChunkPool = sync.Pool{New: func() any { return &chunk{slots: make([]byte, 0, largeBufferBytes)} }}
@@ -54,7 +57,7 @@ func (c *chunk) finishSlot(chainHash entry.Hash) {
 	c.rows = append(c.rows, row{chainHash: chainHash, slotEnd: int64(len(c.slots))})
 }
 
-func (c *chunk) reset(first uint64) { c.first, c.slots, c.rows = first, c.slots[:0], c.rows[:0] }
+func (c *chunk) reset(first uint64) { *c = chunk{first: first, slots: c.slots[:0], rows: c.rows[:0]} }
 
 // padSlots returns the bytes to write at offset. In a large chunk, padding extends
 // the last slot to a page boundary. It does not change what concurrent readers of c see.

@@ -100,8 +100,9 @@ type recordLog struct {
 	position             uint64
 	chainHash            entry.Hash
 	writtenPosition      uint64
-	chunks               []*chunk // the records above writtenPosition
-	writtenChunks        []*chunk // copies of some of the newest written records
+	chunks               []*chunk   // the records above writtenPosition
+	writtenChunks        []*chunk   // copies of some of the newest written records
+	signers              signerList // of the segment of the next record
 	releaseTimer         *time.Timer
 	frozenCount          int // the number of leading chunks that take no more records
 	bufferedBytes        int
@@ -151,7 +152,7 @@ func (l *recordLog) recoverFiles() error {
 	}
 	next := l.position + 1
 	if last := l.getSegment(next); last.first <= l.position {
-		if err := l.truncateSegment(last); err != nil {
+		if err := errors.Join(l.truncateSegment(last), l.resumeSigners(last)); err != nil {
 			return err
 		}
 		next = last.last + 1
@@ -196,7 +197,7 @@ func (l *recordLog) removeSegmentsFrom(first uint64) error {
 	for position, isFound := first, true; isFound; {
 		current := l.getSegment(position)
 		position, isFound = current.last+1, false
-		for _, name := range []string{current.name + recordsSuffix, current.name + tableSuffix} {
+		for _, name := range []string{current.name + recordsSuffix, current.name + tableSuffix, current.name + signersSuffix} {
 			exists, err := hasFile(l.files, name)
 			if err != nil {
 				return err

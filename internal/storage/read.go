@@ -18,6 +18,8 @@ type readBatch struct {
 	records []storedRecord
 	rows    []row
 	slots   []byte
+	signers []byte
+	entries []byte // the data of the records whose frames leave out a public key
 	// files, if set, keeps the last segment open from one read to the next.
 	files *openFileCache
 }
@@ -69,7 +71,12 @@ func (f *logFiles) readFiles(batch *readBatch, from, to uint64, maxBytes int) (e
 	if err := readOrZero(f.files, source.name+recordsSuffix, batch.slots, start); err != nil {
 		return err
 	}
-	f.decodeSlots(batch, from, rows[1:count+1], start)
+	batch.parseSlots(from, rows[1:count+1], start)
+	firstNumber, err := f.readSigners(batch, source)
+	if err != nil {
+		return err
+	}
+	f.codec.verifyFrames(batch, batch.signers, firstNumber)
 	return nil
 }
 
@@ -85,16 +92,16 @@ func (f *logFiles) setUnlocatedRecords(batch *readBatch, from uint64) {
 	}
 }
 
-// decodeSlots fills batch.records from batch.slots, which begins at the offset start.
-func (f *logFiles) decodeSlots(batch *readBatch, from uint64, rows []row, start int64) {
-	batch.records = slices.Grow(batch.records[:0], len(rows))[:len(rows)]
+// parseSlots fills b.records from b.slots, which begins at the offset start.
+func (b *readBatch) parseSlots(from uint64, rows []row, start int64) {
+	b.records = slices.Grow(b.records[:0], len(rows))[:len(rows)]
 	slotStart := start
 	for i, value := range rows {
-		batch.records[i] = storedRecord{
+		b.records[i] = storedRecord{
 			Record: entry.Record{Position: from + uint64(i)}, row: value,
-			slot: batch.slots[slotStart-start : value.slotEnd-start],
+			slot: b.slots[slotStart-start : value.slotEnd-start],
 		}
-		f.codec.decodeFrame(&batch.records[i])
+		b.records[i].parseFrame()
 		slotStart = value.slotEnd
 	}
 }
@@ -147,8 +154,10 @@ func (l *recordLog) readStored(batch *readBatch, from, to uint64, maxBytes int) 
 	}
 	batch.rows = append(batch.rows[:0], rows[:count]...)
 	batch.slots = append(batch.slots[:0], source.slots[start:rows[count-1].slotEnd]...)
+	signers := source.signers
 	l.mutex.Unlock()
-	l.decodeSlots(batch, from, batch.rows, start)
+	batch.parseSlots(from, batch.rows, start)
+	l.codec.verifyFrames(batch, signers, 1)
 	return nil
 }
 
@@ -225,7 +234,7 @@ func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page
 		if err := l.readVisible(batch, lastTombstone, next, to, min(max(maxBytes-len(page), 1), maxBatchBytes)); err != nil {
 			return nil, 0, err
 		}
-		page = slices.Grow(page, len(batch.slots))
+		page = slices.Grow(page, len(batch.slots)+len(batch.records)*signerBytes)
 		for i := range batch.records {
 			stored := &batch.records[i]
 			if !stored.isIntact() && count == 0 {

@@ -75,7 +75,7 @@ func (s *Shard) Repair(ctx context.Context, damage Damage, fetch Fetch) error {
 
 // repairLog repairs log. later is the log that follows it, or log itself.
 func (s *Shard) repairLog(ctx context.Context, log, later *recordLog, damage Damage, fetch Fetch) error {
-	for _, positions := range damage.Ranges {
+	for _, positions := range mergeDenseRanges(damage.Ranges, log.segmentHeight) {
 		if err := (&repair{log: log, later: later}).replaceRange(ctx, positions, fetch); err != nil {
 			return err
 		}
@@ -88,6 +88,26 @@ func (s *Shard) repairLog(ctx context.Context, log, later *recordLog, damage Dam
 		}
 	}
 	return nil
+}
+
+// mergeDenseRanges joins the ranges that start in one segment if there are more than
+// maxSegmentRangeCount, since each costs a rewrite. One damaged public key can cause thousands.
+// Fewer stay apart, so that the source need not have the records between them intact.
+func mergeDenseRanges(ranges []Range, segmentHeight uint8) (merged []Range) {
+	const maxSegmentRangeCount = 4
+	for len(ranges) > 0 {
+		count := 1
+		for count < len(ranges) && (ranges[count].From-1)>>segmentHeight == (ranges[0].From-1)>>segmentHeight {
+			count++
+		}
+		if count > maxSegmentRangeCount {
+			merged = append(merged, Range{ranges[0].From, ranges[count-1].To})
+		} else {
+			merged = append(merged, ranges[:count]...)
+		}
+		ranges = ranges[count:]
+	}
+	return merged
 }
 
 // repair replaces one range of a log.
@@ -119,6 +139,7 @@ func (r *repair) replaceRange(ctx context.Context, positions Range, fetch Fetch)
 		return err
 	}
 	l.releaseWrittenChunks(0)
+	l.forgetSigners()
 	// Rows inside the range may be lost, so the first pass proves the chain hash at
 	// the end of each segment, against which the second checks what it installs.
 	start := fetchedChain{fetch: fetch, hasher: chainHasher{shardID: l.codec.shardID}, position: before, chainHash: beforeHash, to: to}
@@ -164,7 +185,7 @@ func (r *repair) replaceInSegment(ctx context.Context, chain *fetchedChain, expe
 		if err != nil {
 			return err
 		}
-		output.slots = r.log.codec.appendRewrittenSlot(output.slots, &record.Record, record.Rejected)
+		output.slots = r.log.codec.appendRewrittenSlot(output.slots, &record.Record, record.Rejected, 0)
 		output.finishSlot(record.ChainHash)
 		return nil
 	})

@@ -11,15 +11,16 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
-// A segment holds a fixed range of positions in two files. The records file has
+// A segment holds a fixed range of positions in three files. The records file has
 // one slot per position: a frame and, after it, unused zero bytes. The table file
 // has one fixed-size row per position: the chain hash and the end of the slot.
-// docs/storage.md specifies the bytes.
+// The signers file has the public keys that frames refer to. docs/storage.md specifies the bytes.
 const (
 	defaultSegmentHeight = 16 // a segment has 2^16 positions
 
 	recordsSuffix = ".records"
 	tableSuffix   = ".table"
+	signersSuffix = ".signers"
 
 	headerBytes  = envelopeOverhead + 32 + 8 + 8
 	rowBytes     = 32 + 8
@@ -31,7 +32,7 @@ const (
 	maxSlotBytes = entry.MaxEncodedBytes + entry.MaxEvents*minBodyBytes + 2*pageBytes
 )
 
-// segment identifies the two files of the positions first to last.
+// segment identifies the files of the positions first to last.
 type segment struct {
 	name        string // without a suffix
 	first, last uint64
@@ -97,58 +98,6 @@ func (c *segmentCodec) decodeRow(position uint64, data []byte) row {
 	return row{chainHash: entry.Hash(data), slotEnd: int64(word >> rowCheckBits)}
 }
 
-// appendFrame appends a checksum, the data length and rejected flag, the timestamp and the data.
-func (c *segmentCodec) appendFrame(buffer []byte, record *entry.Record, isRejected bool) []byte {
-	start, lengthAndFlag := len(buffer), uint64(len(record.Data))<<1
-	if isRejected {
-		lengthAndFlag |= 1
-	}
-	buffer = binary.AppendUvarint(append(buffer, 0, 0, 0, 0), lengthAndFlag)
-	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(record.Timestamp)), record.Data...)
-	binary.BigEndian.PutUint32(buffer[start:], c.computeChecksum(record.Position, buffer[start+checksumBytes:]))
-	return buffer
-}
-
-// appendSlot appends the frame of record, and room for its short bodies to become stubs in place.
-func (c *segmentCodec) appendSlot(buffer []byte, record *Record) []byte {
-	buffer = c.appendFrame(buffer, &record.Record, record.Rejected)
-	if record.Entry != nil {
-		for i := range record.Entry.Events {
-			buffer = append(buffer, make([]byte, getEventGrowth(&record.Entry.Events[i]))...)
-		}
-	}
-	return buffer
-}
-
-// decodeFrame fills stored from stored.slot, and leaves frameBytes 0 if the frame is damaged.
-func (c *segmentCodec) decodeFrame(stored *storedRecord) {
-	if len(stored.slot) < checksumBytes {
-		return
-	}
-	lengthAndFlag, prefixBytes := binary.Uvarint(stored.slot[checksumBytes:])
-	dataStart := checksumBytes + prefixBytes + 8
-	if prefixBytes <= 0 || uint64(dataStart)+lengthAndFlag>>1 > uint64(len(stored.slot)) {
-		return
-	}
-	frame := stored.slot[:dataStart+int(lengthAndFlag>>1)]
-	if c.computeChecksum(stored.Position, frame[checksumBytes:]) != binary.BigEndian.Uint32(frame) {
-		return
-	}
-	stored.Timestamp = int64(binary.BigEndian.Uint64(frame[dataStart-8:]))
-	stored.Data, stored.isRejected, stored.frameBytes = frame[dataStart:], lengthAndFlag&1 != 0, len(frame)
-}
-
-// storedRecord is one slot as it was read. Data aliases slot.
-type storedRecord struct {
-	entry.Record
-	row
-	slot       []byte // nil if this row or the previous one is damaged
-	frameBytes int
-	isRejected bool
-}
-
-func (r *storedRecord) isIntact() bool { return r.frameBytes > 0 }
-
 // readOrZero fills buffer from the file name, and zeroes what is lost, which then fails its checksum.
 func readOrZero(files FileStore, name string, buffer []byte, offset int64) error {
 	readCount := 0
@@ -164,12 +113,13 @@ func readOrZero(files FileStore, name string, buffer []byte, offset int64) error
 	return nil
 }
 
-// segmentWriter appends to the two files of a segment.
+// segmentWriter appends to the files of a segment.
 type segmentWriter struct {
 	codec          *segmentCodec
 	directWriter   *fileutil.DirectWriter
 	segment        segment
 	records, table File
+	signers        File   // nil until a chunk adds a key
 	position       uint64 // the last position written
 	size           int64  // of the records file
 	encodedRows    []byte
@@ -254,30 +204,17 @@ func (w *segmentWriter) writeSlots(data []byte, isUrgent bool) error {
 }
 
 func (w *segmentWriter) sync() error {
-	return errors.Join(w.records.Sync(), w.table.Sync())
+	err := errors.Join(w.records.Sync(), w.table.Sync())
+	if w.signers != nil {
+		err = errors.Join(err, w.signers.Sync())
+	}
+	return err
 }
 
 func (w *segmentWriter) close() {
 	_ = w.records.Close() // Sync reports what Close would.
 	_ = w.table.Close()
-}
-
-// getEventGrowth returns the most bytes by which erasing event lengthens its frame.
-func getEventGrowth(event *entry.Event) int {
-	if event.IsStub() {
-		return 0
+	if w.signers != nil {
+		_ = w.signers.Close()
 	}
-	return max(0, minBodyBytes-len(event.Key)-len(event.Payload))
-}
-
-// getStubGrowth returns the sum of getEventGrowth over the events of an encoded entry.
-func getStubGrowth(data []byte) (byteCount int) {
-	// Bytes that do not decode are never erased.
-	_ = entry.ScanEvents(data, func(_ int, event entry.Event, _, _ int) { byteCount += getEventGrowth(&event) })
-	return byteCount
-}
-
-// appendRewrittenSlot is appendSlot for a record that is not decoded.
-func (c *segmentCodec) appendRewrittenSlot(buffer []byte, record *entry.Record, isRejected bool) []byte {
-	return append(c.appendFrame(buffer, record, isRejected), make([]byte, getStubGrowth(record.Data))...)
 }

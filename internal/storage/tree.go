@@ -44,16 +44,13 @@ func (l *recordLog) computeSubtree(height int, offset uint64, computed map[index
 		}
 	}
 	if height <= TileHeight && first > l.base {
-		hashes, err := l.readLeafHashes(first, last)
+		chainHashes, err := l.readChainHashes(first, last)
 		if err != nil {
 			return entry.Hash{}, err
 		}
-		for width := len(hashes) / 2; width > 0; width /= 2 {
-			for i := range width {
-				hashes[i] = proof.HashChildren(hashes[2*i], hashes[2*i+1])
-			}
-		}
-		return hashes[0], nil
+		var subtree proof.Frontier
+		subtree.AppendAll(chainHashes)
+		return subtree.GetLastSubtree(), nil
 	}
 	left, err := l.computeSubtree(height-1, 2*offset, computed)
 	if err != nil {
