@@ -92,6 +92,8 @@ func (p *pipeline) getNextAction() action {
 		return actionSend
 	case len(p.waiting) == 0:
 		return actionWait
+	case p.inFlightCount > 0 && len(p.waiting) < congestedBatchEntries && p.window.isCongested():
+		return actionWait
 	case p.session.allows(p.waiting[0]):
 		return actionSend
 	case len(p.numbered) == 0:

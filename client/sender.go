@@ -1,8 +1,6 @@
 package client
 
 import (
-	"cmp"
-	"context"
 	"runtime"
 	"sync"
 	"time"
@@ -32,7 +30,8 @@ type appendConnection struct {
 	activityTime time.Time
 }
 
-// sender is the goroutine of a Writer that connects, signs and writes. It owns its fields.
+// sender is the part of a Writer that connects, signs and writes. It has a goroutine only while it
+// has work.
 type sender struct {
 	*Writer
 	// backoff grows while the same sequence number, failedSequence, keeps failing.
@@ -49,14 +48,15 @@ func (s *sender) run() {
 	for s.ctx.Err() == nil {
 		s.mutex.Lock()
 		next := s.pipeline.getNextAction()
+		if next == actionWait && !s.isClosed {
+			s.isSending = false
+			s.mutex.Unlock()
+			return
+		}
 		s.mutex.Unlock()
 		var err error
 		switch next {
 		case actionWait:
-			select {
-			case <-s.wakeSender:
-			case <-s.ctx.Done():
-			}
 		case actionRecover:
 			s.recoverFromFailure()
 		case actionOpenSession:
@@ -68,6 +68,8 @@ func (s *sender) run() {
 			s.handleSetupError(convertError(err))
 		}
 	}
+	// isSending stays set, so this runs once.
+	defer s.goroutines.Done()
 	s.mutex.Lock()
 	if s.connection != nil {
 		s.connection.Close()
@@ -186,25 +188,66 @@ func (s *sender) sendBatch() error {
 		s.mutex.Unlock()
 		return s.connect()
 	}
-	now := time.Now()
-	if s.pipeline.inFlightCount == 0 {
-		connection.activityTime = now
+	shardID := s.takeBatch(time.Now())
+	s.deliverAndUnlock()
+	if !s.writeBatch(connection, shardID) {
+		connection.waitUntilSent()
+	}
+	return nil
+}
+
+// trySendAndUnlock sends the waiting entries on the caller's goroutine, without blocking or running
+// a callback. If that takes more than signing and writing, it returns false and keeps the mutex.
+func (s *sender) trySendAndUnlock(now time.Time) bool {
+	connection := s.connection
+	if s.isSending || connection == nil || s.pipeline.sendIndex < len(s.pipeline.numbered) || s.pipeline.getNextAction() != actionSend {
+		return false
+	}
+	s.isSending = true
+	shardID := s.takeBatch(now)
+	s.startDelivery()
+	s.mutex.Unlock()
+	if !s.writeBatch(connection, shardID) {
+		go func() {
+			connection.waitUntilSent()
+			s.run()
+		}()
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isSending = false
+	s.startSender()
+	return true
+}
+
+// takeBatch fills s.batch, and returns the shard's ID. The caller holds the mutex.
+func (s *sender) takeBatch(now time.Time) entry.Hash {
+	if s.sendTime = now; s.pipeline.inFlightCount == 0 {
+		s.connection.activityTime = now
 	}
 	s.batch = s.pipeline.takeBatch(now, s.batch[:0], maxBatchEntries, maxBatchBytes)
-	shardID := s.pipeline.session.shardID
-	s.deliverAndUnlock()
+	return s.pipeline.session.shardID
+}
+
+// writeBatch signs s.batch and writes it without blocking. It returns false if some bytes are left.
+func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (isSent bool) {
 	if len(s.batch) == 0 {
-		return nil
+		return true
 	}
 	s.leader = connection.leader
 	request := api.AppendRequest{Shard: string(s.shard), FirstId: s.batch[0].Sequence, Entries: signEntries(shardID, s.client.signer, s.batch)}
 	clear(s.batch)
-	if err := connection.WriteMessage(transport.FrameAppendRequest, &request); err != nil {
+	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &request)
+	if err != nil {
 		// The receiver's read then fails, and it ends the attempts in flight.
 		connection.Close()
 	}
-	return nil
+	return isSent || err != nil
 }
+
+// waitUntilSent closes the connection if the write fails.
+func (c *appendConnection) waitUntilSent() { _, _ = c.Write(nil) }
 
 // signEntries signs entries, on several cores if there are enough, and returns their encodings.
 func signEntries(shardID entry.Hash, signer *entry.Signer, entries []entry.Entry) [][]byte {
@@ -226,60 +269,4 @@ func signEntries(shardID entry.Hash, signer *entry.Signer, entries []entry.Entry
 	}
 	signers.Wait()
 	return encoded
-}
-
-// receiveResponses serves connection until it fails, its leader is superseded or the Writer closes.
-func (w *Writer) receiveResponses(connection *appendConnection) {
-	closeConnection := func() { connection.Close() }
-	defer context.AfterFunc(connection.leader.ctx, closeConnection)()
-	defer context.AfterFunc(w.ctx, closeConnection)()
-	var response api.AppendResponse
-	var err error
-	for err == nil {
-		if err = connection.ReadMessage(transport.FrameAppendResponse, &response); err == nil {
-			err = w.handleResponse(connection, &response)
-		}
-	}
-	connection.Close()
-	w.mutex.Lock()
-	w.connection = nil
-	w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.leader.node.Name, err))
-	w.mutex.Unlock()
-	w.wakeSender.Notify()
-}
-
-func (w *Writer) handleResponse(connection *appendConnection, response *api.AppendResponse) (err error) {
-	w.mutex.Lock()
-	w.progressTime = time.Now()
-	connection.activityTime = w.progressTime
-	var hint *api.LeaderHint
-	for _, message := range response.GetResults() {
-		hint = cmp.Or(message.GetLeader(), hint)
-		if !w.pipeline.handleResult(w.progressTime, message.GetId(), decodeResult(w.shard, message)) {
-			err = entry.Errorf(entry.CodeMalformedFrame, "the result for id %d answers no attempt in flight", message.GetId())
-			break
-		}
-	}
-	// The hint closes this connection, so it waits for the answers to all attempts in flight.
-	if hint != nil && w.pipeline.inFlightCount == 0 {
-		w.leaders.observeHint(hint)
-	}
-	if w.pipeline.getNextAction() != actionWait {
-		w.wakeSender.Notify()
-	}
-	w.deliverAndUnlock()
-	return err
-}
-
-// decodeResult returns the result of one attempt. An answer that it cannot decode is Unknown.
-func decodeResult(shard entry.ShardName, message *api.AppendResult) Result {
-	switch {
-	case message.GetOutcome() == api.Outcome_OUTCOME_SAVED && len(message.GetChainHash()) == len(entry.Hash{}):
-		return Result{Outcome: Saved, Receipt: Receipt{Shard: shard, Position: message.GetPosition(), ChainHash: entry.Hash(message.GetChainHash())}}
-	case message.GetError().GetCode() == "":
-		return Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeMalformedFrame, "the result for id %d has neither a receipt nor an error code", message.GetId())}
-	case message.GetOutcome() == api.Outcome_OUTCOME_REFUSED:
-		return Result{Outcome: Refused, Err: transport.DecodeError(message.GetError())}
-	}
-	return Result{Outcome: Unknown, Err: transport.DecodeError(message.GetError())}
 }

@@ -9,6 +9,10 @@ const (
 	overloadWindowGrowth = 0.25
 	// An entry may spend 1/queueingShare of its timeout in queues beyond the Writer.
 	queueingShare = 4
+	// congestionDelay of queueing makes a Writer with entries in flight hold the next ones until it
+	// has congestedBatchEntries. Each request costs both sides more than several entries in it do.
+	congestionDelay       = 25 * time.Millisecond
+	congestedBatchEntries = 16
 )
 
 // window limits a Writer's entries in flight. A failure wastes all of them, and one that expires
@@ -19,6 +23,8 @@ type window struct {
 	// latency and minLatency are the latest and the least duration of a saved attempt.
 	latency, minLatency time.Duration
 }
+
+func (w *window) isCongested() bool { return w.latency-w.minLatency > congestionDelay }
 
 func (w *window) restart() { w.size, w.isOverloaded = restartWindow, false }
 

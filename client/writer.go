@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // Defaults of WriterOptions.
@@ -22,9 +21,15 @@ const (
 	// stallTimeout is the time without a response after which a Writer asks the other replicas
 	// for a new leader. It is below the shortest election timeout.
 	stallTimeout = 100 * time.Millisecond
+	// maxStallTimeout bounds that time on a shard whose receipts take longer than half of it.
+	maxStallTimeout = 400 * time.Millisecond
 	// silenceTimeout is the time without a response after which a Writer reconnects to a leader
 	// that has no successor.
 	silenceTimeout = 4 * time.Second
+	// The caller of an append sends an entry of at most maxInlineBytes itself, if the Writer has sent
+	// nothing for minInlineInterval. A faster caller leaves it to the sender, which forms batches.
+	maxInlineBytes    = 16 << 10
+	minInlineInterval = 250 * time.Microsecond
 	// eventOverheadBytes approximates the memory of an event beyond its type, key and payload.
 	eventOverheadBytes = 160
 )
@@ -52,12 +57,18 @@ type Writer struct {
 	// timeoutError is the cause of an expired entry if no failure explains the delay.
 	timeoutError *entry.Error
 
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	wakeSender wait.Signal
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// goroutines counts the receivers, and the sender until it has seen ctx end.
 	goroutines sync.WaitGroup
+	// sender belongs to the goroutine that set isSending.
+	sender sender
 
-	mutex      sync.Mutex // guards the fields below
+	mutex     sync.Mutex // guards the fields below
+	isSending bool
+	isClosed  bool
+	// sendTime is the time at which the latest batch was taken.
+	sendTime   time.Time
 	pipeline   pipeline
 	connection *appendConnection
 	// timer runs handleTimer while there are undelivered entries.
@@ -81,11 +92,17 @@ func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer
 	w := &Writer{
 		client: c, shard: shard, options: options, leaders: &c.cluster.getShard(shard).leaders,
 		timeoutError: newTimeoutError(shard),
-		wakeSender:   wait.NewSignal(),
 		pipeline:     pipeline{window: window{size: float64(options.MaxPendingEntries)}},
 	}
 	w.ctx, w.cancel = context.WithCancelCause(c.ctx)
-	w.goroutines.Go((&sender{Writer: w}).run)
+	w.sender.Writer = w
+	w.goroutines.Add(1)
+	context.AfterFunc(w.ctx, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.isClosed = true
+		w.startSender()
+	})
 	return w
 }
 
@@ -178,6 +195,7 @@ func (w *Writer) appendAndWait(ctx context.Context, pending *pendingEntry) Resul
 	case <-ctx.Done():
 		w.mutex.Lock()
 		w.pipeline.abandon(pending, getContextError(ctx))
+		w.startSender()
 		w.deliverAndUnlock()
 	}
 	return pending.result
@@ -205,9 +223,21 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 		w.deliverAndUnlock()
 		return nil
 	}
+	// A goroutine for each entry of a slow Writer would cost as much as sending it.
+	if pending.sizeBytes <= maxInlineBytes && len(w.pipeline.waiting) == 1 && now.Sub(w.sendTime) >= minInlineInterval && w.sender.trySendAndUnlock(now) {
+		return nil
+	}
+	w.startSender()
 	w.mutex.Unlock()
-	w.wakeSender.Notify()
 	return nil
+}
+
+// startSender runs the sender if it has work and is not running. The caller holds the mutex.
+func (w *Writer) startSender() {
+	if !w.isSending && (w.isClosed || w.pipeline.getNextAction() != actionWait) {
+		w.isSending = true
+		go w.sender.run()
+	}
 }
 
 // waitForSpace returns once the buffer is below its limits. The caller holds the mutex.
@@ -243,6 +273,16 @@ func (w *Writer) waitForDelivery(ctx context.Context) error {
 	}
 }
 
+// startDelivery runs the callbacks that are due on another goroutine. The caller holds the mutex.
+func (w *Writer) startDelivery() {
+	if undelivered := w.pipeline.undelivered; !w.isDelivering && len(undelivered) > 0 && undelivered[0].hasResult() {
+		go func() {
+			w.mutex.Lock()
+			w.deliverAndUnlock()
+		}()
+	}
+}
+
 // deliverAndUnlock runs the callbacks that are due and releases the mutex. If another goroutine is
 // running callbacks, that one also runs these, which keeps them in order.
 func (w *Writer) deliverAndUnlock() {
@@ -275,7 +315,7 @@ func (w *Writer) deliverAndUnlock() {
 }
 
 func (w *Writer) armTimer(now, deadline time.Time) {
-	delay := min(stallTimeout, deadline.Sub(now))
+	delay := min(max(stallTimeout, min(2*w.pipeline.window.latency, maxStallTimeout)), deadline.Sub(now))
 	if w.timer == nil {
 		w.timer = time.AfterFunc(delay, w.handleTimer)
 	} else {
@@ -296,6 +336,6 @@ func (w *Writer) handleTimer() {
 			connection.Close()
 		}
 	}
+	w.startSender()
 	w.deliverAndUnlock()
-	w.wakeSender.Notify()
 }

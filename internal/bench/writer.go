@@ -17,8 +17,10 @@ import (
 const (
 	// saturationDepth is the least number of entries in flight, over all connections, when finding the maximum.
 	saturationDepth = 8192
-	// maxSchedulerRate is the entries per second that one goroutine generates.
-	maxSchedulerRate = 50000
+	// maxSchedulerRate is the entries per second that one goroutine generates, signs and writes.
+	maxSchedulerRate = 8000
+	// minSchedulerSleep saves a thread's wakeup for each entry. The delay counts as latency.
+	minSchedulerSleep = 300 * time.Microsecond
 	// maxConcurrentDials bounds a task's TLS handshakes.
 	maxConcurrentDials = 16
 )
@@ -138,6 +140,10 @@ func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
 	if rate == 0 {
 		return nil
 	}
+	var minSleep time.Duration
+	if rate*minSchedulerSleep.Seconds() > 0.5 {
+		minSleep = minSchedulerSleep
+	}
 	source := newEventSource(&r.plan.Workload, r.shard.Keys)
 	for seconds := source.drawInterval(rate) - r.plan.Warmup.Seconds(); seconds < r.plan.Duration.Seconds(); seconds += source.drawInterval(rate) {
 		// The load rises evenly over the first half of the warmup.
@@ -146,7 +152,7 @@ func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
 		}
 		events, scheduledAt := source.generateEntry(), time.Duration(seconds*float64(time.Second))
 		for wait := scheduledAt - r.clock.getElapsed(); wait > 0 && ctx.Err() == nil; wait = scheduledAt - r.clock.getElapsed() {
-			sleepPrecisely(min(wait, maxSleep))
+			sleepPrecisely(min(max(wait, minSleep), maxSleep))
 		}
 		if err := r.appendEntry(ctx, r.connections[source.random.IntN(len(r.connections))], events, scheduledAt); err != nil {
 			return err

@@ -85,7 +85,7 @@ func Dial(ctx context.Context, certificate *tls.Certificate, target Target, prot
 		conn.Close()
 		return nil, err
 	}
-	return newTLSStream(tlsConn), nil
+	return newTLSStream(tlsConn)
 }
 
 // NewHTTPClient returns a client with its own HTTP/2 connection to target, for

@@ -122,7 +122,9 @@ type Conn struct {
 	rawConn    syscall.RawConn
 	writeMutex sync.Mutex
 
+	// header holds the first headerCount bytes of the next frame.
 	header       [FrameHeaderBytes]byte
+	headerCount  int
 	payload      []byte
 	decompressed []byte
 }
@@ -133,18 +135,29 @@ func NewConn(conn net.Conn, peer Peer) *Conn {
 	return &Conn{Conn: buffered, Peer: peer, MaxFrameBytes: MaxMessageBytes, socket: buffered}
 }
 
-// newTLSStream is NewConn for a TLS connection over a socket, after its handshake.
-func newTLSStream(tlsConn *tls.Conn) *Conn {
+// newTLSStream is NewConn for a TLS connection over a socket, after its handshake. Append streams,
+// which are many and mostly idle, move to the poller.
+func newTLSStream(tlsConn *tls.Conn) (*Conn, error) {
 	state := tlsConn.ConnectionState()
 	conn := &Conn{Conn: tlsConn, Peer: newPeer(&state, tlsConn.RemoteAddr().String()), MaxFrameBytes: MaxMessageBytes, socket: tlsConn.NetConn().(*socket)}
 	conn.socket.mutex.Lock()
 	defer conn.socket.mutex.Unlock()
 	conn.socket.isBuffered = true
-	if tcpConn, ok := conn.socket.Conn.(*net.TCPConn); ok {
-		// It fails only for a nil connection.
-		conn.rawConn, _ = tcpConn.SyscallConn()
+	tcpConn, ok := conn.socket.Conn.(*net.TCPConn)
+	if !ok {
+		return conn, nil
 	}
-	return conn
+	// It fails only for a nil connection.
+	conn.rawConn, _ = tcpConn.SyscallConn()
+	if state.NegotiatedProtocol != string(ProtocolAppend) {
+		return conn, nil
+	}
+	polled, err := newPolledConn(tcpConn)
+	if err != nil {
+		return nil, err
+	}
+	conn.socket.polled.Store(polled)
+	return conn, nil
 }
 
 // ReadFrame returns the next frame, whose payload is valid until the next call.
@@ -193,14 +206,10 @@ func (c *Conn) ReadOwnedFrame() (FrameType, []byte, error) {
 // itself, into memory that it keeps. It returns errors as ReadFrame does. The
 // type of a compressed frame equals none of the FrameType constants.
 func (c *Conn) ReadHeader() (frameType FrameType, length int, err error) {
-	if _, err := io.ReadFull(c.Conn, c.header[:]); err != nil {
+	if frameType, length, err = c.peekHeader(); err != nil {
 		return 0, 0, err
 	}
-	length, frameType = int(binary.BigEndian.Uint32(c.header[:])), FrameType(c.header[4])
-	if err := c.checkLength(length); err != nil {
-		return 0, 0, err
-	}
-	if frameType != FrameError {
+	if c.headerCount = 0; frameType != FrameError {
 		return frameType, length, nil
 	}
 	var message api.Error
@@ -212,6 +221,19 @@ func (c *Conn) ReadHeader() (frameType FrameType, length int, err error) {
 		return 0, 0, err
 	}
 	return 0, 0, DecodeError(&message)
+}
+
+// peekHeader returns the next frame's header without consuming it. It resumes after a temporary error.
+func (c *Conn) peekHeader() (frameType FrameType, length int, err error) {
+	count, err := io.ReadFull(c.Conn, c.header[c.headerCount:])
+	if c.headerCount += count; err == io.EOF && c.headerCount > 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	length = int(binary.BigEndian.Uint32(c.header[:]))
+	return FrameType(c.header[4]), length, c.checkLength(length)
 }
 
 func (c *Conn) checkLength(length int) error {

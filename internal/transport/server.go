@@ -93,7 +93,11 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 }
 
 func serveStream(ctx context.Context, tlsConn *tls.Conn, handler StreamHandler) {
-	conn := newTLSStream(tlsConn)
+	conn, err := newTLSStream(tlsConn)
+	if err != nil {
+		// The process is out of descriptors or memory. The peer sees the connection close.
+		return
+	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	var coded *entry.Error

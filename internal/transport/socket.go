@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 const (
@@ -24,6 +26,8 @@ var socketBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // many, and so that a writer can decline to wait.
 type socket struct {
 	net.Conn
+	// polled, once set, replaces Conn.
+	polled atomic.Pointer[polledConn]
 
 	mutex sync.Mutex
 	// isBuffered is set when the connection becomes a framed stream.
@@ -42,6 +46,32 @@ func (l socketListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return &socket{Conn: conn}, nil
+}
+
+func (s *socket) getConn() net.Conn {
+	if polled := s.polled.Load(); polled != nil {
+		return polled
+	}
+	return s.Conn
+}
+
+// Read implements net.Conn.
+func (s *socket) Read(buffer []byte) (int, error) { return s.getConn().Read(buffer) }
+
+// Close implements net.Conn.
+func (s *socket) Close() error { return s.getConn().Close() }
+
+// SetDeadline implements net.Conn.
+func (s *socket) SetDeadline(deadline time.Time) error { return s.getConn().SetDeadline(deadline) }
+
+// SetReadDeadline implements net.Conn.
+func (s *socket) SetReadDeadline(deadline time.Time) error {
+	return s.getConn().SetReadDeadline(deadline)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (s *socket) SetWriteDeadline(deadline time.Time) error {
+	return s.getConn().SetWriteDeadline(deadline)
 }
 
 // Write implements net.Conn. On a framed stream it never blocks.
@@ -89,6 +119,9 @@ func (s *socket) sendBuffered(send func([]byte) (int, error)) (isEmpty bool, err
 // sendWithoutBlocking writes what the kernel takes at once. A connection without a file descriptor
 // takes nothing.
 func (c *Conn) sendWithoutBlocking(data []byte) (sentCount int, err error) {
+	if polled := c.socket.polled.Load(); polled != nil {
+		return polled.writeWithoutBlocking(data)
+	}
 	if c.rawConn == nil {
 		return 0, nil
 	}
@@ -111,7 +144,7 @@ func (c *Conn) Write(frames []byte) (int, error) {
 		chunk := frames[sentCount:min(len(frames), sentCount+flushBytes)]
 		_, err := c.Conn.Write(chunk)
 		if err == nil {
-			_, err = c.socket.sendBuffered(c.socket.Conn.Write)
+			_, err = c.socket.sendBuffered(c.socket.getConn().Write)
 		}
 		if err != nil {
 			// The stream may end inside a frame, so nothing can follow.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -18,7 +19,7 @@ const (
 	MaxRequestEntries = 10000
 	// maxUnreservedBytes is the largest request that is received without a share of the budget, so
 	// that slow senders of large requests never delay a small one.
-	maxUnreservedBytes = 64 << 10
+	maxUnreservedBytes = transport.MaxPolledBytes
 	// transferTimeout ends a stream whose client does not read its results. A large request has
 	// that long to arrive, plus its time at minBytesPerSecond.
 	transferTimeout   = 10 * time.Second
@@ -28,95 +29,127 @@ const (
 // ServeStream answers the requests of one append stream. findQueue resolves the shard that the
 // first request names.
 func ServeStream(ctx context.Context, conn *transport.Conn, budget *Budget, findQueue func(shard string) (*Queue, error)) error {
-	var request api.AppendRequest
-	if err := readRequest(ctx, conn, budget, &request); err != nil {
-		return err
-	}
-	shard := request.Shard
-	queue, err := findQueue(shard)
-	if err != nil {
-		return err
-	}
-	source := newWriter(queue, streamSink{conn})
-	for {
-		source.admit(&request)
-		source.waitUntilBelow(maxWriterBytes)
-		err := readRequest(ctx, conn, budget, &request)
-		if err == nil && request.Shard != "" && request.Shard != shard {
-			err = entry.Errorf(entry.CodeInvalidArgument, "this append stream serves shard %s; open another for %.80q", shard, request.Shard)
+	stream := &appendStream{conn: conn, findQueue: findQueue}
+	for stream.err == nil {
+		if stream.isFull {
+			stream.source.waitUntilBelow(maxWriterBytes)
+			stream.isFull = false
 		}
-		if err != nil {
-			// The client learns the outcomes of its earlier requests before the stream ends.
-			source.waitUntilBelow(0)
-			return err
+		payload, err := readRequest(ctx, conn, budget)
+		if err == nil && stream.handleRequest(payload) {
+			err = conn.PollFrames(transport.FrameAppendRequest, stream.handleRequest)
 		}
+		stream.err = cmp.Or(stream.err, err)
 	}
+	if stream.source != nil {
+		// The client learns the outcomes of its earlier requests before the stream ends.
+		stream.source.waitUntilBelow(0)
+	}
+	return stream.err
 }
 
-// readRequest replaces request by the next one. Its entries share a buffer that nothing reuses.
-func readRequest(ctx context.Context, conn *transport.Conn, budget *Budget, request *api.AppendRequest) error {
-	// An idle stream keeps no entry alive.
-	clear(request.Entries)
+// appendStream is the receiving side of an append stream.
+type appendStream struct {
+	conn      *transport.Conn
+	findQueue func(shard string) (*Queue, error)
+	// source and shard are set by the first request.
+	source *writer
+	shard  string
+	// isFull reports that the next request must wait for results.
+	isFull bool
+	err    error
+}
+
+// handleRequest admits one encoded request, which it keeps. Only the first call may block.
+func (s *appendStream) handleRequest(payload []byte) (shouldContinue bool) {
+	var storage [4][]byte
+	request, err := decodeRequest(payload, storage[:0])
+	switch {
+	case err != nil:
+		s.err = err
+	case s.source == nil:
+		var queue *Queue
+		if queue, s.err = s.findQueue(string(request.shard)); s.err == nil {
+			s.source, s.shard = newWriter(queue, streamSink{s.conn}), string(request.shard)
+		}
+	case len(request.shard) > 0 && string(request.shard) != s.shard:
+		s.err = entry.Errorf(entry.CodeInvalidArgument, "this append stream serves shard %s; open another for %.80q", s.shard, string(request.shard))
+	}
+	if s.err == nil {
+		s.isFull = s.source.admit(request.firstID, request.entries) > maxWriterBytes
+	}
+	return s.err == nil && !s.isFull
+}
+
+// readRequest returns the payload of the next request, in a buffer that nothing reuses.
+func readRequest(ctx context.Context, conn *transport.Conn, budget *Budget) ([]byte, error) {
 	frameType, length, err := conn.ReadHeader()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if frameType != transport.FrameAppendRequest {
-		return entry.Errorf(entry.CodeMalformedFrame, "received a frame of type %d, expected type %d", frameType, transport.FrameAppendRequest)
+		return nil, entry.Errorf(entry.CodeMalformedFrame, "received a frame of type %d, expected type %d", frameType, transport.FrameAppendRequest)
 	}
 	isLarge := length > maxUnreservedBytes
 	if isLarge {
 		if err := budget.receiveBytes.Acquire(ctx, int64(length)); err != nil {
-			return err
+			return nil, err
 		}
 		defer budget.receiveBytes.Release(int64(length))
 		if err := conn.SetReadDeadline(time.Now().Add(transferTimeout + time.Duration(length)*time.Second/minBytesPerSecond)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	payload := make([]byte, length)
 	if _, err := io.ReadFull(conn, payload); err != nil {
-		return err
+		return nil, err
 	}
 	if isLarge {
 		if err := conn.SetReadDeadline(time.Time{}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return decodeRequest(payload, request)
+	return payload, nil
 }
 
-// decodeRequest is proto.Unmarshal, except that the entries alias payload, and that it stops at
-// MaxRequestEntries: millions of empty entries would decode to many times their size.
-func decodeRequest(payload []byte, request *api.AppendRequest) error {
+// decodedRequest is an api.AppendRequest whose fields alias its encoding.
+type decodedRequest struct {
+	shard   []byte
+	firstID uint64
+	entries [][]byte
+}
+
+// decodeRequest appends the request's entries to entries. It stops at MaxRequestEntries: millions
+// of empty entries would decode to many times their size.
+func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, _ error) {
 	const shardField, firstIDField, entriesField = 1, 2, 3
-	request.Shard, request.FirstId, request.Entries = "", 0, request.Entries[:0]
 	for len(payload) > 0 {
 		number, wireType, length := protowire.ConsumeTag(payload)
 		if length >= 0 {
 			payload = payload[length:]
 			switch {
 			case number == entriesField && wireType == protowire.BytesType:
-				if len(request.Entries) == MaxRequestEntries {
-					return newRequestTooLongError()
+				if len(entries) == MaxRequestEntries {
+					return request, newRequestTooLongError()
 				}
 				var data []byte
 				data, length = protowire.ConsumeBytes(payload)
-				request.Entries = append(request.Entries, slices.Clip(data))
+				entries = append(entries, slices.Clip(data))
 			case number == shardField && wireType == protowire.BytesType:
-				request.Shard, length = protowire.ConsumeString(payload)
+				request.shard, length = protowire.ConsumeBytes(payload)
 			case number == firstIDField && wireType == protowire.VarintType:
-				request.FirstId, length = protowire.ConsumeVarint(payload)
+				request.firstID, length = protowire.ConsumeVarint(payload)
 			default:
 				length = protowire.ConsumeFieldValue(number, wireType, payload)
 			}
 		}
 		if length < 0 {
-			return entry.Errorf(entry.CodeMalformedFrame, "frame payload is not a valid AppendRequest: %v", protowire.ParseError(length))
+			return request, entry.Errorf(entry.CodeMalformedFrame, "frame payload is not a valid AppendRequest: %v", protowire.ParseError(length))
 		}
 		payload = payload[length:]
 	}
-	return nil
+	request.entries = entries
+	return request, nil
 }
 
 func newRequestTooLongError() *entry.Error {
@@ -175,7 +208,7 @@ func (q *Queue) Append(ctx context.Context, request *api.AppendRequest) (*api.Ap
 		return &api.AppendResponse{}, nil
 	}
 	sink := &responseSink{firstID: request.FirstId, results: make([]*api.AppendResult, count), remainingCount: count, isComplete: make(chan struct{})}
-	newWriter(q, sink).admit(request)
+	newWriter(q, sink).admit(request.FirstId, request.Entries)
 	select {
 	case <-sink.isComplete:
 		return &api.AppendResponse{Results: sink.results}, nil

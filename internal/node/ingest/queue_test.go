@@ -199,7 +199,7 @@ func TestSuccessorsOfAnOverloadedEntryAreNotProposedUntilItIsResent(t *testing.T
 			t.Helper()
 			e := entry.Entry{Kind: entry.KindEvents, Grant: 1, Stream: stream, Sequence: sequence}
 			e.Sign(entry.Hash{}, signer)
-			source.admit(&api.AppendRequest{Entries: [][]byte{e.Encode()}})
+			source.admit(0, [][]byte{e.Encode()})
 			if count := len(shard.saveAll()); count != expectedCount {
 				t.Fatalf("sequence number %d of stream %d was proposed %d times, expected %d", sequence, stream, count, expectedCount)
 			}
@@ -252,8 +252,8 @@ func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
 	f.Add(append(encoded, 0x28, 1))
 	f.Add([]byte(strings.Repeat("\x1a\x00", MaxRequestEntries+1)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var actual, expected api.AppendRequest
-		err := decodeRequest(payload, &actual)
+		var expected api.AppendRequest
+		actual, err := decodeRequest(payload, nil)
 		if proto.Unmarshal(payload, &expected) != nil {
 			return
 		}
@@ -261,7 +261,7 @@ func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
 			if entry.GetCode(err) != entry.CodeLimitExceeded {
 				t.Fatalf("%d entries gave error %v", len(expected.Entries), err)
 			}
-		} else if err != nil || actual.Shard != expected.Shard || actual.FirstId != expected.FirstId || !slices.EqualFunc(actual.Entries, expected.Entries, bytes.Equal) {
+		} else if err != nil || string(actual.shard) != expected.Shard || actual.firstID != expected.FirstId || !slices.EqualFunc(actual.entries, expected.Entries, bytes.Equal) {
 			t.Fatalf("decoded %v with error %v, expected %v", &actual, err, &expected)
 		}
 	})

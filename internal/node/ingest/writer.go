@@ -79,13 +79,14 @@ func (w *writer) waitUntilBelow(maxBytes int64) {
 	}
 }
 
-// admit queues a prefix of the request's entries and refuses the rest.
-func (w *writer) admit(request *api.AppendRequest) {
+// admit queues a prefix of a request's entries and refuses the rest. It does not block, and returns
+// the bytes that the writer had pending with them.
+func (w *writer) admit(firstID uint64, entries [][]byte) (pendingBytes int64) {
 	queue, now := w.queue, time.Now()
-	slab, attempts := make([]attempt, len(request.Entries)), make([]*attempt, len(request.Entries))
+	slab, attempts := make([]attempt, len(entries)), make([]*attempt, len(entries))
 	var requestBytes int64
-	for i, data := range request.Entries {
-		slab[i] = attempt{writer: w, id: request.FirstId + uint64(i), data: data, arrivedAt: now, chargedBytes: int64(len(data)) + entryOverheadBytes}
+	for i, data := range entries {
+		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, arrivedAt: now, chargedBytes: int64(len(data)) + entryOverheadBytes}
 		attempts[i] = &slab[i]
 		requestBytes += slab[i].chargedBytes
 	}
@@ -113,6 +114,7 @@ func (w *writer) admit(request *api.AppendRequest) {
 		}
 		refuseAll(attempts[admittedCount:], refusal)
 	}
+	return writerBytes + requestBytes
 }
 
 func (q *Queue) charge(byteCount int64) {

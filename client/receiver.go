@@ -1,0 +1,78 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+// receiveResponses serves connection until it fails, its leader is superseded or the Writer closes.
+func (w *Writer) receiveResponses(connection *appendConnection) {
+	closeConnection := func() { connection.Close() }
+	defer context.AfterFunc(connection.leader.ctx, closeConnection)()
+	defer context.AfterFunc(w.ctx, closeConnection)()
+	var err error
+	handlePayload := func(payload []byte) bool {
+		var response api.AppendResponse
+		if err = transport.DecodeFrame(payload, &response); err == nil {
+			err = w.handleResponse(connection, &response)
+		}
+		return err == nil
+	}
+	for err == nil {
+		if pollError := connection.PollFrames(transport.FrameAppendResponse, handlePayload); pollError != nil {
+			err = pollError
+		} else if err == nil {
+			var response api.AppendResponse
+			if err = connection.ReadMessage(transport.FrameAppendResponse, &response); err == nil {
+				err = w.handleResponse(connection, &response)
+			}
+		}
+	}
+	connection.Close()
+	w.mutex.Lock()
+	w.connection = nil
+	w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.leader.node.Name, err))
+	w.startSender()
+	w.mutex.Unlock()
+}
+
+// handleResponse does not block, so it leaves the callbacks to another goroutine.
+func (w *Writer) handleResponse(connection *appendConnection, response *api.AppendResponse) (err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.progressTime = time.Now()
+	connection.activityTime = w.progressTime
+	var hint *api.LeaderHint
+	for _, message := range response.GetResults() {
+		hint = cmp.Or(message.GetLeader(), hint)
+		if !w.pipeline.handleResult(w.progressTime, message.GetId(), decodeResult(w.shard, message)) {
+			err = entry.Errorf(entry.CodeMalformedFrame, "the result for id %d answers no attempt in flight", message.GetId())
+			break
+		}
+	}
+	// The hint closes this connection, so it waits for the answers to all attempts in flight.
+	if hint != nil && w.pipeline.inFlightCount == 0 {
+		w.leaders.observeHint(hint)
+	}
+	w.startSender()
+	w.startDelivery()
+	return err
+}
+
+// decodeResult returns the result of one attempt. An answer that it cannot decode is Unknown.
+func decodeResult(shard entry.ShardName, message *api.AppendResult) Result {
+	switch {
+	case message.GetOutcome() == api.Outcome_OUTCOME_SAVED && len(message.GetChainHash()) == len(entry.Hash{}):
+		return Result{Outcome: Saved, Receipt: Receipt{Shard: shard, Position: message.GetPosition(), ChainHash: entry.Hash(message.GetChainHash())}}
+	case message.GetError().GetCode() == "":
+		return Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeMalformedFrame, "the result for id %d has neither a receipt nor an error code", message.GetId())}
+	case message.GetOutcome() == api.Outcome_OUTCOME_REFUSED:
+		return Result{Outcome: Refused, Err: transport.DecodeError(message.GetError())}
+	}
+	return Result{Outcome: Unknown, Err: transport.DecodeError(message.GetError())}
+}
