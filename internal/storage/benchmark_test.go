@@ -64,7 +64,7 @@ func (l *load) fillBatch(first uint64) {
 		record, writer, keyNumber := &l.batch[i], l.random.IntN(benchmarkWriterCount), l.random.Uint64N(l.keyCount)
 		l.sequences[writer]++
 		record.Entry.Grant, record.Entry.Sequence = uint64(writer), l.sequences[writer]
-		binary.BigEndian.PutUint64(record.Entry.Signatures[0].PublicKey[:], uint64(writer))
+		binary.BigEndian.PutUint32(record.Entry.Signatures[0].PublicKey[:], uint32(writer))
 		binary.BigEndian.PutUint64(record.Entry.Events[0].Key[8:], keyNumber)
 		record.Entry.Events[0].KeyHash = l.hashKey(keyNumber)
 		record.Position, record.ChainHash, record.Data = first+uint64(i), entry.Hash{1}, record.Entry.AppendEncoding(record.Data[:0])

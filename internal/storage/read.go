@@ -32,6 +32,7 @@ func (f *logFiles) readRows(rows []row, source segment, from, to uint64) ([]row,
 	if err := readOrZero(f.files, source.name+tableSuffix, data, source.getRowOffset(from)); err != nil {
 		return nil, err
 	}
+	rows = slices.Grow(rows, int(to-from+1))
 	for position := from; position <= to; position, data = position+1, data[rowBytes:] {
 		rows = append(rows, f.codec.decodeRow(position, data))
 	}
@@ -255,29 +256,36 @@ func (l *recordLog) readChainHashes(from, to uint64) ([]entry.Hash, error) {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
 	var hashes []entry.Hash
-	var rows []row
-	for next := from; next <= to; next += uint64(len(rows)) {
+	for next := from; next <= to; next = from + uint64(len(hashes)) {
 		l.mutex.Lock()
 		source, firstRow, err := l.findChunk(next)
 		last := min(to, l.writtenPosition)
 		if source != nil {
-			rows = append(rows[:0], source.rows[firstRow:min(to, source.getLast())-source.first+1]...)
+			hashes, err = l.appendChainHashes(hashes, next, source.rows[firstRow:min(to, source.getLast())-source.first+1])
 		}
 		l.mutex.Unlock()
 		if source == nil && err == nil {
+			var rows []row
 			current := l.getSegment(next)
-			rows, err = l.readRows(rows[:0], current, next, min(last, current.last))
+			if rows, err = l.readRows(nil, current, next, min(last, current.last)); err == nil {
+				hashes, err = l.appendChainHashes(hashes, next, rows)
+			}
 		}
 		if err != nil {
 			return nil, err
 		}
-		hashes = slices.Grow(hashes, len(rows))
-		for i, value := range rows {
-			if value.isDamaged() {
-				return nil, l.newDamageError(&storedRecord{Record: entry.Record{Position: next + uint64(i)}})
-			}
-			hashes = append(hashes, value.chainHash)
+	}
+	return hashes, nil
+}
+
+// appendChainHashes appends the chain hashes of rows, which start at position from.
+func (f *logFiles) appendChainHashes(hashes []entry.Hash, from uint64, rows []row) ([]entry.Hash, error) {
+	hashes = slices.Grow(hashes, len(rows))
+	for i, value := range rows {
+		if value.isDamaged() {
+			return nil, f.newDamageError(&storedRecord{Record: entry.Record{Position: from + uint64(i)}})
 		}
+		hashes = append(hashes, value.chainHash)
 	}
 	return hashes, nil
 }

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 )
 
@@ -17,8 +19,10 @@ const (
 // signerList numbers the public keys of the segment that a log appends to, from 1.
 type signerList struct {
 	// keys is the content of the signers file, with zeros for what an earlier process wrote.
-	keys    []byte
-	numbers map[[signerBytes]byte]int
+	keys []byte
+	// numbers is indexed by a key's first bytes, which keeps it in the processor's cache. Keys that
+	// share them may be stored more than once.
+	numbers map[uint32]uint16
 }
 
 // getSignerOffset returns the offset of the last public key in an encoded entry.
@@ -29,17 +33,20 @@ func (s *signerList) assignNumber(record *Record) int {
 	if record.Entry == nil || len(record.Entry.Signatures) == 0 {
 		return 0
 	}
-	key := [signerBytes]byte(record.Data[getSignerOffset(record.Data):])
-	number := s.numbers[key]
-	if number == 0 && len(s.keys) < maxSignerCount*signerBytes {
-		if s.numbers == nil {
-			s.numbers = map[[signerBytes]byte]int{}
-		}
-		s.keys = append(s.keys, key[:]...)
-		number = len(s.keys) / signerBytes
-		s.numbers[key] = number
+	key := record.Data[getSignerOffset(record.Data):][:signerBytes]
+	prefix := binary.BigEndian.Uint32(key)
+	if number := int(s.numbers[prefix]); number != 0 && bytes.Equal(key, s.keys[(number-1)*signerBytes:][:signerBytes]) {
+		return number
 	}
-	return number
+	if len(s.keys) == maxSignerCount*signerBytes {
+		return 0
+	}
+	if s.numbers == nil {
+		s.numbers = map[uint32]uint16{}
+	}
+	s.keys = append(s.keys, key...)
+	s.numbers[prefix] = uint16(len(s.keys) / signerBytes)
+	return len(s.keys) / signerBytes
 }
 
 // resumeSigners makes the log number new keys after those in the signers file of last. It reuses

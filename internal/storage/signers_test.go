@@ -12,12 +12,13 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
-func TestKeysAreStoredOnceAndBeyondTheLimitStayInTheirFrames(t *testing.T) {
+func TestSimilarKeysAndKeysBeyondTheLimitAreReadBack(t *testing.T) {
 	const signerCount = maxSignerCount + 100
 	records := make([]Record, 2*signerCount)
 	for i := range records {
 		decoded := &entry.Entry{Kind: entry.KindEvents, Signatures: make([]entry.Signature, 1+i%2)}
-		binary.BigEndian.PutUint64(decoded.Signatures[i%2].PublicKey[:], uint64(1+i%signerCount))
+		// Pairs of keys share their first four bytes.
+		binary.BigEndian.PutUint64(decoded.Signatures[i%2].PublicKey[:], uint64(i%signerCount)<<31)
 		records[i] = Record{Record: entry.Record{Position: uint64(i + 1), Data: decoded.Encode()}, ChainHash: entry.Hash{1}, Entry: decoded}
 	}
 	fileSystem := vfs.NewMem()

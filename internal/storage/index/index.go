@@ -34,9 +34,10 @@ type Index struct {
 	manifestMutex sync.Mutex // orders manifest writes as their changes to runs are ordered
 
 	mutex          sync.Mutex
-	position       uint64   // the last position added
-	runs           []run    // adjacent, ascending; replaced, never modified
-	postings       Postings // those after the last run; only appended to or replaced
+	position       uint64          // the last position added
+	runs           []run           // adjacent, ascending; replaced, never modified
+	postings       Postings        // those after the last run; only appended to or replaced
+	flushedCounts  [tableCount]int // the postings of the last flush, which predict the next
 	nodes          map[Node][32]byte
 	treeSize       uint64 // the number of leaves whose nodes were added
 	storedTreeSize uint64
@@ -155,7 +156,8 @@ func (x *Index) Add(first, last uint64, postings *Postings) {
 	for table := range postings {
 		held := x.postings[table]
 		if len(held)+len(postings[table]) > cap(held) {
-			held = slices.Grow(held, 2*len(held)) // append would grow by a quarter, and copy five times as much.
+			// append would grow by a quarter, and copy five times as much.
+			held = slices.Grow(held, max(2*len(held), x.flushedCounts[table]*9/8))
 		}
 		x.postings[table] = append(held, postings[table]...)
 		postingCount += len(x.postings[table])
@@ -229,6 +231,7 @@ func (x *Index) flush(options *pebble.WriteOptions) error {
 			x.runs = append(slices.Clip(x.runs), writer.run)
 		}
 		for table := range postings {
+			x.flushedCounts[table] = len(postings[table])
 			x.postings[table] = append([]Posting(nil), x.postings[table][len(postings[table]):]...)
 		}
 		for node := range nodes {
