@@ -13,6 +13,9 @@ const formatVersion = 1
 // maxMembers bounds the lists of Raft IDs in decoded input.
 const maxMembers = 64
 
+// maxCounter bounds the terms and indexes that peers send, so that no increment overflows.
+const maxCounter = 1 << 62
+
 func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 	for _, number := range numbers {
 		buffer = binary.AppendUvarint(buffer, number)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type leaderState struct {
 	changeIndex        uint64
 	hasProposedGenesis bool
 	timerProposedAt    time.Duration
+	// readCount is the highest number of reads that a heartbeat has asked to confirm.
+	readCount uint64
 }
 
 type followerState struct {
@@ -67,6 +70,9 @@ func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
 			// The library would repeat the append at once, without end.
 			return
 		}
+		if m.GetType() == raftpb.MsgHeartbeatResp && decodeReadCount(m) > r.leadership.readCount {
+			return
+		}
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 			if m.GetIndex() > r.log.getLastIndex() {
 				return
@@ -79,6 +85,15 @@ func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
 		}
 	}
 	r.step(m)
+}
+
+// decodeReadCount returns the number of reads that the library put in a heartbeat's context, and that
+// the response repeats. The library does not check it.
+func decodeReadCount(m *raftpb.Message) uint64 {
+	if len(m.GetContext()) == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(m.GetContext())
 }
 
 // probeFollower makes the leader find out what the members on node have received.

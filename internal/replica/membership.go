@@ -15,6 +15,8 @@ func generateRaftID(node NodeID, random *rand.Rand) uint64 {
 	return random.Uint64()>>17<<16 | uint64(node)
 }
 
+func isInvalidRaftID(id uint64) bool { return getNode(id) == 0 || id>>63 != 0 }
+
 func getNode(raftID uint64) NodeID { return NodeID(raftID) }
 
 func listNodesOf(raftIDs []uint64) []NodeID {
@@ -81,6 +83,13 @@ func (m membership) deriveNext(change raftpb.ConfChangeType, id uint64) membersh
 	return next
 }
 
+// isFollowedBy reports whether next is the result of change, a result of decodeChange, on m.
+func (m membership) isFollowedBy(change *raftpb.ConfChangeV2, next membership) bool {
+	expected := m.deriveNext(change.GetChanges()[0].GetType(), change.GetChanges()[0].GetNodeId())
+	return next.generation == m.generation && next.version == expected.version &&
+		slices.Equal(next.voters, expected.voters) && slices.Equal(next.learners, expected.learners)
+}
+
 func appendMembership(buffer []byte, m membership) []byte {
 	buffer = appendNumbers(buffer, m.generation, m.version, m.removedVoter, m.targetSet, m.activeSet)
 	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional), m.origin)
@@ -97,6 +106,11 @@ func (d *decoder) readMembership() membership {
 	}
 	d.readFlags(&m.isProvisional)
 	m.origin, m.voters, m.learners = d.readLogVersion(), d.readIDs(), d.readIDs()
+	members := m.listMembers()
+	slices.Sort(members)
+	if len(m.voters) == 0 && m.generation != 0 || slices.ContainsFunc(members, isInvalidRaftID) || len(slices.Compact(members)) < len(members) {
+		d.Fail("voters %x and learners %x are not distinct Raft IDs with at least one voter", m.voters, m.learners)
+	}
 	return m
 }
 
@@ -105,6 +119,10 @@ func decodeChange(data []byte) (*raftpb.ConfChangeV2, membership, error) {
 	change := &raftpb.ConfChangeV2{}
 	if err := proto.Unmarshal(data, change); err != nil {
 		return nil, membership{}, fmt.Errorf("decode configuration change: %w", err)
+	}
+	if changes := change.GetChanges(); len(changes) != 1 || change.GetTransition() != raftpb.ConfChangeTransitionAuto ||
+		raftpb.ConfChangeType_name[int32(changes[0].GetType())] == "" {
+		return nil, membership{}, fmt.Errorf("configuration change has %d parts and transition %s, expected one simple change", len(changes), change.GetTransition())
 	}
 	d := newDecoder(change.GetContext())
 	next := d.readMembership()

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -51,8 +53,8 @@ func (d *decoder) readRaftMessage() (generation uint64, m *raftpb.Message) {
 
 // checkRaftMessage rejects what no replica sends and the Raft library would panic on.
 func checkRaftMessage(from NodeID, m *raftpb.Message) error {
-	if getNode(m.GetFrom()) != from || m.GetFrom()>>63 != 0 {
-		return fmt.Errorf("sender's Raft ID %x does not belong to node %d", m.GetFrom(), from)
+	if err := cmp.Or(checkSender(from, m.GetFrom()), checkCounters(m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())); err != nil {
+		return err
 	}
 	isValid := m.GetTerm() != 0
 	switch m.GetType() {
@@ -93,6 +95,28 @@ func checkAppend(m *raftpb.Message) error {
 		default:
 			return fmt.Errorf("entry %d has the unsupported type %s", e.GetIndex(), e.GetType())
 		}
+	}
+	return nil
+}
+
+// checkReport rejects what no replica reports.
+func checkReport(from NodeID, p *report) error {
+	if err := checkSender(from, p.id); err != nil {
+		return err
+	}
+	return checkCounters(p.term, p.last.term, p.last.index, p.committed.term, p.committed.index)
+}
+
+func checkSender(from NodeID, id uint64) error {
+	if getNode(id) != from || isInvalidRaftID(id) {
+		return fmt.Errorf("sender's Raft ID %x does not belong to node %d", id, from)
+	}
+	return nil
+}
+
+func checkCounters(counters ...uint64) error {
+	if counter := slices.Max(counters); counter > maxCounter {
+		return fmt.Errorf("a term or index is %d, expected at most %d", counter, uint64(maxCounter))
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -69,11 +68,8 @@ func (r *Replica) queueCommitted(entries []*raftpb.Entry) {
 
 func (r *Replica) applyChange(e *raftpb.Entry) {
 	change, next, err := decodeChange(e.GetData())
-	if err != nil {
-		panic(fmt.Sprintf("committed entry %d: %v", e.GetIndex(), err))
-	}
-	if next.generation != r.membership.generation || next.version != r.membership.version+1 {
-		return // a change of the generation before a recovery
+	if err != nil || !r.membership.isFollowedBy(change, next) {
+		return // a change of the generation before a recovery, or of a malicious leader
 	}
 	r.membership = next
 	r.config.Logger.Info("membership changed", "voters", listNodesOf(next.voters), "learners", listNodesOf(next.learners))

@@ -196,6 +196,7 @@ func (r *Replica) annotateMessage(m *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		match := r.leadership.getFollower(m.GetTo()).match
 		m.Index, m.LogTerm = new(match), new(r.log.getTerm(match))
+		r.leadership.readCount = max(r.leadership.readCount, decodeReadCount(m))
 	case raftpb.MsgSnap:
 		m.Index, m.Context = new(r.log.base.index), m.GetSnapshot().GetData()
 		// A snapshot is a few bytes, so the leader repeats it after each heartbeat instead of

@@ -176,10 +176,7 @@ func (r *Replica) Receive(from NodeID, data []byte) error {
 		}
 	case kindReport:
 		received := d.readReport()
-		if getNode(received.id) != from {
-			d.Fail("Raft ID %x belongs to another node", received.id)
-		}
-		if err = d.Finish(); err == nil {
+		if err = errors.Join(d.Finish(), checkReport(from, received)); err == nil {
 			r.receiveReport(received)
 		}
 	default:

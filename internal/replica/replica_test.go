@@ -21,6 +21,8 @@ type instantGroup struct {
 	replicas [4]*Replica
 	// frames, if not nil, collects what node 1 sends.
 	frames [][]byte
+	// hasMaliciousNode allows misled replicas to reject each other's messages, and to disagree without end.
+	hasMaliciousNode bool
 }
 
 func newInstantGroup(t testing.TB) *instantGroup {
@@ -61,7 +63,7 @@ func (g *instantGroup) advanceTime(duration time.Duration) {
 }
 
 func (g *instantGroup) executeEffects() {
-	for isBusy := true; isBusy; {
+	for round, isBusy := 0, true; isBusy && (round < 50 || !g.hasMaliciousNode); round++ {
 		isBusy = false
 		for _, r := range g.replicas[1:] {
 			effects := r.TakeEffects()
@@ -91,7 +93,7 @@ func (g *instantGroup) deliverMessages(from NodeID, messages []Message) {
 		if g.frames != nil && from == 1 {
 			g.frames = append(g.frames, frame)
 		}
-		if err := g.replicas[message.To].Receive(from, frame); err != nil {
+		if err := g.replicas[message.To].Receive(from, frame); err != nil && !g.hasMaliciousNode {
 			g.t.Fatal(err)
 		}
 	}

@@ -22,6 +22,9 @@ func (r *Replica) receiveSnapshot(m *raftpb.Message) error {
 	if point.membership.generation != r.state.generation || point.id.index == 0 || point.id.term == 0 {
 		d.Fail("entry %d of generation %d is not in generation %d", point.id.index, point.membership.generation, r.state.generation)
 	}
+	if point.id.term > m.GetTerm() || point.id.index > maxCounter {
+		d.Fail("entry %d of term %d cannot be in the log of a leader of term %d", point.id.index, point.id.term, m.GetTerm())
+	}
 	if err := d.Finish(); err != nil {
 		return fmt.Errorf("decode snapshot: %w", err)
 	}
