@@ -154,7 +154,19 @@ type nodeAnswer[T any] struct {
 	err   *entry.Error
 }
 
-func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, call func(context.Context, Endpoint) (T, error)) (zero T, _ error) {
+func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, call func(context.Context, Endpoint) (T, error)) (result T, err error) {
+	err = collectAnswers(ctx, c, shard, nodes, 1, call, func(_ string, value T) bool {
+		result = value
+		return true
+	})
+	return result, err
+}
+
+// collectAnswers starts call on initialCount nodes, and on one more after each failure or hedgeDelay.
+// It passes each node's successful result to accept, until that returns true.
+func collectAnswers[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, initialCount int,
+	call func(context.Context, Endpoint) (T, error), accept func(nodeName string, value T) (isDone bool),
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	nodes = c.endpoints.sortByPreference(shard, nodes)
@@ -162,17 +174,20 @@ func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nod
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var failure *entry.Error
-	for startedCount, finishedCount, refusalCount := 0, 0, 0; finishedCount < len(nodes) && refusalCount <= len(nodes)/2; {
-		if startedCount < len(nodes) {
+	for startedCount, targetCount, finishedCount, refusalCount := 0, initialCount, 0, 0; finishedCount < len(nodes) && refusalCount <= len(nodes)/2; {
+		for ; startedCount < min(targetCount, len(nodes)); startedCount++ {
 			go retryCall(ctx, c.endpoints.getEndpoint(nodes[startedCount]), call, answers)
-			startedCount++
 			hedgeTimer.Reset(hedgeDelay)
 		}
 		select {
 		case answer := <-answers:
 			if answer.err == nil {
-				c.endpoints.setPreferredNode(shard, answer.node)
-				return answer.value, nil
+				if accept(answer.node, answer.value) {
+					c.endpoints.setPreferredNode(shard, answer.node)
+					return nil
+				}
+				finishedCount++
+				continue
 			}
 			if failure == nil || rankFailure(answer.err) >= rankFailure(failure) {
 				failure = answer.err
@@ -186,10 +201,11 @@ func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nod
 			}
 		case <-hedgeTimer.C:
 		case <-ctx.Done():
-			return zero, explainContextError(ctx, shard, failure)
+			return explainContextError(ctx, shard, failure)
 		}
+		targetCount++
 	}
-	return zero, failure
+	return failure
 }
 
 // retryCall sends every result of call to answers, until one is a success or a permanent error.

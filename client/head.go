@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -24,8 +26,8 @@ const (
 )
 
 // GetHead returns a majority-signed head of shard whose size is at least minPosition. If
-// isConfirmed, the head covers every entry that was acknowledged before the call. Otherwise no
-// majority answered, and it is the latest head of a reachable replica.
+// isConfirmed, a majority of the replicas each vouched that it covers every entry acknowledged before
+// the call. Otherwise it is the latest head of a reachable replica.
 func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition uint64) (head proof.Head, isConfirmed bool, err error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
@@ -35,30 +37,20 @@ func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition
 	deadline, _ := ctx.Deadline()
 	confirmCtx, cancelConfirm := context.WithTimeout(ctx, min(confirmTimeout, time.Until(deadline)/2))
 	defer cancelConfirm()
-	var mutex sync.Mutex
-	var latestSize uint64
-	getHead := func(ctx context.Context, minPosition uint64, confirm bool) (proof.Head, error) {
-		return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (proof.Head, error) {
-			head, isConfirmed, err := c.fetchHead(ctx, endpoint, shard, minPosition, confirm)
-			if err != nil || isConfirmed || !confirm {
-				return head, err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			latestSize = max(latestSize, head.Size)
-			return head, entry.Errorf(entry.CodeNoQuorum, "node %s reaches no majority of shard %s", endpoint.Node.Name, shard)
-		})
-	}
-	head, err = getHead(confirmCtx, 0, true)
+	head, latestSize, err := c.confirmHead(confirmCtx, shard)
 	isConfirmed = err == nil
 	confirmedSize := head.Size
-	if (isConfirmed && head.Size >= minPosition) || (err != nil && !isRetriable(entry.GetCode(err))) {
-		return head, isConfirmed, err
+	if isConfirmed && head.Size >= minPosition {
+		return head, true, nil
 	}
-	mutex.Lock()
-	minSize := max(minPosition, latestSize)
-	mutex.Unlock()
-	if head, err = getHead(ctx, minSize, false); minPosition > 0 && isRetriable(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeCanceled {
+	if err != nil && !isRetriable(entry.GetCode(err)) {
+		return proof.Head{}, false, err
+	}
+	head, err = CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (proof.Head, error) {
+		head, _, err := c.fetchHead(ctx, endpoint, shard, max(minPosition, latestSize), false)
+		return head, err
+	})
+	if minPosition > 0 && isRetriable(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeCanceled {
 		cause := entry.AsError(err).Message
 		if isConfirmed {
 			cause = fmt.Sprintf("it was at position %d", confirmedSize)
@@ -66,6 +58,56 @@ func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition
 		err = entry.Errorf(entry.CodePositionNotReached, "shard %s did not reach position %d before the deadline (%s)", shard, minPosition, cause)
 	}
 	return head, isConfirmed && err == nil, err
+}
+
+// confirmHead returns the largest of the heads that a majority of an open replica set confirm, so a
+// replica that lies cannot pass off an old one. latestSize is the largest size in any answer.
+func (c *Client) confirmHead(ctx context.Context, shard entry.ShardName) (largest proof.Head, latestSize uint64, err error) {
+	var mutex sync.Mutex
+	var seenSize uint64
+	fetchConfirmed := func(ctx context.Context, endpoint Endpoint) (proof.Head, error) {
+		head, isConfirmed, err := c.fetchHead(ctx, endpoint, shard, 0, true)
+		if err != nil {
+			return head, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if seenSize = max(seenSize, head.Size); !isConfirmed {
+			return head, entry.Errorf(entry.CodeNoQuorum, "node %s reaches no majority of shard %s", endpoint.Node.Name, shard)
+		}
+		return head, nil
+	}
+	current, err := c.cluster.resolveShard(ctx, shard)
+	for confirmers := map[string]bool{}; err == nil && !current.hasMajority(confirmers); {
+		asked, nodes := current, current.listReplicas()
+		err = collectAnswers(ctx, c, shard, shuffleNodes(nodes), len(nodes)/2+1, fetchConfirmed, func(nodeName string, head proof.Head) bool {
+			if confirmers[nodeName] = true; head.Size > largest.Size {
+				largest = head
+			}
+			// Verifying the head may have updated the registry, and with it the replicas to ask.
+			if updated, err := c.cluster.resolveShard(ctx, shard); err == nil {
+				current = updated
+			}
+			return current.hasMajority(confirmers) || current.registrySnapshot != asked.registrySnapshot
+		})
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	return largest, seenSize, err
+}
+
+// hasMajority reports whether nodeNames include a majority of one of the shard's open replica sets.
+func (r route) hasMajority(nodeNames map[string]bool) bool {
+	definition, _ := r.state.GetShard(r.shard)
+	return slices.ContainsFunc(definition.ListOpenSets(), func(set registry.ReplicaSet) bool {
+		count := 0
+		for _, number := range set.Nodes {
+			if member, found := r.state.GetNode(number); found && nodeNames[member.Name] {
+				count++
+			}
+		}
+		return count > len(set.Nodes)/2
+	})
 }
 
 // GetConfirmedHead is GetHead that waits for a majority. Without one at the deadline, the error has

@@ -134,10 +134,14 @@ func TestHeadIsConfirmedOnlyWithAMajority(t *testing.T) {
 	f := newFixture(t, 3)
 	appendEvents(f.scanner, 5)
 	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsIsolated: true, MaxPosition: 3})
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
 	head, isConfirmed, err := f.client.GetHead(t.Context(), shard, 0)
 	testutil.RequireNoError(t, err)
 	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "7 true")
+
+	f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
+	head, isConfirmed, err = f.client.GetHead(t.Context(), shard, 0)
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "7 false")
 
 	f.Nodes[2].SetBehavior(fakecluster.Behavior{IsDown: true})
 	head, isConfirmed, err = f.client.GetHead(t.Context(), shard, 0)
@@ -145,4 +149,20 @@ func TestHeadIsConfirmedOnlyWithAMajority(t *testing.T) {
 	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "3 false")
 	_, _, err = f.client.GetHead(withTimeout(t, shortTimeout), shard, 4)
 	requireEqual(t, "outcome of an unreachable position", entry.GetCode(err) == entry.CodePositionNotReached || entry.GetCode(err) == entry.CodeUnavailable, true)
+}
+
+func TestReplicaThatConfirmsAnOldHeadIsOutvoted(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 5)
+	for _, liar := range f.Nodes {
+		liar.SetBehavior(fakecluster.Behavior{MaxPosition: 3, AlterMessage: func(message proto.Message) {
+			if response, isHead := message.(*api.GetHeadResponse); isHead {
+				response.Confirmed = true
+			}
+		}})
+		head, err := f.client.GetConfirmedHead(t.Context(), shard, 0)
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "size of the confirmed head", head.Size, 7)
+		liar.SetBehavior(fakecluster.Behavior{})
+	}
 }

@@ -66,6 +66,23 @@ func TestCompactRemovesErasedContentFromEveryFile(t *testing.T) {
 	c.checkReceipts(c.nodes, admin)
 }
 
+func TestResentErasedEntryOfAPrunedGrantReachesNoFile(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	node, admin := c.nodes[0], c.writers[testShard]
+	writer := admin.delegate(entry.PermissionAppend)
+	data := writer.signEntry(newEventEntry("erased", erasedMarker))
+	original := requireValue(writer.sendUntilSaved(data))(t)[0]
+	admin.appendEntry(newEventEntry("kept", keptMarker))
+	admin.appendEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: writer.grant}})
+	requireValue(createCheckpoint(node, c.admin))(t)
+	requireValue(call(node, c.admin, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Compact,
+		&api.CompactRequest{Shard: string(testShard), MinPosition: admin.eraseKey("erased").Position}))(t)
+	if resent := requireValue(writer.sendUntilSaved(data))(t)[0]; resent.Position != original.Position {
+		t.Fatalf("the resent entry has result %v, expected %v", resent, original)
+	}
+	testutil.RequireNoError(t, node.checkErased(t))
+}
+
 func TestErasureRunsByItselfAndBeforeAReturningReplicaServes(t *testing.T) {
 	const deadline = 2 * time.Second
 	c := startCluster(t, 3, func(config *Config) { config.ErasureDeadline = Duration(deadline) })

@@ -54,10 +54,15 @@ export class Client {
   async getHead(shard: string): Promise<Head> {
     const country = this.getCountry(shard);
     const signal = this.createDeadline();
-    return country.callReplicas(shard, signal, async (endpoint) => {
+    // One replica could pass off an old head, so the result is the largest that a majority confirm.
+    const heads = new Map<number, Head>();
+    return country.callReplicas(shard, signal, async (endpoint, node) => {
+      const detail = `no majority confirmed the head of ${shard}`;
       const response = await endpoint.callMethod("ReadService/GetHead", { shard, confirm: true }, signal);
-      ensure(response.confirmed, "no_quorum", `no majority confirmed the head of ${shard}`);
-      return country.verifyServedHead(shard, response, signal);
+      ensure(response.confirmed, "no_quorum", detail);
+      heads.set(node.number, await country.verifyServedHead(shard, response, signal));
+      ensure((await country.getRegistry(shard, signal)).hasMajority(shard, [...heads.keys()]), "no_quorum", detail);
+      return [...heads.values()].reduce((largest, head) => (head.size > largest.size ? head : largest));
     });
   }
 

@@ -78,7 +78,11 @@ export class Country {
   }
 
   /** Runs `attempt` on one replica after another, until it succeeds, its error is final, or `signal` aborts. */
-  async callReplicas<T>(shard: string, signal: AbortSignal, attempt: (endpoint: Endpoint) => Promise<T>): Promise<T> {
+  async callReplicas<T>(
+    shard: string,
+    signal: AbortSignal,
+    attempt: (endpoint: Endpoint, node: RegisteredNode) => Promise<T>,
+  ): Promise<T> {
     const faultyNodes = new Set<string>();
     let integrityError: ChainlogError | undefined;
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(backoffMs * 2, MAX_BACKOFF_MS)) {
@@ -87,7 +91,7 @@ export class Country {
       let lastError = integrityError;
       for (let node; (node = this.takePreferredNode(shard, remaining)) && !signal.aborted;) {
         try {
-          const result = await attempt(this.getEndpoint(node, registry));
+          const result = await attempt(this.getEndpoint(node, registry), node);
           this.preferNode(shard, node.name);
           return result;
         } catch (error) {

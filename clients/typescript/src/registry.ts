@@ -88,6 +88,13 @@ export class Registry {
     return this.currentNodes.filter((node) => numbers.includes(node.number));
   }
 
+  /** Returns whether `nodeNumbers` include a majority of one of the shard's open replica sets. */
+  hasMajority(name: string, nodeNumbers: readonly number[]): boolean {
+    return getOpenSets(this.getShard(name)).some(
+      ({ nodes }) => 2 * nodes.filter(({ number }) => nodeNumbers.includes(number)).length > nodes.length,
+    );
+  }
+
   /** Returns the changed registry and the geneses of the created shards, or throws `invalid_configuration`. */
   applyChanges(changes: readonly Change[]): { registry: Registry; createdShards: Genesis[] } {
     const registry = new Registry(this.name, this.id);

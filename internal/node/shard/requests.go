@@ -130,9 +130,9 @@ func (t *ingestTarget) Submit(submissions []replica.Submission) {
 	t.queue.Complete(nil, failures)
 }
 
-// answerResentEntries answers the submissions whose sequence number is already applied, and returns
-// the others. Proposing them would give the same answer, but would write their content to every
-// write-ahead log again, also after its erasure.
+// answerResentEntries answers the submissions whose sequence number is already applied or whose grant
+// is pruned, and returns the others. Proposing them would give the same answer, but would write their
+// content to every write-ahead log again, also after its erasure.
 func (t *ingestTarget) answerResentEntries(submissions []replica.Submission) []replica.Submission {
 	if !t.status.Load().IsLeader {
 		return submissions
@@ -142,8 +142,9 @@ func (t *ingestTarget) answerResentEntries(submissions []replica.Submission) []r
 	state := t.applier.GetVerifier()
 	submissions = slices.DeleteFunc(submissions, func(submission replica.Submission) bool {
 		submitted := &submission.Prepared.Entry
-		stream, _ := state.GetStream(submitted.Grant, submitted.Stream)
-		if submitted.Sequence == 0 || submitted.Sequence > stream.LastSequence {
+		stream, hasGrant := state.GetStream(submitted.Grant, submitted.Stream)
+		isPruned := !hasGrant && submitted.Grant < state.GetPosition()
+		if submitted.Sequence == 0 || submitted.Sequence > stream.LastSequence && !isPruned {
 			return false
 		}
 		err := state.Check(submission.Prepared, state.GetTimestamp())
