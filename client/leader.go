@@ -151,6 +151,16 @@ func (t *leaderTracker) getRoute() (route, bool) {
 	return route{}, false
 }
 
+// findNode returns a node of the shard's country from the cached registry.
+func (t *leaderTracker) findNode(name string) (node, bool) {
+	if route, found := t.getRoute(); found {
+		if registered, found := route.state.FindNodeByName(name); found {
+			return route.convertNode(registered), true
+		}
+	}
+	return node{}, false
+}
+
 // startWatching long-polls every replica for a new leader during the next watchDuration.
 func (t *leaderTracker) startWatching() {
 	t.mutex.Lock()
@@ -209,17 +219,13 @@ func (t *leaderTracker) watchReplica(name string) {
 // failed, so that a false or rolled-back term cannot pin it. It ignores the hint's address:
 // entries go only to nodes that the registry lists.
 func (t *leaderTracker) observeHint(hint *api.LeaderHint) {
-	route, found := t.getRoute()
-	if !found {
-		return
-	}
-	registered, found := route.state.FindNodeByName(hint.GetNode())
+	next, found := t.findNode(hint.GetNode())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !found || (t.current != nil && hint.GetTerm() <= t.term && !t.hasFailed) {
 		return
 	}
-	next, previous := route.convertNode(registered), t.current
+	previous := t.current
 	t.term, t.hasFailed = hint.GetTerm(), false
 	if previous != nil && previous.node.target == next.target {
 		return

@@ -218,3 +218,34 @@ func TestStandingQueueKeepsTheShardBusyWithEntriesThatMeetTheirDeadlines(t *test
 		t.Fatalf("outcomes are %v, expected receipts for at least 80%% of the shard's capacity of %d", counts, stepCount)
 	}
 }
+
+func TestCongestedPipelineHoldsEntriesUntilAReceiptOrAFullBatch(t *testing.T) {
+	p := pipeline{window: window{size: 100}}
+	p.startSession(newSession(entry.Hash{}, HeldGrant{Grant: entry.Grant{Permissions: entry.AllPermissions}}))
+	now := time.Now()
+	pushEntries := func(count int, expected action) {
+		t.Helper()
+		for range count {
+			p.push(&pendingEntry{content: entry.Entry{Kind: entry.KindEvents}, queueTime: now, deadline: now.Add(time.Minute)})
+		}
+		if actual := p.getNextAction(); actual != expected {
+			t.Fatalf("with %d entries waiting and %d in flight, the action is %d, expected %d", len(p.waiting), p.inFlightCount, actual, expected)
+		}
+	}
+	saveEntry := func(latency time.Duration) {
+		p.handleResult(now.Add(latency), p.firstSequence, Result{Outcome: Saved})
+		p.takeCompleted()
+	}
+	// A long round trip alone is not congestion.
+	pushEntries(3, actionSend)
+	p.takeBatch(now, nil, 3, 1)
+	saveEntry(time.Second)
+	pushEntries(1, actionSend)
+	saveEntry(time.Second + 2*congestionDelay)
+	pushEntries(0, actionWait)
+	saveEntry(time.Second + 2*congestionDelay)
+	pushEntries(0, actionSend)
+	p.takeBatch(now, nil, 1, 1)
+	pushEntries(congestedBatchEntries-1, actionWait)
+	pushEntries(1, actionSend)
+}

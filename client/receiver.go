@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"net"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -35,10 +36,12 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 	}
 	connection.Close()
 	w.mutex.Lock()
-	w.connection = nil
-	w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.leader.node.Name, err))
-	w.startSender()
-	w.mutex.Unlock()
+	defer w.mutex.Unlock()
+	if w.connection == connection {
+		w.connection = nil
+		w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.node.Name, err))
+		w.startSender()
+	}
 }
 
 // handleResponse does not block, so it leaves the callbacks to another goroutine.
@@ -55,9 +58,16 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 			break
 		}
 	}
-	// The hint closes this connection, so it waits for the answers to all attempts in flight.
-	if hint != nil && w.pipeline.inFlightCount == 0 {
-		w.leaders.observeHint(hint)
+	w.gatewayName = cmp.Or(response.GetGateway(), w.gatewayName)
+	// Leaving the connection waits for the answers to all attempts in flight.
+	if w.pipeline.inFlightCount == 0 {
+		if hint != nil {
+			w.leaders.observeHint(hint)
+		}
+		if w.gatewayName != "" || hint != nil && connection.isForwarded() {
+			w.connection = nil
+			err = cmp.Or(err, net.ErrClosed)
+		}
 	}
 	w.startSender()
 	w.startDelivery()

@@ -21,14 +21,18 @@ const (
 	writerStateMaxAge = time.Second
 )
 
-// appendConnection is an append stream to one leader.
+// appendConnection is an append stream to one leader, or to a gateway: a follower that forwards to it.
 type appendConnection struct {
 	*transport.Conn
 	leader *leader
+	// node is the other end.
+	node node
 	// activityTime is the time of the last response, or of the first send since all attempts were
 	// answered. The Writer's mutex guards it.
 	activityTime time.Time
 }
+
+func (c *appendConnection) isForwarded() bool { return c.node.target != c.leader.node.target }
 
 // sender is the part of a Writer that connects, signs and writes. It has a goroutine only while it
 // has work.
@@ -167,13 +171,22 @@ func (s *sender) connect() (err error) {
 	if s.leader, err = s.leaders.getLeader(s.ctx); err != nil {
 		return err
 	}
-	ctx, cancel := joinContexts(s.ctx, s.leader.ctx, time.Now().Add(s.options.Timeout))
+	connection, timeout := &appendConnection{leader: s.leader, node: s.leader.node}, s.options.Timeout
+	s.mutex.Lock()
+	// A gateway gets one connection, so any failure leads back to the leader.
+	if gateway, found := s.leaders.findNode(s.gatewayName); found {
+		connection.node, timeout = gateway, min(timeout, gatewayTimeout)
+	}
+	s.gatewayName = ""
+	s.mutex.Unlock()
+	ctx, cancel := joinContexts(s.ctx, s.leader.ctx, time.Now().Add(timeout))
 	defer cancel()
-	conn, err := transport.Dial(ctx, s.client.certificate, s.leader.node.target, transport.ProtocolAppend)
-	if err != nil {
+	if connection.Conn, err = transport.Dial(ctx, s.client.certificate, connection.node.target, transport.ProtocolAppend); err != nil {
+		if connection.isForwarded() {
+			return nil
+		}
 		return err
 	}
-	connection := &appendConnection{Conn: conn, leader: s.leader}
 	s.mutex.Lock()
 	s.connection = connection
 	s.mutex.Unlock()
@@ -236,7 +249,7 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 		return true
 	}
 	s.leader = connection.leader
-	request := api.AppendRequest{Shard: string(s.shard), FirstId: s.batch[0].Sequence, Entries: signEntries(shardID, s.client.signer, s.batch)}
+	request := api.AppendRequest{Shard: string(s.shard), FirstId: s.batch[0].Sequence, Entries: signEntries(shardID, s.client.signer, s.batch), Forward: connection.isForwarded()}
 	clear(s.batch)
 	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &request)
 	if err != nil {

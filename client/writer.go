@@ -26,6 +26,8 @@ const (
 	// silenceTimeout is the time without a response after which a Writer reconnects to a leader
 	// that has no successor.
 	silenceTimeout = 4 * time.Second
+	// gatewayTimeout is the time without a response after which it leaves a gateway.
+	gatewayTimeout = 500 * time.Millisecond
 	// The caller of an append sends an entry of at most maxInlineBytes itself, if the Writer has sent
 	// nothing for minInlineInterval. A faster caller leaves it to the sender, which forms batches.
 	maxInlineBytes    = 16 << 10
@@ -71,6 +73,8 @@ type Writer struct {
 	sendTime   time.Time
 	pipeline   pipeline
 	connection *appendConnection
+	// gatewayName is the follower to which the leader asked this Writer to move, or "".
+	gatewayName string
 	// timer runs handleTimer while there are undelivered entries.
 	timer *time.Timer
 	// progressTime is the time of the last response, or at which the Writer stopped being idle.
@@ -332,8 +336,10 @@ func (w *Writer) handleTimer() {
 		if now.Sub(w.progressTime) >= stallTimeout {
 			w.leaders.startWatching()
 		}
-		if connection := w.connection; connection != nil && w.pipeline.inFlightCount > 0 && now.Sub(connection.activityTime) >= silenceTimeout {
-			connection.Close()
+		if connection := w.connection; connection != nil && w.pipeline.inFlightCount > 0 {
+			if silence := now.Sub(connection.activityTime); silence >= silenceTimeout || silence >= gatewayTimeout && connection.isForwarded() {
+				connection.Close()
+			}
 		}
 	}
 	w.startSender()

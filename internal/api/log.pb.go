@@ -211,8 +211,11 @@ type AppendRequest struct {
 	// On an append stream only the first request needs it; the stream serves one shard.
 	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Entry i of this request is answered under id first_id + i.
-	FirstId       uint64   `protobuf:"varint,2,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	Entries       [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	FirstId uint64   `protobuf:"varint,2,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	Entries [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// In the first request of an append stream, asks a follower to forward the
+	// stream's entries to the leader in place of refusing them.
+	Forward       bool `protobuf:"varint,4,opt,name=forward,proto3" json:"forward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,11 +271,21 @@ func (x *AppendRequest) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *AppendRequest) GetForward() bool {
+	if x != nil {
+		return x.Forward
+	}
+	return false
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order over Connect. On an append stream, one response may answer
 	// parts of several requests, in any order.
-	Results       []*AppendResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*AppendResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// On an append stream, the name of a follower to which the leader would like
+	// the client to move the stream, with `forward` set. The client may ignore it.
+	Gateway       string `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +325,13 @@ func (x *AppendResponse) GetResults() []*AppendResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
 }
 
 type AppendResult struct {
@@ -2216,13 +2236,15 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"LeaderHint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"Z\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"t\n" +
 	"\rAppendRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x18\n" +
-	"\aentries\x18\x03 \x03(\fR\aentries\"E\n" +
+	"\aentries\x18\x03 \x03(\fR\aentries\x12\x18\n" +
+	"\aforward\x18\x04 \x01(\bR\aforward\"_\n" +
 	"\x0eAppendResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\"\xe4\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\"\xe4\x01\n" +
 	"\fAppendResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.chainlog.v1.OutcomeR\aoutcome\x12\x1a\n" +

@@ -26,6 +26,8 @@ type Topology struct {
 	BasePort int `json:"base_port,omitempty"`
 	// MonitoringPortOffset, if set, serves each node's metrics and profiles on loopback, that far above its port.
 	MonitoringPortOffset int `json:"monitoring_port_offset,omitempty"`
+	// MaxLeaderStreams is the nodes' setting.
+	MaxLeaderStreams int `json:"max_leader_streams,omitempty"`
 	// EgressBytesPerSecond and BulkBytesPerSecond are the nodes' settings; the views' relays share the first.
 	EgressBytesPerSecond int64 `json:"egress_bytes_per_second,omitempty"`
 	BulkBytesPerSecond   int64 `json:"bulk_bytes_per_second,omitempty"`
@@ -85,6 +87,7 @@ func CreatePlan(directory string, topology Topology, workload Workload, shardCou
 			// Nothing in a run needs the root key, so it is discarded.
 			Directory: directory, Topology: country, Roots: entry.NewRoots(1, entry.GenerateSigner().GetPublicKey()),
 			ConfigureNode: func(config *node.Config) {
+				config.MaxLeaderStreams = topology.MaxLeaderStreams
 				config.EgressBytesPerSecond, config.BulkBytesPerSecond, config.EnableProfiling = topology.EgressBytesPerSecond, topology.BulkBytesPerSecond, topology.MonitoringPortOffset != 0
 			},
 		})

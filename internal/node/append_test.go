@@ -200,3 +200,37 @@ func TestWriterStateCoversAcknowledgedEntriesOnAFollower(t *testing.T) {
 	_, err := getState(writer.signer, adminKey[:])
 	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 }
+
+func TestFollowerForwardsAStreamThatAsksForIt(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.MaxLeaderStreams = 1 })
+	leader, followers := c.findLeader(testShard)
+	writer := c.writers[testShard]
+	exchangeEntries := func(conn *transport.Conn, entries ...[]byte) (results []*api.AppendResult, gateway string) {
+		request := &api.AppendRequest{Shard: string(testShard), FirstId: 70, Entries: entries, Forward: true}
+		testutil.RequireNoError(t, conn.WriteMessage(transport.FrameAppendRequest, request))
+		results = make([]*api.AppendResult, len(entries))
+		for slices.Contains(results, nil) {
+			var response api.AppendResponse
+			testutil.RequireNoError(t, conn.ReadMessage(transport.FrameAppendResponse, &response))
+			for _, result := range response.Results {
+				results[result.Id-request.FirstId], gateway = result, response.Gateway
+			}
+		}
+		return results, gateway
+	}
+
+	conn, saved := openAppendStream(t, followers[0]), writer.signEntry(newEventEntry("key", "forwarded"))
+	writer.sequence++
+	afterGap := writer.signEntry(newEventEntry("key", "after a gap"))
+	results, _ := exchangeEntries(conn, saved, []byte("malformed"), afterGap)
+	requireRefusal(t, results[1], entry.CodeMalformedEntry)
+	requireRefusal(t, results[2], entry.CodeSequenceGap)
+	writer.receipts = results[:1]
+	c.checkReceipts(c.nodes, writer)
+
+	// The follower's stream is the leader's first, so a second one exceeds the limit.
+	resent, gateway := exchangeEntries(openAppendStream(t, leader), saved)
+	if resent[0].Position != results[0].Position || gateway != followers[0].Name && gateway != followers[1].Name {
+		t.Fatalf("the leader answered %v with gateway %q, expected position %d and a follower", resent[0], gateway, results[0].Position)
+	}
+}

@@ -64,6 +64,12 @@ type Config struct {
 	ScrubInterval Duration `json:"scrub_interval,omitempty"`
 	// MaxPendingBytes bounds the memory of appends that have no result yet.
 	MaxPendingBytes int64 `json:"max_pending_bytes,omitempty"`
+	// MaxLeaderStreams is the number of a shard's append streams above which its leader asks writers
+	// to move to the followers, which forward their entries in batches. That divides the leader's
+	// packet rate. It is off (0) because a forwarded append takes one more round trip, and a failed
+	// follower then delays its writers. Set it where the network's packet rate limits a shard with
+	// thousands of writers. See journal/connections.md.
+	MaxLeaderStreams int `json:"max_leader_streams,omitempty"`
 	// BackgroundBytesPerSecond limits the disk I/O of compaction, scrubbing and backfill. Zero
 	// selects the default of the storage package.
 	BackgroundBytesPerSecond int64 `json:"background_bytes_per_second,omitempty"`
@@ -163,6 +169,7 @@ func (c Config) validate() error {
 	}
 	require(c.MaxPendingBytes >= 4<<20, "max_pending_bytes is %d; the minimum is %d", c.MaxPendingBytes, 4<<20)
 	require(c.BackgroundBytesPerSecond >= 0, "background_bytes_per_second is %d; it must not be negative", c.BackgroundBytesPerSecond)
+	require(c.MaxLeaderStreams >= 0, "max_leader_streams is %d; it must not be negative", c.MaxLeaderStreams)
 	require(c.EgressBytesPerSecond >= 0, "egress_bytes_per_second is %d; it must not be negative", c.EgressBytesPerSecond)
 	require(c.BulkBytesPerSecond >= 0, "bulk_bytes_per_second is %d; it must not be negative", c.BulkBytesPerSecond)
 	require(c.ReserveBytes >= 0, "reserve_bytes is %d; it must not be negative", c.ReserveBytes)

@@ -322,6 +322,10 @@ func (n *Node) completeEnvironment() {
 		target := getTarget(node)
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())
 	}
+	env.DialPeer = func(ctx context.Context, node entry.Node, protocol transport.Protocol) (*transport.Conn, error) {
+		return transport.Dial(ctx, n.credentials.certificate.Load(), getTarget(node), protocol)
+	}
+	env.MaxLeaderStreams = n.config.MaxLeaderStreams
 	env.AuthenticateNode, env.CheckSpace, env.CompactCopies = n.authenticateNode, n.health.spaceError.Load, n.compactCopies
 	env.ObserveAppendLatency = func(latency time.Duration) { n.metrics.appendLatency.Observe(latency.Seconds()) }
 	n.checkDisk()

@@ -32,6 +32,12 @@ func (n *Node) runLiveness(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+			// In a saturated process, timers run ahead of the goroutines that read from the peers.
+			for number := range n.env.Network.ListPeers() {
+				if n.env.Network.HasUnreadInput(number) {
+					n.env.Monitor.ObserveTraffic(number)
+				}
+			}
 			n.env.Monitor.Tick()
 			n.sendPings()
 		case <-n.env.Monitor.GetChanges():

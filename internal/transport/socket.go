@@ -169,6 +169,18 @@ func (c *Conn) TryWrite(frames []byte) (isSent bool, err error) {
 	return c.socket.sendBuffered(c.sendWithoutBlocking)
 }
 
+// HasUnreadInput reports whether the kernel holds bytes of the stream. It is false for an append stream.
+func (c *Conn) HasUnreadInput() (hasInput bool) {
+	if c.rawConn != nil {
+		// A closed connection has no input.
+		_ = c.rawConn.Control(func(descriptor uintptr) {
+			count, _, _ := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+			hasInput = count > 0
+		})
+	}
+	return hasInput
+}
+
 // Close closes the TCP connection. It sends no TLS close alert: frames carry their length, so
 // truncation still shows.
 func (c *Conn) Close() error { return c.socket.Close() }

@@ -42,6 +42,7 @@ func ServeStream(ctx context.Context, conn *transport.Conn, budget *Budget, find
 		stream.err = cmp.Or(stream.err, err)
 	}
 	if stream.source != nil {
+		stream.source.queue.streamCount.Add(-1)
 		// The client learns the outcomes of its earlier requests before the stream ends.
 		stream.source.waitUntilBelow(0)
 	}
@@ -70,7 +71,9 @@ func (s *appendStream) handleRequest(payload []byte) (shouldContinue bool) {
 	case s.source == nil:
 		var queue *Queue
 		if queue, s.err = s.findQueue(string(request.shard)); s.err == nil {
-			s.source, s.shard = newWriter(queue, streamSink{s.conn}), string(request.shard)
+			s.source, s.shard = newWriter(queue, &streamSink{conn: s.conn, queue: queue}), string(request.shard)
+			s.source.mayForward = request.forward
+			queue.streamCount.Add(1)
 		}
 	case len(request.shard) > 0 && string(request.shard) != s.shard:
 		s.err = entry.Errorf(entry.CodeInvalidArgument, "this append stream serves shard %s; open another for %.80q", s.shard, string(request.shard))
@@ -117,12 +120,13 @@ type decodedRequest struct {
 	shard   []byte
 	firstID uint64
 	entries [][]byte
+	forward bool
 }
 
 // decodeRequest appends the request's entries to entries. It stops at MaxRequestEntries: millions
 // of empty entries would decode to many times their size.
 func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, _ error) {
-	const shardField, firstIDField, entriesField = 1, 2, 3
+	const shardField, firstIDField, entriesField, forwardField = 1, 2, 3, 4
 	for len(payload) > 0 {
 		number, wireType, length := protowire.ConsumeTag(payload)
 		if length >= 0 {
@@ -139,6 +143,10 @@ func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, _ 
 				request.shard, length = protowire.ConsumeBytes(payload)
 			case number == firstIDField && wireType == protowire.VarintType:
 				request.firstID, length = protowire.ConsumeVarint(payload)
+			case number == forwardField && wireType == protowire.VarintType:
+				var value uint64
+				value, length = protowire.ConsumeVarint(payload)
+				request.forward = value != 0
 			default:
 				length = protowire.ConsumeFieldValue(number, wireType, payload)
 			}
@@ -157,12 +165,22 @@ func newRequestTooLongError() *entry.Error {
 }
 
 // streamSink is the resultSink of an append stream. After an error it closes the stream.
-type streamSink struct{ conn *transport.Conn }
+type streamSink struct {
+	conn  *transport.Conn
+	queue *Queue
+	// hasNamedGateway limits a stream to one such request, since its client may ignore it.
+	hasNamedGateway bool
+}
 
-func (s streamSink) send(results []*api.AppendResult) (isSent bool) {
+func (s *streamSink) send(results []*api.AppendResult) (isSent bool) {
 	for chunk := range slices.Chunk(results, MaxRequestEntries) {
+		response := api.AppendResponse{Results: chunk}
+		if !s.hasNamedGateway {
+			response.Gateway = s.queue.chooseGateway()
+			s.hasNamedGateway = response.Gateway != ""
+		}
 		var err error
-		if isSent, err = s.conn.TryWriteMessage(transport.FrameAppendResponse, &api.AppendResponse{Results: chunk}); err != nil {
+		if isSent, err = s.conn.TryWriteMessage(transport.FrameAppendResponse, &response); err != nil {
 			s.conn.Close()
 			return true
 		}
@@ -170,7 +188,7 @@ func (s streamSink) send(results []*api.AppendResult) (isSent bool) {
 	return isSent
 }
 
-func (s streamSink) waitUntilSent() {
+func (s *streamSink) waitUntilSent() {
 	timeout := time.AfterFunc(transferTimeout, func() { s.conn.Close() })
 	defer timeout.Stop()
 	// A failed write closes the stream, which its reader reports.

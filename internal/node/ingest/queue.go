@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -48,6 +49,11 @@ type Shard interface {
 	ResolveDuplicate(result replica.Result) (replica.Result, error)
 	// GetLeaderHint returns the replica's belief about the leader.
 	GetLeaderHint() *api.LeaderHint
+	// ListGateways returns the followers to which a leader with streamCount append streams should move some.
+	ListGateways(streamCount int) []string
+	// DialLeader opens an append stream to another node that leads the shard. The stream closes when
+	// the leader changes or ctx ends.
+	DialLeader(ctx context.Context) (*transport.Conn, error)
 }
 
 // Statistics counts a queue's results by outcome. Overloaded refusals are part of RefusedCount.
@@ -69,6 +75,11 @@ type Queue struct {
 	// pendingBytes is the shard's part of the budget.
 	pendingBytes atomic.Int64
 	hasWork      wait.Signal
+	streamCount  atomic.Int64
+	// gatewayTurn is the gatewayInterval in which a stream was last asked to move.
+	gatewayTurn atomic.Int64
+	// forwarder belongs to Run. It is nil while no stream to the leader is open.
+	forwarder *forwarder
 
 	mutex sync.Mutex
 	// active lists the writers with waiting entries, the next to be served first.
@@ -100,7 +111,7 @@ func (q *Queue) Run(ctx context.Context) {
 			if batch = q.takeBatch(batch[:0]); len(batch) == 0 {
 				break
 			}
-			q.submitBatch(batch)
+			q.submitBatch(ctx, batch)
 			clear(batch)
 		}
 	}
@@ -195,21 +206,21 @@ func (q *Queue) takeBatch(batch []*attempt) []*attempt {
 }
 
 // submitBatch checks the hashes and signatures of batch, and submits the entries that pass.
-func (q *Queue) submitBatch(batch []*attempt) {
-	if err := q.shard.CheckAppend(); err != nil {
-		refuseAll(batch, err)
-		return
-	}
-	var expired []*attempt
+func (q *Queue) submitBatch(ctx context.Context, batch []*attempt) {
+	refusal := q.shard.CheckAppend()
+	var refused, expired []*attempt
 	live, data, now := batch[:0], make([][]byte, 0, len(batch)), time.Now()
 	for _, pending := range batch {
-		if filter := &pending.writer.queueFilter; filter.isSuccessor(pending.data, now) || now.Sub(pending.arrivedAt) > maxQueueDelay {
+		if refusal != nil && !pending.writer.shouldForward(refusal) {
+			refused = append(refused, pending)
+		} else if filter := &pending.writer.queueFilter; filter.isSuccessor(pending.data, now) || now.Sub(pending.arrivedAt) > maxQueueDelay {
 			filter.recordRefusal(pending.data, now)
 			expired = append(expired, pending)
 		} else {
 			live, data = append(live, pending), append(data, pending.data)
 		}
 	}
+	refuseAll(refused, refusal)
 	if len(expired) > 0 {
 		refuseAll(expired, q.newOverloadedError())
 	}
@@ -228,10 +239,14 @@ func (q *Queue) submitBatch(batch []*attempt) {
 		submittedBytes += pending.chargedBytes
 	}
 	finishAttempts(invalid)
-	if len(submissions) > 0 {
-		submissions[len(submissions)-1].Tag.(*attempt).endsBatch = true
-		q.countSubmitted(submittedBytes, 1)
+	if len(submissions) == 0 {
+		return
+	}
+	submissions[len(submissions)-1].Tag.(*attempt).endsBatch = true
+	if q.countSubmitted(submittedBytes, 1); refusal == nil {
 		q.shard.Submit(submissions)
+	} else {
+		q.forwardSubmissions(ctx, submissions)
 	}
 }
 
@@ -257,6 +272,11 @@ func (q *Queue) Complete(results []replica.Result, failures []replica.Failure) {
 			finished = append(finished, pending)
 		}
 	}
+	q.finishSubmitted(finished)
+}
+
+// finishSubmitted is finishAttempts for attempts that were submitted or forwarded.
+func (q *Queue) finishSubmitted(finished []*attempt) {
 	var finishedBytes int64
 	var batchCount int
 	for _, pending := range finished {

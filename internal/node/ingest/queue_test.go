@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -37,6 +38,12 @@ func startShard(t *testing.T, budget *Budget) *fakeShard {
 func (*fakeShard) CheckAppend() *entry.Error { return nil }
 
 func (*fakeShard) GetLeaderHint() *api.LeaderHint { return &api.LeaderHint{Node: "nl-2"} }
+
+func (*fakeShard) ListGateways(int) []string { return nil }
+
+func (*fakeShard) DialLeader(context.Context) (*transport.Conn, error) {
+	return nil, errors.ErrUnsupported
+}
 
 func (s *fakeShard) Submit(submissions []replica.Submission) {
 	s.mutex.Lock()
@@ -243,7 +250,7 @@ func TestStreamThatIsNotReadHoldsNoBudgetAndIsClosed(t *testing.T) {
 }
 
 func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
-	encoded, err := proto.Marshal(&api.AppendRequest{Shard: "nl/rtm", FirstId: 300, Entries: [][]byte{{1, 2}, {}}})
+	encoded, err := proto.Marshal(&api.AppendRequest{Shard: "nl/rtm", FirstId: 300, Forward: true, Entries: [][]byte{{1, 2}, {}}})
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -261,7 +268,7 @@ func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
 			if entry.GetCode(err) != entry.CodeLimitExceeded {
 				t.Fatalf("%d entries gave error %v", len(expected.Entries), err)
 			}
-		} else if err != nil || string(actual.shard) != expected.Shard || actual.firstID != expected.FirstId || !slices.EqualFunc(actual.entries, expected.Entries, bytes.Equal) {
+		} else if err != nil || string(actual.shard) != expected.Shard || actual.firstID != expected.FirstId || actual.forward != expected.Forward || !slices.EqualFunc(actual.entries, expected.Entries, bytes.Equal) {
 			t.Fatalf("decoded %v with error %v, expected %v", &actual, err, &expected)
 		}
 	})

@@ -23,6 +23,8 @@ const (
 	maxInlineResults = 2
 	// outcomeRejected marks a rejection that may yet turn out to be a duplicate of a saved entry.
 	outcomeRejected = api.Outcome_OUTCOME_UNSPECIFIED
+	// outcomeForwarded marks an attempt that has a leaderResult.
+	outcomeForwarded api.Outcome = -1
 )
 
 // attempt is one entry of one request.
@@ -37,6 +39,8 @@ type attempt struct {
 	endsBatch bool
 	outcome   api.Outcome
 	result    replica.Result
+	// leaderResult is the leader's answer to a forwarded attempt. It replaces outcome and result.
+	leaderResult *api.AppendResult
 }
 
 // resultSink takes results to a client. Its calls do not overlap.
@@ -50,6 +54,8 @@ type resultSink interface {
 type writer struct {
 	queue *Queue
 	sink  resultSink
+	// mayForward makes a follower forward the entries to the leader.
+	mayForward bool
 	// waiting belongs to Queue.mutex.
 	waiting []*attempt
 	// admissionFilter belongs to the caller of admit, and queueFilter to Queue.Run.
@@ -96,6 +102,9 @@ func (w *writer) admit(firstID uint64, entries [][]byte) (pendingBytes int64) {
 	w.mutex.Unlock()
 
 	admittedCount, refusal := 0, queue.shard.CheckAppend()
+	if w.shouldForward(refusal) {
+		refusal = nil
+	}
 	if refusal == nil {
 		allowance := queue.budget.computeAllowance(queue.pendingBytes.Load(), writerBytes)
 		for ; admittedCount < len(attempts) && !w.admissionFilter.isSuccessor(attempts[admittedCount].data, now) && allowance > 0; admittedCount++ {
@@ -115,6 +124,11 @@ func (w *writer) admit(firstID uint64, entries [][]byte) (pendingBytes int64) {
 		refuseAll(attempts[admittedCount:], refusal)
 	}
 	return writerBytes + requestBytes
+}
+
+// shouldForward reports whether the replica's refusal of appends sends the entries to the leader.
+func (w *writer) shouldForward(refusal *entry.Error) bool {
+	return w.mayForward && refusal != nil && refusal.Code == entry.CodeNotLeader
 }
 
 func (q *Queue) charge(byteCount int64) {
@@ -226,9 +240,13 @@ func (q *Queue) buildResults(attempts []*attempt) ([]*api.AppendResult, int64) {
 		if finished.outcome == outcomeRejected {
 			q.resolveRejection(finished)
 		}
+		byteCount += finished.chargedBytes
+		if results[i] = finished.leaderResult; results[i] != nil {
+			results[i].Id = finished.id
+			continue
+		}
 		result := &slab[i]
 		results[i] = result
-		byteCount += finished.chargedBytes
 		result.Id, result.Outcome = finished.id, finished.outcome
 		if finished.outcome == api.Outcome_OUTCOME_SAVED {
 			result.Position, result.ChainHash = finished.result.Position, finished.result.ChainHash[:]

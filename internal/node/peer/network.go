@@ -127,6 +127,16 @@ func (n *Network) Close() {
 // ListPeers returns the peers' numbers.
 func (n *Network) ListPeers() iter.Seq[uint16] { return maps.Keys(*n.links.Load()) }
 
+// HasUnreadInput reports whether bytes from a peer wait for this process to read them.
+func (n *Network) HasUnreadInput(peer uint16) bool {
+	if target := (*n.links.Load())[peer]; target != nil {
+		if queue := target.queue.Load(); queue != nil {
+			return queue.conn.HasUnreadInput()
+		}
+	}
+	return false
+}
+
 // Send queues message for a peer without blocking.
 func (n *Network) Send(peer uint16, message Message) {
 	if target := (*n.links.Load())[peer]; target != nil {

@@ -54,6 +54,8 @@ type Environment struct {
 	ErasureDeadline, ScrubInterval time.Duration
 	// MaxReplayedRecords is the lag above which a replica starts from a checkpoint and backfills.
 	MaxReplayedRecords uint64
+	// MaxLeaderStreams, if not 0, is the number of append streams above which a leader moves some to its followers.
+	MaxLeaderStreams int
 
 	// GetRegistry returns the node's current registry.
 	GetRegistry func() *registry.State
@@ -61,6 +63,8 @@ type Environment struct {
 	AuthenticateNode func(transport.Peer) error
 	// GetPeerClient returns the PeerService of another node.
 	GetPeerClient func(entry.Node) apiconnect.PeerServiceClient
+	// DialPeer opens a framed stream to another node.
+	DialPeer func(context.Context, entry.Node, transport.Protocol) (*transport.Conn, error)
 	// CheckSpace fails while the disk is too full for appends. It must be cheap.
 	CheckSpace func() *entry.Error
 	// ObserveAppendLatency receives samples of the time from an append's arrival to its receipt.

@@ -1,0 +1,134 @@
+package ingest
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/transport"
+)
+
+const (
+	// gatewayInterval spaces the requests to move a stream, each of which causes a TLS handshake.
+	gatewayInterval = time.Millisecond
+	// forwardTimeout closes a stream to the leader that has unanswered entries and no response.
+	forwardTimeout = 3 * time.Second
+)
+
+// chooseGateway returns the follower to which one stream should move now, or "".
+func (q *Queue) chooseGateway() string {
+	gateways := q.shard.ListGateways(int(q.streamCount.Load()))
+	if len(gateways) == 0 {
+		return ""
+	}
+	if turn := time.Now().UnixNano() / int64(gatewayInterval); q.gatewayTurn.Swap(turn) == turn {
+		return ""
+	}
+	return gateways[rand.IntN(len(gateways))]
+}
+
+// forwarder is a follower's append stream to the leader. It carries the entries of many writers in
+// few requests.
+type forwarder struct {
+	queue       *Queue
+	conn        *transport.Conn
+	closeStream context.CancelFunc
+	// timeout calls closeStream. It runs while pending is not empty.
+	timeout *time.Timer
+
+	mutex  sync.Mutex
+	nextID uint64
+	// pending holds the unanswered attempts by id. It is nil once the stream has ended.
+	pending map[uint64]*attempt
+}
+
+// forwardSubmissions sends a checked batch to the leader. It blocks only while that is slow to read.
+func (q *Queue) forwardSubmissions(ctx context.Context, submissions []replica.Submission) {
+	attempts := make([]*attempt, len(submissions))
+	for i, submission := range submissions {
+		attempts[i] = submission.Tag.(*attempt)
+	}
+	if q.forwarder != nil && q.forwarder.sendAttempts(attempts) {
+		return
+	}
+	q.forwarder = nil
+	ctx, cancel := context.WithCancel(ctx)
+	conn, err := q.shard.DialLeader(ctx)
+	if err != nil {
+		cancel()
+		q.failSubmitted(attempts, api.Outcome_OUTCOME_REFUSED,
+			entry.Errorf(entry.CodeNotLeader, "this node cannot forward to the leader of shard %s: %v; send the entry there", q.name, err))
+		return
+	}
+	q.forwarder = &forwarder{queue: q, conn: conn, closeStream: cancel, pending: map[uint64]*attempt{}, timeout: time.AfterFunc(forwardTimeout, cancel)}
+	q.forwarder.sendAttempts(attempts)
+	go q.forwarder.receiveResults()
+}
+
+func (q *Queue) failSubmitted(attempts []*attempt, outcome api.Outcome, err *entry.Error) {
+	for _, failed := range attempts {
+		failed.outcome, failed.result.Err = outcome, err
+	}
+	q.finishSubmitted(attempts)
+}
+
+// sendAttempts takes over attempts, or returns false if the stream has ended.
+func (f *forwarder) sendAttempts(attempts []*attempt) bool {
+	f.mutex.Lock()
+	if f.pending == nil {
+		f.mutex.Unlock()
+		return false
+	}
+	if len(f.pending) == 0 {
+		f.timeout.Reset(forwardTimeout)
+	}
+	request := api.AppendRequest{Shard: string(f.queue.name), FirstId: f.nextID, Entries: make([][]byte, len(attempts))}
+	for i, sent := range attempts {
+		request.Entries[i], f.pending[f.nextID] = sent.data, sent
+		f.nextID++
+	}
+	f.mutex.Unlock()
+	// A failed write closes the stream, which receiveResults reports.
+	_ = f.conn.WriteMessage(transport.FrameAppendRequest, &request)
+	return true
+}
+
+// receiveResults runs until the stream ends, and then answers the rest as unknown.
+func (f *forwarder) receiveResults() {
+	var response api.AppendResponse
+	err := f.conn.ReadMessage(transport.FrameAppendResponse, &response)
+	for ; err == nil; err = f.conn.ReadMessage(transport.FrameAppendResponse, &response) {
+		f.queue.finishSubmitted(f.takeAnswered(response.GetResults()))
+	}
+	f.closeStream()
+	f.mutex.Lock()
+	unanswered := slices.Collect(maps.Values(f.pending))
+	f.pending = nil
+	f.timeout.Stop()
+	f.mutex.Unlock()
+	f.queue.failSubmitted(unanswered, api.Outcome_OUTCOME_UNKNOWN, entry.Errorf(entry.CodeOutcomeUnknown,
+		"this node forwarded the entry to the leader of shard %s, and that connection ended: %v; send the same entry again", f.queue.name, err))
+}
+
+func (f *forwarder) takeAnswered(results []*api.AppendResult) []*attempt {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	answered := make([]*attempt, 0, len(results))
+	for _, result := range results {
+		if pending := f.pending[result.GetId()]; pending != nil {
+			delete(f.pending, result.GetId())
+			pending.outcome, pending.leaderResult = outcomeForwarded, result
+			answered = append(answered, pending)
+		}
+	}
+	if f.timeout.Stop(); len(f.pending) > 0 {
+		f.timeout.Reset(forwardTimeout)
+	}
+	return answered
+}
