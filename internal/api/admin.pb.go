@@ -186,9 +186,11 @@ type ShardStatus struct {
 	FirstPosition uint64     `protobuf:"varint,11,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	Problems      []*Problem `protobuf:"bytes,12,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The nodes that vote in the Raft group, which trails the registry during a change.
-	Voters        []string `protobuf:"bytes,13,rep,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voters []string `protobuf:"bytes,13,rep,name=voters,proto3" json:"voters,omitempty"`
+	// True from the replica's start until it has copied the view snapshots that only its peers had.
+	IsCopyingSnapshots bool `protobuf:"varint,14,opt,name=is_copying_snapshots,json=isCopyingSnapshots,proto3" json:"is_copying_snapshots,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -310,6 +312,13 @@ func (x *ShardStatus) GetVoters() []string {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetIsCopyingSnapshots() bool {
+	if x != nil {
+		return x.IsCopyingSnapshots
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -842,7 +851,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.chainlog.v1.ShardStatusR\x06shards\x120\n" +
 	"\bproblems\x18\x06 \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\a \x01(\x04R\tsentBytes\"\xc7\x03\n" +
+	"sent_bytes\x18\a \x01(\x04R\tsentBytes\"\xf9\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -858,7 +867,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\x11compactedPosition\x12%\n" +
 	"\x0efirst_position\x18\v \x01(\x04R\rfirstPosition\x120\n" +
 	"\bproblems\x18\f \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x16\n" +
-	"\x06voters\x18\r \x03(\tR\x06voters\"K\n" +
+	"\x06voters\x18\r \x03(\tR\x06voters\x120\n" +
+	"\x14is_copying_snapshots\x18\x0e \x01(\bR\x12isCopyingSnapshots\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +

@@ -233,6 +233,200 @@ func (x *FetchCheckpointResponse) GetState() []byte {
 	return nil
 }
 
+type ListSnapshotsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsRequest) Reset() {
+	*x = ListSnapshotsRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsRequest) ProtoMessage() {}
+
+func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListSnapshotsRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+type ListSnapshotsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the latest checkpoints first.
+	ManifestHashes [][]byte `protobuf:"bytes,1,rep,name=manifest_hashes,json=manifestHashes,proto3" json:"manifest_hashes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsResponse) Reset() {
+	*x = ListSnapshotsResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsResponse) ProtoMessage() {}
+
+func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListSnapshotsResponse) GetManifestHashes() [][]byte {
+	if x != nil {
+		return x.ManifestHashes
+	}
+	return nil
+}
+
+type FetchSnapshotFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Hash  []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Whether hash is a manifest's rather than a chunk's.
+	IsManifest    bool `protobuf:"varint,3,opt,name=is_manifest,json=isManifest,proto3" json:"is_manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSnapshotFileRequest) Reset() {
+	*x = FetchSnapshotFileRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSnapshotFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSnapshotFileRequest) ProtoMessage() {}
+
+func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSnapshotFileRequest.ProtoReflect.Descriptor instead.
+func (*FetchSnapshotFileRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FetchSnapshotFileRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *FetchSnapshotFileRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *FetchSnapshotFileRequest) GetIsManifest() bool {
+	if x != nil {
+		return x.IsManifest
+	}
+	return false
+}
+
+type FetchSnapshotFileResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSnapshotFileResponse) Reset() {
+	*x = FetchSnapshotFileResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSnapshotFileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSnapshotFileResponse) ProtoMessage() {}
+
+func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSnapshotFileResponse.ProtoReflect.Descriptor instead.
+func (*FetchSnapshotFileResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FetchSnapshotFileResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_chainlog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_chainlog_v1_peer_proto_rawDesc = "" +
@@ -251,10 +445,23 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\vto_position\x18\x03 \x01(\x04R\n" +
 	"toPosition\"/\n" +
 	"\x17FetchCheckpointResponse\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\fR\x05state2\xc0\x01\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\",\n" +
+	"\x14ListSnapshotsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"@\n" +
+	"\x15ListSnapshotsResponse\x12'\n" +
+	"\x0fmanifest_hashes\x18\x01 \x03(\fR\x0emanifestHashes\"e\n" +
+	"\x18FetchSnapshotFileRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vis_manifest\x18\x03 \x01(\bR\n" +
+	"isManifest\"/\n" +
+	"\x19FetchSnapshotFileResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xfc\x02\n" +
 	"\vPeerService\x12S\n" +
 	"\fFetchRecords\x12 .chainlog.v1.FetchRecordsRequest\x1a!.chainlog.v1.FetchRecordsResponse\x12\\\n" +
-	"\x0fFetchCheckpoint\x12#.chainlog.v1.FetchCheckpointRequest\x1a$.chainlog.v1.FetchCheckpointResponseB8Z6github.com/ridgeway-exchange/chainlog/internal/api;apib\x06proto3"
+	"\x0fFetchCheckpoint\x12#.chainlog.v1.FetchCheckpointRequest\x1a$.chainlog.v1.FetchCheckpointResponse\x12V\n" +
+	"\rListSnapshots\x12!.chainlog.v1.ListSnapshotsRequest\x1a\".chainlog.v1.ListSnapshotsResponse\x12b\n" +
+	"\x11FetchSnapshotFile\x12%.chainlog.v1.FetchSnapshotFileRequest\x1a&.chainlog.v1.FetchSnapshotFileResponseB8Z6github.com/ridgeway-exchange/chainlog/internal/api;apib\x06proto3"
 
 var (
 	file_chainlog_v1_peer_proto_rawDescOnce sync.Once
@@ -268,20 +475,28 @@ func file_chainlog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_peer_proto_rawDescData
 }
 
-var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_chainlog_v1_peer_proto_goTypes = []any{
-	(*FetchRecordsRequest)(nil),     // 0: chainlog.v1.FetchRecordsRequest
-	(*FetchRecordsResponse)(nil),    // 1: chainlog.v1.FetchRecordsResponse
-	(*FetchCheckpointRequest)(nil),  // 2: chainlog.v1.FetchCheckpointRequest
-	(*FetchCheckpointResponse)(nil), // 3: chainlog.v1.FetchCheckpointResponse
+	(*FetchRecordsRequest)(nil),       // 0: chainlog.v1.FetchRecordsRequest
+	(*FetchRecordsResponse)(nil),      // 1: chainlog.v1.FetchRecordsResponse
+	(*FetchCheckpointRequest)(nil),    // 2: chainlog.v1.FetchCheckpointRequest
+	(*FetchCheckpointResponse)(nil),   // 3: chainlog.v1.FetchCheckpointResponse
+	(*ListSnapshotsRequest)(nil),      // 4: chainlog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 5: chainlog.v1.ListSnapshotsResponse
+	(*FetchSnapshotFileRequest)(nil),  // 6: chainlog.v1.FetchSnapshotFileRequest
+	(*FetchSnapshotFileResponse)(nil), // 7: chainlog.v1.FetchSnapshotFileResponse
 }
 var file_chainlog_v1_peer_proto_depIdxs = []int32{
 	0, // 0: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
 	2, // 1: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
-	1, // 2: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
-	3, // 3: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 2: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
+	6, // 3: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
+	1, // 4: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
+	3, // 5: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
+	5, // 6: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
+	7, // 7: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -298,7 +513,7 @@ func file_chainlog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_peer_proto_rawDesc), len(file_chainlog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

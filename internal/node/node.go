@@ -286,7 +286,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure} {
+	for _, task := range []func(context.Context) error{follower.run, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runSnapshotCopying} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
@@ -303,8 +303,9 @@ func (n *Node) completeEnvironment() {
 	n.reads = readservice.New((*readBackend)(n), readservice.Options{
 		EgressBytesPerSecond: n.config.EgressBytesPerSecond, BulkBytesPerSecond: n.config.BulkBytesPerSecond,
 	})
-	n.snapshots = snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectory), n.reads, func() (int64, error) {
-		return fileutil.GetFreeBytes(n.config.DataDirectory)
+	n.snapshots = snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectory), n.reads, snapshotstore.Host{
+		GetFreeBytes:     func() (int64, error) { return fileutil.GetFreeBytes(n.config.DataDirectory) },
+		ListAttestGrants: n.listAttestGrants,
 	})
 	env, origin := &n.env, time.Now()
 	env.Clock = func() replica.Time {

@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
@@ -19,31 +20,31 @@ func (c *cluster) addNode() *testNode {
 	return node
 }
 
-// moveShard performs a change from the shard's only open replica set to nodes.
-func (c *cluster) moveShard(name entry.ShardName, nodes ...*testNode) {
+// moveShard performs a change from testShard's only open replica set to nodes.
+func (c *cluster) moveShard(nodes ...*testNode) {
 	c.t.Helper()
 	var numbers []uint16
 	for _, node := range nodes {
 		numbers = append(numbers, node.Number)
 	}
-	leader, _ := c.findLeader(name)
-	before := leader.getStatus(name)
-	c.changeRegistry(entry.AddReplicaSet{Shard: name, Nodes: numbers, StartPosition: before.Position})
+	leader, _ := c.findLeader(testShard)
+	before := leader.getStatus(testShard)
+	c.changeRegistry(entry.AddReplicaSet{Shard: testShard, Nodes: numbers, StartPosition: before.Position})
 	var endPosition uint64
 	for _, node := range nodes {
-		node.waitForStatus(c.t, name, "uses the new replica set", func(status *api.ShardStatus) bool {
+		node.waitForStatus(c.t, testShard, "uses the new replica set", func(status *api.ShardStatus) bool {
 			endPosition = max(endPosition, status.GetPosition())
 			return status.GetActiveSetIndex() == before.ActiveSetIndex+1
 		})
 	}
-	c.changeRegistry(entry.EndReplicaSet{Shard: name, Index: before.ActiveSetIndex, EndPosition: endPosition})
+	c.changeRegistry(entry.EndReplicaSet{Shard: testShard, Index: before.ActiveSetIndex, EndPosition: endPosition})
 }
 
-func (n *testNode) waitUntilDeleted(t *testing.T, name entry.ShardName) {
+func (n *testNode) waitUntilDeleted(t *testing.T) {
 	t.Helper()
 	waitUntil(t, "node "+n.Name+" deletes its replica", func() error {
-		if stored := requireValue(n.running.env.Store.ListShards())(t); slices.Contains(stored, name) {
-			return fmt.Errorf("status is %v", n.getStatus(name))
+		if stored := requireValue(n.running.env.Store.ListShards())(t); slices.Contains(stored, testShard) {
+			return fmt.Errorf("status is %v", n.getStatus(testShard))
 		}
 		return nil
 	})
@@ -66,8 +67,8 @@ func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.
 	c.startNodes(c.nodes...)
 	stopLoad := c.startLoad()
 	successors := append(followers, c.addNode()) //nolint:gocritic // followers is not used again
-	c.moveShard(testShard, successors...)
-	leader.waitUntilDeleted(t, testShard)
+	c.moveShard(successors...)
+	leader.waitUntilDeleted(t)
 	if paths := findFiles(t, leader.config.DataDirectory, keptMarker); len(paths) > 0 {
 		t.Fatalf("the replaced replica left content in %v", paths)
 	}
@@ -91,7 +92,7 @@ func TestReplacedReplicaDoesNotOutliveTheErasureDeadlineForOneMissingSuccessor(t
 	}
 	c.stopNodes(c.nodes[1])
 	c.changeRegistry(entry.EndReplicaSet{Shard: testShard, EndPosition: 1})
-	c.nodes[2].waitUntilDeleted(t, testShard)
+	c.nodes[2].waitUntilDeleted(t)
 	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
 }
 
@@ -100,10 +101,39 @@ func TestOnlyReplicaMovesAwayAndBack(t *testing.T) {
 	writer, first, second := c.writers[testShard], c.nodes[0], c.addNode()
 	for _, nodes := range [][]*testNode{{first, second}, {second, first}} {
 		testutil.RequireNoError(t, writer.appendEvents(10))
-		c.moveShard(testShard, nodes...)
-		c.moveShard(testShard, nodes[1])
-		nodes[0].waitUntilDeleted(t, testShard)
+		c.moveShard(nodes...)
+		c.moveShard(nodes[1])
+		nodes[0].waitUntilDeleted(t)
 		c.checkReceipts(nodes[1:], writer)
+	}
+}
+
+func TestSnapshotsSurviveTheReplacementOfEveryReplica(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	original, attester := c.nodes[0], c.writers[testShard].delegate(entry.PermissionAttest|entry.PermissionRead)
+	chunk := snapshot.NewChunk([]snapshot.Row{{FirstPosition: 1, LastPosition: 1, Key: []byte("key"), State: []byte("state")}})
+	manifest := snapshot.Manifest{
+		ShardID: original.running.shards.Load().byName[testShard].GetStore().GetShardID(), Checkpoint: requireValue(createCheckpoint(original, c.admin))(t).Position,
+		ViewName: "custody", ViewVersion: 1, Chunks: []snapshot.ChunkReference{{RowCount: 1, Hash: chunk.Hash}},
+	}
+	hash := snapshot.HashManifest(manifest.Encode())
+	requireValue(call(original, attester.signer, apiconnect.NewSnapshotServiceClient, apiconnect.SnapshotServiceClient.PutManifest,
+		&api.PutManifestRequest{Shard: string(testShard), Manifest: manifest.Encode()}))(t)
+	requireValue(call(original, attester.signer, apiconnect.NewSnapshotServiceClient, apiconnect.SnapshotServiceClient.PutChunk,
+		&api.PutChunkRequest{Shard: string(testShard), ManifestHash: hash[:], Chunk: chunk.Encode()}))(t)
+	attester.appendEntry(entry.Entry{Kind: entry.KindAttest, Attest: &entry.Attest{
+		Checkpoint: manifest.Checkpoint, ViewName: manifest.ViewName, ViewVersion: manifest.ViewVersion, ManifestHash: hash,
+	}})
+
+	successor := c.addNode()
+	c.moveShard(successor)
+	original.waitUntilDeleted(t)
+	requireValue(call(successor, attester.signer, apiconnect.NewSnapshotServiceClient, apiconnect.SnapshotServiceClient.GetManifest,
+		&api.GetManifestRequest{Shard: string(testShard), ManifestHash: hash[:]}))(t)
+	response := requireValue(call(successor, attester.signer, apiconnect.NewSnapshotServiceClient, apiconnect.SnapshotServiceClient.GetChunk,
+		&api.GetChunkRequest{Shard: string(testShard), ChunkHash: chunk.Hash[:]}))(t)
+	if !slices.Equal(response.Chunk, chunk.Encode()) {
+		t.Fatalf("the successor has chunk %x, expected %x", response.Chunk, chunk.Encode())
 	}
 }
 

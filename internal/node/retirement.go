@@ -20,24 +20,26 @@ func (f *registryFollower) listRetiredShards() []*hostedShard {
 	})
 }
 
-// removeReplacedShards deletes each retired replica whose records all its successors hold, and
+// removeReplacedShards deletes each retired replica whose records and snapshots all its successors hold, and
 // whose vote they no longer count. Until then it may have the only copy of the history.
 func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*hostedShard) error {
 	statuses := map[uint16]*api.GetStatusResponse{}
 	for _, hosted := range retired {
+		// A retired replica sees no more tombstones, so the erasure deadline ends its wait for a minority
+		// and for the copies of its snapshots.
+		isOverdue := hosted.GetUnconfirmedDuration() > f.env.ErasureDeadline/2
 		isIncomplete := func(node entry.Node) bool {
 			if _, isAsked := statuses[node.Number]; !isAsked {
 				statuses[node.Number] = f.fetchStatus(ctx, node)
 			}
 			return !slices.ContainsFunc(statuses[node.Number].GetShards(), func(status *api.ShardStatus) bool {
-				return status.Shard == string(hosted.GetName()) && status.FirstPosition == 1 &&
+				return status.Shard == string(hosted.GetName()) && status.FirstPosition == 1 && (isOverdue || !status.IsCopyingSnapshots) &&
 					status.HeadPosition >= max(1, hosted.GetApplied().Position) && !slices.Contains(status.Voters, f.config.Name)
 			})
 		}
 		successors := f.version.ListReplicaNodes(hosted.GetName())
 		requiredCount := len(successors)
-		// A retired replica sees no more tombstones, so the erasure deadline ends its wait for a minority.
-		if hosted.GetUnconfirmedDuration() > f.env.ErasureDeadline/2 {
+		if isOverdue {
 			requiredCount = len(successors)/2 + 1
 		}
 		if len(slices.DeleteFunc(slices.Clone(successors), isIncomplete)) < requiredCount {

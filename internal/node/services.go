@@ -88,12 +88,17 @@ func (s *appendService) GetWriterState(ctx context.Context, request *connect.Req
 // serves no client, because the caller verifies what it gets against a chain hash that it trusts.
 type peerService Node
 
-// findRange returns the replica for a node's request, and the end of the applied part of its range.
-func (s *peerService) findRange(ctx context.Context, name string, from, to uint64) (*hostedShard, uint64, error) {
+// findReplica returns the replica for a node's request.
+func (s *peerService) findReplica(ctx context.Context, name string) (*hostedShard, error) {
 	if err := (*Node)(s).authenticateNode(transport.GetPeer(ctx)); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	hosted, err := (*Node)(s).findShard(name)
+	return (*Node)(s).findShard(name)
+}
+
+// findRange is findReplica, and also returns the end of the applied part of the requested range.
+func (s *peerService) findRange(ctx context.Context, name string, from, to uint64) (*hostedShard, uint64, error) {
+	hosted, err := s.findReplica(ctx, name)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/node/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/readservice"
 	"github.com/ridgeway-exchange/chainlog/internal/replica"
@@ -23,6 +26,16 @@ type hostedShard struct {
 	reads *readservice.Shard
 	// placement belongs to Node.placementMutex.
 	placement replica.Placement
+	// snapshotCopyAt belongs to Node.runSnapshotCopying, which sets hasCopiedSnapshots after the first copy.
+	snapshotCopyAt     time.Time
+	hasCopiedSnapshots atomic.Bool
+}
+
+// GetStatus adds the state of the snapshots to the replica's status.
+func (h *hostedShard) GetStatus() *api.ShardStatus {
+	status := h.Shard.GetStatus()
+	status.IsCopyingSnapshots = h.reads != nil && !h.hasCopiedSnapshots.Load()
+	return status
 }
 
 // shardSet is the node's replicas at one moment.

@@ -153,6 +153,8 @@ func (s *ShardStatus) findMissingStep(move Move, newSet registry.ReplicaSet) str
 			return fmt.Sprintf("the replica of %s on %s, which is %s", s.Shard, replica.Name, replica.State)
 		case isNew && replica.report.FirstPosition > entry.GenesisPosition:
 			return fmt.Sprintf("%s to copy %s below position %d", replica.Name, s.Shard, replica.report.FirstPosition)
+		case isNew && replica.report.IsCopyingSnapshots:
+			return fmt.Sprintf("%s to copy the view snapshots of %s", replica.Name, s.Shard)
 		case replica.isVoting() && slices.Contains(newSet.Nodes, replica.node.Number) && replica.report.ActiveSetIndex != newSet.Index:
 			return fmt.Sprintf("%s to sign heads of %s under the new replica set", replica.Name, s.Shard)
 		case replica.State == StateLeader && replica.Name == move.From:

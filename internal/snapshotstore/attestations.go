@@ -26,7 +26,7 @@ type attester struct {
 // manifestOwner is the party whose limit a snapshot counts against.
 type manifestOwner struct {
 	level attestationLevel
-	attester
+	grant uint64
 }
 
 func (m *storedManifest) getLevel() attestationLevel {
@@ -44,13 +44,13 @@ func (m *storedManifest) getLevel() attestationLevel {
 	return singlyAttested
 }
 
-// getOwner returns the uploader's key for an unattested snapshot, and the attester's grant for a
+// getOwner returns the uploader's grant for an unattested snapshot, and the attester's for a
 // singly attested one. All fully attested snapshots have one owner.
 func (m *storedManifest) getOwner() manifestOwner {
 	owner := manifestOwner{level: m.getLevel()}
 	switch owner.level {
 	case unattested:
-		owner.key = m.uploader
+		owner.grant = m.uploaderGrant
 	case singlyAttested:
 		owner.grant = m.attesters[0].grant
 	}

@@ -2,10 +2,7 @@ package snapshotstore
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"net/http"
-	"os"
 
 	"connectrpc.com/connect"
 
@@ -43,6 +40,12 @@ func (h handler) openAuthorized(ctx context.Context, name string, permission ent
 	return served, stored, err
 }
 
+func (h handler) checkCallerSpace(ctx context.Context, uploadBytes int) error {
+	return h.checkSpace(uploadBytes, func(name entry.ShardName) []uint64 {
+		return h.host.ListAttestGrants(name, transport.GetPeer(ctx).PublicKey)
+	})
+}
+
 func (h handler) PutManifest(ctx context.Context, request *connect.Request[api.PutManifestRequest]) (*connect.Response[api.PutManifestResponse], error) {
 	served, stored, err := h.openAuthorized(ctx, request.Msg.Shard, entry.PermissionAttest)
 	if err != nil {
@@ -56,18 +59,18 @@ func (h handler) PutManifest(ctx context.Context, request *connect.Request[api.P
 		return nil, err
 	}
 	log := served.GetStore()
-	checkpoint, err := log.FindCheckpoint(manifest.Checkpoint)
-	if err != nil {
+	if err := checkManifest(served.GetName(), log, manifest); err != nil {
 		return nil, err
 	}
-	if checkpoint == 0 || checkpoint != manifest.Checkpoint || manifest.ShardID != log.GetShardID() {
-		return nil, entry.Errorf(entry.CodeInvalidArgument, "manifest names position %d of shard ID %s, which is not a checkpoint of shard %s",
-			manifest.Checkpoint, manifest.ShardID, served.GetName())
-	}
-	if err := h.checkSpace(len(request.Msg.Manifest)); err != nil {
+	// Attestations and evictions since the last upload may have released some of the caller's space.
+	if err := stored.updateRetention(log); err != nil {
 		return nil, err
 	}
-	missing, err := stored.putManifest(log, manifest, request.Msg.Manifest, transport.GetPeer(ctx).PublicKey)
+	if err := h.checkCallerSpace(ctx, len(request.Msg.Manifest)); err != nil {
+		return nil, err
+	}
+	grants := append(h.host.ListAttestGrants(served.GetName(), transport.GetPeer(ctx).PublicKey), unknownGrant)
+	missing, err := stored.putManifest(manifest, request.Msg.Manifest, grants[0])
 	if err != nil {
 		return nil, err
 	}
@@ -83,29 +86,39 @@ func (h handler) PutChunk(ctx context.Context, request *connect.Request[api.PutC
 	if err != nil {
 		return nil, err
 	}
-	if err := h.checkSpace(len(request.Msg.Chunk)); err != nil {
+	if err := h.checkCallerSpace(ctx, len(request.Msg.Chunk)); err != nil {
 		return nil, err
 	}
 	err = h.reads.RunBulk(ctx, func() (int, error) {
-		return len(request.Msg.Chunk), stored.putChunk(served.GetStore(), manifestHash, request.Msg.Chunk)
+		data := request.Msg.Chunk
+		chunk, err := snapshot.DecodeChunk(data)
+		if err != nil {
+			return len(data), entry.Errorf(entry.CodeInvalidArgument, "chunk of %d bytes does not decode: %v", len(data), err)
+		}
+		if chunk.StubCount > 0 {
+			return len(data), entry.Errorf(entry.CodeInvalidArgument, "chunk %s has %d row stubs; an upload must have none", chunk.Hash, chunk.StubCount)
+		}
+		return len(data), stored.putChunk(served.GetStore(), manifestHash, chunk, data)
 	})
 	return connect.NewResponse(&api.PutChunkResponse{}), err
 }
 
 func (h handler) GetManifest(ctx context.Context, request *connect.Request[api.GetManifestRequest]) (*connect.Response[api.GetManifestResponse], error) {
-	manifest, err := h.readFile(ctx, request.Msg.Shard, "manifest_hash", request.Msg.ManifestHash, (*shardStore).getManifestPath)
+	manifest, err := h.readAuthorized(ctx, request.Msg.Shard, "manifest_hash", request.Msg.ManifestHash, h.ReadManifest)
 	return connect.NewResponse(&api.GetManifestResponse{Manifest: manifest}), err
 }
 
 func (h handler) GetChunk(ctx context.Context, request *connect.Request[api.GetChunkRequest]) (*connect.Response[api.GetChunkResponse], error) {
-	chunk, err := h.readFile(ctx, request.Msg.Shard, "chunk_hash", request.Msg.ChunkHash, (*shardStore).getChunkPath)
+	chunk, err := h.readAuthorized(ctx, request.Msg.Shard, "chunk_hash", request.Msg.ChunkHash, h.ReadChunk)
 	h.sentBytes.Add(uint64(len(chunk)))
 	return connect.NewResponse(&api.GetChunkResponse{Chunk: chunk}), err
 }
 
-// readFile returns the file that the hash in the request field fieldName addresses. The caller verifies it.
-func (h handler) readFile(ctx context.Context, shard, fieldName string, encodedHash []byte, getPath func(*shardStore, entry.Hash) string) ([]byte, error) {
-	_, stored, err := h.openAuthorized(ctx, shard, entry.PermissionRead)
+// readAuthorized returns the file that the hash in the request field fieldName addresses.
+func (h handler) readAuthorized(ctx context.Context, shard, fieldName string, encodedHash []byte,
+	read func(context.Context, entry.ShardName, entry.Hash) ([]byte, error),
+) ([]byte, error) {
+	served, err := h.authorizeCaller(ctx, shard, entry.PermissionRead)
 	if err != nil {
 		return nil, err
 	}
@@ -113,15 +126,7 @@ func (h handler) readFile(ctx context.Context, shard, fieldName string, encodedH
 	if err != nil {
 		return nil, err
 	}
-	var data []byte
-	err = h.reads.RunBulk(ctx, func() (_ int, err error) {
-		data, err = os.ReadFile(getPath(stored, hash))
-		return len(data), err
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, entry.Errorf(entry.CodeNotFound, "this replica of shard %s has nothing under %s %s; use another replica", shard, fieldName, hash)
-	}
-	return data, err
+	return read(ctx, served.GetName(), hash)
 }
 
 func (h handler) AssignChunkSource(ctx context.Context, request *connect.Request[api.AssignChunkSourceRequest]) (*connect.Response[api.AssignChunkSourceResponse], error) {

@@ -51,9 +51,17 @@ func visitEntries(log *storage.Shard, kind entry.Kind, after, through uint64, vi
 	return through, nil
 }
 
+// updateRetention is applyRetention for a caller that does not hold the lock.
+func (s *shardStore) updateRetention(log *storage.Shard) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.applyRetention(log)
+}
+
 // applyRetention reads the new attestations and revocations, and removes the snapshots that are
 // superseded or over a limit. The limits apply to each attestationLevel separately.
 func (s *shardStore) applyRetention(log *storage.Shard) error {
+	defer s.measureUsage()
 	if err := s.updateAttestations(log); err != nil {
 		return err
 	}

@@ -104,20 +104,44 @@ func TestRevokedAttestersSnapshotsCountAsUnattested(t *testing.T) {
 func TestSnapshotsNeverOutgrowTheFreeSpace(t *testing.T) {
 	f := newFixture(t)
 	const keyBytes = 1000
-	f.freeBytes.Store(4 * keyBytes)
 	f.upload(f.buildSnapshot(strings.Repeat("a", keyBytes)), f.attesters[:]...)
 	f.upload(f.buildSnapshot(strings.Repeat("b", keyBytes)), f.attesters[:]...)
+	f.freeBytes.Store(4 * keyBytes)
 	refused := f.buildSnapshot(strings.Repeat("c", keyBytes))
 	_, err := f.putManifest(refused.manifest)
 	testutil.RequireNoError(t, err)
-	testutil.RequireCode(t, f.putChunk(refused.hash, refused.chunk.Encode()), entry.CodeLimitExceeded)
+	if err := f.putChunk(refused.hash, refused.chunk.Encode()); entry.GetCode(err) != entry.CodeLimitExceeded || !strings.Contains(err.Error(), "free bytes") {
+		t.Fatalf("PutChunk returned %v, expected the limit of the free space", err)
+	}
 	f.expectRetention(false, "cccccccc")
 
 	f.freeBytes.Store(keyBytes)
 	_, err = f.putManifest(f.buildSnapshot("small").manifest)
 	testutil.RequireCode(t, err, entry.CodeLimitExceeded)
 
-	f.freeBytes.Store(8 * keyBytes)
+	f.freeBytes.Store(16 * keyBytes)
 	f.upload(refused)
 	f.expectRetention(true, "aaaaaaaa", "bbbbbbbb", "cccccccc")
+}
+
+func TestOneAttesterFillsOnlyItsPartOfTheSpace(t *testing.T) {
+	f := newFixture(t)
+	const keyBytes = 1000
+	f.freeBytes.Store(24 * keyBytes)
+	first := f.upload(f.buildVersion(strings.Repeat("a", keyBytes), 1), f.attesters[0])
+	f.upload(f.buildVersion(strings.Repeat("b", keyBytes), 2))
+	// A new key under the same grant gets no new space.
+	f.attesters[0].Rotate(f.attesters[0], entry.GenerateSigner())
+	f.service = f.newClient(f.attesters[0])
+	refused := f.buildVersion(strings.Repeat("c", keyBytes), 3)
+	_, err := f.putManifest(refused.manifest)
+	testutil.RequireNoError(t, err)
+	testutil.RequireCode(t, f.putChunk(refused.hash, refused.chunk.Encode()), entry.CodeLimitExceeded)
+
+	f.service = f.newClient(f.attesters[1])
+	f.upload(f.buildVersion(strings.Repeat("d", keyBytes), 4), f.attesters[1])
+	// A second attestation releases the space.
+	f.attestSnapshot(first, f.attesters[1])
+	f.service = f.newClient(f.attesters[0])
+	f.upload(refused)
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -28,8 +27,8 @@ type storedManifest struct {
 	*snapshot.Manifest
 	chunkHashes map[entry.Hash]struct{}
 	uploadedAt  time.Time
-	// uploader is the key that first uploaded the manifest. It is zero after a restart.
-	uploader entry.PublicKey
+	// uploaderGrant first uploaded the manifest. It is unknownGrant after a restart.
+	uploaderGrant uint64
 	// attesters holds, in log order, the unrevoked attesters up to shardStore.attestedThrough.
 	attesters []attester
 
@@ -49,8 +48,7 @@ func newStoredManifest(manifest *snapshot.Manifest, uploadedAt time.Time) *store
 // shardStore is one shard's directory. Files appear and change by rename, so downloads take no lock.
 type shardStore struct {
 	directory string
-	// storedBytes is the size of the files at the last removal, plus that of the later uploads.
-	storedBytes atomic.Int64
+	usage     usage
 
 	// mutex is held for reading by chunk uploads, and for writing by every other change.
 	mutex     sync.RWMutex
@@ -81,6 +79,7 @@ func loadShardStore(directory string) (*shardStore, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer shard.measureUsage()
 	return shard, shard.removeUnreferencedChunks()
 }
 
@@ -123,25 +122,10 @@ func (s *shardStore) listChunkHashes() map[entry.Hash]struct{} {
 
 func (s *shardStore) removeUnreferencedChunks() error {
 	referenced := s.listChunkHashes()
-	defer s.measureStoredBytes()
 	return s.removeFiles(chunkDirectoryName, func(hash entry.Hash) bool {
 		_, found := referenced[hash]
 		return !found
 	})
-}
-
-// measureStoredBytes sets storedBytes to the size of the files that can be examined.
-func (s *shardStore) measureStoredBytes() {
-	var totalBytes int64
-	for _, subdirectory := range []string{manifestDirectoryName, chunkDirectoryName} {
-		files, _ := os.ReadDir(filepath.Join(s.directory, subdirectory)) // It does not exist before the first upload.
-		for _, file := range files {
-			if info, err := file.Info(); err == nil {
-				totalBytes += info.Size()
-			}
-		}
-	}
-	s.storedBytes.Store(totalBytes)
 }
 
 // getOldestCheckpoint returns the lowest checkpoint of a stored manifest, or else fallback.
@@ -152,13 +136,20 @@ func (s *shardStore) getOldestCheckpoint(fallback uint64) uint64 {
 	return fallback
 }
 
+// checkManifest fails unless manifest describes a checkpoint in log.
+func checkManifest(name entry.ShardName, log *storage.Shard, manifest *snapshot.Manifest) error {
+	checkpoint, err := log.FindCheckpoint(manifest.Checkpoint)
+	if err == nil && (checkpoint == 0 || checkpoint != manifest.Checkpoint || manifest.ShardID != log.GetShardID()) {
+		return entry.Errorf(entry.CodeInvalidArgument, "manifest names position %d of shard ID %s, which is not a checkpoint of shard %s",
+			manifest.Checkpoint, manifest.ShardID, name)
+	}
+	return err
+}
+
 // putManifest stores a manifest, whose encoding is data, and returns the chunks that it lacks.
-func (s *shardStore) putManifest(log *storage.Shard, manifest *snapshot.Manifest, data []byte, uploader entry.PublicKey) ([]entry.Hash, error) {
+func (s *shardStore) putManifest(manifest *snapshot.Manifest, data []byte, uploaderGrant uint64) ([]entry.Hash, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.applyRetention(log); err != nil {
-		return nil, err
-	}
 	hash := snapshot.HashManifest(data)
 	if s.manifests[hash] == nil {
 		err := errors.Join(fileutil.CreateDirectory(filepath.Join(s.directory, manifestDirectoryName)), fileutil.CreateDirectory(filepath.Join(s.directory, chunkDirectoryName)))
@@ -169,32 +160,29 @@ func (s *shardStore) putManifest(log *storage.Shard, manifest *snapshot.Manifest
 			return nil, err
 		}
 		s.manifests[hash] = newStoredManifest(manifest, time.Now())
-		s.manifests[hash].uploader = uploader
-		s.storedBytes.Add(int64(len(data)))
+		s.manifests[hash].uploaderGrant = uploaderGrant
+		s.usage.addFile(s.manifests[hash].getOwner(), len(data))
 		// Another attester may have attested it before it reached this replica.
 		s.attestedThrough = min(s.attestedThrough, manifest.Checkpoint)
 	}
-	var missing []entry.Hash
+	return s.listMissingChunks(s.manifests[hash]), nil
+}
+
+// listMissingChunks also releases the upload state of a complete snapshot, so it needs the write lock.
+func (s *shardStore) listMissingChunks(manifest *storedManifest) (missing []entry.Hash) {
 	for _, reference := range manifest.Chunks {
 		if _, err := os.Stat(s.getChunkPath(reference.Hash)); err != nil {
 			missing = append(missing, reference.Hash)
 		}
 	}
 	if len(missing) == 0 {
-		s.manifests[hash].uploadErasures = erasureSet{}
+		manifest.uploadErasures = erasureSet{}
 	}
-	return missing, nil
+	return missing
 }
 
-// putChunk stores a chunk of a stored manifest. Its erased rows never reach the disk.
-func (s *shardStore) putChunk(log *storage.Shard, manifestHash entry.Hash, data []byte) error {
-	chunk, err := snapshot.DecodeChunk(data)
-	if err != nil {
-		return entry.Errorf(entry.CodeInvalidArgument, "chunk of %d bytes does not decode: %v", len(data), err)
-	}
-	if chunk.StubCount > 0 {
-		return entry.Errorf(entry.CodeInvalidArgument, "chunk %s has %d row stubs; an upload must have none", chunk.Hash, chunk.StubCount)
-	}
+// putChunk stores a chunk of a stored manifest, whose encoding is data. Its erased rows never reach the disk.
+func (s *shardStore) putChunk(log *storage.Shard, manifestHash entry.Hash, chunk *snapshot.Chunk, data []byte) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	manifest := s.manifests[manifestHash]
@@ -204,12 +192,13 @@ func (s *shardStore) putChunk(log *storage.Shard, manifestHash entry.Hash, data 
 	if _, found := manifest.chunkHashes[chunk.Hash]; !found {
 		return entry.Errorf(entry.CodeInvalidArgument, "manifest %s does not list chunk %s", manifestHash, chunk.Hash)
 	}
-	if data, err = manifest.stubUpload(log, data); err != nil {
+	data, err := manifest.stubUpload(log, data)
+	if err != nil {
 		return err
 	}
 	path := s.getChunkPath(chunk.Hash)
 	if _, err := os.Stat(path); err != nil {
-		s.storedBytes.Add(int64(len(data)))
+		s.usage.addFile(manifest.getOwner(), len(data))
 	}
 	return fileutil.WriteFile(path, data, 0o600)
 }

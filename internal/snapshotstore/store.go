@@ -1,6 +1,6 @@
 // Package snapshotstore keeps view snapshots on a replica and serves them. It
 // retains the latest ones of each view version, within limits on their number and
-// size, and stubs their erased rows.
+// size, stubs their erased rows, and copies those that only its peers have.
 //
 // A shard's directory holds manifests/HASH and chunks/HASH in the snapshot
 // package's versioned encodings, and erased_through, the decimal position up to
@@ -11,6 +11,7 @@ package snapshotstore
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -29,45 +30,56 @@ type Store struct {
 	reads     *readservice.Service
 	trees     *relay.ChunkTrees
 	sentBytes atomic.Uint64
-	// getFreeBytes returns the free space of directory's file system.
-	getFreeBytes func() (int64, error)
+	host      Host
 
 	mutex  sync.Mutex
 	shards map[entry.ShardName]*shardStore
 }
 
-// New returns a store under directory, for the shards that reads serves. getFreeBytes returns the
-// free space of directory's file system.
-func New(directory string, reads *readservice.Service, getFreeBytes func() (int64, error)) *Store {
+// Host is what a Store needs from its node.
+type Host struct {
+	// GetFreeBytes returns the free space of the store's file system.
+	GetFreeBytes func() (int64, error)
+	// ListAttestGrants returns the grants of a shard that key holds with the attest permission.
+	ListAttestGrants func(name entry.ShardName, key entry.PublicKey) []uint64
+}
+
+// New returns a store under directory, for the shards that reads serves.
+func New(directory string, reads *readservice.Service, host Host) *Store {
 	return &Store{
-		directory: directory, reads: reads, getFreeBytes: getFreeBytes,
+		directory: directory, reads: reads, host: host,
 		trees: relay.NewChunkTrees(), shards: map[entry.ShardName]*shardStore{},
 	}
 }
 
-// checkSpace refuses an upload of uploadBytes after which the snapshots would be larger than the
-// free space. They thus take at most half of the space that the log leaves.
-func (s *Store) checkSpace(uploadBytes int) error {
-	freeBytes, err := s.getFreeBytes()
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var storedBytes int64
-	for _, shard := range s.shards {
-		storedBytes += shard.storedBytes.Load()
-	}
-	if storedBytes+int64(uploadBytes) > freeBytes-int64(uploadBytes) {
-		return entry.Errorf(entry.CodeLimitExceeded,
-			"this node's snapshots have %d bytes, and with %d more would exceed its %d free bytes; grow its disk, or revoke unused attesters",
-			storedBytes, uploadBytes, freeBytes)
-	}
-	return nil
-}
-
 // GetSentBytes returns the bytes of the chunks served so far.
 func (s *Store) GetSentBytes() uint64 { return s.sentBytes.Load() }
+
+// ReadManifest returns a stored manifest. The caller verifies it.
+func (s *Store) ReadManifest(ctx context.Context, name entry.ShardName, hash entry.Hash) ([]byte, error) {
+	return s.readFile(ctx, name, hash, (*shardStore).getManifestPath)
+}
+
+// ReadChunk returns a stored chunk. The caller verifies it.
+func (s *Store) ReadChunk(ctx context.Context, name entry.ShardName, hash entry.Hash) ([]byte, error) {
+	return s.readFile(ctx, name, hash, (*shardStore).getChunkPath)
+}
+
+func (s *Store) readFile(ctx context.Context, name entry.ShardName, hash entry.Hash, getPath func(*shardStore, entry.Hash) string) ([]byte, error) {
+	shard, err := s.openShard(name)
+	if err != nil {
+		return nil, err
+	}
+	var data []byte
+	err = s.reads.RunBulk(ctx, func() (_ int, err error) {
+		data, err = os.ReadFile(getPath(shard, hash))
+		return len(data), err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, entry.Errorf(entry.CodeNotFound, "this replica of shard %s has nothing under hash %s; use another replica", name, hash)
+	}
+	return data, err
+}
 
 // Compact deletes the shard's snapshots that are no longer retained, and stubs
 // the rows that the tombstones in log have erased from the others.
@@ -84,6 +96,7 @@ func (s *Store) Compact(ctx context.Context, name entry.ShardName, log *storage.
 	}
 	if errors.Is(err, storage.ErrNotStored) {
 		// The replica skipped ahead to a checkpoint, so it cannot tell what was erased in between.
+		defer shard.measureUsage()
 		return shard.removeManifests(func(*storedManifest) bool { return true })
 	}
 	return err

@@ -45,7 +45,15 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) openStore() *snapshotstore.Store {
-	return snapshotstore.New(f.directory, f.Service, func() (int64, error) { return f.freeBytes.Load(), nil })
+	return snapshotstore.New(f.directory, f.Service, snapshotstore.Host{
+		GetFreeBytes: func() (int64, error) { return f.freeBytes.Load(), nil },
+		ListAttestGrants: func(_ entry.ShardName, key entry.PublicKey) (grants []uint64) {
+			for _, grant := range f.Log.CopyVerifier().ListGrantsOf(key) {
+				grants = append(grants, grant.Position)
+			}
+			return grants
+		},
+	})
 }
 
 func (f *fixture) newClient(writer *logtest.Writer) apiconnect.SnapshotServiceClient {

@@ -39,6 +39,12 @@ const (
 	// PeerServiceFetchCheckpointProcedure is the fully-qualified name of the PeerService's
 	// FetchCheckpoint RPC.
 	PeerServiceFetchCheckpointProcedure = "/chainlog.v1.PeerService/FetchCheckpoint"
+	// PeerServiceListSnapshotsProcedure is the fully-qualified name of the PeerService's ListSnapshots
+	// RPC.
+	PeerServiceListSnapshotsProcedure = "/chainlog.v1.PeerService/ListSnapshots"
+	// PeerServiceFetchSnapshotFileProcedure is the fully-qualified name of the PeerService's
+	// FetchSnapshotFile RPC.
+	PeerServiceFetchSnapshotFileProcedure = "/chainlog.v1.PeerService/FetchSnapshotFile"
 )
 
 // PeerServiceClient is a client for the chainlog.v1.PeerService service.
@@ -47,6 +53,10 @@ type PeerServiceClient interface {
 	FetchRecords(context.Context, *connect.Request[api.FetchRecordsRequest]) (*connect.Response[api.FetchRecordsResponse], error)
 	// FetchCheckpoint returns the verifier state before the last checkpoint entry in a range.
 	FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error)
+	// ListSnapshots returns the view snapshots that the replica stores.
+	ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error)
+	// FetchSnapshotFile returns a manifest or a chunk, even from a replica that has been replaced.
+	FetchSnapshotFile(context.Context, *connect.Request[api.FetchSnapshotFileRequest]) (*connect.Response[api.FetchSnapshotFileResponse], error)
 }
 
 // NewPeerServiceClient constructs a client for the chainlog.v1.PeerService service. By default, it
@@ -72,13 +82,27 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("FetchCheckpoint")),
 			connect.WithClientOptions(opts...),
 		),
+		listSnapshots: connect.NewClient[api.ListSnapshotsRequest, api.ListSnapshotsResponse](
+			httpClient,
+			baseURL+PeerServiceListSnapshotsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListSnapshots")),
+			connect.WithClientOptions(opts...),
+		),
+		fetchSnapshotFile: connect.NewClient[api.FetchSnapshotFileRequest, api.FetchSnapshotFileResponse](
+			httpClient,
+			baseURL+PeerServiceFetchSnapshotFileProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FetchSnapshotFile")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	fetchRecords    *connect.Client[api.FetchRecordsRequest, api.FetchRecordsResponse]
-	fetchCheckpoint *connect.Client[api.FetchCheckpointRequest, api.FetchCheckpointResponse]
+	fetchRecords      *connect.Client[api.FetchRecordsRequest, api.FetchRecordsResponse]
+	fetchCheckpoint   *connect.Client[api.FetchCheckpointRequest, api.FetchCheckpointResponse]
+	listSnapshots     *connect.Client[api.ListSnapshotsRequest, api.ListSnapshotsResponse]
+	fetchSnapshotFile *connect.Client[api.FetchSnapshotFileRequest, api.FetchSnapshotFileResponse]
 }
 
 // FetchRecords calls chainlog.v1.PeerService.FetchRecords.
@@ -91,12 +115,26 @@ func (c *peerServiceClient) FetchCheckpoint(ctx context.Context, req *connect.Re
 	return c.fetchCheckpoint.CallUnary(ctx, req)
 }
 
+// ListSnapshots calls chainlog.v1.PeerService.ListSnapshots.
+func (c *peerServiceClient) ListSnapshots(ctx context.Context, req *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error) {
+	return c.listSnapshots.CallUnary(ctx, req)
+}
+
+// FetchSnapshotFile calls chainlog.v1.PeerService.FetchSnapshotFile.
+func (c *peerServiceClient) FetchSnapshotFile(ctx context.Context, req *connect.Request[api.FetchSnapshotFileRequest]) (*connect.Response[api.FetchSnapshotFileResponse], error) {
+	return c.fetchSnapshotFile.CallUnary(ctx, req)
+}
+
 // PeerServiceHandler is an implementation of the chainlog.v1.PeerService service.
 type PeerServiceHandler interface {
 	// FetchRecords returns consecutive stored records, at least one.
 	FetchRecords(context.Context, *connect.Request[api.FetchRecordsRequest]) (*connect.Response[api.FetchRecordsResponse], error)
 	// FetchCheckpoint returns the verifier state before the last checkpoint entry in a range.
 	FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error)
+	// ListSnapshots returns the view snapshots that the replica stores.
+	ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error)
+	// FetchSnapshotFile returns a manifest or a chunk, even from a replica that has been replaced.
+	FetchSnapshotFile(context.Context, *connect.Request[api.FetchSnapshotFileRequest]) (*connect.Response[api.FetchSnapshotFileResponse], error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -118,12 +156,28 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("FetchCheckpoint")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListSnapshotsHandler := connect.NewUnaryHandler(
+		PeerServiceListSnapshotsProcedure,
+		svc.ListSnapshots,
+		connect.WithSchema(peerServiceMethods.ByName("ListSnapshots")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFetchSnapshotFileHandler := connect.NewUnaryHandler(
+		PeerServiceFetchSnapshotFileProcedure,
+		svc.FetchSnapshotFile,
+		connect.WithSchema(peerServiceMethods.ByName("FetchSnapshotFile")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/chainlog.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceFetchRecordsProcedure:
 			peerServiceFetchRecordsHandler.ServeHTTP(w, r)
 		case PeerServiceFetchCheckpointProcedure:
 			peerServiceFetchCheckpointHandler.ServeHTTP(w, r)
+		case PeerServiceListSnapshotsProcedure:
+			peerServiceListSnapshotsHandler.ServeHTTP(w, r)
+		case PeerServiceFetchSnapshotFileProcedure:
+			peerServiceFetchSnapshotFileHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -139,4 +193,12 @@ func (UnimplementedPeerServiceHandler) FetchRecords(context.Context, *connect.Re
 
 func (UnimplementedPeerServiceHandler) FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchCheckpoint is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.ListSnapshots is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FetchSnapshotFile(context.Context, *connect.Request[api.FetchSnapshotFileRequest]) (*connect.Response[api.FetchSnapshotFileResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchSnapshotFile is not implemented"))
 }

@@ -65,6 +65,18 @@ func (s *Shard) HasPermission(key entry.PublicKey, permission entry.Permissions)
 	return state.HasPermission(key, permission, now)
 }
 
+// ListGrants returns the positions of the unpruned grants that key holds with permission.
+func (s *Shard) ListGrants(key entry.PublicKey, permission entry.Permissions) (positions []uint64) {
+	s.verifierMutex.Lock()
+	defer s.verifierMutex.Unlock()
+	for _, grant := range s.applier.GetVerifier().ListGrantsOf(key) {
+		if grant.Permissions&permission != 0 {
+			positions = append(positions, grant.Position)
+		}
+	}
+	return positions
+}
+
 // GetWriterState returns the live grants and the streams of key, as of a position that covers every
 // entry acknowledged before the call. Another caller than the key's holder needs the read permission.
 func (s *Shard) GetWriterState(ctx context.Context, caller transport.Peer, key entry.PublicKey) (*api.GetWriterStateResponse, error) {

@@ -219,13 +219,10 @@ func (s *Shard) fetchCheckpoint(preferred replica.NodeID, from, to uint64) (stat
 	return state, err
 }
 
-// callPeers runs request against the live nodes that hold or held the shard, until one succeeds.
-// It starts with preferred, if that is not 0, and otherwise rotates, so that a retry after a bad
-// answer reaches another peer.
-func (s *Shard) callPeers(ctx context.Context, preferred replica.NodeID, request func(context.Context, apiconnect.PeerServiceClient) error) error {
+// ListLivePeers returns the other nodes that hold or held the shard and are alive.
+func (s *Shard) ListLivePeers() (nodes []entry.Node) {
 	state := s.env.GetRegistry()
 	definition, _ := state.GetShard(s.name)
-	var nodes []entry.Node
 	for _, set := range definition.ReplicaSets {
 		for _, number := range set.Nodes {
 			node, found := state.GetNode(number)
@@ -234,6 +231,13 @@ func (s *Shard) callPeers(ctx context.Context, preferred replica.NodeID, request
 			}
 		}
 	}
+	return nodes
+}
+
+// callPeers runs request against the live peers, until one succeeds. It starts with preferred, if
+// that is not 0, and otherwise rotates, so that a retry after a bad answer reaches another peer.
+func (s *Shard) callPeers(ctx context.Context, preferred replica.NodeID, request func(context.Context, apiconnect.PeerServiceClient) error) error {
+	nodes := s.ListLivePeers()
 	start := slices.IndexFunc(nodes, func(node entry.Node) bool { return node.Number == preferred })
 	if start < 0 {
 		start = int(s.fetchCount.Add(1))
