@@ -81,7 +81,7 @@ func (p *framePoll) readPart() error {
 		p.isDone = !p.handle(payload)
 		return nil
 	}
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	}
 	return err

@@ -37,7 +37,7 @@ var poller struct {
 
 // newPolledConn moves conn's socket from the Go runtime to the poller, and closes conn.
 func newPolledConn(conn *net.TCPConn) (*polledConn, error) {
-	defer conn.Close()
+	defer func() { _ = conn.Close() }() // The socket stays open through its duplicate.
 	rawConn, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
