@@ -12,7 +12,7 @@ var errQueuedTooLong = entry.Errorf(entry.CodeOverloaded,
 
 // pendingEntry is an entry between AppendAsync and its callback.
 type pendingEntry struct {
-	// content has no header and no signature. Only the sender goroutine accesses it.
+	// content has no header and no signature. Only the sender accesses it.
 	content   entry.Entry
 	sizeBytes int
 	// queueTime is the time of the call, and sendTime that of the latest attempt.

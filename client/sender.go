@@ -2,6 +2,7 @@ package client
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +15,8 @@ const (
 	// A batch is what is queued when the sender is free, up to these limits. No timer delays it.
 	maxBatchEntries = 256
 	maxBatchBytes   = 1 << 20
-	// minEntriesPerSigner is the signing work, about 100 µs, that justifies another goroutine.
-	minEntriesPerSigner = 8
+	// minEntriesPerSigner is the signing work, about 0.4 ms, that justifies another goroutine.
+	minEntriesPerSigner = 32
 	// writerStateMaxAge is how long a Writer refuses entries that no grant allows without asking
 	// the leader again.
 	writerStateMaxAge = time.Second
@@ -249,9 +250,13 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 		return true
 	}
 	s.leader = connection.leader
-	request := api.AppendRequest{Shard: string(s.shard), FirstId: s.batch[0].Sequence, Entries: signEntries(shardID, s.client.signer, s.batch), Forward: connection.isForwarded()}
+	signEntries(shardID, s.client.signer, s.batch)
+	buffer := requestBuffers.Get().(*requestBuffer)
+	defer requestBuffers.Put(buffer)
+	buffer.setEntries(s.batch)
+	buffer.request.Shard, buffer.request.FirstId, buffer.request.Forward = string(s.shard), s.batch[0].Sequence, connection.isForwarded()
 	clear(s.batch)
-	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &request)
+	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &buffer.request)
 	if err != nil {
 		// The receiver's read then fails, and it ends the attempts in flight.
 		connection.Close()
@@ -262,24 +267,39 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 // waitUntilSent closes the connection if the write fails.
 func (c *appendConnection) waitUntilSent() { _, _ = c.Write(nil) }
 
-// signEntries signs entries, on several cores if there are enough, and returns their encodings.
-func signEntries(shardID entry.Hash, signer *entry.Signer, entries []entry.Entry) [][]byte {
-	encoded := make([][]byte, len(entries))
-	signRange := func(start, end int) {
-		for i := start; i < end; i++ {
-			entries[i].Sign(shardID, signer)
-			encoded[i] = entries[i].Encode()
+// requestBuffer is a request and the memory of its entries. The Writers of a process share a few,
+// which therefore stay in the processor's cache.
+type requestBuffer struct {
+	request   api.AppendRequest
+	encodings []byte
+}
+
+var requestBuffers = sync.Pool{New: func() any { return new(requestBuffer) }}
+
+func (b *requestBuffer) setEntries(entries []entry.Entry) {
+	b.request.Entries, b.encodings = b.request.Entries[:0], b.encodings[:0]
+	for i := range entries {
+		start := len(b.encodings)
+		b.encodings = entries[i].AppendEncoding(b.encodings)
+		b.request.Entries = append(b.request.Entries, b.encodings[start:])
+	}
+}
+
+// signEntries signs entries, on several cores if there are enough.
+func signEntries(shardID entry.Hash, signer *entry.Signer, entries []entry.Entry) {
+	signShare := func(share []entry.Entry) {
+		for i := range share {
+			share[i].Sign(shardID, signer)
 		}
 	}
 	if len(entries) < 2*minEntriesPerSigner {
-		signRange(0, len(entries))
-		return encoded
+		signShare(entries)
+		return
 	}
 	signerCount := min(len(entries)/minEntriesPerSigner, runtime.GOMAXPROCS(0))
 	var signers sync.WaitGroup
-	for i := range signerCount {
-		signers.Go(func() { signRange(i*len(entries)/signerCount, (i+1)*len(entries)/signerCount) })
+	for share := range slices.Chunk(entries, (len(entries)+signerCount-1)/signerCount) {
+		signers.Go(func() { signShare(share) })
 	}
 	signers.Wait()
-	return encoded
 }

@@ -141,8 +141,9 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (err error)
 		entries = append(entries, u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: queued.content.Events}, u.nextSequence))
 		u.nextSequence++
 	}
-	for i, data := range signEntries(u.session.shardID, u.client.signer, entries) {
-		batch[i].record.data = data
+	signEntries(u.session.shardID, u.client.signer, entries)
+	for i := range entries {
+		batch[i].record.data = entries[i].Encode()
 	}
 	return u.storeBatch(batch[:len(entries)])
 }

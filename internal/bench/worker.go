@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync/atomic"
 	"syscall"
@@ -38,6 +39,8 @@ type WorkerOptions struct {
 	GetStartTime func() (time.Time, error)
 	Logger       *slog.Logger
 }
+
+const writerGCPercent = 400
 
 // worker is the state that a process's tasks share.
 type worker struct {
@@ -77,7 +80,12 @@ func RunWorker(ctx context.Context, plan *Plan, options WorkerOptions) error {
 	defer w.client.Close()
 	if plan.IsTemporary {
 		// Signing then takes less from the cores that the cluster shares with the load.
-		signature.EnableAcceleratedSigning()
+		signature.EnableLoadGeneratorSigning()
+	}
+
+	if plan.Workers[options.Index].Role == RoleWriter {
+		// One process stands for thousands of devices, which would share no garbage collector.
+		debug.SetGCPercent(writerGCPercent)
 	}
 
 	result := &workerResult{Secret: plan.Secret, WorkerIndex: options.Index}

@@ -39,7 +39,18 @@ type attempt struct {
 // connection is a Writer and its finished attempts, to which only its callbacks append.
 type connection struct {
 	*client.Writer
-	attempts []attempt
+	// attemptChunks avoids copying a long history while the load runs.
+	attemptChunks [][]attempt
+}
+
+func (c *connection) recordAttempt(finished attempt) {
+	const maxChunkShift = 12
+	last := len(c.attemptChunks) - 1
+	if last < 0 || len(c.attemptChunks[last]) == cap(c.attemptChunks[last]) {
+		last++
+		c.attemptChunks = append(c.attemptChunks, make([]attempt, 0, 1<<min(4+last/2, maxChunkShift)))
+	}
+	c.attemptChunks[last] = append(c.attemptChunks[last], finished)
 }
 
 // writerRunner runs some of one shard's connections.
@@ -124,7 +135,7 @@ func (r *writerRunner) run(ctx context.Context) error {
 		if err = cmp.Or(err, connection.Flush(ctx)); err != nil {
 			return err
 		}
-		attempts, connection.attempts = append(attempts, connection.attempts...), nil
+		attempts, connection.attemptChunks = append(attempts, slices.Concat(connection.attemptChunks...)...), nil
 	}
 	// The check must not compete with the last measured events of other workers.
 	if err := r.clock.waitUntil(ctx, r.plan.Duration+settleTime); err != nil {
@@ -175,7 +186,7 @@ func (r *writerRunner) runClosedLoop(ctx context.Context, connection *connection
 func (r *writerRunner) appendEntry(ctx context.Context, connection *connection, events []entry.Event, scheduledAt time.Duration) error {
 	fingerprint := r.computeFingerprint(events)
 	return connection.AppendAsync(ctx, events, func(result client.Result) {
-		connection.attempts = append(connection.attempts, attempt{
+		connection.recordAttempt(attempt{
 			scheduledAt: scheduledAt, finishedAt: r.clock.getElapsed(), fingerprint: fingerprint,
 			position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, failure: entry.GetCode(result.Err),
 		})

@@ -9,11 +9,11 @@ import (
 
 var isSigningAccelerated atomic.Bool
 
-// EnableAcceleratedSigning makes Sign about 1.8 times faster in this process, wherever verification
-// is accelerated. The signatures are the same. It is off by default because the code is written to
-// run in constant time but has had no independent side-channel review. Turn it on where the keys
-// protect nothing, as in a load generator (journal/signatures.md, "Signing").
-func EnableAcceleratedSigning() { isSigningAccelerated.Store(isAccelerated) }
+// EnableLoadGeneratorSigning makes Sign about seven times faster in this process, wherever
+// verification is accelerated, by computing random nonces in batches. It is off because that leaks
+// the key through cache timing, and because two signatures of one message then differ. Turn it on
+// only where the keys protect nothing (journal/signatures.md, "Signing").
+func EnableLoadGeneratorSigning() { isSigningAccelerated.Store(isAccelerated) }
 
 // Sign returns the RFC 8032 signature of message. privateKey is a seed followed by its public key.
 func Sign(privateKey *[64]byte, message []byte) [64]byte {

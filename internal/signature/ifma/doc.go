@@ -7,8 +7,8 @@
 // caller must take anything else to a full verifier, since ZIP-215 also allows non-canonical
 // encodings and small-order components.
 //
-// Lanes are independent, so a bad signature does not slow down the others, and nothing is
-// randomized. Accept's running time depends on its inputs, which must be public; Sign's does not.
+// Lanes are independent, so a bad signature does not slow down the others, and no verdict is
+// randomized. Running time depends on the inputs, so Sign suits only keys that protect nothing.
 // journal/signatures.md has the alternatives and their measurements.
 package ifma
 

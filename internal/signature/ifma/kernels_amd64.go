@@ -71,13 +71,3 @@ func prefetchTableEntries(tables *laneTables, digits *vector)
 //
 //go:noescape
 func hashMessages(digests *[2]wordVectors, messages *[3]wordVectors)
-
-// selectAddend sets each lane to its multiple 2*digit - 15, in constant time.
-//
-//go:noescape
-func selectAddend(result *addend, table *oddMultiples, digits *vector)
-
-// permuteLanes sets lane i of result to lane sources[i] of p.
-//
-//go:noescape
-func permuteLanes(result, p *point, sources *vector)

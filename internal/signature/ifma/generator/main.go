@@ -30,7 +30,6 @@ func main() {
 	generatePointKernels()
 	generateCombKernels()
 	generateHashKernel()
-	generateSigningKernels()
 	Generate()
 }
 
