@@ -3,17 +3,16 @@ package client
 import "time"
 
 const (
-	// backlogWindow is the shortest period over which a source's speed is judged.
-	backlogWindow = 300 * time.Millisecond
-	// maxBacklogWindowShift bounds the doubling of that period.
-	maxBacklogWindowShift = 5
+	// maxBacklogWindowShift bounds the doubling of the period over which a source's speed is judged.
+	maxBacklogWindowShift = 4
 	// A Consumer with more than catchUpBacklog records left is judged over catchUpWindow. Its relay
 	// is usually catching up too, in bursts, and leaving it would put the load on the replicas.
 	catchUpBacklog = 1 << 16
 	catchUpWindow  = 5 * time.Second
 )
 
-// backlogMeter detects a source, or a link to it, that is slower than the shard grows.
+// backlogMeter detects a source, or a link to it, that is slower than the shard grows. A source
+// notices a slow link sooner and drops the stream, but the Consumer does not rely on that.
 type backlogMeter struct {
 	// windowShift counts the sources that were too slow in a row. Each doubles the window, because
 	// changing source does not help if the Consumer's own link is the slow one.
@@ -31,12 +30,12 @@ func (m *backlogMeter) restart() { m.startTime = time.Time{} }
 // isFallingBehind records that the Consumer waited from waitStart to waitEnd for the records up to
 // position, after which the source had backlog more. It reports whether, in the window that this
 // completes, the backlog was large and grew although the Consumer mostly waited.
-func (m *backlogMeter) isFallingBehind(waitStart, waitEnd time.Time, position, backlog uint64) bool {
+func (m *backlogMeter) isFallingBehind(minWindow time.Duration, waitStart, waitEnd time.Time, position, backlog uint64) bool {
 	isSlow := false
 	if !m.startTime.IsZero() {
 		m.waitDuration += waitEnd.Sub(waitStart)
 		elapsed := waitEnd.Sub(m.startTime)
-		if elapsed < backlogWindow<<m.windowShift || (m.startBacklog > catchUpBacklog && elapsed < catchUpWindow) {
+		if elapsed < minWindow<<m.windowShift || (m.startBacklog > catchUpBacklog && elapsed < catchUpWindow) {
 			return false
 		}
 		// A backlog is large if it takes half a window to receive at the window's rate.

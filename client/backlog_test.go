@@ -23,7 +23,7 @@ func TestOnlyASourceThatLosesGroundWhileTheConsumerWaitsIsSlow(t *testing.T) {
 		now, position, backlog, changeCount := time.Unix(0, 0), uint64(0), test.backlog, 0
 		for range 1000 {
 			now, position, backlog = now.Add(step), position+test.receivedCount, backlog+100-test.receivedCount
-			if meter.isFallingBehind(now.Add(-test.waitDuration), now, position, backlog) {
+			if meter.isFallingBehind(300*time.Millisecond, now.Add(-test.waitDuration), now, position, backlog) {
 				changeCount++
 				meter.restart()
 			}

@@ -13,6 +13,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
+// relayQueueLength is the number of batches by which a relay's subscribers may run ahead of its Next.
+const relayQueueLength = 16
+
 // ConsumerOptions configures a Consumer. The zero value reads from the genesis.
 type ConsumerOptions struct {
 	// From is the first position to return. Without Start, verification begins at the latest
@@ -47,6 +50,13 @@ type RelayOffer struct {
 	// OnUpstreamPath is called when the Consumer connects, and when the IDs of the relays between
 	// it and a replica change.
 	OnUpstreamPath func(path []uint64)
+	// OnBatch receives each batch, in order, as soon as its Pages may be passed on. A batch of events
+	// needs no verdicts for that, and does not wait for Next. A batch with any other entry, and those
+	// behind it, wait until Next has judged them, so consumer.CanRead reflects every revocation that
+	// OnBatch has received. OnBatch must not block, and must not keep batch.Records.
+	OnBatch func(consumer *Consumer, batch *Batch)
+	// CountDescendants returns the number of subscribers that the relay feeds, directly or not.
+	CountDescendants func() int
 }
 
 // Alarm reports data that failed verification.
@@ -68,6 +78,8 @@ type Batch struct {
 	Pages []*api.Page
 
 	prepared []verifier.Prepared
+	// isDeferred reports that RelayOffer.OnBatch receives the batch after its verdicts.
+	isDeferred bool
 }
 
 // Consumer returns a shard's entries in order. It verifies hashes, signatures and authority, and
@@ -84,9 +96,11 @@ type Consumer struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	// batches holds records that match a head and await their verdicts.
-	batches      chan *Batch
-	heads        headTracker
-	conflictOnce sync.Once
+	batches chan *Batch
+	// deferredCount is the number of deferred batches that RelayOffer.OnBatch has yet to return from.
+	deferredCount atomic.Int64
+	heads         headTracker
+	conflictOnce  sync.Once
 	// stream is the current connection, or nil.
 	stream atomic.Pointer[tailStream]
 	// lastTimestamp is that of the last record that matched a head.
@@ -111,9 +125,13 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 	if err != nil {
 		return nil, err
 	}
+	queueLength := 1
+	if options.RelayOffer != nil {
+		queueLength = relayQueueLength
+	}
 	consumer := &Consumer{
 		client: c, shard: shard, options: options,
-		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, 1), verifier: state,
+		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, queueLength), verifier: state,
 	}
 	if err := consumer.heads.loadHead(options.HeadFile, route); err != nil {
 		return nil, err
@@ -205,7 +223,28 @@ func (c *Consumer) applyBatch(batch *Batch) {
 		}
 		c.raiseAlarm("", entry.Errorf(entry.CodeRejectedEntry, "a majority of the replicas signed the invalid entry at position %d: %v", record.Position, record.Rejected))
 	}
+	if batch.isDeferred {
+		c.options.RelayOffer.OnBatch(c, batch)
+		c.deferredCount.Add(-1)
+	}
 	batch.Records = c.skipRecords(batch.Records)
+}
+
+// relayBatch passes a verified batch to RelayOffer.OnBatch, or defers that to applyBatch.
+func (c *Consumer) relayBatch(batch *Batch) {
+	offer := c.options.RelayOffer
+	if offer == nil || offer.OnBatch == nil {
+		return
+	}
+	batch.isDeferred = c.deferredCount.Load() > 0
+	for i := range batch.Records {
+		batch.isDeferred = batch.isDeferred || batch.Records[i].Entry.Kind != entry.KindEvents
+	}
+	if batch.isDeferred {
+		c.deferredCount.Add(1)
+	} else {
+		offer.OnBatch(c, batch)
+	}
 }
 
 // skipRecords removes the records before options.From.

@@ -367,3 +367,29 @@ func TestConsumerLeavesASourceThatIsSlowerThanTheShardGrows(t *testing.T) {
 		return strings.HasPrefix(consumer.GetSource(), "nl-")
 	})
 }
+
+func TestRelayPassesOnEventsBeforeNextAndARevocationOnlyAfterIt(t *testing.T) {
+	f := newFixture(t, 3)
+	reader := f.Log.AddWriter("reader", entry.PermissionRead)
+	var relayedPosition, readablePosition atomic.Uint64
+	consumer, _ := f.newConsumer(client.ConsumerOptions{RelayOffer: &client.RelayOffer{ID: 1, OnBatch: func(consumer *client.Consumer, batch *client.Batch) {
+		if first := batch.Records[0].Position; first != relayedPosition.Load()+1 {
+			t.Errorf("OnBatch received position %d after %d", first, relayedPosition.Load())
+		}
+		last := batch.Records[len(batch.Records)-1].Position
+		if consumer.CanRead(reader.Signers[0].GetPublicKey()) {
+			readablePosition.Store(last)
+		}
+		relayedPosition.Store(last)
+	}}})
+	requireRecords(t, consumer, f.Log, 1)
+	start := f.Log.GetPosition()
+	appendEvents(f.scanner, 3)
+	testutil.WaitUntil(t, "the events are passed on without a call of Next", func() bool { return relayedPosition.Load() == start+3 })
+
+	f.Log.Admin.Revoke(reader)
+	appendEvents(f.scanner, 3)
+	requireRecords(t, consumer, f.Log, start+1)
+	requireEqual(t, "last position passed on", relayedPosition.Load(), f.Log.GetPosition())
+	requireEqual(t, "last position that the revoked key may receive", readablePosition.Load(), start+3)
+}

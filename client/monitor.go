@@ -221,13 +221,14 @@ func (c *Consumer) checkLag(observed observedHead) {
 		return
 	}
 	startCount, _ := stream.getBackpressure()
-	if !wait.Sleep(c.ctx, lagTimeout) {
+	timeout := stream.getLagTimeout()
+	if !wait.Sleep(c.ctx, timeout) {
 		return
 	}
 	endCount, isBusy := stream.getBackpressure()
 	if size := c.heads.getReceivedSize(); size < observed.Size && endCount == startCount && !isBusy {
 		stream.fail(lagError{nodeName: observed.nodeName, error: fmt.Errorf("source %s is at position %d, %s after node %s had position %d",
-			stream.source.Name, size, lagTimeout, observed.nodeName, observed.Size)})
+			stream.source.Name, size, timeout, observed.nodeName, observed.Size)})
 	}
 }
 

@@ -1,8 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -18,11 +22,17 @@ import (
 const (
 	// maxRedirectCount is the number of redirects and failed relays without a page after which a
 	// Consumer insists on a replica.
-	maxRedirectCount = 8
+	maxRedirectCount = 16
 	// maxFailedRelays bounds the relays that a Consumer remembers as failed.
 	maxFailedRelays = 32
 	// maxTimeoutShift bounds the doubling of the silence timeout on a slow network or machine.
 	maxTimeoutShift = 4
+	// A source may end a stream whose link is slow after minStreamDuration. That doubles, up to
+	// maxMoveShift times, with each stream in a row that lasted less than stableStreamDuration,
+	// because moving does not help if the Consumer's own link is the slow one.
+	minStreamDuration    = 250 * time.Millisecond
+	maxMoveShift         = 7
+	stableStreamDuration = time.Minute
 	// leaderLookupTimeout bounds the call that lets a new Consumer prefer followers.
 	leaderLookupTimeout = 200 * time.Millisecond
 )
@@ -57,6 +67,8 @@ type tailer struct {
 	failureTimes map[string]time.Time
 	leaderName   string
 	backlog      backlogMeter
+	// moveCount counts the streams in a row that delivered pages and ended within stableStreamDuration.
+	moveCount int
 	// nextName, if set, is a replica that is known to be better than the last source.
 	nextName string
 
@@ -86,7 +98,13 @@ func (t *tailer) run() {
 		if len(t.relays) > 0 {
 			next, t.relays = t.relays[0], t.relays[1:]
 		}
+		startPosition := t.chain.GetPosition()
 		err = t.consumeSource(next)
+		if time.Since(startTime) > stableStreamDuration {
+			t.moveCount = 0
+		} else if t.chain.GetPosition() > startPosition {
+			t.moveCount++
+		}
 		if time.Since(startTime) > t.client.cluster.timeout {
 			t.resetFailureCounts()
 		}
@@ -127,17 +145,29 @@ func (t *tailer) listReplicas() ([]node, error) {
 		return nil, err
 	}
 	replicas := shuffleNodes(route.listReplicas())
+	if t.options.RelayOffer != nil {
+		// The relays of one machine ask the same replica, which lets them share one stream.
+		slices.SortFunc(replicas, func(a, b node) int { return bytes.Compare(t.rankReplica(a), t.rankReplica(b)) })
+	}
 	if name := t.options.Node; name != "" {
 		if replicas = slices.DeleteFunc(replicas, func(replica node) bool { return replica.Name != name }); len(replicas) == 0 {
 			return nil, entry.Errorf(entry.CodeNotFound, "node %s is no longer a replica of shard %s", name, t.shard)
 		}
 	}
 	if index := slices.IndexFunc(replicas, func(replica node) bool { return replica.Name == t.leaderName }); index >= 0 {
-		replicas[index], replicas[len(replicas)-1] = replicas[len(replicas)-1], replicas[index]
+		replicas = slices.Concat(replicas[:index], replicas[index+1:], replicas[index:index+1])
 	}
 	slices.SortStableFunc(replicas, func(a, b node) int { return t.failureTimes[a.Name].Compare(t.failureTimes[b.Name]) })
 	moveToFront(replicas, t.nextName)
 	return replicas, nil
+}
+
+// rankReplica is a rendezvous hash of replica for this machine and shard.
+func (t *tailer) rankReplica(replica node) []byte {
+	// Machines without a name all prefer one replica, which then redirects more of them.
+	hostName, _ := os.Hostname()
+	rank := sha256.Sum256(fmt.Appendf(nil, "%s %s %s", hostName, t.shard, replica.Name))
+	return rank[:]
 }
 
 func containsNode(nodes []node, name string) bool {
@@ -188,7 +218,8 @@ func (t *tailer) resetFailureCounts() {
 func (t *tailer) newTailRequest(from source) *api.TailRequest {
 	request := &api.TailRequest{
 		Shard: string(t.shard), FromPosition: t.chain.GetPosition() + 1, FailedRelays: t.failedRelays,
-		RefuseRedirect: t.options.Node != "" || (t.redirectCount >= maxRedirectCount-1 && !from.isRelay),
+		RefuseRedirect:          t.options.Node != "" || (t.redirectCount >= maxRedirectCount-1 && !from.isRelay),
+		MinDurationMilliseconds: uint32(minStreamDuration.Milliseconds() << min(t.moveCount, maxMoveShift)),
 	}
 	if offer := t.options.RelayOffer; offer != nil {
 		request.RelayOffer = &api.RelayOffer{Port: uint32(offer.Port), RetentionBytes: offer.RetentionBytes, Id: offer.ID}
@@ -203,6 +234,7 @@ func (t *tailer) consumeSource(from source) error {
 	if err != nil {
 		return err
 	}
+	t.client.cluster.logger.Debug("connected to a source", "shard", t.shard, "source", from.Name, "position", t.chain.GetPosition())
 	t.stream.Store(stream)
 	defer t.stream.Store(nil)
 	defer stream.close()
@@ -219,13 +251,14 @@ func (t *tailer) consumeSource(from source) error {
 			return err
 		}
 		t.resetFailureCounts()
+		t.relayBatch(batch)
 		select {
 		case t.batches <- batch:
 		case <-t.ctx.Done():
 			return context.Cause(t.ctx)
 		}
 		position, endPosition := t.chain.GetPosition(), max(batch.Head.Size, stream.sourcePosition.Load())
-		if t.backlog.isFallingBehind(waitStart, waitEnd, position, endPosition-position) && t.options.Node == "" {
+		if t.backlog.isFallingBehind(2*stream.getLagTimeout(), waitStart, waitEnd, position, endPosition-position) && t.options.Node == "" {
 			return entry.Errorf(entry.CodeUnavailable, "source %s sends more slowly than the shard grows: position %d of %d", from.Name, position, endPosition)
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	maxQueuedBytes = 1 << 20
 	// maxRedirectRelays bounds the relays that are taken from one redirect.
 	maxRedirectRelays = 4
+	// maxAwaitedRelays bounds the delay that a source gains by claiming to be deep in a tree.
+	maxAwaitedRelays = 6
 )
 
 // tailStream is a connection to a source, with the goroutine that receives from it.
@@ -34,6 +36,8 @@ type tailStream struct {
 
 	// sourcePosition is the last position that the source has said it can serve.
 	sourcePosition atomic.Uint64
+	// relayCount is the number of relays from a replica to the source, inclusive, as the source reports it.
+	relayCount atomic.Int64
 
 	mutex       sync.Mutex // guards the fields below
 	changed     sync.Cond
@@ -117,6 +121,12 @@ func (s *tailStream) close() {
 	s.fail(net.ErrClosed)
 }
 
+// getLagTimeout returns how long the source may trail a replica. It grows with each relay above
+// the Consumer, so that the subscriber just below a fault moves first, and its subtree stays.
+func (s *tailStream) getLagTimeout() time.Duration {
+	return lagTimeout * time.Duration(1+min(s.relayCount.Load(), maxAwaitedRelays))
+}
+
 // takePages waits for pages and returns all that are queued.
 func (s *tailStream) takePages() ([]*api.Page, error) {
 	s.mutex.Lock()
@@ -162,6 +172,10 @@ type frameReceiver struct {
 	offer        *RelayOffer
 	hasStatus    bool
 	upstreamPath []uint64
+
+	// reportIntervalBytes is the source's choice; 0 asks for no reports.
+	reportIntervalBytes, unreportedBytes int
+	reportedBlockCount                   uint64
 }
 
 func (r *frameReceiver) receiveFrame() error {
@@ -175,7 +189,14 @@ func (r *frameReceiver) receiveFrame() error {
 		if err := transport.DecodeFrame(payload, page); err != nil {
 			return err
 		}
-		return r.stream.addPage(page, transport.FrameHeaderBytes+len(payload))
+		sizeBytes := transport.FrameHeaderBytes + len(payload)
+		if err := r.stream.addPage(page, sizeBytes); err != nil {
+			return err
+		}
+		if r.unreportedBytes += sizeBytes; r.reportIntervalBytes > 0 && r.unreportedBytes >= r.reportIntervalBytes {
+			r.sendReport(page.GetFirstPosition() + uint64(page.GetRecordCount()) - 1)
+		}
+		return nil
 	case transport.FrameTailStatus:
 		return r.handleStatus(payload)
 	case transport.FrameTailRedirect:
@@ -184,11 +205,24 @@ func (r *frameReceiver) receiveFrame() error {
 	return entry.Errorf(entry.CodeMalformedFrame, "a tail stream has a frame of type %d", frameType)
 }
 
+func (r *frameReceiver) sendReport(position uint64) {
+	blockCount, _ := r.stream.getBackpressure()
+	report := &api.TailReport{Position: position, WasBlocked: blockCount != r.reportedBlockCount}
+	if r.offer != nil && r.offer.CountDescendants != nil {
+		report.DescendantCount = uint32(r.offer.CountDescendants())
+	}
+	r.unreportedBytes, r.reportedBlockCount = 0, blockCount
+	// If the source has closed the stream, its last frames tell why.
+	_, _ = r.stream.conn.TryWriteMessage(transport.FrameTailReport, report)
+}
+
 func (r *frameReceiver) handleStatus(payload []byte) error {
 	var status api.TailStatus
 	if err := transport.DecodeFrame(payload, &status); err != nil {
 		return err
 	}
+	r.reportIntervalBytes = int(status.GetReportIntervalBytes())
+	r.stream.relayCount.Store(int64(len(status.GetUpstreamPath())))
 	if r.stream.sourcePosition.Store(status.GetPosition()); r.offer == nil {
 		return nil
 	}

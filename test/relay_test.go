@@ -52,7 +52,6 @@ func startFollower(t *testing.T, cluster *harness.Cluster, options client.Consum
 				}
 				return
 			}
-			relayed.PublishBatch(consumer, batch)
 			started.position.Store(batch.Records[len(batch.Records)-1].Position)
 		}
 	})

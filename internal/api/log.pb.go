@@ -2033,7 +2033,7 @@ func (x *Relay) GetPublicKey() []byte {
 	return nil
 }
 
-// TailRequest is the first and only frame that a subscriber sends on a tail stream.
+// TailRequest is the first frame that a subscriber sends on a tail stream; TailReport frames may follow.
 // The source answers with TailStatus, then Page frames that start exactly at
 // from_position, with TailStatus between them. TailRedirect or Error ends the stream.
 type TailRequest struct {
@@ -2046,9 +2046,11 @@ type TailRequest struct {
 	// Never redirect this subscriber.
 	RefuseRedirect bool `protobuf:"varint,5,opt,name=refuse_redirect,json=refuseRedirect,proto3" json:"refuse_redirect,omitempty"`
 	// Addresses of relays that failed this subscriber; it is not redirected to them.
-	FailedRelays  []string `protobuf:"bytes,6,rep,name=failed_relays,json=failedRelays,proto3" json:"failed_relays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailedRelays []string `protobuf:"bytes,6,rep,name=failed_relays,json=failedRelays,proto3" json:"failed_relays,omitempty"`
+	// For this long, the source does not end the stream because its link is slow.
+	MinDurationMilliseconds uint32 `protobuf:"varint,7,opt,name=min_duration_milliseconds,json=minDurationMilliseconds,proto3" json:"min_duration_milliseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *TailRequest) Reset() {
@@ -2123,15 +2125,24 @@ func (x *TailRequest) GetFailedRelays() []string {
 	return nil
 }
 
+func (x *TailRequest) GetMinDurationMilliseconds() uint32 {
+	if x != nil {
+		return x.MinDurationMilliseconds
+	}
+	return 0
+}
+
 // TailStatus opens a tail stream, and is repeated while no page is due.
 type TailStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last position that the source can serve.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The relay IDs from the replica down to this source; empty from a replica.
-	UpstreamPath  []uint64 `protobuf:"fixed64,2,rep,packed,name=upstream_path,json=upstreamPath,proto3" json:"upstream_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UpstreamPath []uint64 `protobuf:"fixed64,2,rep,packed,name=upstream_path,json=upstreamPath,proto3" json:"upstream_path,omitempty"`
+	// If not 0, the source asks for a TailReport after each run of pages of this size.
+	ReportIntervalBytes uint32 `protobuf:"varint,3,opt,name=report_interval_bytes,json=reportIntervalBytes,proto3" json:"report_interval_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TailStatus) Reset() {
@@ -2178,6 +2189,77 @@ func (x *TailStatus) GetUpstreamPath() []uint64 {
 	return nil
 }
 
+func (x *TailStatus) GetReportIntervalBytes() uint32 {
+	if x != nil {
+		return x.ReportIntervalBytes
+	}
+	return 0
+}
+
+// TailReport tells a source how its subscriber fares. It affects only routing and pacing.
+type TailReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last position received.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Since the last report, the subscriber has stopped receiving because it had too much to verify.
+	WasBlocked bool `protobuf:"varint,2,opt,name=was_blocked,json=wasBlocked,proto3" json:"was_blocked,omitempty"`
+	// The number of subscribers below this one in the tree.
+	DescendantCount uint32 `protobuf:"varint,3,opt,name=descendant_count,json=descendantCount,proto3" json:"descendant_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TailReport) Reset() {
+	*x = TailReport{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailReport) ProtoMessage() {}
+
+func (x *TailReport) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailReport.ProtoReflect.Descriptor instead.
+func (*TailReport) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TailReport) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *TailReport) GetWasBlocked() bool {
+	if x != nil {
+		return x.WasBlocked
+	}
+	return false
+}
+
+func (x *TailReport) GetDescendantCount() uint32 {
+	if x != nil {
+		return x.DescendantCount
+	}
+	return 0
+}
+
 // TailRedirect sends a subscriber to relays, to be tried in order.
 type TailRedirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2188,7 +2270,7 @@ type TailRedirect struct {
 
 func (x *TailRedirect) Reset() {
 	*x = TailRedirect{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2282,7 @@ func (x *TailRedirect) String() string {
 func (*TailRedirect) ProtoMessage() {}
 
 func (x *TailRedirect) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2295,7 @@ func (x *TailRedirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRedirect.ProtoReflect.Descriptor instead.
 func (*TailRedirect) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TailRedirect) GetRelays() []*Relay {
@@ -2371,7 +2453,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x05Relay\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xec\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xa8\x02\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12\x1a\n" +
@@ -2379,11 +2461,19 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrelay_offer\x18\x04 \x01(\v2\x17.chainlog.v1.RelayOfferR\n" +
 	"relayOffer\x12'\n" +
 	"\x0frefuse_redirect\x18\x05 \x01(\bR\x0erefuseRedirect\x12#\n" +
-	"\rfailed_relays\x18\x06 \x03(\tR\ffailedRelays\"M\n" +
+	"\rfailed_relays\x18\x06 \x03(\tR\ffailedRelays\x12:\n" +
+	"\x19min_duration_milliseconds\x18\a \x01(\rR\x17minDurationMilliseconds\"\x81\x01\n" +
 	"\n" +
 	"TailStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
-	"\rupstream_path\x18\x02 \x03(\x06R\fupstreamPath\":\n" +
+	"\rupstream_path\x18\x02 \x03(\x06R\fupstreamPath\x122\n" +
+	"\x15report_interval_bytes\x18\x03 \x01(\rR\x13reportIntervalBytes\"t\n" +
+	"\n" +
+	"TailReport\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vwas_blocked\x18\x02 \x01(\bR\n" +
+	"wasBlocked\x12)\n" +
+	"\x10descendant_count\x18\x03 \x01(\rR\x0fdescendantCount\":\n" +
 	"\fTailRedirect\x12*\n" +
 	"\x06relays\x18\x01 \x03(\v2\x12.chainlog.v1.RelayR\x06relays*_\n" +
 	"\aOutcome\x12\x17\n" +
@@ -2418,7 +2508,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -2452,7 +2542,8 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*Relay)(nil),                       // 29: chainlog.v1.Relay
 	(*TailRequest)(nil),                 // 30: chainlog.v1.TailRequest
 	(*TailStatus)(nil),                  // 31: chainlog.v1.TailStatus
-	(*TailRedirect)(nil),                // 32: chainlog.v1.TailRedirect
+	(*TailReport)(nil),                  // 32: chainlog.v1.TailReport
+	(*TailRedirect)(nil),                // 33: chainlog.v1.TailRedirect
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	5,  // 0: chainlog.v1.AppendResponse.results:type_name -> chainlog.v1.AppendResult
@@ -2512,7 +2603,7 @@ func file_chainlog_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

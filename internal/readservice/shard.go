@@ -18,6 +18,8 @@ const (
 	feedRetentionBytes = 16 << 20
 	defaultPageBytes   = 1 << 20
 	maxResponseBytes   = 4 << 20
+	// livePageBytes splits a burst into pages that a relay can pass on while it receives the next.
+	livePageBytes = 192 << 10
 	// maxLiveLag is how many records below the head a read may start without counting as bulk.
 	maxLiveLag = 16384
 	// maxHeadWait bounds the wait for a position when the caller sets no earlier deadline.
@@ -67,7 +69,11 @@ func newShard(service *Service, name entry.ShardName, store *storage.Shard, repl
 			return shard.checkPermission(peer, entry.PermissionRead)
 		},
 		ReadPage: func(ctx context.Context, from, to uint64) (*api.Page, error) {
-			return shard.readPage(ctx, shard.head.Load(), from, to, defaultPageBytes)
+			head, maxBytes := shard.head.Load(), defaultPageBytes
+			if head.size-from <= maxLiveLag {
+				maxBytes = livePageBytes
+			}
+			return shard.readPage(ctx, head, from, to, maxBytes)
 		},
 		RetentionBytes: feedRetentionBytes,
 	})

@@ -64,10 +64,17 @@ type Feed struct {
 	// addedBytes and addedRecords count every page ever added.
 	addedBytes, addedRecords uint64
 
-	subscriberCount atomic.Int64
+	// isReplaying reports that the feed grows faster than its shard, because its relay is catching up.
+	isReplaying atomic.Bool
+	// descendantCount includes the subscribers of subscribers.
+	subscriberCount, descendantCount atomic.Int64
+	// slotInterval is the time.Duration between writes to a subscriber that has caught up, or 0.
+	slotInterval atomic.Int64
 	// subscribers belongs to Server.mutex.
 	subscribers subscriberSet
 }
+
+func (f *Feed) isReplica() bool { return f.options.ReadPage != nil }
 
 // Advance makes the stored records up to position available to subscribers.
 func (f *Feed) Advance(position uint64) {
@@ -184,7 +191,7 @@ func (f *Feed) appendCached(pages []*page, from uint64) []*page {
 func (f *Feed) appendPages(ctx context.Context, pages []*page, from, staleThrough uint64) ([]*page, error) {
 	var err error
 	pages = f.appendCached(pages, from)
-	isReplica := f.options.ReadPage != nil
+	isReplica := f.isReplica()
 	switch {
 	case isReplica && from <= staleThrough:
 		return f.appendStored(ctx, pages[:0], from, staleThrough)

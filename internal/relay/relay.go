@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -19,6 +20,9 @@ import (
 
 // DefaultRetentionBytes holds about four seconds of a busy shard.
 const DefaultRetentionBytes = 128 << 20
+
+// maxLiveAge is the age of its latest record above which a relay counts as replaying.
+const maxLiveAge = time.Second
 
 // Options configures a Relay. A zero field selects its default.
 type Options struct {
@@ -138,6 +142,7 @@ func (s *Shard) GetOffer() *client.RelayOffer {
 	return &client.RelayOffer{
 		Port: uint16(s.relay.listener.Addr().(*net.TCPAddr).Port), RetentionBytes: uint64(s.relay.options.RetentionBytes), ID: s.relay.id,
 		OnUpstreamPath: func(path []uint64) { s.feed.SetUpstreamPath(append(slices.Clone(path), s.relay.id)) },
+		OnBatch:        s.publishBatch, CountDescendants: func() int { return int(s.feed.descendantCount.Load()) },
 	}
 }
 
@@ -155,24 +160,20 @@ func (r *Relay) FollowShard(ctx context.Context, name entry.ShardName, onFollowi
 	}
 	defer consumer.Close()
 	for onFollowing = sync.OnceFunc(onFollowing); ; onFollowing() {
-		batch, err := consumer.Next(ctx)
-		if err != nil {
+		if _, err := consumer.Next(ctx); err != nil {
 			return err
 		}
-		shard.PublishBatch(consumer, batch)
 	}
 }
 
-// PublishBatch passes on a batch that consumer's Next has just returned.
-func (s *Shard) PublishBatch(consumer *client.Consumer, batch *client.Batch) {
-	if s == nil {
-		return
-	}
+func (s *Shard) publishBatch(consumer *client.Consumer, batch *client.Batch) {
 	s.readers.consumer.Store(consumer)
 	hasTombstone := slices.ContainsFunc(batch.Records, func(record client.Record) bool { return record.Entry.Kind == entry.KindTombstone })
 	if hasTombstone {
 		s.chunks.clear()
 	}
+	lastTime := time.UnixMicro(batch.Records[len(batch.Records)-1].Timestamp)
+	s.feed.isReplaying.Store(time.Since(lastTime) > maxLiveAge)
 	for _, page := range batch.Pages {
 		s.feed.Publish(page, hasTombstone)
 	}

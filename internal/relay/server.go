@@ -28,6 +28,8 @@ type Server struct {
 	feeds map[*Feed]struct{}
 	// demand is the sum of every subscriber's demand.
 	demand float64
+	// congestedAt is when a subscriber was last dropped for a slow link.
+	congestedAt time.Time
 }
 
 // NewServer returns a server that redirects subscribers to relays while it
@@ -83,6 +85,7 @@ func (s *Server) maintainFeeds(now time.Time, elapsed time.Duration) {
 	for feed := range s.feeds {
 		feed.dropPagesBefore(now.Add(-maxPageAge))
 		s.demand += feed.subscribers.measureDemand(feed.getState(), now, elapsed, s.budget*catchUpShare)
+		feed.updatePacing()
 	}
 	s.shedSubscribers(now)
 }

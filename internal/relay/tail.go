@@ -2,28 +2,26 @@ package relay
 
 import (
 	"context"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
-	// requestTimeout bounds the wait for a stream's TailRequest.
+	// requestTimeout bounds the wait for a stream's TailRequest, and for a redirected subscriber to leave.
 	requestTimeout = 20 * time.Second
 	// maxRequestBytes limits a TailRequest.
 	maxRequestBytes = 64 << 10
 	// writeTimeout disconnects a subscriber that has stopped reading.
 	writeTimeout = time.Minute
-	// maxWritesPerSecond is a feed's target for all its live subscribers together. Each
-	// write costs both sides a system call and a wakeup, and the subscriber a head's signatures.
-	maxWritesPerSecond = 2000
-	// minSlotInterval and maxSlotInterval bound the delay that this target adds.
-	minSlotInterval = 2 * time.Millisecond
-	maxSlotInterval = 20 * time.Millisecond
+	// maxRelayLag is the number of records by which a relay may trail a new subscriber.
+	maxRelayLag = 4 * catchUpLag
+	// reportIntervalBytes makes a busy stream report about every 8 ms, and a quiet one hardly ever.
+	reportIntervalBytes = 256 << 10
 )
 
 // ServeTail serves one tail stream from the feed that findFeed returns for the requested shard.
@@ -43,6 +41,9 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	if request.FromPosition <= state.tombstonePosition {
 		return feed.newRangeError(request.FromPosition)
 	}
+	if !feed.isReplica() && state.position > 0 && request.FromPosition > state.position+maxRelayLag {
+		return entry.Errorf(entry.CodeRangeUnavailable, "this relay is at position %d of shard %s, far below %d; read from a replica", state.position, feed.shard, request.FromPosition)
+	}
 	subscriber := newSubscriber(request, conn)
 	stream := tailStream{
 		server: s, feed: feed, subscriber: subscriber, conn: conn,
@@ -58,14 +59,27 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	feed.subscriberCount.Add(1)
 	defer feed.subscriberCount.Add(-1)
 
-	// A subscriber sends nothing more, so this read ends when it disconnects.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		_, _ = io.CopyN(io.Discard, conn, 1)
+		s.receiveReports(conn, feed, subscriber)
 		cancel()
 	}()
 	return stream.run(ctx)
+}
+
+// receiveReports returns when the subscriber disconnects or sends anything but a report.
+func (s *Server) receiveReports(conn *transport.Conn, feed *Feed, reporter *subscriber) {
+	var meter congestionMeter
+	var report api.TailReport
+	for conn.ReadMessage(transport.FrameTailReport, &report) == nil {
+		reporter.descendantCount.Store(int64(min(report.DescendantCount, maxDescendantCount)))
+		now, position := time.Now(), feed.getState().position
+		lag := position - min(position, report.Position)
+		if meter.isCongested(now, position, lag, report.WasBlocked || feed.isReplaying.Load()) {
+			s.dropCongestedSubscriber(feed, reporter, now)
+		}
+	}
 }
 
 func readTailRequest(conn *transport.Conn) (*api.TailRequest, error) {
@@ -119,29 +133,27 @@ func (t *tailStream) run(ctx context.Context) error {
 			if t.subscriber.next.Load() <= state.position {
 				ready = closedChannel
 			} else {
-				t.waitForNextSlot()
+				t.feed.waitForNextSlot()
 			}
 		}
 		select {
 		case <-ready:
 		case <-statusTimer.C:
 		case relays := <-t.subscriber.redirect:
-			return t.sendRedirect(relays)
+			err := t.sendRedirect(relays)
+			if err == nil {
+				// Closing with a report unread would reset the connection, and discard the redirect.
+				wait.Sleep(ctx, requestTimeout)
+			}
+			return err
+		case <-t.subscriber.congested:
+			// The subscriber may see a reset instead, which spares it the queued pages.
+			return entry.Errorf(entry.CodeUnavailable, "the link from this source is too slow for shard %s; use another source", t.feed.shard)
 		case <-t.feed.closed:
 			return entry.Errorf(entry.CodeUnavailable, "this source stopped serving shard %s; use another", t.feed.shard)
 		case <-ctx.Done():
 			return nil
 		}
-	}
-}
-
-// waitForNextSlot paces a subscriber that has caught up, so that a feed's writes
-// per second stay bounded however many subscribers it has. The slots are the same
-// for all of them, so they share one page for each. A page on a quiet shard never waits.
-func (t *tailStream) waitForNextSlot() {
-	if interval := min(time.Duration(t.feed.subscriberCount.Load())*time.Second/maxWritesPerSecond, maxSlotInterval); interval >= minSlotInterval {
-		now := time.Now()
-		time.Sleep(now.Truncate(interval).Add(interval).Sub(now))
 	}
 }
 
@@ -160,7 +172,9 @@ func (t *tailStream) checkCycle(state feedState) error {
 }
 
 func (t *tailStream) sendStatus(ctx context.Context, state feedState) error {
-	frame, err := transport.AppendFrame(nil, transport.FrameTailStatus, &api.TailStatus{Position: state.position, UpstreamPath: state.upstreamPath})
+	frame, err := transport.AppendFrame(nil, transport.FrameTailStatus, &api.TailStatus{
+		Position: state.position, UpstreamPath: state.upstreamPath, ReportIntervalBytes: reportIntervalBytes,
+	})
 	if err != nil {
 		return err
 	}

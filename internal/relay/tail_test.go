@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 )
@@ -245,21 +245,22 @@ func TestStalledSubscriberDelaysNoOther(t *testing.T) {
 	}
 }
 
-func TestRedirectsSpreadHostsAndPreferOwnHost(t *testing.T) {
-	newRelay := func(hostNumber int) *subscriber {
-		address := netip.AddrFrom4([4]byte{192, 0, 2, byte(hostNumber)})
-		return &subscriber{host: host{address: address}, relay: &api.Relay{Address: address.String()}, offer: &api.RelayOffer{}}
+func TestRelayFarBehindRefusesASubscriber(t *testing.T) {
+	source := startSource(t, 0, FeedOptions{RetentionBytes: 1 << 20})
+	source.publish(1, 10, false)
+	source.subscribe(&api.TailRequest{FromPosition: 10 + maxRelayLag}).expectAccepted()
+	source.subscribe(&api.TailRequest{FromPosition: 11 + maxRelayLag}).expectError(entry.CodeRangeUnavailable)
+}
+
+func TestReplicaPacesItsPagesForTheReportedTree(t *testing.T) {
+	source := startSource(t, 0, FeedOptions{ReadPage: func(context.Context, uint64, uint64) (*api.Page, error) { return nil, errors.New("no records") }})
+	subscriber := source.subscribe(buildRelayRequest(1)).expectAccepted()
+	if source.server.maintainFeeds(time.Now(), time.Second); source.feed.slotInterval.Load() != 0 {
+		t.Fatalf("one subscriber is paced at %d ns", source.feed.slotInterval.Load())
 	}
-	relays := subscriberSet{relays: []*subscriber{newRelay(0), newRelay(1)}}
-	counts := map[string]int{}
-	for hostNumber := range 250 {
-		chosen := relays.chooseRelays(newRelay(hostNumber), feedState{})[0].Address
-		if again := relays.chooseRelays(newRelay(hostNumber), feedState{})[0].Address; again != chosen || (hostNumber < 2 && chosen != newRelay(hostNumber).relay.Address) {
-			t.Fatalf("two subscribers of host %d went to %s and %s", hostNumber, chosen, again)
-		}
-		counts[chosen]++
-	}
-	if counts["192.0.2.0"] < 60 || counts["192.0.2.1"] < 60 {
-		t.Fatalf("250 hosts went to %v, expected about half to each relay", counts)
-	}
+	testutil.RequireNoError(t, subscriber.conn.WriteMessage(transport.FrameTailReport, &api.TailReport{DescendantCount: 199}))
+	testutil.WaitUntil(t, "the feed is paced for 200 subscribers", func() bool {
+		source.server.maintainFeeds(time.Now(), time.Second)
+		return source.feed.descendantCount.Load() == 200 && source.feed.slotInterval.Load() == int64(maxSlotInterval)
+	})
 }

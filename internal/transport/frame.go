@@ -43,6 +43,7 @@ const (
 	FrameTailStatus     FrameType = 5
 	FrameTailRedirect   FrameType = 6
 	FramePage           FrameType = 7
+	FrameTailReport     FrameType = 8
 	FramePeerBase       FrameType = 32
 
 	// compressedFlag in the type byte marks a payload that is an S2 block.

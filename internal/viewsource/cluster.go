@@ -138,6 +138,5 @@ func (s *clusterStream) ReadRecords(ctx context.Context) ([]client.Record, error
 		return nil, err
 	}
 	s.cluster.raiseHeadPosition(batch.Head.Size)
-	s.cluster.Relayed.PublishBatch(s.Consumer, batch)
 	return batch.Records, nil
 }
