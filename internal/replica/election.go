@@ -21,6 +21,10 @@ const (
 	leaderSilenceTimeout = 3 * idleHeartbeatInterval
 	// preferenceDelay is how long a preferred leader follows another one before it asks to lead.
 	preferenceDelay = 2 * time.Second
+	// busyPreferenceDelay applies instead while the log grows by more than busyBytesPerSecond. A transfer
+	// makes every writer reconnect, which should not add to the backlog of a failover.
+	busyPreferenceDelay = 30 * time.Second
+	busyBytesPerSecond  = 1 << 20
 	// foundingTerm is the term of a new shard's first leader, which hands over without that delay.
 	foundingTerm = 2
 	// slowDiskPenalty is how long after a slow Write a preferred leader does not ask to lead.
@@ -32,6 +36,10 @@ type electionState struct {
 	preVoteCount, termCount int
 	leaderHeardAt           time.Duration
 	nextTransferRequestAt   time.Duration
+	// followedAt and followedOffset are the time and the committed bytes at the last change of leader.
+	// followedAt is 0 if busyPreferenceDelay does not apply.
+	followedAt     time.Duration
+	followedOffset uint64
 	// slowDiskAt is when a Write last took longer than diskStallTimeout, or 0.
 	slowDiskAt time.Duration
 }
@@ -79,6 +87,7 @@ func (r *Replica) handleLeaderChange() {
 	e.preVoteCount, e.termCount = 0, 0
 	if r.state.term > foundingTerm {
 		e.nextTransferRequestAt = r.now.Monotonic + r.drawTimeout(preferenceDelay)
+		e.followedAt, e.followedOffset = r.now.Monotonic, r.log.getOffset(r.state.commit)
 	}
 	r.reads.retryAt = r.now.Monotonic
 }
@@ -135,10 +144,17 @@ func (r *Replica) forgetLeader() {
 func (r *Replica) shouldRequestLeadership() bool {
 	e := &r.election
 	return r.config.Placement.PreferredLeader == r.config.Node && r.leader != raft.None && !r.isLeader() &&
-		r.now.Monotonic >= e.nextTransferRequestAt && r.mayCampaign() && r.isSettled() &&
+		r.now.Monotonic >= e.nextTransferRequestAt && !r.isBusyAfterLeaderChange() && r.mayCampaign() && r.isSettled() &&
 		!r.getPeer(r.config.Node).DeclinesLeadership && r.getDiskDelay() <= diskStallTimeout &&
 		(e.slowDiskAt == 0 || r.now.Monotonic-e.slowDiskAt >= slowDiskPenalty) &&
 		r.log.countBytes(r.applied.id.index, r.state.commit) <= maxLagBytes
+}
+
+func (r *Replica) isBusyAfterLeaderChange() bool {
+	e := &r.election
+	elapsed := r.now.Monotonic - e.followedAt
+	return e.followedAt != 0 && elapsed < busyPreferenceDelay &&
+		float64(r.log.getOffset(r.state.commit)-e.followedOffset) > busyBytesPerSecond*elapsed.Seconds()
 }
 
 func (r *Replica) receiveVoteRequest(m *raftpb.Message) {

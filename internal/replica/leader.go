@@ -159,6 +159,26 @@ func (r *Replica) isCaughtUp(id uint64) bool {
 		follower.match >= r.log.base.index && r.log.countBytes(follower.match, r.state.commit) <= maxLagBytes
 }
 
+// findLowestFollowerIndex returns the lowest index from which a follower may continue with this
+// replica's log. A live follower behind the log will, from the snapshot that it is installing.
+func (r *Replica) findLowestFollowerIndex() uint64 {
+	lowest := r.log.getLastIndex()
+	if !r.isLeader() {
+		return lowest
+	}
+	for _, id := range r.membership.listMembers() {
+		if id == r.state.id {
+			continue
+		}
+		// A follower that has not answered in this term, such as the last leader, may hold all earlier terms.
+		match := r.leadership.getFollower(id).match
+		if match >= r.log.base.index || match == 0 && r.log.base.term < r.state.term || r.getPeer(getNode(id)).IsAlive {
+			lowest = min(lowest, match)
+		}
+	}
+	return lowest
+}
+
 func (r *Replica) canLead(id uint64) bool {
 	return id != r.state.id && r.membership.hasVoter(id) && r.isCaughtUp(id) && !r.getPeer(getNode(id)).DeclinesLeadership
 }

@@ -14,6 +14,8 @@ const (
 	// maxUnstoredBytes of entries that are not stored stop proposals and appends.
 	maxUnstoredBytes     = 256 << 20
 	defaultRetainedBytes = 64 << 20
+	// laggingRetentionFactor multiplies Config.RetainedBytes on a leader whose follower needs the entries.
+	laggingRetentionFactor = 4
 	// retentionPeriod bounds, to twice its value, how long stored entries stay in memory. They may
 	// hold content that is erased later.
 	retentionPeriod = 10 * time.Second
@@ -115,10 +117,13 @@ func (r *Replica) needsStore() bool {
 	return !r.hasLog() && r.isAppliedUnstored || r.log.countBytes(r.pipeline.storedIndex, r.applied.id.index) > storeThresholdBytes
 }
 
-// compactLog releases stored entries that exceed Config.RetainedBytes or retentionPeriod.
+// compactLog releases stored entries that exceed Config.RetainedBytes or retentionPeriod. A leader
+// keeps more for a lagging follower: on a busy shard, one that installs a snapshot would otherwise
+// find the entries after it released, again and again.
 func (r *Replica) compactLog() {
 	p := &r.pipeline
-	r.log.discardThrough(r.log.findIndexWithin(p.storedIndex, r.config.RetainedBytes))
+	unneededIndex := min(r.log.findIndexWithin(p.storedIndex, r.config.RetainedBytes), r.findLowestFollowerIndex())
+	r.log.discardThrough(max(unneededIndex, r.log.findIndexWithin(p.storedIndex, laggingRetentionFactor*r.config.RetainedBytes)))
 	if r.now.Monotonic >= p.expiresAt {
 		r.log.discardThrough(p.expiringIndex)
 		r.proposer.buffer = nil

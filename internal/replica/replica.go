@@ -49,7 +49,7 @@ type Config struct {
 	IsNew bool
 
 	// RetainedBytes is how much of the stored log stays in memory for lagging followers; the others
-	// catch up from records. 0 selects 64 MiB.
+	// catch up from records. A leader keeps up to four times as much while one needs it. 0 selects 64 MiB.
 	RetainedBytes uint64
 }
 
@@ -121,9 +121,10 @@ func New(config Config) (*Replica, error) {
 	return r, nil
 }
 
-// SetPlacement installs the registry's current placement.
+// SetPlacement installs the registry's current placement, or an operator's choice of leader. Neither
+// waits for busyPreferenceDelay.
 func (r *Replica) SetPlacement(placement Placement) {
-	r.config.Placement = placement
+	r.config.Placement, r.election.followedAt = placement, 0
 	r.Tick()
 }
 

@@ -21,6 +21,12 @@ type instantGroup struct {
 	replicas [4]*Replica
 	// frames, if not nil, collects what node 1 sends.
 	frames [][]byte
+	// isolatedNode receives nothing. snapshotCount counts the snapshots that were emitted.
+	isolatedNode  NodeID
+	snapshotCount int
+	// snapshotDelay is how long a snapshot takes, and installAt when the pending one is installed.
+	snapshotDelay time.Duration
+	installAt     [4]time.Duration
 	// hasMaliciousNode allows misled replicas to reject each other's messages, and to disagree without end.
 	hasMaliciousNode bool
 }
@@ -77,7 +83,12 @@ func (g *instantGroup) executeEffects() {
 				r.ReportApplied(Progress{point: point})
 				r.ReportStored(point)
 			}
+			installAt := &g.installAt[r.config.Node]
 			if effects.Snapshot != nil {
+				g.snapshotCount++
+				*installAt = g.now + g.snapshotDelay
+			}
+			if r.snapshot != nil && r.snapshot.isEmitted && g.now >= *installAt {
 				r.ReportSnapshot(true)
 			}
 		}
@@ -86,7 +97,7 @@ func (g *instantGroup) executeEffects() {
 
 func (g *instantGroup) deliverMessages(from NodeID, messages []Message) {
 	for _, message := range messages {
-		if message.To == 0 || message.To > 3 {
+		if message.To == 0 || message.To > 3 || message.To == g.isolatedNode {
 			continue
 		}
 		frame := bytes.Join(message.Parts, nil)
