@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
@@ -148,6 +149,23 @@ func TestRebootedNodesWaitForTheirPeersOrForRecovery(t *testing.T) {
 	})
 	testutil.RequireNoError(t, writer.appendEvents(5))
 	c.checkReceipts(c.nodes[:2], writer)
+}
+
+func TestRecordOfAnotherHistoryFromACatchUpStopsNoNode(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	writer := c.writers[testShard]
+	testutil.RequireNoError(t, writer.appendEvents(3))
+	c.checkReceipts(c.nodes, writer)
+	_, followers := c.findLeader(testShard)
+	// A catch-up stores records before it can compare their chain hash with the leader's.
+	store := followers[0].running.shards.Load().byName[testShard].GetStore()
+	forged := requireValue(store.GetRecord(store.GetPosition()))(t)
+	forged.Position, forged.Data = forged.Position+1, writer.signEntry(newEventEntry("key", "forged"))
+	writer.sequence--
+	decoded := requireValue(entry.Decode(forged.Data))(t)
+	testutil.RequireNoError(t, store.Append([]storage.Record{{Record: forged, ChainHash: entry.Hash{1}, Entry: decoded}}))
+	testutil.RequireNoError(t, writer.appendEvents(3))
+	c.checkReceipts(c.nodes, writer)
 }
 
 func TestDamagedSegmentIsReportedOfflineAndRepairedFromPeers(t *testing.T) {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -33,8 +32,7 @@ func (s *Shard) runApply() {
 		applied, err := s.applyBatch(task.batch, &records)
 		if err != nil {
 			// The entries are committed, so their results hold although this node cannot serve them.
-			s.hasStoreFailed.Store(true)
-			s.env.Fail(fmt.Errorf("store the records of shard %s: %w", s.name, err))
+			s.handleStoreError(err)
 		}
 		if len(applied.Results) > 0 {
 			s.queue.Complete(applied.Results, nil)
@@ -90,6 +88,9 @@ func (s *Shard) applyBatch(batch replica.Batch, buffer *[]storage.Record) (repli
 // storeRecords appends the records that the store lacks. An interrupted catch-up leaves it ahead
 // of the applier.
 func (s *Shard) storeRecords(records []storage.Record, checkpoints []replica.Checkpoint) error {
+	if s.hasStoreFailed.Load() {
+		return errStoreIsBehind
+	}
 	if len(records) == 0 {
 		return nil
 	}
@@ -101,6 +102,7 @@ func (s *Shard) storeRecords(records []storage.Record, checkpoints []replica.Che
 			return err
 		}
 		if actual != expected.ChainHash {
+			s.requestSalvage()
 			return entry.Errorf(entry.CodeChainMismatch, "the stored chain hash at position %d is %s, expected %s", expected.Position, actual, expected.ChainHash)
 		}
 	}

@@ -55,6 +55,26 @@ func (s *Shard) ReportError(err error) {
 	}
 }
 
+// errStoreIsBehind refuses the records after one that could not be stored.
+var errStoreIsBehind = errors.New("the store lacks an earlier record")
+
+// handleStoreError stops the node after applied records could not be stored, unless a salvage will
+// replace the store. That is so if a malicious peer fed a catch-up records of another history.
+func (s *Shard) handleStoreError(err error) {
+	s.hasStoreFailed.Store(true)
+	if !s.repairs.needsSalvage.Load() || errors.Is(err, storage.ErrFailed) {
+		s.env.Fail(fmt.Errorf("store the records of shard %s: %w", s.name, err))
+		return
+	}
+	s.recordProblem(problemCorruptData, err)
+	s.requestSalvage()
+}
+
+func (s *Shard) requestSalvage() {
+	s.repairs.needsSalvage.Store(true)
+	s.env.RequestSalvage()
+}
+
 // NeedsSalvage reports whether the replica should be rebuilt with Salvage: its store is beyond
 // repair, and the other voters are a live majority without it.
 func (s *Shard) NeedsSalvage() bool {
@@ -149,8 +169,7 @@ func (s *Shard) repairSlice(from uint64) error {
 		if err = s.store.Repair(s.ctx, damage, s.fetchFromAnyPeer); err == nil {
 			s.logger.Warn("repaired damaged storage from peers", "ranges", damage.Ranges, "checkpoints", damage.Checkpoints)
 		} else if storage.IsCorruption(err) {
-			s.repairs.needsSalvage.Store(true)
-			s.env.RequestSalvage()
+			s.requestSalvage()
 		}
 	}
 	if err != nil {
