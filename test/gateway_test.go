@@ -18,7 +18,7 @@ func TestWritersAppendThroughFollowersAndSurviveTheirFailures(t *testing.T) {
 		harness.WaitUntil(t, "a follower has an append stream", func() bool {
 			leader := cluster.MustFindLeader("nl/rtm")
 			index := slices.IndexFunc(cluster.Nodes, func(process *devcluster.Process) bool {
-				return process != leader && !strings.Contains(scrapeMetrics(t, process.MonitoringAddress), "\nchainlog_append_streams 0\n")
+				return process != leader && !strings.Contains(harness.ScrapeMetrics(t, process.MonitoringAddress), "\nchainlog_append_streams 0\n")
 			})
 			gateway = cluster.Nodes[max(index, 0)]
 			return index >= 0

@@ -8,13 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+
 	"github.com/ridgeway-exchange/chainlog/internal/testutil"
 )
 
-const (
-	modulePath       = "github.com/ridgeway-exchange/chainlog"
-	architecturePath = "docs/architecture.md"
-)
+const architecturePath = "docs/architecture.md"
 
 // purePackages compute verdicts, which must not depend on a file, a socket or another process.
 var purePackages = []string{"entry", "proof", "internal/authority", "internal/registry", "verifier", "internal/snapshot", "internal/replica"}
@@ -23,14 +22,14 @@ var inputOutputPackages = []string{"os", "os/exec", "net", "net/http", "syscall"
 
 // listImports returns the imports of each package, by its path within the module.
 func listImports(t *testing.T) map[string][]string {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, modulePath+"/...").Output()
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, harness.ModulePath+"/...").Output()
 	if err != nil {
 		t.Fatalf("go list: %v", err)
 	}
 	imports := make(map[string][]string)
 	for line := range strings.Lines(string(output)) {
 		fields := strings.Fields(line)
-		if name, found := strings.CutPrefix(fields[0], modulePath+"/"); found {
+		if name, found := strings.CutPrefix(fields[0], harness.ModulePath+"/"); found {
 			imports[name] = fields[1:]
 		}
 	}
@@ -68,7 +67,7 @@ func TestPackagesImportOnlyEarlierPackages(t *testing.T) {
 			continue
 		}
 		for _, path := range imports {
-			if imported, found := strings.CutPrefix(path, modulePath+"/"); found && getRank(imported) > rank {
+			if imported, found := strings.CutPrefix(path, harness.ModulePath+"/"); found && getRank(imported) > rank {
 				t.Errorf("%s imports %s, which follows it in %s", name, imported, architecturePath)
 			}
 		}

@@ -16,7 +16,7 @@ import (
 func TestWildcardViewsServeAndAttestAShardThatOpensLater(t *testing.T) {
 	cluster := startViewCluster(t)
 	cluster.MustRun("", "shard", "create", "nl/ams", "--grants-from", "nl/rtm")
-	cluster.MustRun(formatEvents("opened", 1), "append", "nl/ams")
+	cluster.MustRun(harness.FormatEvents("opened", 1), "append", "nl/ams")
 	if shipment := harness.DecodeLine[shipmentLine](t, cluster.MustRun("", "get", "nl/ams", "opened-0")); shipment.State.EventCount != 1 {
 		t.Errorf("the view of the new shard answered %+v, expected 1 event", shipment)
 	}
@@ -54,7 +54,7 @@ func TestViewAddsANewShardOnlyOnceItsKeyMayReadIt(t *testing.T) {
 	t.Cleanup(func() { _ = custodyView.Close() })
 	readNewEvent := func(shard entry.ShardName) {
 		t.Helper()
-		position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(formatEvents("opened", 1), "append", string(shard))).Position
+		position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("opened", 1), "append", string(shard))).Position
 		if row, err := custodyView.Get(harness.NewContext(t), shard, []byte("opened-0"), position); err != nil || !row.Found {
 			t.Fatalf("read of %s returned %+v, %v; expected a row", shard, row, err)
 		}
@@ -78,7 +78,7 @@ func TestWildcardRelayCarriesAShardThatOpensLater(t *testing.T) {
 	address := startRelayProcess(t, cluster).Address
 	cluster.MustRun("", "shard", "create", "nl/ams")
 	harness.WaitUntil(t, "a consumer of the new shard reads from the relay", func() bool {
-		position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(formatEvents("opened", 1), "append", "nl/ams")).Position
+		position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("opened", 1), "append", "nl/ams")).Position
 		consumer, err := cluster.Client.NewConsumer(t.Context(), "nl/ams", client.ConsumerOptions{From: position, Relays: []string{address}})
 		if err != nil {
 			t.Fatal(err)
@@ -88,7 +88,7 @@ func TestWildcardRelayCarriesAShardThatOpensLater(t *testing.T) {
 			if _, err := consumer.Next(harness.NewContext(t)); err != nil {
 				t.Fatal(err)
 			}
-			cluster.MustRun(formatEvents("opened", 1), "append", "nl/ams")
+			cluster.MustRun(harness.FormatEvents("opened", 1), "append", "nl/ams")
 		}
 		return strings.Contains(consumer.GetSource(), address)
 	})

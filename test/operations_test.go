@@ -131,7 +131,7 @@ func TestAppendsToAPortSucceedWhileItsShardOpens(t *testing.T) {
 					isLast = true
 				default:
 				}
-				result := cluster.Run(formatEvents(fmt.Sprint(index), 1), "append", "NLAMS", "--key-file", brokerKeyFile)
+				result := cluster.Run(harness.FormatEvents(fmt.Sprint(index), 1), "append", "NLAMS", "--key-file", brokerKeyFile)
 				if result.ExitCode != 0 || (isLast && !strings.Contains(result.Stdout, `"nl/ams"`)) {
 					t.Errorf("an append failed, or missed the open port: %s", result)
 				}
@@ -145,15 +145,15 @@ func TestAppendsToAPortSucceedWhileItsShardOpens(t *testing.T) {
 
 	// The broker issues its own grants again, so revoking the broker still ends them.
 	cluster.MustRun("", "shard", "copy-grants", "nl/ams", "--from", "nl", "--key-file", brokerKeyFile)
-	cluster.MustRun(formatEvents("scan", 1), "append", "nl/ams", "--key-file", scannerKeyFile)
+	cluster.MustRun(harness.FormatEvents("scan", 1), "append", "nl/ams", "--key-file", scannerKeyFile)
 	cluster.MustRun("", "revoke", "nl/*", "--public-key", brokerKey)
-	cluster.Run(formatEvents("scan", 1), "append", "nl/ams", "--key-file", scannerKeyFile).RequireExitCode(t, 3)
+	cluster.Run(harness.FormatEvents("scan", 1), "append", "nl/ams", "--key-file", scannerKeyFile).RequireExitCode(t, 3)
 }
 
 func TestRecoverResumesAShardAfterARebootWithANodeGone(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	cluster.MustRun(formatEvents("before", 10), "append", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("before", 10), "append", "nl/rtm")
 	for _, node := range cluster.Nodes {
 		cluster.ReadLog("nl/rtm", "--node", node.Name)
 	}
@@ -166,7 +166,7 @@ func TestRecoverResumesAShardAfterARebootWithANodeGone(t *testing.T) {
 	cluster.MustStart(cluster.Nodes[:2]...)
 	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(cluster.Run("", "status").Stdout, "chainlog recover") })
 	cluster.MustRun("", "recover", "nl/*")
-	cluster.MustRun(formatEvents("after", 1), "append", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("after", 1), "append", "nl/rtm")
 	if after := cluster.MustRun("", "read", "nl/rtm").Stdout; !strings.HasPrefix(after, before) {
 		t.Errorf("the log before the reboot was\n%s\nand is now\n%s", before, after)
 	}
@@ -203,6 +203,6 @@ func TestCountryWideRevocationFinishesWhenRunAgain(t *testing.T) {
 		if line.Outcome != "saved" {
 			t.Errorf("the second run reports %+v", line)
 		}
-		cluster.Run(formatEvents("stolen", 1), "append", string(line.Shard), "--key-file", keyFile).RequireExitCode(t, 3)
+		cluster.Run(harness.FormatEvents("stolen", 1), "append", string(line.Shard), "--key-file", keyFile).RequireExitCode(t, 3)
 	}
 }

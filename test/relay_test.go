@@ -6,8 +6,6 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -20,49 +18,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
-
-// appendAndGetPosition appends count events to nl/rtm, and returns the last position.
-func appendAndGetPosition(t *testing.T, cluster *harness.Cluster, count int) uint64 {
-	t.Helper()
-	return harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(formatEvents("relayed", count), "append", "nl/rtm"))[count-1].Position
-}
-
-// follower runs a Consumer of nl/rtm until its test ends.
-type follower struct {
-	*client.Consumer
-	position atomic.Uint64
-}
-
-// startFollower passes each batch to relayed, which may be nil.
-func startFollower(t *testing.T, cluster *harness.Cluster, options client.ConsumerOptions, relayed *relay.Shard) *follower {
-	t.Helper()
-	options.RelayOffer = relayed.GetOffer()
-	consumer, err := cluster.Client.NewConsumer(t.Context(), "nl/rtm", options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	started := &follower{Consumer: consumer}
-	var group sync.WaitGroup
-	group.Go(func() {
-		for {
-			batch, err := consumer.Next(t.Context())
-			if err != nil {
-				if t.Context().Err() == nil {
-					t.Errorf("consumer: %v", err)
-				}
-				return
-			}
-			started.position.Store(batch.Records[len(batch.Records)-1].Position)
-		}
-	})
-	t.Cleanup(func() { group.Wait(); consumer.Close() })
-	return started
-}
-
-func (f *follower) waitForPosition(t *testing.T, position uint64) {
-	t.Helper()
-	harness.WaitUntil(t, "the consumer has caught up", func() bool { return f.position.Load() >= position })
-}
 
 func startRelayProcess(t *testing.T, cluster *harness.Cluster) *devcluster.Process {
 	t.Helper()
@@ -83,13 +38,13 @@ func TestConsumerReadsThroughRelayAndOutlivesIt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	process := startRelayProcess(t, cluster)
-	consumer := startFollower(t, cluster, client.ConsumerOptions{Relays: []string{process.Address}}, nil)
-	consumer.waitForPosition(t, appendAndGetPosition(t, cluster, 100))
+	consumer := harness.StartFollower(t, cluster, client.ConsumerOptions{Relays: []string{process.Address}}, nil)
+	consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
 	if source := consumer.GetSource(); !strings.Contains(source, process.Address) {
 		t.Errorf("the consumer reads from %s, expected the relay at %s", source, process.Address)
 	}
 	process.Kill()
-	consumer.waitForPosition(t, appendAndGetPosition(t, cluster, 100))
+	consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
 }
 
 func TestRelayServesOnlyKeysThatMayRead(t *testing.T) {
@@ -117,7 +72,7 @@ func TestRelayServesOnlyKeysThatMayRead(t *testing.T) {
 		t.Fatalf("after the grant: %v", err)
 	}
 	cluster.MustRun("", "revoke", "nl/rtm", "--public-key", reader.GetPublicKey().String())
-	appendAndGetPosition(t, cluster, 1)
+	harness.AppendAndGetPosition(t, cluster, 1)
 	for err == nil {
 		var payload []byte
 		if _, payload, err = conn.ReadFrame(); strings.Contains(string(payload), "relayed-0") {
@@ -139,14 +94,14 @@ func TestRelaysThatSubscribeToEachOtherBothCatchUp(t *testing.T) {
 		shards = append(shards, server.AddShard("nl/rtm", nil))
 		go func() { _ = server.Serve(t.Context(), nil) }()
 	}
-	var followers []*follower
+	var followers []*harness.Follower
 	for index, shard := range shards {
-		followers = append(followers, startFollower(t, cluster, client.ConsumerOptions{Relays: []string{listeners[1-index].Addr().String()}}, shard))
+		followers = append(followers, harness.StartFollower(t, cluster, client.ConsumerOptions{Relays: []string{listeners[1-index].Addr().String()}}, shard))
 	}
 	for range 3 {
-		position := appendAndGetPosition(t, cluster, 20)
+		position := harness.AppendAndGetPosition(t, cluster, 20)
 		for _, follower := range followers {
-			follower.waitForPosition(t, position)
+			follower.WaitForPosition(t, position)
 		}
 	}
 }

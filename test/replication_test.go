@@ -12,15 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// formatEvents returns count input lines for `append`, with keys prefix-0, prefix-1 and so on.
-func formatEvents(prefix string, count int) string {
-	var lines strings.Builder
-	for index := range count {
-		fmt.Fprintf(&lines, `{"key":"%s-%d","type":"scanned","payload":{"index":%d}}`+"\n", prefix, index, index)
-	}
-	return lines.String()
-}
-
 func TestProcessesThatShareAKeyGetDistinctPositionsInInputOrder(t *testing.T) {
 	t.Parallel()
 	const processCount, lineCount = 6, 200
@@ -28,7 +19,9 @@ func TestProcessesThatShareAKeyGetDistinctPositionsInInputOrder(t *testing.T) {
 	results := make([]harness.Result, processCount)
 	var group sync.WaitGroup
 	for index := range results {
-		group.Go(func() { results[index] = cluster.Run(formatEvents(fmt.Sprint(index), lineCount), "append", "NLRTM") })
+		group.Go(func() {
+			results[index] = cluster.Run(harness.FormatEvents(fmt.Sprint(index), lineCount), "append", "NLRTM")
+		})
 	}
 	group.Wait()
 
@@ -79,18 +72,18 @@ func TestKillingTheLeaderAndThenEveryNodeLosesAndDuplicatesNothing(t *testing.T)
 func TestShardWithoutAMajorityRefusesWhileAnotherCarriesOn(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm", "de/ham"}})
-	saved := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(formatEvents("before", 1), "append", "nl/rtm"))
+	saved := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("before", 1), "append", "nl/rtm"))
 	nodes := cluster.ListNodes("nl")
 	cluster.ReadLog("nl/rtm", "--node", nodes[0].Name) // The survivor has a signed head for the event.
 	nodes[1].Kill()
 	nodes[2].Kill()
 
-	failed := cluster.Run(formatEvents("during", 1), "append", "nl/rtm", "--timeout", "2s")
+	failed := cluster.Run(harness.FormatEvents("during", 1), "append", "nl/rtm", "--timeout", "2s")
 	line := harness.DecodeLine[harness.ResultLine](t, failed)
 	if expected := map[client.Outcome]int{client.Refused: 3, client.Unknown: 4}[line.Outcome]; expected == 0 || failed.ExitCode != expected || line.Position != 0 {
 		t.Fatalf("expected a refused or unknown outcome without a position: %s", failed)
 	}
-	cluster.MustRun(formatEvents("elsewhere", 1), "append", "de/ham")
+	cluster.MustRun(harness.FormatEvents("elsewhere", 1), "append", "de/ham")
 
 	stale := cluster.MustRun("", "read", "nl/rtm")
 	if records := harness.DecodeLines[harness.Record](t, stale); uint64(len(records)) != saved.Position || !strings.Contains(stale.Stderr, "majority") {
@@ -102,7 +95,7 @@ func TestShardWithoutAMajorityRefusesWhileAnotherCarriesOn(t *testing.T) {
 	}
 
 	cluster.MustStart(nodes[1])
-	cluster.MustRun(formatEvents("after", 1), "append", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("after", 1), "append", "nl/rtm")
 	if log := cluster.MustRun("", "read", "nl/rtm").Stdout; line.Outcome == client.Refused && strings.Contains(log, "during-0") {
 		t.Errorf("a refused event is in the log:\n%s", log)
 	}
@@ -111,7 +104,7 @@ func TestShardWithoutAMajorityRefusesWhileAnotherCarriesOn(t *testing.T) {
 func TestViewReflectsAReceiptOrRefusesAtTheDeadline(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{ViewCount: 2})
-	receipt := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(formatEvents("shipment", 1), "append", "nl/rtm"))
+	receipt := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("shipment", 1), "append", "nl/rtm"))
 	for _, view := range cluster.Views {
 		result := cluster.MustRun("", "get", "nl/rtm", "shipment-0", "--view", view.Address, "--min-position", fmt.Sprint(receipt.Position))
 		row := harness.DecodeLine[struct {

@@ -43,13 +43,13 @@ func loadNodeCertificate(t *testing.T, node *devcluster.Process) *tls.Certificat
 func TestAnotherCountrysKeyOrNodeGetsNoRecord(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm", "de/ham"}})
-	receipt := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(formatEvents("resident", 1), "append", "nl/rtm"))
+	receipt := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("resident", 1), "append", "nl/rtm"))
 	keyFile, publicKey := generateKey(t)
 	cluster.MustRun("", "grant", "de/*", "--public-key", publicKey, "--subject", "Zoll", "--allow", "append,read")
 	cluster.MustRun("", "read", "de/ham", "--key-file", keyFile)
 
 	for _, arguments := range [][]string{{"read", "nl/rtm"}, {"history", "nl/rtm", "resident-0"}, {"append", "nl/rtm"}} {
-		result := cluster.Run(formatEvents("foreign", 1), append(arguments, "--key-file", keyFile)...).RequireExitCode(t, 3)
+		result := cluster.Run(harness.FormatEvents("foreign", 1), append(arguments, "--key-file", keyFile)...).RequireExitCode(t, 3)
 		if strings.Contains(result.Stdout, "scanned") {
 			t.Errorf("a German key got a Dutch record: %s", result)
 		}
@@ -149,7 +149,7 @@ func TestLogsAndMetricsHoldNoKeyOrPayload(t *testing.T) {
 		output, err := os.ReadFile(process.LogFile)
 		testutil.RequireNoError(t, err)
 		if process.MonitoringAddress != "" {
-			output = append(output, scrapeMetrics(t, process.MonitoringAddress)...)
+			output = append(output, harness.ScrapeMetrics(t, process.MonitoringAddress)...)
 		}
 		if strings.Contains(string(output), "private-") {
 			t.Errorf("the log or the metrics of %s hold an event's key or payload:\n%s", process.Name, output)

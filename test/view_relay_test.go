@@ -3,10 +3,8 @@ package test
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -113,7 +111,7 @@ func (c viewCluster) findFirstChunk(manifestHash entry.Hash) (*api.GetChunkReque
 
 func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) {
 	c := startViewCluster(t)
-	c.MustRun(formatEvents("key", 300), "append", "nl/rtm")
+	c.MustRun(harness.FormatEvents("key", 300), "append", "nl/rtm")
 	c.appendEvent("marker-key", "loaded", `{}`)
 	created := c.createSnapshot()
 	request, chunk := c.findFirstChunk(created.ManifestHash)
@@ -132,7 +130,7 @@ func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) 
 	harness.WaitUntil(t, "the upstream view relays a page", func() bool {
 		const payloadBytes = 100_000
 		relayedBytes := upstream.GetRelayedBytes()
-		c.appendEvent("large", "loaded", `"`+generateRandomText(payloadBytes)+`"`)
+		c.appendEvent("large", "loaded", `"`+harness.GenerateRandomText(payloadBytes)+`"`)
 		c.requireRestored(created.Checkpoint, upstream, downstream)
 		return upstream.GetRelayedBytes() > relayedBytes+payloadBytes/2
 	})
@@ -161,14 +159,6 @@ func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) 
 	testutil.RequireNoError(c.t, upstream.Close())
 	c.appendEvent("after", "loaded", `{}`)
 	c.requireRestored(created.Checkpoint, downstream, c.openView(c.newReader(), view.Options{}))
-}
-
-func generateRandomText(length int) string {
-	var text strings.Builder
-	for text.Len() < length {
-		text.WriteString(rand.Text())
-	}
-	return text.String()
 }
 
 // falseChunkRelay answers every request for a chunk with its present bytes.

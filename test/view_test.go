@@ -126,7 +126,7 @@ func TestViewServesAcknowledgedWritesAndRefusesOtherReads(t *testing.T) {
 
 func TestRestartedViewRestoresAttestedSnapshot(t *testing.T) {
 	c := startViewCluster(t)
-	c.MustRun(formatEvents("key", 300), "append", "nl/rtm")
+	c.MustRun(harness.FormatEvents("key", 300), "append", "nl/rtm")
 	c.requireCode(3, entry.CodeNotReady, "snapshots", "nl/rtm", "--wait", "--timeout", "2s")
 	created := c.createSnapshot()
 	if listed := harness.DecodeLine[view.Snapshot](t, c.MustRun("", "snapshots", "nl/rtm", "--wait")); listed.ManifestHash != created.ManifestHash || listed.RowCount != 300 {

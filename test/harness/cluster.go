@@ -3,6 +3,8 @@ package harness
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -159,4 +161,19 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 			t.Fatalf("timed out after %s waiting until %s", Timeout, description)
 		}
 	}
+}
+
+// ScrapeMetrics returns the metrics page of the process that monitors on address.
+func ScrapeMetrics(t *testing.T, address string) string {
+	t.Helper()
+	response, err := http.Get("http://" + address + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(body)
 }

@@ -19,6 +19,9 @@ import (
 	"testing"
 )
 
+// ModulePath starts the import path of every package of the project.
+const ModulePath = "github.com/ridgeway-exchange/chainlog"
+
 var buildDirectory string
 
 // Main runs the package's tests and deletes the binary afterwards.

@@ -40,26 +40,53 @@ func expectOutageUntilStarted(f *fixture, holder *devcluster.Process) {
 
 func TestReplicaThatLostAcknowledgedEntriesWaitsForTheOnlyOtherCopy(t *testing.T) {
 	t.Parallel()
-	for name, loseData := range map[string]func(*fixture, *devcluster.Process, string){
-		"wiped disk":                func(f *fixture, process *devcluster.Process, _ string) { f.requireNoError("wipe", process.Wipe()) },
-		"old image with the marker": func(f *fixture, process *devcluster.Process, image string) { f.restoreDisk(process, image, false) },
-		"corrupt last entry":        func(f *fixture, process *devcluster.Process, _ string) { corruptLastEntry(f, process) },
+	for name, loseData := range map[string]func(*fixture) *devcluster.Process{
+		"wiped disk": func(f *fixture) *devcluster.Process {
+			return loseOneOfTwoCopies(f, func(process *devcluster.Process, _ string) { f.requireNoError("wipe", process.Wipe()) })
+		},
+		"old image with the marker": func(f *fixture) *devcluster.Process {
+			return loseOneOfTwoCopies(f, func(process *devcluster.Process, image string) { f.restoreDisk(process, image, false) })
+		},
+		"corrupt last entry": corruptOneOfTwoCopies,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, fixtureOptions{hasProxies: true})
 			f.startLoad(plainLoad)
-			expectOutageUntilStarted(f, loseOneOfTwoCopies(f, func(process *devcluster.Process, image string) { loseData(f, process, image) }))
+			expectOutageUntilStarted(f, loseData(f))
 			requireNoViolation(t, f.finishHistory(), "saved", "outages")
 		})
 	}
 }
 
-// corruptLastEntry damages the write-ahead log's copy of the last acknowledged entry.
-func corruptLastEntry(f *fixture, process *devcluster.Process) {
-	if eventType := f.shard.GetLatestEvent().Type; !corruptEntry(f, process, []byte(eventType)) {
-		f.t.Fatalf("the write-ahead log of %s holds no event of type %s", process.Name, eventType)
+// corruptOneOfTwoCopies is loseOneOfTwoCopies with damage to the write-ahead log's copy of the last
+// acknowledged entry.
+func corruptOneOfTwoCopies(f *fixture) (holder *devcluster.Process) {
+	repeatUntilCorrupted(f, func() (isCorrupted bool) {
+		holder = loseOneOfTwoCopies(f, func(process *devcluster.Process, _ string) {
+			isCorrupted = corruptEntry(f, process, []byte(f.shard.GetLatestEvent().Type))
+		})
+		return isCorrupted
+	})
+	return holder
+}
+
+// repeatUntilCorrupted runs attempt, which stops nodes and calls corruptEntry, until that finds its
+// entry. A node can wipe or release the entry's file just before it stops.
+func repeatUntilCorrupted(f *fixture, attempt func() (isCorrupted bool)) {
+	const attemptLimit = 5
+	for range attemptLimit {
+		if attempt() {
+			return
+		}
+		for _, process := range f.Nodes {
+			process.Kill()
+		}
+		f.MustStart(f.Nodes...)
+		f.waitUntilHealthy()
+		f.appendEntries(1)
 	}
+	f.t.Fatalf("the write-ahead log lacked the entry to damage in %d attempts", attemptLimit)
 }
 
 // corruptEntry damages the write-ahead log's copy of the event of eventType, and reports whether there is one.
@@ -78,10 +105,8 @@ func corruptEntry(f *fixture, process *devcluster.Process, eventType []byte) boo
 }
 
 // rebootWithCorruptLog stops every node as a reboot does, and damages an entry in the leader's write-ahead log.
-// A checkpoint can release the entry's file before the node stops, in which case the attempt is repeated.
 func rebootWithCorruptLog(f *fixture) {
-	const attemptLimit = 5
-	for range attemptLimit {
+	repeatUntilCorrupted(f, func() bool {
 		damaged := f.MustFindLeader(mainShard)
 		// Damage to the last write would pass for a torn one, so later entries must follow it.
 		eventType := []byte(f.shard.GetLatestEvent().Type)
@@ -89,14 +114,8 @@ func rebootWithCorruptLog(f *fixture) {
 		for _, process := range f.Nodes {
 			f.requireNoError("reboot", process.SimulateReboot())
 		}
-		if corruptEntry(f, damaged, eventType) {
-			return
-		}
-		f.MustStart(f.Nodes...)
-		f.waitUntilHealthy()
-		f.appendEntries(1)
-	}
-	f.t.Fatalf("the leader's write-ahead log lacked the entry to damage in %d attempts", attemptLimit)
+		return corruptEntry(f, damaged, eventType)
+	})
 }
 
 func TestOnlyReplicaKeepsEveryReceiptThroughPowerLoss(t *testing.T) {

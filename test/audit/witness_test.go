@@ -1,4 +1,4 @@
-package test
+package audit
 
 import (
 	"fmt"
@@ -183,7 +183,7 @@ func TestUnresponsiveWitnessDelaysNoAppend(t *testing.T) {
 	if count := requestCount.Load() - initialCount; count >= appendCount {
 		t.Errorf("%d appends took %d requests to the witness", appendCount, count)
 	}
-	if metrics := scrapeMetrics(t, cluster.Nodes[0].MonitoringAddress); !strings.Contains(metrics, `chainlog_witness_cosigning{shard="nl/rtm",witness="unresponsive"} 0`) {
+	if metrics := harness.ScrapeMetrics(t, cluster.Nodes[0].MonitoringAddress); !strings.Contains(metrics, `chainlog_witness_cosigning{shard="nl/rtm",witness="unresponsive"} 0`) {
 		t.Errorf("the metrics do not show the witness:\n%s", metrics)
 	}
 	cluster.MustRun("", "status", "--wait")

@@ -1,4 +1,4 @@
-package test
+package erasure
 
 import (
 	"os"
@@ -108,7 +108,7 @@ func TestCountryThatLostEveryDiskResumesFromItsBackup(t *testing.T) {
 
 func requireShardUnavailable(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
-	if result := cluster.Run(formatEvents("refused", 1), "append", "nl/rtm", "--timeout", "1s"); result.ExitCode == 0 {
+	if result := cluster.Run(harness.FormatEvents("refused", 1), "append", "nl/rtm", "--timeout", "1s"); result.ExitCode == 0 {
 		t.Fatalf("a restored shard took an append: %s", result)
 	}
 	if result := cluster.Run("", "read", "nl/rtm", "--timeout", "1s"); result.ExitCode == 0 || strings.Contains(result.Stdout, "MARKER") {
@@ -161,7 +161,7 @@ func TestOldBackupNeitherForksAShardNorBringsErasedContentBack(t *testing.T) {
 func TestDamagedBackupIsReportedRefusedAndRepaired(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm", "de/ham"}}), t.TempDir()
-	cluster.MustRun(formatEvents("event", 200), "append", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("event", 200), "append", "nl/rtm")
 	cluster.MustRun("", "checkpoint", "nl/rtm")
 	backUp(t, cluster, directory)
 	cluster.MustRun("", "fsck", "--backup", directory)
@@ -186,7 +186,7 @@ func TestDamagedBackupIsReportedRefusedAndRepaired(t *testing.T) {
 func TestFsckFindsDamageThatTheNodeThenRepairs(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	cluster.MustRun(formatEvents("event", 200), "append", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("event", 200), "append", "nl/rtm")
 	damaged := cluster.Nodes[0]
 	expected := cluster.MustRun("", "read", "nl/rtm", "--node", damaged.Name).Stdout
 	runOnNode(t, damaged, "fsck").RequireExitCode(t, 1)

@@ -1,4 +1,4 @@
-package test
+package erasure
 
 import (
 	"testing"
@@ -41,16 +41,16 @@ func TestTailsSkipNothingAtAnyBoundaryOfACompaction(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	// The stalled consumer is read only at the end, so the large entries fill its connection's buffers.
-	stalled, live := openConsumer(t, cluster, client.ConsumerOptions{}), startFollower(t, cluster, client.ConsumerOptions{}, nil)
+	stalled, live := openConsumer(t, cluster, client.ConsumerOptions{}), harness.StartFollower(t, cluster, client.ConsumerOptions{}, nil)
 	for range 24 {
-		cluster.MustRun(`{"key":"MARKER-erased-key","type":"scanned","payload":"`+generateRandomText(900_000)+`"}`, "append", "nl/rtm")
+		cluster.MustRun(`{"key":"MARKER-erased-key","type":"scanned","payload":"`+harness.GenerateRandomText(900_000)+`"}`, "append", "nl/rtm")
 	}
 	first := appendMarker(t, cluster, "erased", "erased").Position
 	cluster.MustRun("", "checkpoint", "nl/rtm")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "MARKER-erased-key")
 	cluster.MustRun("", "compact", "nl/rtm")
 	cluster.MustRun("", "checkpoint", "nl/rtm")
-	live.waitForPosition(t, appendMarker(t, cluster, "kept", "kept").Position)
+	live.WaitForPosition(t, appendMarker(t, cluster, "kept", "kept").Position)
 	records := cluster.ReadLog("nl/rtm")
 	requireDelivery(t, stalled, records)
 	for from := first - 1; from <= uint64(len(records)); from++ {
@@ -75,7 +75,7 @@ func TestFollowerThatSkipsToACheckpointKeepsItsTailAndRevivesNothingAsLeader(t *
 	}
 	restartOthers()
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "MARKER-erased-key")
-	appendAndGetPosition(t, cluster, 100)
+	harness.AppendAndGetPosition(t, cluster, 100)
 	cluster.MustRun("", "checkpoint", "nl/rtm")
 	appendMarker(t, cluster, "kept", "kept")
 	restartOthers()

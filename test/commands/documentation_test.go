@@ -1,4 +1,4 @@
-package test
+package commands
 
 import (
 	"bufio"
@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -142,7 +141,7 @@ func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 
 	before := cluster.MustRun("", "read", "nl/rtm").Stdout
 	shell.runExamples(restoration)
-	cluster.MustRun(formatEvents("restored", 1), "append", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("restored", 1), "append", "nl/rtm")
 	if after := cluster.MustRun("", "read", "nl/rtm").Stdout; !strings.HasPrefix(after, before) || !strings.Contains(after, "restored-0") {
 		t.Error("the restored log does not extend the one that was backed up")
 	}
@@ -251,32 +250,18 @@ func TestAlertsAndDashboardUseExistingMetricsAndRunbooks(t *testing.T) {
 	startServer(t, "", harness.GetExecutable(t), "view", "nl/rtm", "--listen", "127.0.0.1:0", "--metrics-listen", viewMetricsAddress, "--config", cluster.ConfigPath)
 	// A replica reports a problem only while it has one.
 	leader := cluster.MustFindLeader("nl/rtm")
-	metrics := scrapeMetrics(t, viewMetricsAddress) + scrapeMetrics(t, leader.MonitoringAddress)
+	metrics := harness.ScrapeMetrics(t, viewMetricsAddress) + harness.ScrapeMetrics(t, leader.MonitoringAddress)
 	for _, node := range cluster.Nodes {
 		if node != leader {
 			node.Kill()
 		}
 	}
 	harness.WaitUntil(t, "the node reports the lost majority", func() bool {
-		return strings.Contains(scrapeMetrics(t, leader.MonitoringAddress), "\nchainlog_shard_problem{")
+		return strings.Contains(harness.ScrapeMetrics(t, leader.MonitoringAddress), "\nchainlog_shard_problem{")
 	})
 	for _, name := range findGroups(`\b(chainlog_\w+)`, alerts+readProjectFile(t, "deploy/grafana-dashboard.json")+guide) {
 		if name != "chainlog_shard_problem" && name != "chainlog_witness_cosigning" && !regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(metrics) {
 			t.Errorf("no node or view exports %s", name)
 		}
 	}
-}
-
-func scrapeMetrics(t *testing.T, address string) string {
-	t.Helper()
-	response, err := http.Get("http://" + address + "/metrics")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(body)
 }

@@ -1,4 +1,4 @@
-package test
+package commands
 
 import (
 	"bufio"
@@ -78,7 +78,7 @@ func TestDevListsRestartableNodesAndReopensItsDirectory(t *testing.T) {
 	config := "--config=" + filepath.Join(directory, ".chainlog", "config.json")
 	dev, nodes := startDev(t, executable, directory)
 	harness.Run(t, "", "dev", "--directory", filepath.Join(directory, ".chainlog")).RequireExitCode(t, 1)
-	receipt := harness.DecodeLine[harness.ResultLine](t, harness.Run(t, formatEvents("kept", 1), "append", "nl/rtm", "--json", config).RequireExitCode(t, 0))
+	receipt := harness.DecodeLine[harness.ResultLine](t, harness.Run(t, harness.FormatEvents("kept", 1), "append", "nl/rtm", "--json", config).RequireExitCode(t, 0))
 
 	if err := syscall.Kill(nodes[0].PID, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
@@ -128,7 +128,7 @@ func TestAppendAnswersEachLineOfAnOpenPipeAndReadFollows(t *testing.T) {
 	}
 	receipts := bufio.NewReader(stdout)
 	for position := 2; position < 5; position++ {
-		if _, err := io.WriteString(stdin, formatEvents("piped", 1)); err != nil {
+		if _, err := io.WriteString(stdin, harness.FormatEvents("piped", 1)); err != nil {
 			t.Fatal(err)
 		}
 		for _, output := range []*bufio.Reader{receipts, records} {
@@ -150,7 +150,7 @@ func TestOutboxAppendsEachEventOnceAcrossCrashesAndOutages(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	directory := t.TempDir()
 	inputPath := filepath.Join(directory, "scans.jsonl")
-	if err := os.WriteFile(inputPath, []byte(formatEvents("scan", eventCount)), 0o600); err != nil {
+	if err := os.WriteFile(inputPath, []byte(harness.FormatEvents("scan", eventCount)), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	arguments := []string{"append", "nl/rtm", inputPath, "--outbox-directory", filepath.Join(directory, "outbox")}
@@ -172,7 +172,7 @@ func TestOutboxAppendsEachEventOnceAcrossCrashesAndOutages(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		node.Kill()
 	}
-	cluster.Run(formatEvents("offline", 1), "append", "nl/rtm", "--outbox-directory", arguments[4], "--timeout", "1s").RequireExitCode(t, 4)
+	cluster.Run(harness.FormatEvents("offline", 1), "append", "nl/rtm", "--outbox-directory", arguments[4], "--timeout", "1s").RequireExitCode(t, 4)
 	cluster.MustStart(cluster.Nodes...)
 
 	receipts := harness.DecodeLines[harness.ResultLine](t, cluster.MustRun("", arguments...))

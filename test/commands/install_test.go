@@ -1,4 +1,4 @@
-package test
+package commands
 
 import (
 	"os"
@@ -29,8 +29,8 @@ func runTool(t *testing.T, directory string, environment []string, argv ...strin
 func publishWorkingTree(t *testing.T) (commit string, environment []string) {
 	repository := filepath.Join(t.TempDir(), "chainlog.git")
 	environment = []string{
-		"GOPRIVATE=" + path.Dir(modulePath), "GOWORK=off",
-		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://" + repository + ".insteadOf", "GIT_CONFIG_VALUE_0=https://" + modulePath,
+		"GOPRIVATE=" + path.Dir(harness.ModulePath), "GOWORK=off",
+		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://" + repository + ".insteadOf", "GIT_CONFIG_VALUE_0=https://" + harness.ModulePath,
 		"GIT_ALLOW_PROTOCOL=file",
 	}
 	git := []string{"git", "-c", "user.name=test", "-c", "user.email=test@example.com", "-c", "commit.gpgsign=false", "--git-dir", repository, "--work-tree", "."}
@@ -58,7 +58,7 @@ func TestInstalledBinaryAndASeparateModuleRunTheMainJob(t *testing.T) {
 	commit, environment := publishWorkingTree(t)
 	binaryDirectory, directory := t.TempDir(), t.TempDir()
 	environment = append(append(environment, useTemporaryModuleCache(t)...), "GOBIN="+binaryDirectory)
-	runTool(t, directory, environment, "go", "install", modulePath+"/cmd/chainlog@"+commit)
+	runTool(t, directory, environment, "go", "install", harness.ModulePath+"/cmd/chainlog@"+commit)
 	executable := filepath.Join(binaryDirectory, "chainlog")
 	if version := runTool(t, directory, nil, executable, "version"); !strings.Contains(version, commit[:12]) {
 		t.Errorf("the version is %q, expected it to name commit %s", version, commit)
@@ -67,14 +67,14 @@ func TestInstalledBinaryAndASeparateModuleRunTheMainJob(t *testing.T) {
 		t.Fatal(err)
 	}
 	runTool(t, directory, environment, "go", "mod", "init", "example.com/application")
-	runTool(t, directory, environment, "go", "get", modulePath+"@"+commit)
+	runTool(t, directory, environment, "go", "get", harness.ModulePath+"@"+commit)
 	runTool(t, directory, environment, "go", "build", "-o", "application", ".")
 
 	startDev(t, executable, directory)
 	if output := runTool(t, directory, nil, "./application"); !strings.Contains(output, "in depot north: [parcel-1]") {
 		t.Errorf("the application printed %q, expected its own event", output)
 	}
-	if err := os.WriteFile(filepath.Join(directory, "events.jsonl"), []byte(formatEvents("parcel", 2)), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(directory, "events.jsonl"), []byte(harness.FormatEvents("parcel", 2)), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	runTool(t, directory, nil, executable, "append", "NLRTM", "events.jsonl")

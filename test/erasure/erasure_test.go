@@ -1,4 +1,4 @@
-package test
+package erasure
 
 import (
 	"encoding/base64"
@@ -104,7 +104,7 @@ func readAllInterfaces(t *testing.T, cluster *harness.Cluster, receipts []harnes
 func TestErasedContentLeavesEveryFileAndInterfaceWhileTheChainVerifies(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{ViewCount: 2})
-	cluster.MustRun(formatEvents("before", 300), "append", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("before", 300), "append", "nl/rtm")
 	receipts := []harness.ResultLine{
 		appendMarker(t, cluster, "erased", "first"), appendMarker(t, cluster, "kept", "kept"),
 		appendMarker(t, cluster, "partial", "remaining"), appendMarker(t, cluster, "erased", "second"),

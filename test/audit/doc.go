@@ -1,0 +1,2 @@
+// Package audit tests proofs, audits and witnesses on real processes.
+package audit

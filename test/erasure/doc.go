@@ -1,0 +1,2 @@
+// Package erasure tests erasure, compaction and backups on real processes.
+package erasure
