@@ -99,7 +99,7 @@ func TestResentEntryGetsItsOriginalReceiptAfterRevocationErasureAndRestart(t *te
 	if resent := requireValue(writer.sendUntilSaved(data))(t)[0]; !proto.Equal(resent, original) {
 		t.Fatalf("the resent entry has result %v, expected %v", resent, original)
 	}
-	leader, _ := c.findLeader(testShard)
+	leader, _ := c.findLeader()
 	writer.sequence = 0
 	requireRefusal(t, requireValue(sendEntries(leader, testShard, writer.signEntry(newEventEntry("parcel", "other"))))(t)[0], entry.CodeSequenceConflict)
 	requireRefusal(t, requireValue(sendEntries(leader, testShard, writer.signEntry(newEventEntry("parcel", "later"))))(t)[0], entry.CodeGrantRevoked)
@@ -107,7 +107,7 @@ func TestResentEntryGetsItsOriginalReceiptAfterRevocationErasureAndRestart(t *te
 
 func TestStreamAnswersPipelinedRequestsAndFollowersNameTheLeader(t *testing.T) {
 	c := startCluster(t, 3, nil)
-	leader, followers := c.findLeader(testShard)
+	leader, followers := c.findLeader()
 	writer, conn := c.writers[testShard], openAppendStream(t, leader)
 	const requestCount = 50
 	for id := range uint64(requestCount) {
@@ -143,7 +143,7 @@ func TestShardWithoutMajorityRefusesWhileAnotherContinues(t *testing.T) {
 	testutil.RequireNoError(t, writer.appendEvents(3))
 	c.checkReceipts(c.nodes[:1], writer)
 	c.stopNodes(c.nodes[1:]...)
-	c.nodes[0].waitForStatus(t, testShard, "has no leader", func(status *api.ShardStatus) bool { return status.Leader == "" })
+	c.nodes[0].waitForStatus(t, "has no leader", func(status *api.ShardStatus) bool { return status.Leader == "" })
 	data := writer.signEntry(newEventEntry("key", ""))
 	requireRefusal(t, requireValue(sendEntries(c.nodes[0], testShard, data))(t)[0], entry.CodeNoQuorum)
 	testutil.RequireNoError(t, c.writers["nl/ams"].appendEvents(3))
@@ -186,7 +186,7 @@ func TestRecordsNeedPermissionAndAnAllowedNetwork(t *testing.T) {
 func TestWriterStateCoversAcknowledgedEntriesOnAFollower(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	writer := c.writers[testShard].delegate(entry.PermissionAppend)
-	_, followers := c.findLeader(testShard)
+	_, followers := c.findLeader()
 	testutil.RequireNoError(t, writer.appendEvents(7))
 	getState := func(caller *entry.Signer, key []byte) (*api.GetWriterStateResponse, error) {
 		return call(followers[0], caller, apiconnect.NewAppendServiceClient, apiconnect.AppendServiceClient.GetWriterState,
@@ -203,7 +203,7 @@ func TestWriterStateCoversAcknowledgedEntriesOnAFollower(t *testing.T) {
 
 func TestFollowerForwardsAStreamThatAsksForIt(t *testing.T) {
 	c := startCluster(t, 3, func(config *Config) { config.MaxLeaderStreams = 1 })
-	leader, followers := c.findLeader(testShard)
+	leader, followers := c.findLeader()
 	writer := c.writers[testShard]
 	exchangeEntries := func(conn *transport.Conn, entries ...[]byte) (results []*api.AppendResult, gateway string) {
 		request := &api.AppendRequest{Shard: string(testShard), FirstId: 70, Entries: entries, Forward: true}

@@ -215,10 +215,10 @@ func (n *testNode) getStatus(name entry.ShardName) *api.ShardStatus {
 	return nil
 }
 
-func (n *testNode) waitForStatus(t *testing.T, name entry.ShardName, description string, condition func(*api.ShardStatus) bool) {
+func (n *testNode) waitForStatus(t *testing.T, description string, condition func(*api.ShardStatus) bool) {
 	t.Helper()
 	waitUntil(t, "node "+n.Name+" "+description, func() error {
-		if status := n.getStatus(name); !condition(status) {
+		if status := n.getStatus(testShard); !condition(status) {
 			return fmt.Errorf("status is %v", status)
 		}
 		return nil
@@ -226,12 +226,12 @@ func (n *testNode) waitForStatus(t *testing.T, name entry.ShardName, description
 }
 
 // findLeader waits until a node leads the shard, and makes it the preferred leader so that it stays.
-func (c *cluster) findLeader(name entry.ShardName) (leader *testNode, followers []*testNode) {
+func (c *cluster) findLeader() (leader *testNode, followers []*testNode) {
 	c.t.Helper()
-	waitUntil(c.t, "a node leads "+string(name), func() error {
+	waitUntil(c.t, "a node leads "+string(testShard), func() error {
 		leader, followers = nil, nil
 		for _, node := range c.listRunning() {
-			if status := node.getStatus(name); status.GetState() == "leader" {
+			if status := node.getStatus(testShard); status.GetState() == "leader" {
 				leader = node
 			} else if status != nil {
 				followers = append(followers, node)
@@ -242,14 +242,14 @@ func (c *cluster) findLeader(name entry.ShardName) (leader *testNode, followers 
 		}
 		replicas := append([]*testNode{leader}, followers...)
 		for _, node := range replicas {
-			node.running.preferLeader(node.running.shards.Load().byName[name], leader.Number)
+			node.running.preferLeader(node.running.shards.Load().byName[testShard], leader.Number)
 		}
 		// Two round trips from each replica flush a request for the leadership, and the leader's answer.
 		for _, node := range slices.Repeat(replicas, 2) {
-			if _, err := node.running.shards.Load().byName[name].ConfirmPosition(c.t.Context()); err != nil {
+			if _, err := node.running.shards.Load().byName[testShard].ConfirmPosition(c.t.Context()); err != nil {
 				return err
 			}
-			if status := node.getStatus(name); status.Leader != leader.Name {
+			if status := node.getStatus(testShard); status.Leader != leader.Name {
 				return fmt.Errorf("node %s has status %v", node.Name, status)
 			}
 		}

@@ -161,7 +161,7 @@ func (n *testNode) waitForPage(t *testing.T, path string, expectedStatus int, ex
 
 func TestProbesAndMetricsFollowTheMajority(t *testing.T) {
 	c := startCluster(t, 3, nil)
-	leader, followers := c.findLeader(testShard)
+	leader, followers := c.findLeader()
 	testutil.RequireNoError(t, c.writers[testShard].appendEvents(7))
 	leader.waitForPage(t, "/readyz", http.StatusOK, "ok")
 	leader.waitForPage(t, "/metrics", http.StatusOK, `chainlog_appends_total{outcome="saved",shard="nl/rtm"} 7`)
@@ -169,7 +169,7 @@ func TestProbesAndMetricsFollowTheMajority(t *testing.T) {
 	c.stopNodes(followers[0])
 	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
 	leader.waitForPage(t, "/metrics", http.StatusOK, fmt.Sprintf(`chainlog_peer_up{peer=%q} 0`, followers[0].Name))
-	leader.waitForStatus(t, testShard, "reports the lag", func(status *api.ShardStatus) bool {
+	leader.waitForStatus(t, "reports the lag", func(status *api.ShardStatus) bool {
 		member := status.Replicas[followers[0].Number-1]
 		return member.State == "unreachable" && member.Lag >= 3
 	})
@@ -186,7 +186,7 @@ func TestNodeWithoutDiskSpaceRefusesAppendsAndStillServes(t *testing.T) {
 	c.stopNodes(node)
 	node.config.ReserveBytes = math.MaxInt64
 	c.startNodes(node)
-	c.findLeader(testShard)
+	c.findLeader()
 	result := requireValue(sendEntries(node, testShard, writer.signEntry(newEventEntry("key", ""))))(t)[0]
 	if requireRefusal(t, result, entry.CodeOverloaded); result.Error.RetryAfterMs == 0 || !strings.Contains(result.Error.Message, "disk is full") {
 		t.Fatalf("the refusal is %v, expected the cause and a retry hint", result.Error)

@@ -27,12 +27,12 @@ func (c *cluster) moveShard(nodes ...*testNode) {
 	for _, node := range nodes {
 		numbers = append(numbers, node.Number)
 	}
-	leader, _ := c.findLeader(testShard)
+	leader, _ := c.findLeader()
 	before := leader.getStatus(testShard)
 	c.changeRegistry(entry.AddReplicaSet{Shard: testShard, Nodes: numbers, StartPosition: before.Position})
 	var endPosition uint64
 	for _, node := range nodes {
-		node.waitForStatus(c.t, testShard, "uses the new replica set", func(status *api.ShardStatus) bool {
+		node.waitForStatus(c.t, "uses the new replica set", func(status *api.ShardStatus) bool {
 			endPosition = max(endPosition, status.GetPosition())
 			return status.GetActiveSetIndex() == before.ActiveSetIndex+1
 		})
@@ -60,7 +60,7 @@ func TestNewReplicaStartsFromACheckpointAndReplacesAnOldOneUnderLoad(t *testing.
 	first := writer.signEntry(newEventEntry("key", keptMarker))
 	requireValue(writer.sendUntilSaved(first))(t)
 	testutil.RequireNoError(t, writer.appendEvents(100))
-	leader, followers := c.findLeader(testShard)
+	leader, followers := c.findLeader()
 	requireValue(createCheckpoint(leader, c.admin))(t)
 	// A restart drops the Raft log from memory, so the new replica needs stored records.
 	c.stopNodes(c.nodes...)
@@ -88,7 +88,7 @@ func TestReplacedReplicaDoesNotOutliveTheErasureDeadlineForOneMissingSuccessor(t
 	added := c.addNode()
 	c.changeRegistry(entry.AddReplicaSet{Shard: testShard, Nodes: []uint16{1, 2, added.Number}, StartPosition: 1})
 	for _, node := range []*testNode{c.nodes[0], added} {
-		node.waitForStatus(t, testShard, "uses the new replica set", func(status *api.ShardStatus) bool { return status.GetActiveSetIndex() == 1 })
+		node.waitForStatus(t, "uses the new replica set", func(status *api.ShardStatus) bool { return status.GetActiveSetIndex() == 1 })
 	}
 	c.stopNodes(c.nodes[1])
 	c.changeRegistry(entry.EndReplicaSet{Shard: testShard, EndPosition: 1})

@@ -66,7 +66,7 @@ func TestRollingRestartUnderLoadKeepsEveryReceipt(t *testing.T) {
 		c.waitUntilReady()
 	}
 	c.checkReceipts(c.nodes, stopLoad(), c.writers[testShard])
-	c.findLeader(testShard)
+	c.findLeader()
 }
 
 func TestNodeRejoinsByItselfAfterLosingData(t *testing.T) {
@@ -156,7 +156,7 @@ func TestRecordOfAnotherHistoryFromACatchUpStopsNoNode(t *testing.T) {
 	writer := c.writers[testShard]
 	testutil.RequireNoError(t, writer.appendEvents(3))
 	c.checkReceipts(c.nodes, writer)
-	_, followers := c.findLeader(testShard)
+	_, followers := c.findLeader()
 	// A catch-up stores records before it can compare their chain hash with the leader's.
 	store := followers[0].running.shards.Load().byName[testShard].GetStore()
 	forged := requireValue(store.GetRecord(store.GetPosition()))(t)
