@@ -31,7 +31,7 @@ linters:
   exclusions:
     rules:
       # avo's packages are an assembly language, meant to be imported with a dot.
-      - path: ifma/generator/
+      - path: simd/generator/
         text: dot-imports
 formatters:
   enable:

@@ -13,8 +13,8 @@ import (
 const (
 	// minEntriesPerWorker makes each goroutine's share worth more than the cost of waking a core.
 	minEntriesPerWorker = 64
-	// minUnacceleratedEntriesPerWorker is a share that takes about as long without the vector verifier.
-	minUnacceleratedEntriesPerWorker = 16
+	// minEntriesPerWorkerWithoutAVX512 is a share that takes about as long without AVX-512.
+	minEntriesPerWorkerWithoutAVX512 = 16
 	// signatureLanes is the number of signatures that the vector verifier checks at once.
 	signatureLanes = 8
 	// maxEntriesPerBatch bounds a signature batch's memory, and the cost of one bad signature.
@@ -90,8 +90,8 @@ func prepareRecords(shardID entry.Hash, records []entry.Record, extra *extraSign
 
 func prepareInParallel(shardID entry.Hash, prepared []Prepared, extra *extraSignatures) {
 	workerCount := len(prepared) / minEntriesPerWorker
-	if !signature.IsAccelerated() {
-		workerCount = len(prepared) / minUnacceleratedEntriesPerWorker
+	if !signature.UsesAVX512() {
+		workerCount = len(prepared) / minEntriesPerWorkerWithoutAVX512
 	}
 	if workerCount > 1 {
 		workerCount = min(workerCount, runtime.GOMAXPROCS(0))

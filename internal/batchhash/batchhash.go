@@ -3,7 +3,7 @@
 // journal/view-cost.md has the measurements.
 package batchhash
 
-//go:generate go run -C ../signature/ifma/generator . -sha256 -out ../../../batchhash/kernel_amd64.s
+//go:generate go run -C ../signature/simd/generator . -sha256 -out ../../../batchhash/kernel_amd64.s
 
 import (
 	"crypto/sha256"
@@ -26,7 +26,7 @@ const (
 )
 
 // isAccelerated follows the signature verifier, whose instruction sets include the kernel's.
-var isAccelerated = signature.IsAccelerated()
+var isAccelerated = signature.UsesAVX512()
 
 var initialState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
 

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/internal/signature/ifma"
+	"github.com/ridgeway-exchange/chainlog/internal/signature/simd"
 )
 
 var (
@@ -29,7 +29,7 @@ func compareVerdicts(g *caseGenerator, batchSize int, counts *verdictCounts, ext
 	items = append(items, extraItems...)
 	actual, accepted := slices.Repeat([]bool{true}, len(items)), slices.Clone(isHonest)
 	if isAccelerated {
-		ifma.Accept(items, accepted)
+		simd.Accept(items, accepted)
 	}
 	VerifyBatch(items, actual)
 	for i, item := range items {

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/ridgeway-exchange/chainlog/internal/signature/ifma"
+	"github.com/ridgeway-exchange/chainlog/internal/signature/simd"
 )
 
 var isSigningAccelerated atomic.Bool
@@ -18,7 +18,7 @@ func EnableLoadGeneratorSigning() { isSigningAccelerated.Store(isAccelerated) }
 // Sign returns the RFC 8032 signature of message. privateKey is a seed followed by its public key.
 func Sign(privateKey *[64]byte, message []byte) [64]byte {
 	if isSigningAccelerated.Load() {
-		return ifma.Sign(privateKey, message)
+		return simd.Sign(privateKey, message)
 	}
 	return [64]byte(ed25519.Sign(privateKey[:], message))
 }

@@ -6,12 +6,11 @@
 package signature
 
 import (
-	"os"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/ridgeway-exchange/chainlog/internal/signature/ifma"
+	"github.com/ridgeway-exchange/chainlog/internal/signature/simd"
 )
 
 // minBatchSize is the smallest item count for which a batch is faster than single verification.
@@ -21,17 +20,14 @@ var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 var batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
-// isAccelerated selects package ifma wherever the processor supports it. Setting the environment
-// variable CHAINLOG_DISABLE_AVX512 to any value turns it off, to measure other processors' speed
-// or to save the memory of its key tables (journal/signatures.md). Verdicts are the same.
-// Package batchhash follows this setting.
-var isAccelerated = ifma.IsSupported() && os.Getenv("CHAINLOG_DISABLE_AVX512") == ""
+// isAccelerated selects package simd wherever the processor supports it. Verdicts are the same.
+var isAccelerated = simd.IsSupported()
 
-// IsAccelerated reports whether VerifyBatch uses AVX-512 IFMA, which is several times faster.
-func IsAccelerated() bool { return isAccelerated }
+// UsesAVX512 reports whether VerifyBatch uses AVX-512 IFMA, which is about three times faster than AVX2.
+func UsesAVX512() bool { return simd.UsesAVX512() }
 
 // Item is one signature to verify: a PublicKey, a Message and a Signature.
-type Item = ifma.Item
+type Item = simd.Item
 
 // Verify reports whether signature is publicKey's signature of message. VerifyBatch is several
 // times faster for each signature, from two signatures on.
@@ -44,11 +40,12 @@ func Verify(publicKey *[32]byte, message []byte, signature *[64]byte) bool {
 // VerifyBatch sets valid[i] to the result of Verify for items[i]. valid must be as long as items.
 // It runs on the calling goroutine and is safe for concurrent use.
 func VerifyBatch(items []Item, valid []bool) {
-	if !isAccelerated {
+	// With AVX2, eight lanes take as long as the library takes for two signatures.
+	if !isAccelerated || len(items) <= 2 && !simd.UsesAVX512() {
 		verifyBatchWithLibrary(items, valid)
 		return
 	}
-	ifma.Accept(items, valid)
+	simd.Accept(items, valid)
 	for i, item := range items {
 		valid[i] = valid[i] || verifyWithLibrary(item)
 	}

@@ -1,4 +1,4 @@
-module github.com/ridgeway-exchange/chainlog/internal/signature/ifma/generator
+module github.com/ridgeway-exchange/chainlog/internal/signature/simd/generator
 
 go 1.26.0
 

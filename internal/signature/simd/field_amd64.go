@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 import "encoding/binary"
 
@@ -16,6 +16,9 @@ var (
 
 func broadcastElement(limbs ...uint64) (result element) {
 	for i, limb := range limbs {
+		if !usesIFMA {
+			limb = limb>>26<<32 | limb%(1<<26)
+		}
 		for lane := range laneCount {
 			result[i][lane] = limb
 		}

@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 import (
 	"encoding/binary"
@@ -12,7 +12,7 @@ import (
 
 func requireSupport(t testing.TB) {
 	if !IsSupported() {
-		t.Skip("this processor has no AVX-512 IFMA")
+		t.Skip("this processor has no AVX2")
 	}
 }
 
@@ -85,7 +85,7 @@ func BenchmarkKernel(b *testing.B) {
 	points, tables := new(pointBuffer), getBaseTables()
 	p, q := &points[0], &points[1]
 	var digests [2]wordVectors
-	var messages [3]wordVectors
+	items := signItems(laneCount, 1)
 	var scalars wordVectors
 	for _, kernel := range []struct {
 		name string
@@ -96,7 +96,7 @@ func BenchmarkKernel(b *testing.B) {
 		{"doublePoint", func() { doublePoint(p, 1) }},
 		{"addTableEntries", func() { addTableEntries(p, tables, &scalars[0]) }},
 		{"multiplyCombs", func() { multiplyCombs(p, &scalars, &scalars, tables) }},
-		{"hashMessages", func() { hashMessages(&digests, &messages) }},
+		{"hashChallenges", func() { hashChallenges(&digests, items) }},
 		{"reduceScalarOneLane", func() { reduceScalar(digests[0].getLane(0), digests[1].getLane(0)) }},
 	} {
 		b.Run(kernel.name, func(b *testing.B) {

@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 import (
 	"encoding/binary"
@@ -29,14 +29,31 @@ func (e *element) getLimbs(lane int) []uint64 {
 	return []uint64{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
 }
 
-func (e *element) getInteger(lane int) *big.Int { return combineLimbs(51, e.getLimbs(lane)) }
+// getLimbMask returns the bits that a limb may have set.
+func getLimbMask() uint64 {
+	if usesIFMA {
+		return 1<<52 - 1
+	}
+	return (1<<26-1)<<32 | (1<<27 - 1)
+}
+
+func (e *element) getInteger(lane int) *big.Int {
+	limbs := e.getLimbs(lane)
+	for i, limb := range limbs {
+		if !usesIFMA {
+			limbs[i] = limb>>32<<26 + limb%(1<<32)
+		}
+	}
+	return combineLimbs(51, limbs)
+}
 
 // generateElement favors limbs at the ends of their range, where carries and biases would fail.
 func generateElement(random *rand.Rand) (result element) {
+	mask := getLimbMask()
 	for lane := range laneCount {
-		common := []uint64{0, 1<<51 - 1, 1<<52 - 1, 1<<52 - 1}[random.IntN(4)]
+		common := []uint64{0, mask & (mask >> 1), mask, mask}[random.IntN(4)]
 		for i := range result {
-			result[i][lane] = []uint64{common, common, common, common, common ^ random.Uint64N(32), random.Uint64N(1 << 52)}[random.IntN(6)]
+			result[i][lane] = []uint64{common, common, common, common, common ^ random.Uint64N(32), random.Uint64() & mask}[random.IntN(6)]
 		}
 	}
 	return result
@@ -47,7 +64,7 @@ func requireLane(t *testing.T, name string, actual *element, lane int, expected 
 	var words wordVectors
 	packElement(&words, actual)
 	expected = new(big.Int).Mod(expected, fieldPrime)
-	if slices.Max(actual.getLimbs(lane)) >= 1<<52 || toInteger(words.getLane(lane)).Cmp(expected) != 0 {
+	if slices.ContainsFunc(actual.getLimbs(lane), func(limb uint64) bool { return limb&^getLimbMask() != 0 }) || toInteger(words.getLane(lane)).Cmp(expected) != 0 {
 		t.Fatalf("%s, lane %d: limbs %x pack to %x, expected %x", name, lane, actual.getLimbs(lane), toInteger(words.getLane(lane)), expected)
 	}
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -18,38 +20,33 @@ const (
 // that entry: 0, or packedSize to negate the entry by exchanging y+x and y-x.
 const negativeDigit = packedSize << 32
 
+// recodeScalars needs only AVX2, and handles four lanes.
 func recodeScalars(digits, scalars Mem, toothCount int) {
 	spacing := (255 + toothCount - 1) / toothCount
 	// An odd k below 2^n is the sum of (2b[i] - 1) 2^i over the n bits b of k/2 + 2^(n-1).
-	words := loadWords(scalars)
-	teeth := make([]VecVirtual, toothCount)
+	extractTooth := func(tooth int) VecVirtual {
+		return extractHalfBits(func(index int) VecVirtual { return loadHalf(scalars, index) }, 1+tooth*spacing)
+	}
+	signs := applyLogic(VPOR, getHalfConstant(1<<(spacing-1)), extractTooth(toothCount-1))
+	teeth := make([]VecVirtual, toothCount-1)
 	for i := range teeth {
-		teeth[i] = extractBits(words, 1+i*spacing)
+		teeth[i] = applyLogic(VPXOR, signs, extractTooth(i))
 	}
-	signs := applyInstruction(VPORQ_BCST, getConstant(1<<(spacing-1)), teeth[toothCount-1])
-	teeth = teeth[:toothCount-1]
-	for _, tooth := range teeth {
-		VPXORQ(signs, tooth, tooth)
+	bit, offset, loop := loadHalf(getHalfConstant(1), 0), GP64(), fmt.Sprint("loop", digits.Disp)
+	selectIfClear := func(value VecVirtual, constant uint64) VecVirtual {
+		return applyLogic(VPAND, getHalfConstant(constant), applyToHalf(VPCMPEQQ, bit, applyLogic(VPANDN, bit, value)))
 	}
-	bit, remaining := broadcastConstant(1), GP64()
-	MOVQ(U32(spacing), remaining)
-	Label("loop")
-	digit := ZMM()
-	VPBROADCASTQ_Z(getConstant(negativeDigit), selectClearBits(signs, bit), digit)
+	MOVQ(U32(0), offset)
+	Label(loop)
+	digit := selectIfClear(signs, negativeDigit)
 	for i, tooth := range teeth {
-		VPADDQ_BCST(getConstant(entrySize<<i), digit, selectClearBits(tooth, bit), digit)
+		VPADDQ(selectIfClear(tooth, entrySize<<i), digit, digit)
 	}
-	VMOVDQU64(digit, digits)
-	ADDQ(U8(vectorSize), digits.Base)
+	VMOVDQU(digit, digits.Idx(offset, 1))
 	VPADDQ(bit, bit, bit)
-	DECQ(remaining)
-	JNZ(LabelRef("loop"))
-}
-
-func selectClearBits(value, bit VecVirtual) Register {
-	mask := K()
-	VPTESTNMQ(bit, value, mask)
-	return mask
+	ADDQ(U8(vectorSize), offset)
+	CMPQ(offset, U32(spacing*vectorSize))
+	JNE(LabelRef(loop))
 }
 
 func loadEntryAddress(tables, digits Mem, lane int) Mem {
@@ -105,13 +102,13 @@ func addTableEntries(p point, tables, digits Mem) {
 }
 
 func generateCombKernels() {
-	generateKernel("recodeKeyScalars", "digits, scalars", func(arguments ...Mem) {
+	generateHalfKernel("recodeKeyScalars", "digits, scalars", func(_ Mem, arguments ...Mem) {
 		recodeScalars(arguments[0], arguments[1], keyToothCount)
 	})
-	generateKernel("recodeBaseScalars", "digits, scalars", func(arguments ...Mem) {
+	generateHalfKernel("recodeBaseScalars", "digits, scalars", func(_ Mem, arguments ...Mem) {
 		recodeScalars(arguments[0], arguments[1], baseToothCount)
 	})
-	generateKernel("addTableEntries", "p, tables, digits", func(arguments ...Mem) {
+	generateKernel("addTableEntriesIFMA", "p, tables, digits", func(arguments ...Mem) {
 		addTableEntries(newPoint(arguments[0]), arguments[1], arguments[2])
 	})
 	generateKernel("prefetchTableEntries", "tables, digits", func(arguments ...Mem) {

@@ -1,12 +1,10 @@
-package ifma
+package simd
 
 import (
 	"crypto/sha512"
 	"hash/maphash"
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/cpu"
 )
 
 const (
@@ -24,11 +22,6 @@ var (
 )
 
 type pointBuffer [max(maxGroupCount, keyEntryCount)]point
-
-// IsSupported reports whether this processor can run Accept.
-func IsSupported() bool {
-	return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2
-}
 
 // Accept sets accepted[i] to true only if items[i] is valid under ZIP-215. False means undecided.
 // It requires IsSupported and is safe for concurrent use.
@@ -89,9 +82,11 @@ func hashChallenges(digests *[2]wordVectors, items []Item) {
 			messages[2].setLane(lane, decodeUint256(item.Message))
 		}
 	}
-	hashMessages(digests, &messages)
+	if usesIFMA {
+		hashMessages(digests, &messages)
+	}
 	for lane, item := range items {
-		if len(item.Message) != digestSize {
+		if !usesIFMA || len(item.Message) != digestSize {
 			digest := hashParts(item.Signature[:32], item.PublicKey[:], item.Message)
 			digests[0].setLane(lane, decodeUint256(digest[:32]))
 			digests[1].setLane(lane, decodeUint256(digest[32:]))

@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 const signBit = 1 << 63
 

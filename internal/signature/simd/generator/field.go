@@ -209,12 +209,12 @@ func generateFieldKernels() {
 	for _, kernel := range []struct {
 		name    string
 		compute func(a, b element) element
-	}{{"addElements", addElements}, {"subtractElements", subtractElements}, {"multiplyElements", multiplyElements}} {
+	}{{"addElementsIFMA", addElements}, {"subtractElementsIFMA", subtractElements}, {"multiplyElementsIFMA", multiplyElements}} {
 		generateKernel(kernel.name, "result, a, b", func(arguments ...Mem) {
 			storeReduced(arguments[0], kernel.compute(loadElement(arguments[1]), loadElement(arguments[2])))
 		})
 	}
-	generateKernel("squareElement", "result, a, count", func(arguments ...Mem) {
+	generateKernel("squareElementIFMA", "result, a, count", func(arguments ...Mem) {
 		a := loadElement(arguments[1])
 		Label("loop")
 		for i, limb := range reduceElement(squareElementWithLowLatency(a)) {
@@ -224,10 +224,10 @@ func generateFieldKernels() {
 		JNZ(LabelRef("loop"))
 		storeElement(arguments[0], a)
 	})
-	generateKernel("unpackElement", "result, words", func(arguments ...Mem) {
+	generateKernel("unpackElementIFMA", "result, words", func(arguments ...Mem) {
 		storeElement(arguments[0], unpackElement(loadWords(arguments[1])))
 	})
-	generateKernel("packElement", "words, a", func(arguments ...Mem) {
+	generateKernel("packElementIFMA", "words, a", func(arguments ...Mem) {
 		for i, word := range packElement(loadElement(arguments[1])) {
 			VMOVDQU64(word, arguments[0].Offset(i*vectorSize))
 		}

@@ -1,4 +1,4 @@
-// Command generator writes the AVX-512 kernels of packages ifma and batchhash. It is a separate
+// Command generator writes the vector kernels of packages simd and batchhash. It is a separate
 // module so that the product does not depend on avo. Run it with "go generate" in those packages,
 // which declare and document each kernel.
 package main
@@ -30,6 +30,7 @@ func main() {
 	generatePointKernels()
 	generateCombKernels()
 	generateHashKernel()
+	generateAVX2Kernels()
 	Generate()
 }
 

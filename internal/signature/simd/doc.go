@@ -1,5 +1,5 @@
-// Package ifma accelerates Ed25519 verification on x86-64 processors with AVX-512 IFMA, by checking
-// eight signatures at once, one in each 64-bit lane.
+// Package simd accelerates Ed25519 verification on x86-64 processors with AVX-512 IFMA or AVX2, by
+// checking eight signatures at once, one in each 64-bit lane.
 //
 // It only ever accepts. A signature (R, s) is accepted if s is below the group order L and R is
 // byte for byte the encoding of [s]B - [h]A, for some h that equals the challenge modulo L. That
@@ -10,7 +10,7 @@
 // Lanes are independent, so a bad signature does not slow down the others, and no verdict is
 // randomized. Running time depends on the inputs, so Sign suits only keys that protect nothing.
 // journal/signatures.md has the alternatives and their measurements.
-package ifma
+package simd
 
 //go:generate go run -C generator . -out ../kernels_amd64.s
 

@@ -71,14 +71,14 @@ func addPoint(result, p point, q addend, temporary []Mem) {
 }
 
 func generatePointKernels() {
-	generateKernel("doublePoint", "p, count", func(arguments ...Mem) {
+	generateKernel("doublePointIFMA", "p, count", func(arguments ...Mem) {
 		p, temporary := newPoint(arguments[0]), allocateElements(4)
 		Label("loop")
 		doublePoint(p, p, temporary)
 		DECQ(arguments[1].Base)
 		JNZ(LabelRef("loop"))
 	})
-	generateKernel("addPoint", "result, p, q", func(arguments ...Mem) {
+	generateKernel("addPointIFMA", "result, p, q", func(arguments ...Mem) {
 		q := splitElements(arguments[2], 4)
 		addPoint(newPoint(arguments[0]), newPoint(arguments[1]), addend{
 			loadYPlusX:  func() element { return loadElement(q[0]) },
