@@ -63,3 +63,19 @@ func TestLeadershipOfABusyShardReturnsLate(t *testing.T) {
 		t.Fatal("the operator's choice of leader was delayed")
 	}
 }
+
+func TestReplicaAheadOfTheLeaderGetsOneSnapshotForEachHeartbeat(t *testing.T) {
+	g := newInstantGroup(t)
+	g.mayDisagree = true
+	ahead := g.replicas[3]
+	ahead.rejoin("it holds records that a recovery has lost")
+	ahead.applied.Position = 1 << 40
+	for range time.Second / busyTickInterval {
+		g.advanceTime(busyTickInterval)
+	}
+	g.frames = g.frames[:0]
+	g.advanceTime(heartbeatInterval)
+	if !ahead.isAheadOfLeader || len(g.frames) > 10 {
+		t.Errorf("the leader sent %d frames in one heartbeat interval to a replica with status %+v, expected at most 10", len(g.frames), ahead.GetStatus())
+	}
+}

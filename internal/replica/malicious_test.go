@@ -130,7 +130,7 @@ func TestContradictoryMessagesPanicNoReplica(t *testing.T) {
 				}
 			}()
 			f := forger{Rand: rand.New(rand.NewPCG(seed, 0)), group: newInstantGroup(t)}
-			f.group.frames, f.group.hasMaliciousNode = nil, true
+			f.group.frames, f.group.mayDisagree = nil, true
 			for range 20 {
 				f.target = f.group.replicas[1+f.IntN(3)]
 				for range 15 {

@@ -27,8 +27,8 @@ type instantGroup struct {
 	// snapshotDelay is how long a snapshot takes, and installAt when the pending one is installed.
 	snapshotDelay time.Duration
 	installAt     [4]time.Duration
-	// hasMaliciousNode allows misled replicas to reject each other's messages, and to disagree without end.
-	hasMaliciousNode bool
+	// mayDisagree allows replicas to reject each other's messages, and to exchange them without end.
+	mayDisagree bool
 }
 
 func newInstantGroup(t testing.TB) *instantGroup {
@@ -69,7 +69,7 @@ func (g *instantGroup) advanceTime(duration time.Duration) {
 }
 
 func (g *instantGroup) executeEffects() {
-	for round, isBusy := 0, true; isBusy && (round < 50 || !g.hasMaliciousNode); round++ {
+	for round, isBusy := 0, true; isBusy && (round < 50 || !g.mayDisagree); round++ {
 		isBusy = false
 		for _, r := range g.replicas[1:] {
 			effects := r.TakeEffects()
@@ -104,7 +104,7 @@ func (g *instantGroup) deliverMessages(from NodeID, messages []Message) {
 		if g.frames != nil && from == 1 {
 			g.frames = append(g.frames, frame)
 		}
-		if err := g.replicas[message.To].Receive(from, frame); err != nil && !g.hasMaliciousNode {
+		if err := g.replicas[message.To].Receive(from, frame); err != nil && !g.mayDisagree {
 			g.t.Fatal(err)
 		}
 	}

@@ -35,6 +35,9 @@ func (r *Replica) receiveSnapshot(m *raftpb.Message) error {
 		r.acknowledgeThrough(entryID{term: r.log.getTerm(r.state.commit), index: r.state.commit}, m.GetFrom(), m.GetTerm())
 	case r.log.getTerm(point.id.index) == point.id.term:
 		r.acknowledgeThrough(point.id, m.GetFrom(), m.GetTerm())
+	case point.Position < r.applied.Position:
+		// Any response would make the leader repeat the snapshot at once, without end.
+		r.isAheadOfLeader = true
 	default:
 		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
 		r.snapshot = &pendingSnapshot{point: point, leader: m.GetFrom(), term: m.GetTerm()}
