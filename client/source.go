@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -65,8 +66,9 @@ type tailer struct {
 	failedRelays []string
 	// failureTimes holds when each replica last failed. The one that failed longest ago is next.
 	failureTimes map[string]time.Time
-	leaderName   string
-	backlog      backlogMeter
+	// rootName is the replica that was asked last, and so the root of the Consumer's tree.
+	leaderName, rootName string
+	backlog              backlogMeter
 	// moveCount counts the streams in a row that delivered pages and ended within stableStreamDuration.
 	moveCount int
 	// nextName, if set, is a replica that is known to be better than the last source.
@@ -99,7 +101,10 @@ func (t *tailer) run() {
 			next, t.relays = t.relays[0], t.relays[1:]
 		}
 		startPosition := t.chain.GetPosition()
-		err = t.consumeSource(next)
+		if !next.isRelay {
+			t.rootName = next.Name
+		}
+		failed, err := t.consumeSource(next, replicas)
 		if time.Since(startTime) > stableStreamDuration {
 			t.moveCount = 0
 		} else if t.chain.GetPosition() > startPosition {
@@ -114,7 +119,7 @@ func (t *tailer) run() {
 			t.relays = redirect.relays
 			t.redirectCount++
 		} else if t.ctx.Err() == nil {
-			t.handleSourceFailure(next, convertError(err), len(replicas))
+			t.handleSourceFailure(failed, convertError(err), len(replicas))
 		}
 	}
 }
@@ -154,12 +159,18 @@ func (t *tailer) listReplicas() ([]node, error) {
 			return nil, entry.Errorf(entry.CodeNotFound, "node %s is no longer a replica of shard %s", name, t.shard)
 		}
 	}
-	if index := slices.IndexFunc(replicas, func(replica node) bool { return replica.Name == t.leaderName }); index >= 0 {
-		replicas = slices.Concat(replicas[:index], replicas[index+1:], replicas[index:index+1])
-	}
+	replicas = moveToBack(replicas, t.leaderName)
 	slices.SortStableFunc(replicas, func(a, b node) int { return t.failureTimes[a.Name].Compare(t.failureTimes[b.Name]) })
 	moveToFront(replicas, t.nextName)
 	return replicas, nil
+}
+
+// moveToBack returns nodes, or a copy in which the named one is the last.
+func moveToBack(nodes []node, name string) []node {
+	if index := slices.IndexFunc(nodes, func(candidate node) bool { return candidate.Name == name }); index >= 0 {
+		return slices.Concat(nodes[:index], nodes[index+1:], nodes[index:index+1])
+	}
+	return nodes
 }
 
 // rankReplica is a rendezvous hash of replica for this machine and shard.
@@ -228,38 +239,39 @@ func (t *tailer) newTailRequest(from source) *api.TailRequest {
 }
 
 // consumeSource verifies and forwards the pages of one connection, and returns why it ended.
-func (t *tailer) consumeSource(from source) error {
+// The source at fault is from, or its standby.
+func (t *tailer) consumeSource(from source, replicas []node) (source, error) {
 	silenceTimeout := statusIntervalsPerTimeout * transport.GetStatusInterval(t.shard) << min(t.silenceCount, maxTimeoutShift)
-	stream, err := t.openStream(from, t.newTailRequest(from), silenceTimeout)
+	stream, err := t.openStream(from, t.newTailRequest(from), silenceTimeout, t.newStandbyKeeper(replicas, silenceTimeout).keepStandby)
 	if err != nil {
-		return err
+		return from, err
 	}
 	t.client.cluster.logger.Debug("connected to a source", "shard", t.shard, "source", from.Name, "position", t.chain.GetPosition())
 	t.stream.Store(stream)
 	defer t.stream.Store(nil)
-	defer stream.close()
+	defer stream.fail(net.ErrClosed)
 	t.backlog.restart()
 	for {
 		waitStart := time.Now()
-		pages, err := stream.takePages()
+		pages, sender, err := stream.takePages()
 		if err != nil {
-			return err
+			return sender, err
 		}
 		waitEnd := time.Now()
 		batch, err := t.verifyPages(pages)
 		if err != nil {
-			return err
+			return sender, err
 		}
 		t.resetFailureCounts()
 		t.relayBatch(batch)
 		select {
 		case t.batches <- batch:
 		case <-t.ctx.Done():
-			return context.Cause(t.ctx)
+			return from, context.Cause(t.ctx)
 		}
 		position, endPosition := t.chain.GetPosition(), max(batch.Head.Size, stream.sourcePosition.Load())
 		if t.backlog.isFallingBehind(2*stream.getLagTimeout(), waitStart, waitEnd, position, endPosition-position) && t.options.Node == "" {
-			return entry.Errorf(entry.CodeUnavailable, "source %s sends more slowly than the shard grows: position %d of %d", from.Name, position, endPosition)
+			return from, entry.Errorf(entry.CodeUnavailable, "source %s sends more slowly than the shard grows: position %d of %d", from.Name, position, endPosition)
 		}
 	}
 }

@@ -31,18 +31,27 @@ const (
 type tailStream struct {
 	source source
 	conn   *transport.Conn
-	// stopClosing detaches the stream from the Consumer's context.
-	stopClosing func() bool
+	// ctx ends with the stream.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// sourcePosition is the last position that the source has said it can serve.
 	sourcePosition atomic.Uint64
 	// relayCount is the number of relays from a replica to the source, inclusive, as the source reports it.
 	relayCount atomic.Int64
+	// advisesStandby is the source's latest advice, and onStandbyAdvice is called whenever that is true.
+	advisesStandby  atomic.Bool
+	onStandbyAdvice func()
 
 	mutex       sync.Mutex // guards the fields below
 	changed     sync.Cond
-	pages       []*api.Page
+	pages       []receivedPage
 	queuedBytes int
+	// receivedPosition is the last one that a queued or taken page declares.
+	receivedPosition uint64
+	// standbyPosition is the last one that came from a standby. The source's pages may repeat those up to it.
+	standbyPosition uint64
+	standby         standbyLink
 	// err is why the stream ended. It follows the queued pages.
 	err error
 	// blockCount counts the times that the receiver waited for the Consumer.
@@ -51,10 +60,18 @@ type tailStream struct {
 	isAwaitingPages bool
 }
 
+// receivedPage is a page that awaits verification.
+type receivedPage struct {
+	*api.Page
+	sender    *source
+	sizeBytes int
+}
+
 // idleTimeoutConn fails a Read that receives nothing for timeout, however long a frame takes.
 type idleTimeoutConn struct {
 	net.Conn
-	timeout time.Duration
+	// laterTimeout replaces timeout after the first data.
+	timeout, laterTimeout time.Duration
 }
 
 // Read implements io.Reader.
@@ -65,6 +82,9 @@ func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		count, err := c.Conn.Read(buffer)
+		if count > 0 {
+			c.timeout = c.laterTimeout
+		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
@@ -75,8 +95,10 @@ func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
 	return 0, entry.Errorf(entry.CodeTimeout, "the source at %s sent nothing for %s", c.RemoteAddr(), c.timeout)
 }
 
-func (c *Consumer) openStream(from source, request *api.TailRequest, silenceTimeout time.Duration) (*tailStream, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, 2*silenceTimeout)
+// dialSource sends request to a source. The connection's reads fail after silenceTimeout, which
+// the first frame may exceed because it waits for the source's permission check.
+func (c *Consumer) dialSource(ctx context.Context, from source, request *api.TailRequest, silenceTimeout time.Duration) (*transport.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*silenceTimeout)
 	defer cancel()
 	conn, err := transport.Dial(ctx, c.client.certificate, from.target, transport.ProtocolTail)
 	if err != nil {
@@ -88,16 +110,25 @@ func (c *Consumer) openStream(from source, request *api.TailRequest, silenceTime
 		conn.Close()
 		return nil, err
 	}
-	// The first frame can wait for the source's permission check.
-	reader := &idleTimeoutConn{Conn: conn.Conn, timeout: max(silenceTimeout, confirmTimeout)}
-	conn.Conn = reader
-	stream := &tailStream{source: from, conn: conn}
+	conn.Conn = &idleTimeoutConn{Conn: conn.Conn, timeout: max(silenceTimeout, confirmTimeout), laterTimeout: silenceTimeout}
+	return conn, nil
+}
+
+// openStream connects to a source. It calls keepStandby on a new goroutine if the source advises a standby.
+func (c *Consumer) openStream(from source, request *api.TailRequest, silenceTimeout time.Duration, keepStandby func(*tailStream)) (*tailStream, error) {
+	conn, err := c.dialSource(c.ctx, from, request, silenceTimeout)
+	if err != nil {
+		return nil, err
+	}
+	stream := &tailStream{source: from, conn: conn, receivedPosition: request.GetFromPosition() - 1}
 	stream.changed.L = &stream.mutex
-	stream.stopClosing = context.AfterFunc(c.ctx, func() { stream.fail(context.Cause(c.ctx)) })
+	stream.ctx, stream.cancel = context.WithCancel(c.ctx)
+	context.AfterFunc(stream.ctx, func() { stream.fail(context.Cause(stream.ctx)) })
+	stream.onStandbyAdvice = sync.OnceFunc(func() { c.goroutines.Go(func() { keepStandby(stream) }) })
 	c.goroutines.Go(func() {
 		receiver := frameReceiver{stream: stream, offer: c.options.RelayOffer}
-		err := receiver.receiveFrame()
-		for reader.timeout = silenceTimeout; err == nil; {
+		var err error
+		for err == nil {
 			err = receiver.receiveFrame()
 		}
 		stream.fail(err)
@@ -112,13 +143,9 @@ func (s *tailStream) fail(err error) {
 	if s.err == nil {
 		s.err = err
 		s.conn.Close()
+		s.cancel()
 		s.changed.Broadcast()
 	}
-}
-
-func (s *tailStream) close() {
-	s.stopClosing()
-	s.fail(net.ErrClosed)
 }
 
 // getLagTimeout returns how long the source may trail a replica. It grows with each relay above
@@ -127,35 +154,57 @@ func (s *tailStream) getLagTimeout() time.Duration {
 	return lagTimeout * time.Duration(1+min(s.relayCount.Load(), maxAwaitedRelays))
 }
 
-// takePages waits for pages and returns all that are queued.
-func (s *tailStream) takePages() ([]*api.Page, error) {
+// takePages waits for pages, and returns the queued ones up to the first from another sender.
+// After the stream's last page it returns the error that ended it.
+func (s *tailStream) takePages() (pages []*api.Page, sender source, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.pages) == 0 {
 		if s.err != nil {
-			return nil, s.err
+			return nil, s.source, s.err
 		}
 		s.isAwaitingPages = true
 		s.changed.Wait()
 	}
 	s.isAwaitingPages = false
-	pages := s.pages
-	s.pages, s.queuedBytes = nil, 0
+	first := s.pages[0].sender
+	for _, queued := range s.pages {
+		if queued.sender != first {
+			break
+		}
+		pages, s.queuedBytes = append(pages, queued.Page), s.queuedBytes-queued.sizeBytes
+	}
+	s.pages = slices.Delete(s.pages, 0, len(pages))
 	s.changed.Broadcast()
-	return pages, nil
+	return pages, *first, nil
 }
 
-func (s *tailStream) addPage(page *api.Page, sizeBytes int) error {
+// addPage queues the records of a page frame that the other of source and standby has not
+// delivered, and waits while the queue is full. It returns the page's last position.
+func (s *tailStream) addPage(payload []byte, sender *source) (lastPosition uint64, err error) {
+	page := new(api.Page)
+	if err := transport.DecodeFrame(payload, page); err != nil {
+		return 0, err
+	}
+	lastPosition = page.GetFirstPosition() + uint64(page.GetRecordCount()) - 1
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pages = append(s.pages, page)
-	s.queuedBytes += sizeBytes
+	isStandby := sender != &s.source
+	if (isStandby || page.GetFirstPosition() <= s.standbyPosition) && !trimPage(page, s.receivedPosition) {
+		return lastPosition, s.err
+	}
+	if s.receivedPosition = lastPosition; isStandby {
+		s.standbyPosition = lastPosition
+	}
+	sizeBytes := transport.FrameHeaderBytes + len(payload)
+	s.pages, s.queuedBytes = append(s.pages, receivedPage{page, sender, sizeBytes}), s.queuedBytes+sizeBytes
 	s.changed.Broadcast()
+	s.reportToStandbyLocked()
 	for s.queuedBytes >= maxQueuedBytes && s.err == nil {
 		s.blockCount++
 		s.changed.Wait()
 	}
-	return s.err
+	return lastPosition, s.err
 }
 
 // getBackpressure returns how often the receiver has waited for the Consumer, and whether the
@@ -185,23 +234,20 @@ func (r *frameReceiver) receiveFrame() error {
 	}
 	switch frameType {
 	case transport.FramePage:
-		page := new(api.Page)
-		if err := transport.DecodeFrame(payload, page); err != nil {
-			return err
+		position, err := r.stream.addPage(payload, &r.stream.source)
+		if r.unreportedBytes += len(payload); err == nil && r.reportIntervalBytes > 0 && r.unreportedBytes >= r.reportIntervalBytes {
+			r.sendReport(position)
 		}
-		sizeBytes := transport.FrameHeaderBytes + len(payload)
-		if err := r.stream.addPage(page, sizeBytes); err != nil {
-			return err
-		}
-		if r.unreportedBytes += sizeBytes; r.reportIntervalBytes > 0 && r.unreportedBytes >= r.reportIntervalBytes {
-			r.sendReport(page.GetFirstPosition() + uint64(page.GetRecordCount()) - 1)
-		}
-		return nil
+		return err
 	case transport.FrameTailStatus:
 		return r.handleStatus(payload)
 	case transport.FrameTailRedirect:
 		return decodeRedirect(payload)
 	}
+	return newFrameTypeError(frameType)
+}
+
+func newFrameTypeError(frameType transport.FrameType) error {
 	return entry.Errorf(entry.CodeMalformedFrame, "a tail stream has a frame of type %d", frameType)
 }
 
@@ -222,6 +268,9 @@ func (r *frameReceiver) handleStatus(payload []byte) error {
 		return err
 	}
 	r.reportIntervalBytes = int(status.GetReportIntervalBytes())
+	if r.stream.advisesStandby.Store(status.GetAdvisesStandby()); status.GetAdvisesStandby() {
+		r.stream.onStandbyAdvice()
+	}
 	r.stream.relayCount.Store(int64(len(status.GetUpstreamPath())))
 	if r.stream.sourcePosition.Store(status.GetPosition()); r.offer == nil {
 		return nil

@@ -20,6 +20,19 @@ func AppendRecord(buffer []byte, record Record) []byte {
 	return codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(record.Timestamp)), record.Data)
 }
 
+// SkipRecords returns the part of page after its first count records.
+func SkipRecords(page []byte, count int) ([]byte, error) {
+	reader := codec.NewReader(page)
+	for ; count > 0 && reader.HasMore(); count-- {
+		reader.ReadInt64()
+		reader.ReadBytes()
+	}
+	if !reader.HasMore() {
+		return nil, Errorf(CodeMalformedFrame, "page of %d bytes has no record after the skipped ones", len(page))
+	}
+	return page[reader.GetOffset():], nil
+}
+
 // DecodeRecords splits a page whose first record is at firstPosition. The records alias page.
 func DecodeRecords(firstPosition uint64, page []byte) ([]Record, error) {
 	count := 0

@@ -2049,8 +2049,11 @@ type TailRequest struct {
 	FailedRelays []string `protobuf:"bytes,6,rep,name=failed_relays,json=failedRelays,proto3" json:"failed_relays,omitempty"`
 	// For this long, the source does not end the stream because its link is slow.
 	MinDurationMilliseconds uint32 `protobuf:"varint,7,opt,name=min_duration_milliseconds,json=minDurationMilliseconds,proto3" json:"min_duration_milliseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The subscriber has another source. A standby sends only the pages that its reports
+	// show to be late, so its pages may skip positions. Only a relay without relays below it accepts.
+	IsStandby     bool `protobuf:"varint,8,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailRequest) Reset() {
@@ -2132,6 +2135,13 @@ func (x *TailRequest) GetMinDurationMilliseconds() uint32 {
 	return 0
 }
 
+func (x *TailRequest) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 // TailStatus opens a tail stream, and is repeated while no page is due.
 type TailStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2141,8 +2151,10 @@ type TailStatus struct {
 	UpstreamPath []uint64 `protobuf:"fixed64,2,rep,packed,name=upstream_path,json=upstreamPath,proto3" json:"upstream_path,omitempty"`
 	// If not 0, the source asks for a TailReport after each run of pages of this size.
 	ReportIntervalBytes uint32 `protobuf:"varint,3,opt,name=report_interval_bytes,json=reportIntervalBytes,proto3" json:"report_interval_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The stream is busy and crosses a network, so the subscriber should keep a standby.
+	AdvisesStandby bool `protobuf:"varint,4,opt,name=advises_standby,json=advisesStandby,proto3" json:"advises_standby,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TailStatus) Reset() {
@@ -2196,12 +2208,20 @@ func (x *TailStatus) GetReportIntervalBytes() uint32 {
 	return 0
 }
 
+func (x *TailStatus) GetAdvisesStandby() bool {
+	if x != nil {
+		return x.AdvisesStandby
+	}
+	return false
+}
+
 // TailReport tells a source how its subscriber fares. It affects only routing and pacing.
 type TailReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last position received.
+	// The last position received: on this stream, or in a report to a standby from any source.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Since the last report, the subscriber has stopped receiving because it had too much to verify.
+	// A standby sends nothing until a report without this flag.
 	WasBlocked bool `protobuf:"varint,2,opt,name=was_blocked,json=wasBlocked,proto3" json:"was_blocked,omitempty"`
 	// The number of subscribers below this one in the tree.
 	DescendantCount uint32 `protobuf:"varint,3,opt,name=descendant_count,json=descendantCount,proto3" json:"descendant_count,omitempty"`
@@ -2453,7 +2473,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x05Relay\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xa8\x02\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xc7\x02\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12\x1a\n" +
@@ -2462,12 +2482,15 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"relayOffer\x12'\n" +
 	"\x0frefuse_redirect\x18\x05 \x01(\bR\x0erefuseRedirect\x12#\n" +
 	"\rfailed_relays\x18\x06 \x03(\tR\ffailedRelays\x12:\n" +
-	"\x19min_duration_milliseconds\x18\a \x01(\rR\x17minDurationMilliseconds\"\x81\x01\n" +
+	"\x19min_duration_milliseconds\x18\a \x01(\rR\x17minDurationMilliseconds\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\b \x01(\bR\tisStandby\"\xaa\x01\n" +
 	"\n" +
 	"TailStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\rupstream_path\x18\x02 \x03(\x06R\fupstreamPath\x122\n" +
-	"\x15report_interval_bytes\x18\x03 \x01(\rR\x13reportIntervalBytes\"t\n" +
+	"\x15report_interval_bytes\x18\x03 \x01(\rR\x13reportIntervalBytes\x12'\n" +
+	"\x0fadvises_standby\x18\x04 \x01(\bR\x0eadvisesStandby\"t\n" +
 	"\n" +
 	"TailReport\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +

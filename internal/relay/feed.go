@@ -68,6 +68,7 @@ type Feed struct {
 	isReplaying atomic.Bool
 	// descendantCount includes the subscribers of subscribers.
 	subscriberCount, descendantCount atomic.Int64
+	standbyCount                     atomic.Int64
 	// slotInterval is the time.Duration between writes to a subscriber that has caught up, or 0.
 	slotInterval atomic.Int64
 	// subscribers belongs to Server.mutex.
@@ -211,6 +212,10 @@ func (f *Feed) appendPages(ctx context.Context, pages []*page, from, staleThroug
 
 func (f *Feed) newRangeError(from uint64) error {
 	return entry.Errorf(entry.CodeRangeUnavailable, "this relay no longer holds position %d of shard %s; read it from a replica", from, f.shard)
+}
+
+func (f *Feed) newClosedError() error {
+	return entry.Errorf(entry.CodeUnavailable, "this source stopped serving shard %s; use another", f.shard)
 }
 
 // appendStored reads a page for one subscriber.

@@ -52,14 +52,9 @@ func (p *page) sliceFrom(from uint64) (*page, error) {
 	if err := transport.DecodeFrame(frame[transport.FrameHeaderBytes:], &message); err != nil {
 		return nil, err
 	}
-	records, err := entry.DecodeRecords(p.first, message.Records)
-	if err != nil {
+	if message.Records, err = entry.SkipRecords(message.Records, int(from-p.first)); err != nil {
 		return nil, err
 	}
-	records = records[from-p.first:]
-	message.FirstPosition, message.RecordCount, message.Records = from, uint32(len(records)), nil
-	for _, record := range records {
-		message.Records = entry.AppendRecord(message.Records, record)
-	}
+	message.FirstPosition, message.RecordCount = from, uint32(p.last-from+1)
 	return newPage(&message), nil
 }

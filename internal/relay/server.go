@@ -86,6 +86,7 @@ func (s *Server) maintainFeeds(now time.Time, elapsed time.Duration) {
 		feed.dropPagesBefore(now.Add(-maxPageAge))
 		s.demand += feed.subscribers.measureDemand(feed.getState(), now, elapsed, s.budget*catchUpShare)
 		feed.updatePacing()
+		feed.updateStandbyAdvice()
 	}
 	s.shedSubscribers(now)
 }

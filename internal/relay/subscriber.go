@@ -54,6 +54,7 @@ type subscriber struct {
 	next, sentBytes atomic.Uint64
 	// descendantCount is the subscriber's last report, plus the redirects to it since then.
 	descendantCount atomic.Int64
+	needsStandby    atomic.Bool
 
 	// The rest belongs to Server.mutex.
 	element       *list.Element

@@ -52,6 +52,9 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	if err := stream.checkCycle(state); err != nil {
 		return err
 	}
+	if request.IsStandby {
+		return stream.serveStandby(ctx)
+	}
 	if relays := s.admitSubscriber(feed, subscriber, state); len(relays) > 0 {
 		return stream.sendRedirect(relays)
 	}
@@ -116,13 +119,9 @@ func (t *tailStream) run(ctx context.Context) error {
 	defer statusTimer.Stop()
 	for {
 		state := t.feed.getState()
-		if err := t.checkCycle(state); err != nil {
+		if isSent, err := t.sendStatusIfDue(ctx, state); err != nil {
 			return err
-		}
-		if time.Since(t.statusSentAt) >= interval || !slices.Equal(t.sentPath, state.upstreamPath) {
-			if err := t.sendStatus(ctx, state); err != nil {
-				return err
-			}
+		} else if isSent {
 			statusTimer.Reset(interval)
 		}
 		ready := state.changed
@@ -150,7 +149,7 @@ func (t *tailStream) run(ctx context.Context) error {
 			// The subscriber may see a reset instead, which spares it the queued pages.
 			return entry.Errorf(entry.CodeUnavailable, "the link from this source is too slow for shard %s; use another source", t.feed.shard)
 		case <-t.feed.closed:
-			return entry.Errorf(entry.CodeUnavailable, "this source stopped serving shard %s; use another", t.feed.shard)
+			return t.feed.newClosedError()
 		case <-ctx.Done():
 			return nil
 		}
@@ -171,9 +170,20 @@ func (t *tailStream) checkCycle(state feedState) error {
 	return nil
 }
 
+// sendStatusIfDue also ends a stream that has become a cycle.
+func (t *tailStream) sendStatusIfDue(ctx context.Context, state feedState) (isSent bool, err error) {
+	if err := t.checkCycle(state); err != nil {
+		return false, err
+	}
+	if time.Since(t.statusSentAt) < transport.GetStatusInterval(t.feed.shard) && slices.Equal(t.sentPath, state.upstreamPath) {
+		return false, nil
+	}
+	return true, t.sendStatus(ctx, state)
+}
+
 func (t *tailStream) sendStatus(ctx context.Context, state feedState) error {
 	frame, err := transport.AppendFrame(nil, transport.FrameTailStatus, &api.TailStatus{
-		Position: state.position, UpstreamPath: state.upstreamPath, ReportIntervalBytes: reportIntervalBytes,
+		Position: state.position, UpstreamPath: state.upstreamPath, ReportIntervalBytes: reportIntervalBytes, AdvisesStandby: t.subscriber.needsStandby.Load(),
 	})
 	if err != nil {
 		return err

@@ -258,9 +258,48 @@ func TestReplicaPacesItsPagesForTheReportedTree(t *testing.T) {
 	if source.server.maintainFeeds(time.Now(), time.Second); source.feed.slotInterval.Load() != 0 {
 		t.Fatalf("one subscriber is paced at %d ns", source.feed.slotInterval.Load())
 	}
-	testutil.RequireNoError(t, subscriber.conn.WriteMessage(transport.FrameTailReport, &api.TailReport{DescendantCount: 199}))
+	subscriber.sendReport(&api.TailReport{DescendantCount: 199})
 	testutil.WaitUntil(t, "the feed is paced for 200 subscribers", func() bool {
 		source.server.maintainFeeds(time.Now(), time.Second)
 		return source.feed.descendantCount.Load() == 200 && source.feed.slotInterval.Load() == int64(maxSlotInterval)
 	})
+}
+
+func (s *testSubscriber) sendReport(report *api.TailReport) {
+	s.t.Helper()
+	testutil.RequireNoError(s.t, s.conn.WriteMessage(transport.FrameTailReport, report))
+}
+
+func TestStandbySendsOnlyWhatItsSubscriberLacks(t *testing.T) {
+	source := startSource(t, 0, FeedOptions{RetentionBytes: 1 << 20})
+	source.publish(1, 10, false)
+	source.publish(11, 20, false)
+	subscriber := source.subscribe(&api.TailRequest{FromPosition: 1, IsStandby: true}).expectAccepted()
+	// Statuses are further apart than standbyDelay, so a page would come between them.
+	subscriber.sendReport(&api.TailReport{Position: 5, WasBlocked: true})
+	subscriber.expectAccepted().expectAccepted()
+	subscriber.sendReport(&api.TailReport{Position: 20})
+	subscriber.expectAccepted().expectAccepted()
+
+	subscriber.sendReport(&api.TailReport{Position: 24})
+	subscriber.expectAccepted().expectAccepted()
+	source.publish(21, 30, false)
+	subscriber.next = 25
+	subscriber.expectRecordsThrough(30, "body")
+	source.isRevoked.Store(true)
+	source.publish(31, 40, false)
+	subscriber.expectError(entry.CodePermissionDenied)
+}
+
+func TestOnlyALeafWithRoomIsAStandby(t *testing.T) {
+	source := startSource(t, 0, FeedOptions{RetentionBytes: 1 << 20})
+	request := &api.TailRequest{FromPosition: 1, IsStandby: true}
+	for range maxStandbyCount {
+		source.subscribe(request).expectAccepted()
+	}
+	source.subscribe(request).expectError(entry.CodeUnavailable)
+	source.subscribe(buildRelayRequest(7)).expectAccepted()
+	if address := source.subscribe(request).expectRedirect(); address != "127.0.0.1:7" {
+		t.Fatalf("redirected to %s, expected the relay below", address)
+	}
 }

@@ -148,3 +148,20 @@ func TestOnlyAStandingQueueIsCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLiveRelaysOnOtherHostsOfABusyFeedAreAdvisedAStandby(t *testing.T) {
+	tree := newTestTree(t)
+	gateway := tree.addRelay(1, 1)
+	local := tree.addRelay(1, 2)
+	isAdvised := func(node *treeNode, bytesPerSecond float64) bool {
+		node.parent.feed.subscribers.bytesPerSecond = bytesPerSecond
+		node.parent.feed.updateStandbyAdvice()
+		return node.stream.needsStandby.Load()
+	}
+	const rate = minStandbyBytesPerSecond
+	advice := []bool{isAdvised(local, rate), isAdvised(gateway, rate*0.9), isAdvised(gateway, rate), isAdvised(gateway, rate*0.9), isAdvised(gateway, rate*0.4)}
+	tree.replica.feed.Advance(2 * catchUpLag)
+	if actual, expected := fmt.Sprint(append(advice, isAdvised(gateway, rate))), "[false false true true false false]"; actual != expected {
+		t.Fatalf("the advice is %s, expected %s", actual, expected)
+	}
+}
