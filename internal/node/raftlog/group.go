@@ -14,7 +14,7 @@ type Group struct {
 
 	mutex          sync.Mutex
 	replayed       [][]byte
-	requestRelease func()
+	requestRelease func(needsRewrite bool)
 	// isReleaseRequested records a request that came before OpenGroup.
 	isReleaseRequested bool
 	// spans lists the appends that are still needed, oldest first.

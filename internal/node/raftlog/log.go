@@ -181,8 +181,9 @@ func (l *Log) HasGroup(number uint64) bool {
 }
 
 // OpenGroup returns the group with a nonzero number, and its replayed records in order. The log
-// calls requestRelease, which must not block, when the group's old records keep files alive.
-func (l *Log) OpenGroup(number uint64, requestRelease func()) (*Group, [][]byte) {
+// calls requestRelease, which must not block, when the group's old records keep files alive. The
+// owner then stores what it has applied and, with needsRewrite, appends what it still needs again.
+func (l *Log) OpenGroup(number uint64, requestRelease func(needsRewrite bool)) (*Group, [][]byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	group := l.groups[number]
@@ -195,7 +196,7 @@ func (l *Log) OpenGroup(number uint64, requestRelease func()) (*Group, [][]byte)
 	records := group.replayed
 	group.replayed, group.requestRelease = nil, requestRelease
 	if group.isReleaseRequested {
-		requestRelease()
+		requestRelease(true)
 	}
 	return group, records
 }

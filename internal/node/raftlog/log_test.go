@@ -46,7 +46,7 @@ func (d disk) useLog(use func(*Log)) Identity {
 func (d disk) expectRecords(expected ...string) Identity {
 	d.t.Helper()
 	return d.useLog(func(log *Log) {
-		_, records := log.OpenGroup(1, func() {})
+		_, records := log.OpenGroup(1, func(bool) {})
 		if !slices.EqualFunc(records, expected, func(record []byte, text string) bool { return string(record) == text }) {
 			d.t.Fatalf("the records are %.40q, expected %q", records, expected)
 		}
@@ -61,7 +61,7 @@ func appendDurably(group *Group, write uint64, data []byte) {
 
 func (d disk) appendRecord(text string) Identity {
 	return d.useLog(func(log *Log) {
-		group, _ := log.OpenGroup(1, func() {})
+		group, _ := log.OpenGroup(1, func(bool) {})
 		appendDurably(group, 1, []byte(text))
 	})
 }
@@ -93,17 +93,21 @@ func TestRemovedGroupStartsEmpty(t *testing.T) {
 	d := newDisk(t)
 	d.appendRecord("old")
 	d.useLog(func(log *Log) {
-		group, _ := log.OpenGroup(1, func() {})
+		group, _ := log.OpenGroup(1, func(bool) {})
 		d.requireNoError(group.Remove())
 	})
 	d.appendRecord("new")
 	d.expectRecords("new")
 }
 
-// openRewritingGroup opens group 1 with an owner that restates it as "restated" on each request.
+// openRewritingGroup opens group 1 with an owner that restates it as "restated" on each request to rewrite.
 func openRewritingGroup(t *testing.T, log *Log) {
 	requests := wait.NewSignal()
-	group, _ := log.OpenGroup(1, requests.Notify)
+	group, _ := log.OpenGroup(1, func(needsRewrite bool) {
+		if needsRewrite {
+			requests.Notify()
+		}
+	})
 	go func() {
 		for write := uint64(1); ; write++ {
 			select {
@@ -150,7 +154,7 @@ func TestIdleGroupDoesNotKeepTheFilesOfABusyOne(t *testing.T) {
 	d.appendRecord("idle")
 	d.useLog(func(log *Log) {
 		openRewritingGroup(t, log)
-		busy, _ := log.OpenGroup(2, func() {})
+		busy, _ := log.OpenGroup(2, func(bool) {})
 		for write := range uint64(retainedBytes>>20 + 8) {
 			appendDurably(busy, write+1, make([]byte, 1<<20))
 			busy.Release(write + 1)
@@ -161,4 +165,19 @@ func TestIdleGroupDoesNotKeepTheFilesOfABusyOne(t *testing.T) {
 		}
 	})
 	d.expectRecords("restated")
+}
+
+func TestGroupWithManyRecordsIsAskedToStoreBeforeItIsAskedToRewrite(t *testing.T) {
+	newDisk(t).useLog(func(log *Log) {
+		var requests []bool
+		group, _ := log.OpenGroup(1, func(needsRewrite bool) { requests = append(requests, needsRewrite) })
+		appendDurably(group, 1, make([]byte, maxCheapRewriteBytes))
+		log.appendedBytes.Add(2 * retainedBytes)
+		for range maxIdleCheckCount + 1 {
+			group.checkRetention(0)
+		}
+		if expected := []bool{false, false, false, true}; !slices.Equal(requests, expected) {
+			t.Fatalf("the requests have needsRewrite %v, expected %v", requests, expected)
+		}
+	})
 }

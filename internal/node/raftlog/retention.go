@@ -17,6 +17,10 @@ const (
 	// maxPinnedRatio limits write amplification: a group is asked to rewrite its records only when
 	// they keep this many times their own size alive.
 	maxPinnedRatio = 4
+	// A group that needs more than maxCheapRewriteBytes is asked to rewrite only after
+	// maxIdleCheckCount checks without a release.
+	maxCheapRewriteBytes = 256 << 10
+	maxIdleCheckCount    = 4
 	// releasePollInterval is how often Erase checks whether the groups have released their records.
 	releasePollInterval = 20 * time.Millisecond
 )
@@ -115,7 +119,8 @@ func (g *Group) checkRetention(fallback uint64) uint64 {
 	}
 	pinnedBytes := g.log.appendedBytes.Load() - g.spans[0].offset
 	if g.idleCheckCount++; g.idleCheckCount > 1 && g.requestRelease != nil && pinnedBytes > retainedBytes+maxPinnedRatio*neededBytes {
-		g.requestRelease()
+		// A busy group releases its old records by storing them. Rewriting would repeat all that arrives meanwhile.
+		g.requestRelease(neededBytes < maxCheapRewriteBytes || g.idleCheckCount > maxIdleCheckCount)
 	}
 	return g.spans[0].firstSequence
 }
@@ -132,6 +137,6 @@ func (g *Group) releaseBefore(sequence uint64) {
 	if g.requestRelease == nil {
 		g.isReleaseRequested = true
 	} else if len(g.spans) > 0 && g.spans[0].firstSequence < sequence {
-		g.requestRelease()
+		g.requestRelease(true)
 	}
 }

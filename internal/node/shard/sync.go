@@ -81,9 +81,12 @@ func (s *syncState) requestSync() {
 	}
 }
 
-// requestRelease makes the replica release all its present records in the write-ahead log.
-func (s *Shard) requestRelease() {
-	s.syncs.isReleaseRequested.Store(true)
+// requestRelease makes the replica release its applied records in the write-ahead log, and with
+// needsRewrite all its present ones.
+func (s *Shard) requestRelease(needsRewrite bool) {
+	if needsRewrite {
+		s.syncs.isReleaseRequested.Store(true)
+	}
 	s.syncs.urgent.Notify()
 }
 
