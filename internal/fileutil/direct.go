@@ -4,19 +4,50 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const hugePageBytes = 2 << 20
+const (
+	hugePageBytes = 2 << 20
+
+	// A DirectWriter is congested for congestionDuration after a window in which writes of at least
+	// minCountedBytes took a quarter of the time. Smaller ones measure latency, not bandwidth.
+	congestionWindow   = 250 * time.Millisecond
+	congestionDuration = time.Second
+	minCountedBytes    = 128 << 10
+)
 
 // DirectWriter copies data for direct I/O through one huge page. The device then gets one
 // contiguous range instead of one for every 4 KiB, which journal/disk.md measures. It runs one
 // write at a time. The zero value is ready for use, and maps its page at the first write.
 type DirectWriter struct {
-	mutex sync.Mutex
-	page  []byte
+	mutex        sync.Mutex
+	page         []byte
+	windowStart  time.Time
+	busyDuration time.Duration // since windowStart
+
+	congestedAt atomic.Pointer[time.Time]
+}
+
+// IsCongested reports whether the device's bandwidth has recently limited the writes.
+func (w *DirectWriter) IsCongested() bool {
+	congestedAt := w.congestedAt.Load()
+	return congestedAt != nil && time.Since(*congestedAt) < congestionDuration
+}
+
+func (w *DirectWriter) recordWrite(startTime time.Time) {
+	now := time.Now()
+	w.busyDuration += now.Sub(startTime)
+	if elapsed := now.Sub(w.windowStart); elapsed >= congestionWindow {
+		if w.busyDuration >= elapsed/4 {
+			w.congestedAt.Store(new(now))
+		}
+		w.windowStart, w.busyDuration = now, 0
+	}
 }
 
 // WriteAt calls write for consecutive pieces of data, each at a page-aligned address and at its
@@ -28,6 +59,9 @@ func (w *DirectWriter) WriteAt(data []byte, offset int64, write func(piece []byt
 		if err := w.mapPage(); err != nil {
 			return err
 		}
+	}
+	if len(data) >= minCountedBytes {
+		defer w.recordWrite(time.Now())
 	}
 	for len(data) > 0 {
 		pieceBytes := copy(w.page, data)

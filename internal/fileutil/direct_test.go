@@ -6,6 +6,8 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 )
 
@@ -27,4 +29,23 @@ func TestDirectWriterSplitsDataIntoAlignedPieces(t *testing.T) {
 	if err := writer.WriteAt(expected, 0, func([]byte, int64) error { return syscall.ENOSPC }); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("WriteAt returned %v, expected ENOSPC", err)
 	}
+}
+
+func TestDirectWriterIsCongestedOnlyWhileLargeWritesAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var writer DirectWriter
+		for _, phase := range []struct {
+			writeBytes   int
+			busyDuration time.Duration // of each 10 ms
+			expected     bool
+		}{{4096, 9 * time.Millisecond, false}, {minCountedBytes, 3 * time.Millisecond, true}, {minCountedBytes, 2 * time.Millisecond, false}} {
+			for range 200 {
+				_ = writer.WriteAt(make([]byte, phase.writeBytes), 0, func([]byte, int64) error { time.Sleep(phase.busyDuration); return nil })
+				time.Sleep(10*time.Millisecond - phase.busyDuration)
+			}
+			if writer.IsCongested() != phase.expected {
+				t.Errorf("IsCongested is %t after %+v", !phase.expected, phase)
+			}
+		}
+	})
 }

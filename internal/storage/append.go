@@ -59,8 +59,10 @@ func (l *recordLog) append(records []Record) error {
 	if first != l.position+1 {
 		return fmt.Errorf("append at position %d to %s: expected position %d", first, l.directory, l.position+1)
 	}
+	// Compression costs more time than it saves unless the disk is the limit; see journal/disk.md.
+	shouldCompress := l.store.directWriter.IsCongested() || l.store.options.shouldAlwaysCompress
 	for i := range records {
-		l.bufferRecord(&records[i])
+		l.bufferRecord(&records[i], shouldCompress)
 	}
 	l.position, l.chainHash = last, records[len(records)-1].ChainHash
 	l.index.Add(first, last, postings)
@@ -71,7 +73,7 @@ func (l *recordLog) append(records []Record) error {
 }
 
 // bufferRecord adds record to the last chunk. The caller holds l.mutex.
-func (l *recordLog) bufferRecord(record *Record) {
+func (l *recordLog) bufferRecord(record *Record, shouldCompress bool) {
 	if l.frozenCount == len(l.chunks) {
 		l.chunks = append(l.chunks, &chunk{first: record.Position})
 		if l.frozenCount > 0 || len(l.writtenChunks) > 0 {
@@ -82,7 +84,7 @@ func (l *recordLog) bufferRecord(record *Record) {
 	current := l.chunks[len(l.chunks)-1]
 	current.enlarge()
 	start := len(current.slots)
-	current.slots = l.codec.appendSlot(current.slots, record, l.signers.assignNumber(record))
+	current.slots = l.codec.appendSlot(current.slots, record, frameFormat{l.signers.assignNumber(record), record.Rejected, shouldCompress})
 	current.signers = l.signers.keys
 	current.finishSlot(record.ChainHash)
 	l.bufferedBytes += len(current.slots) - start
@@ -152,7 +154,7 @@ func (l *recordLog) writeFrozenChunks() error {
 	frozen := slices.Clone(l.chunks[:l.frozenCount])
 	l.mutex.Unlock()
 	for _, written := range frozen {
-		if err := l.writeChunk(written, len(frozen) > 1); err != nil {
+		if err := l.writeChunk(written); err != nil {
 			return l.setWriteError(err)
 		}
 		l.markWritten()
@@ -160,7 +162,7 @@ func (l *recordLog) writeFrozenChunks() error {
 	return l.setWriteError(nil)
 }
 
-func (l *recordLog) writeChunk(source *chunk, isUrgent bool) (err error) {
+func (l *recordLog) writeChunk(source *chunk) (err error) {
 	if l.tail == nil {
 		if l.tail, err = l.openSegmentWriter(l.getSegment(source.first), source.first-1, l.tailSize); err != nil {
 			return err
@@ -174,7 +176,7 @@ func (l *recordLog) writeChunk(source *chunk, isUrgent bool) (err error) {
 	if err := l.tail.writeSigners(l.files, source); err != nil {
 		return err
 	}
-	if err := l.tail.writeChunk(source, isUrgent); err != nil {
+	if err := l.tail.writeChunk(source); err != nil {
 		return err
 	}
 	l.tailSize = l.tail.size

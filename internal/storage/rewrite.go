@@ -84,7 +84,7 @@ func (l *recordLog) copyRecords(writer *segmentWriter, rewrite slotRewriter, thr
 				return err
 			}
 		}
-		if err := writer.writeChunk(output, false); err != nil {
+		if err := writer.writeChunk(output); err != nil {
 			return err
 		}
 		if err := throttle(len(batch.slots) + len(output.slots)); err != nil {

@@ -152,9 +152,8 @@ func (l *recordLog) openSegmentWriter(target segment, position uint64, size int6
 }
 
 // writeChunk appends source. After an error it can be called again with the same chunk.
-// Unless isUrgent, it writes small pieces, between which the write-ahead log gets the device.
-func (w *segmentWriter) writeChunk(source *chunk, isUrgent bool) error {
-	data := source.padSlots(w.size)
+func (w *segmentWriter) writeChunk(source *chunk) error {
+	data, isCongested := source.padSlots(w.size), w.directWriter.IsCongested()
 	w.encodedRows = w.encodedRows[:0]
 	for i, value := range source.rows {
 		if i == len(source.rows)-1 {
@@ -167,13 +166,13 @@ func (w *segmentWriter) writeChunk(source *chunk, isUrgent bool) error {
 		}
 		w.encodedRows = w.codec.appendRow(w.encodedRows, source.first+uint64(i), value)
 	}
-	if err := w.writeSlots(data, isUrgent); err != nil {
+	if err := w.writeSlots(data, isCongested); err != nil {
 		return err
 	}
 	if _, err := w.table.WriteAt(w.encodedRows, w.segment.getRowOffset(source.first)); err != nil {
 		return err
 	}
-	if len(data) >= minDirectBytes {
+	if len(data) >= minDirectBytes && !isCongested {
 		w.table.StartWriteback() // Otherwise the segment's sync writes all its rows in one burst.
 	}
 	w.position, w.size = source.getLast(), w.size+int64(len(data))
@@ -181,10 +180,11 @@ func (w *segmentWriter) writeChunk(source *chunk, isUrgent bool) error {
 }
 
 // writeSlots writes the result of padSlots. Only a small chunk, or the bytes of a
-// large one that complete the file's last page, go through the page cache.
-func (w *segmentWriter) writeSlots(data []byte, isUrgent bool) error {
+// large one that complete the file's last page, go through the page cache. While the
+// disk keeps up, the rest is written in small pieces, between which the write-ahead log gets its turn.
+func (w *segmentWriter) writeSlots(data []byte, isCongested bool) error {
 	cachedBytes, pieceBytes := int64(len(data)), minDirectBytes
-	if isUrgent {
+	if isCongested {
 		pieceBytes = largeBufferBytes
 	}
 	if len(data) >= minDirectBytes {

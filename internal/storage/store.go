@@ -48,8 +48,9 @@ type Options struct {
 	Files FileStore
 
 	// Tests set these.
-	fileSystem    vfs.FS
-	segmentHeight uint8
+	fileSystem           vfs.FS
+	segmentHeight        uint8
+	shouldAlwaysCompress bool
 }
 
 // Store is the storage of one node. It is safe for concurrent use.
