@@ -104,3 +104,10 @@ That was so again 10 s after one of them was killed and restarted.
   publishes nothing.
 - The library answers ReadIndex on a single voter without a commit in the current term, which can be stale after
   a restart. The replica checks this itself.
+- A replica with more records than the leader, as after a `recover` without it, answered each snapshot, which the
+  leader repeated at once. Each heartbeat started another such loop. It showed as one seed that took 25 s, in the
+  simulation without the restart rule. Such a replica now does not answer.
+- The library panics on input that only a malicious peer sends. A test that forges well-formed messages found terms
+  that overflow, memberships without voters or with repeated IDs, and joint or unknown configuration changes, in
+  about two thirds of its seeds. All are now rejected or ignored, and 30,000 seeds of 300 messages pass. Recovering from
+  the panic was the other option. It would leave a replica stopped after an honest bug, which a restart heals.

@@ -20,8 +20,7 @@
 ## Not solved
 
 - A writer with one event in flight costs the leader a packet each way. Only the leader takes appends, so one machine's packet rate caps a shard. Followers or gateways that batch appends toward the leader would divide that cost, for one more hop.
-- A saturated shard recovers slowly from a fault. After the pause, one follower fell behind the Raft log and installed 7 snapshots in the run, and the shard's ack p99 reached 12 s.
-- Leadership moves back to the preferred replica as soon as it is healthy, which is a second reconnect of 3,200 writers 4 s after the first.
+- A saturated shard recovered slowly from a fault, with an ack p99 of 12 s. `failover-under-load.md` removes two causes on one machine; the run on many was not repeated.
 
 ## Runs that did not count
 

@@ -102,7 +102,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 	n.failure, n.fail = context.WithCancelCause(context.Background())
 	n.shards.Store(&shardSet{})
 	n.metrics, n.collector = newMetrics(n), n.newCollector()
-	for _, step := range []func(context.Context) error{n.openFiles, n.openWitnessService, n.joinRegistry, n.startServing} {
+	for _, step := range []func(context.Context) error{n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.startServing} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, n.runCleanups())
 		}
@@ -286,7 +286,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runSnapshotCopying} {
+	for _, task := range []func(context.Context) error{follower.run, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
