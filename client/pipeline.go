@@ -58,6 +58,9 @@ type pipeline struct {
 	inFlightCount int
 	window        window
 	hasFailed     bool
+	// nextNodeName is the node to which the connection's node has asked the Writer to move, or "".
+	// Nothing is sent until the attempts in flight have ended.
+	nextNodeName string
 	// lastFailure is the latest transient error since the last saved entry. It explains a timeout.
 	lastFailure *entry.Error
 }
@@ -82,7 +85,7 @@ func (p *pipeline) push(pending *pendingEntry) {
 func (p *pipeline) getNextAction() action {
 	p.waiting = dropWhile(p.waiting, (*pendingEntry).hasResult)
 	switch {
-	case len(p.undelivered) == 0 || (p.hasFailed && p.inFlightCount > 0):
+	case len(p.undelivered) == 0 || ((p.hasFailed || p.nextNodeName != "") && p.inFlightCount > 0):
 		return actionWait
 	case p.hasFailed:
 		return actionRecover

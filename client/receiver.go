@@ -11,11 +11,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
-// receiveResponses serves connection until it fails, its leader is superseded or the Writer closes.
+// receiveResponses serves connection until it fails or is closed.
 func (w *Writer) receiveResponses(connection *appendConnection) {
-	closeConnection := func() { connection.Close() }
-	defer context.AfterFunc(connection.leader.ctx, closeConnection)()
-	defer context.AfterFunc(w.ctx, closeConnection)()
+	defer context.AfterFunc(w.ctx, func() { connection.Close() })()
 	var err error
 	handlePayload := func(payload []byte) bool {
 		var response api.AppendResponse
@@ -37,7 +35,8 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 	connection.Close()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.connection == connection {
+	connection.stopWatching()
+	if connection.stopWatching = nil; w.connection == connection {
 		w.connection = nil
 		w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.node.Name, err))
 		w.startSender()
@@ -49,7 +48,7 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.progressTime = time.Now()
-	connection.activityTime = w.progressTime
+	connection.responseTime, connection.activityTime = w.progressTime, w.progressTime
 	var hint *api.LeaderHint
 	for _, message := range response.GetResults() {
 		hint = cmp.Or(message.GetLeader(), hint)
@@ -58,13 +57,22 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 			break
 		}
 	}
-	w.gatewayName = cmp.Or(response.GetGateway(), w.gatewayName)
+	if hint == nil {
+		connection.failureTime = time.Time{}
+	} else if connection.failureTime.IsZero() {
+		connection.failureTime = w.progressTime
+	}
+	if name := response.GetMoveTo(); name != "" {
+		// The name may be that of a leader that this process has not heard of.
+		w.pipeline.nextNodeName = name
+		w.leaders.startWatching()
+	}
 	// Leaving the connection waits for the answers to all attempts in flight.
 	if w.pipeline.inFlightCount == 0 {
 		if hint != nil {
 			w.leaders.observeHint(hint)
 		}
-		if w.gatewayName != "" || hint != nil && connection.isForwarded() {
+		if w.pipeline.nextNodeName != "" {
 			w.connection = nil
 			err = cmp.Or(err, net.ErrClosed)
 		}

@@ -22,19 +22,6 @@ const (
 	writerStateMaxAge = time.Second
 )
 
-// appendConnection is an append stream to one leader, or to a gateway: a follower that forwards to it.
-type appendConnection struct {
-	*transport.Conn
-	leader *leader
-	// node is the other end.
-	node node
-	// activityTime is the time of the last response, or of the first send since all attempts were
-	// answered. The Writer's mutex guards it.
-	activityTime time.Time
-}
-
-func (c *appendConnection) isForwarded() bool { return c.node.target != c.leader.node.target }
-
 // sender is the part of a Writer that connects, signs and writes. It has a goroutine only while it
 // has work.
 type sender struct {
@@ -43,10 +30,12 @@ type sender struct {
 	backoff        backoff
 	failedSequence uint64
 	// leader is the target of the latest attempt.
-	leader      *leader
-	state       *writerState
-	endedGrants endedGrants
-	batch       []entry.Entry
+	leader *leader
+	// wasForwarded reports that the latest batch went to a gateway.
+	wasForwarded bool
+	state        *writerState
+	endedGrants  endedGrants
+	batch        []entry.Entry
 }
 
 func (s *sender) run() {
@@ -116,9 +105,15 @@ func (s *sender) recoverFromFailure() {
 	}
 	failure := s.pipeline.recoverFromFailure()
 	s.deliverAndUnlock()
-	if failure != nil {
-		s.leaders.waitBeforeRetry(s.ctx, s.leader, failure, &s.backoff)
+	if failure == nil {
+		return
 	}
+	target := s.leader
+	if s.wasForwarded {
+		// A gateway's failure must not discredit the leader.
+		target = &leader{ctx: target.ctx}
+	}
+	s.leaders.waitBeforeRetry(s.ctx, target, failure, &s.backoff)
 }
 
 // openSession chooses a grant and a stream for the first waiting entry, or refuses that entry.
@@ -168,33 +163,6 @@ func (s *sender) refreshState() (err error) {
 	return err
 }
 
-func (s *sender) connect() (err error) {
-	if s.leader, err = s.leaders.getLeader(s.ctx); err != nil {
-		return err
-	}
-	connection, timeout := &appendConnection{leader: s.leader, node: s.leader.node}, s.options.Timeout
-	s.mutex.Lock()
-	// A gateway gets one connection, so any failure leads back to the leader.
-	if gateway, found := s.leaders.findNode(s.gatewayName); found {
-		connection.node, timeout = gateway, min(timeout, gatewayTimeout)
-	}
-	s.gatewayName = ""
-	s.mutex.Unlock()
-	ctx, cancel := joinContexts(s.ctx, s.leader.ctx, time.Now().Add(timeout))
-	defer cancel()
-	if connection.Conn, err = transport.Dial(ctx, s.client.certificate, connection.node.target, transport.ProtocolAppend); err != nil {
-		if connection.isForwarded() {
-			return nil
-		}
-		return err
-	}
-	s.mutex.Lock()
-	s.connection = connection
-	s.mutex.Unlock()
-	s.goroutines.Go(func() { s.receiveResponses(connection) })
-	return nil
-}
-
 func (s *sender) sendBatch() error {
 	s.mutex.Lock()
 	connection := s.connection
@@ -237,6 +205,7 @@ func (s *sender) trySendAndUnlock(now time.Time) bool {
 
 // takeBatch fills s.batch, and returns the shard's ID. The caller holds the mutex.
 func (s *sender) takeBatch(now time.Time) entry.Hash {
+	s.leader, s.wasForwarded = s.connection.leader, s.connection.isForwarded()
 	if s.sendTime = now; s.pipeline.inFlightCount == 0 {
 		s.connection.activityTime = now
 	}
@@ -249,12 +218,11 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 	if len(s.batch) == 0 {
 		return true
 	}
-	s.leader = connection.leader
 	signEntries(shardID, s.client.signer, s.batch)
 	buffer := requestBuffers.Get().(*requestBuffer)
 	defer requestBuffers.Put(buffer)
 	buffer.setEntries(s.batch)
-	buffer.request.Shard, buffer.request.FirstId, buffer.request.Forward = string(s.shard), s.batch[0].Sequence, connection.isForwarded()
+	buffer.request.Shard, buffer.request.FirstId, buffer.request.Forward = string(s.shard), s.batch[0].Sequence, true
 	clear(s.batch)
 	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &buffer.request)
 	if err != nil {
@@ -263,9 +231,6 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 	}
 	return isSent || err != nil
 }
-
-// waitUntilSent closes the connection if the write fails.
-func (c *appendConnection) waitUntilSent() { _, _ = c.Write(nil) }
 
 // requestBuffer is a request and the memory of its entries. The Writers of a process share a few,
 // which therefore stay in the processor's cache.

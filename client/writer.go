@@ -23,11 +23,6 @@ const (
 	stallTimeout = 100 * time.Millisecond
 	// maxStallTimeout bounds that time on a shard whose receipts take longer than half of it.
 	maxStallTimeout = 400 * time.Millisecond
-	// silenceTimeout is the time without a response after which a Writer reconnects to a leader
-	// that has no successor.
-	silenceTimeout = 4 * time.Second
-	// gatewayTimeout is the time without a response after which it leaves a gateway.
-	gatewayTimeout = 500 * time.Millisecond
 	// The caller of an append sends an entry of at most maxInlineBytes itself, if the Writer has sent
 	// nothing for minInlineInterval. A faster caller leaves it to the sender, which forms batches.
 	maxInlineBytes    = 16 << 10
@@ -73,8 +68,6 @@ type Writer struct {
 	sendTime   time.Time
 	pipeline   pipeline
 	connection *appendConnection
-	// gatewayName is the follower to which the leader asked this Writer to move, or "".
-	gatewayName string
 	// timer runs handleTimer while there are undelivered entries.
 	timer *time.Timer
 	// progressTime is the time of the last response, or at which the Writer stopped being idle.
@@ -336,11 +329,7 @@ func (w *Writer) handleTimer() {
 		if now.Sub(w.progressTime) >= stallTimeout {
 			w.leaders.startWatching()
 		}
-		if connection := w.connection; connection != nil && w.pipeline.inFlightCount > 0 {
-			if silence := now.Sub(connection.activityTime); silence >= silenceTimeout || silence >= gatewayTimeout && connection.isForwarded() {
-				connection.Close()
-			}
-		}
+		w.closeStalledConnection(now)
 	}
 	w.startSender()
 	w.deliverAndUnlock()

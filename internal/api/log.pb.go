@@ -283,9 +283,9 @@ type AppendResponse struct {
 	// In request order over Connect. On an append stream, one response may answer
 	// parts of several requests, in any order.
 	Results []*AppendResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// On an append stream, the name of a follower to which the leader would like
-	// the client to move the stream, with `forward` set. The client may ignore it.
-	Gateway       string `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// On an append stream with `forward`, the name of a node to which the client
+	// should move once its entries are answered. The client may ignore it.
+	MoveTo        string `protobuf:"bytes,2,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,9 +327,9 @@ func (x *AppendResponse) GetResults() []*AppendResult {
 	return nil
 }
 
-func (x *AppendResponse) GetGateway() string {
+func (x *AppendResponse) GetMoveTo() string {
 	if x != nil {
-		return x.Gateway
+		return x.MoveTo
 	}
 	return ""
 }
@@ -2343,10 +2343,10 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x18\n" +
-	"\aforward\x18\x04 \x01(\bR\aforward\"_\n" +
+	"\aforward\x18\x04 \x01(\bR\aforward\"^\n" +
 	"\x0eAppendResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x18\n" +
-	"\agateway\x18\x02 \x01(\tR\agateway\"\xe4\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x17\n" +
+	"\amove_to\x18\x02 \x01(\tR\x06moveTo\"\xe4\x01\n" +
 	"\fAppendResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.chainlog.v1.OutcomeR\aoutcome\x12\x1a\n" +

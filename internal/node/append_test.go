@@ -213,7 +213,7 @@ func TestFollowerForwardsAStreamThatAsksForIt(t *testing.T) {
 			var response api.AppendResponse
 			testutil.RequireNoError(t, conn.ReadMessage(transport.FrameAppendResponse, &response))
 			for _, result := range response.Results {
-				results[result.Id-request.FirstId], gateway = result, response.Gateway
+				results[result.Id-request.FirstId], gateway = result, response.MoveTo
 			}
 		}
 		return results, gateway

@@ -52,7 +52,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	err := server.ServeTLS(socketListener{listener}, "", "")
+	err := server.ServeTLS(newSocketListener(listener), "", "")
 	cancel()
 	streamLock.Lock()
 	defer streamLock.Unlock()

@@ -28,24 +28,14 @@ type socket struct {
 	net.Conn
 	// polled, once set, replaces Conn.
 	polled atomic.Pointer[polledConn]
+	// handshake is set on an accepted connection until its first write.
+	handshake atomic.Pointer[handshakeGate]
 
 	mutex sync.Mutex
 	// isBuffered is set when the connection becomes a framed stream.
 	isBuffered bool
 	// unsent is nil while it would be empty, so an idle connection holds no buffer.
 	unsent *[]byte
-}
-
-// socketListener wraps each accepted connection in a socket.
-type socketListener struct{ net.Listener }
-
-// Accept implements net.Listener.
-func (l socketListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &socket{Conn: conn}, nil
 }
 
 func (s *socket) getConn() net.Conn {
@@ -56,10 +46,21 @@ func (s *socket) getConn() net.Conn {
 }
 
 // Read implements net.Conn.
-func (s *socket) Read(buffer []byte) (int, error) { return s.getConn().Read(buffer) }
+func (s *socket) Read(buffer []byte) (int, error) {
+	gate := s.handshake.Load()
+	gate.releaseSlot()
+	count, err := s.getConn().Read(buffer)
+	if err == nil {
+		gate.acquireSlot()
+	}
+	return count, err
+}
 
 // Close implements net.Conn.
-func (s *socket) Close() error { return s.getConn().Close() }
+func (s *socket) Close() error {
+	s.handshake.Load().releaseSlot()
+	return s.getConn().Close()
+}
 
 // SetDeadline implements net.Conn.
 func (s *socket) SetDeadline(deadline time.Time) error { return s.getConn().SetDeadline(deadline) }
@@ -79,6 +80,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.isBuffered {
 		s.mutex.Unlock()
+		s.handshake.Swap(nil).releaseSlot()
 		return s.Conn.Write(data)
 	}
 	defer s.mutex.Unlock()

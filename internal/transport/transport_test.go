@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -149,4 +150,30 @@ func FuzzReadFrame(f *testing.F) {
 			t.Fatalf("truncated frame gave error %v", err)
 		}
 	})
+}
+
+func TestStalledAndInvalidHandshakesBlockNoOtherClient(t *testing.T) {
+	target := startEchoServer(t)
+	for range runtime.GOMAXPROCS(0) {
+		// The start of a handshake record, and two requests that are not TLS.
+		for _, sent := range []string{"\x16\x03\x01\x02\x00\x01", "GET / HTTP/1.1\r\n\r\n", "\xff\xff\xff\xff\xff\xff"} {
+			conn, err := net.Dial("tcp", target.Address)
+			if err == nil {
+				t.Cleanup(func() { conn.Close() })
+				_, err = io.WriteString(conn, sent)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second) // below the server's handshake timeout
+	defer cancel()
+	for range 3 {
+		conn, err := transport.Dial(ctx, nil, target, transport.ProtocolTail)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
 }

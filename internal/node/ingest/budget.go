@@ -18,6 +18,8 @@ type Budget struct {
 	usedBytes atomic.Int64
 	// receiveBytes separately bounds the large requests that are still arriving.
 	receiveBytes *semaphore.Weighted
+	// moveTurn is the moveInterval in which a stream was last asked to move.
+	moveTurn atomic.Int64
 }
 
 // NewBudget returns a budget of maxBytes.

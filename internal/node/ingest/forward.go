@@ -15,22 +15,22 @@ import (
 )
 
 const (
-	// gatewayInterval spaces the requests to move a stream, each of which causes a TLS handshake.
-	gatewayInterval = time.Millisecond
+	// moveInterval spaces a node's requests to move a stream. Each costs a TLS handshake, about 1 ms of CPU on either side.
+	moveInterval = 2 * time.Millisecond
 	// forwardTimeout closes a stream to the leader that has unanswered entries and no response.
 	forwardTimeout = 3 * time.Second
 )
 
-// chooseGateway returns the follower to which one stream should move now, or "".
-func (q *Queue) chooseGateway() string {
-	gateways := q.shard.ListGateways(int(q.streamCount.Load()))
-	if len(gateways) == 0 {
+// chooseDestination returns the node to which one stream should move now, or "".
+func (q *Queue) chooseDestination() string {
+	names := q.shard.ListDestinations(int(q.streamCount.Load()))
+	if len(names) == 0 {
 		return ""
 	}
-	if turn := time.Now().UnixNano() / int64(gatewayInterval); q.gatewayTurn.Swap(turn) == turn {
+	if turn := time.Now().UnixNano() / int64(moveInterval); q.budget.moveTurn.Swap(turn) == turn {
 		return ""
 	}
-	return gateways[rand.IntN(len(gateways))]
+	return names[rand.IntN(len(names))]
 }
 
 // forwarder is a follower's append stream to the leader. It carries the entries of many writers in

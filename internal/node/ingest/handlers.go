@@ -71,7 +71,7 @@ func (s *appendStream) handleRequest(payload []byte) (shouldContinue bool) {
 	case s.source == nil:
 		var queue *Queue
 		if queue, s.err = s.findQueue(string(request.shard)); s.err == nil {
-			s.source, s.shard = newWriter(queue, &streamSink{conn: s.conn, queue: queue}), string(request.shard)
+			s.source, s.shard = newWriter(queue, &streamSink{conn: s.conn, queue: queue, mayMove: request.forward}), string(request.shard)
 			s.source.mayForward = request.forward
 			queue.streamCount.Add(1)
 		}
@@ -168,16 +168,16 @@ func newRequestTooLongError() *entry.Error {
 type streamSink struct {
 	conn  *transport.Conn
 	queue *Queue
-	// hasNamedGateway limits a stream to one such request, since its client may ignore it.
-	hasNamedGateway bool
+	// mayMove is cleared by the first request to move, since the client may ignore it.
+	mayMove bool
 }
 
 func (s *streamSink) send(results []*api.AppendResult) (isSent bool) {
 	for chunk := range slices.Chunk(results, MaxRequestEntries) {
 		response := api.AppendResponse{Results: chunk}
-		if !s.hasNamedGateway {
-			response.Gateway = s.queue.chooseGateway()
-			s.hasNamedGateway = response.Gateway != ""
+		if s.mayMove {
+			response.MoveTo = s.queue.chooseDestination()
+			s.mayMove = response.MoveTo == ""
 		}
 		var err error
 		if isSent, err = s.conn.TryWriteMessage(transport.FrameAppendResponse, &response); err != nil {

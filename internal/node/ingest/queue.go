@@ -49,8 +49,8 @@ type Shard interface {
 	ResolveDuplicate(result replica.Result) (replica.Result, error)
 	// GetLeaderHint returns the replica's belief about the leader.
 	GetLeaderHint() *api.LeaderHint
-	// ListGateways returns the followers to which a leader with streamCount append streams should move some.
-	ListGateways(streamCount int) []string
+	// ListDestinations returns the nodes to which a replica with streamCount append streams should move some.
+	ListDestinations(streamCount int) []string
 	// DialLeader opens an append stream to another node that leads the shard. The stream closes when
 	// the leader changes or ctx ends.
 	DialLeader(ctx context.Context) (*transport.Conn, error)
@@ -76,8 +76,6 @@ type Queue struct {
 	pendingBytes atomic.Int64
 	hasWork      wait.Signal
 	streamCount  atomic.Int64
-	// gatewayTurn is the gatewayInterval in which a stream was last asked to move.
-	gatewayTurn atomic.Int64
 	// forwarder belongs to Run. It is nil while no stream to the leader is open.
 	forwarder *forwarder
 

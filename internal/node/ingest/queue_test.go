@@ -39,7 +39,7 @@ func (*fakeShard) CheckAppend() *entry.Error { return nil }
 
 func (*fakeShard) GetLeaderHint() *api.LeaderHint { return &api.LeaderHint{Node: "nl-2"} }
 
-func (*fakeShard) ListGateways(int) []string { return nil }
+func (*fakeShard) ListDestinations(int) []string { return nil }
 
 func (*fakeShard) DialLeader(context.Context) (*transport.Conn, error) {
 	return nil, errors.ErrUnsupported

@@ -288,7 +288,7 @@ func (q *Queue) describeFailure(result *api.AppendResult, err *entry.Error) {
 	switch err.Code {
 	case entry.CodeOverloaded:
 		q.Statistics.OverloadedCount.Add(1)
-	case entry.CodeNotLeader, entry.CodeNotReady, entry.CodeOutcomeUnknown:
+	case entry.CodeNotLeader, entry.CodeNotReady, entry.CodeNoQuorum, entry.CodeOutcomeUnknown:
 		result.Leader = q.shard.GetLeaderHint()
 	}
 }

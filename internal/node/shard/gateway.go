@@ -11,9 +11,12 @@ import (
 // leaderDialTimeout bounds how long a follower's appends wait for a connection to the leader.
 const leaderDialTimeout = time.Second
 
-// ListGateways implements ingest.Shard.
-func (t *ingestTarget) ListGateways(streamCount int) (names []string) {
+// ListDestinations implements ingest.Shard. Without MaxLeaderStreams, every stream belongs on the leader.
+func (t *ingestTarget) ListDestinations(streamCount int) (names []string) {
 	current := t.status.Load()
+	if t.env.MaxLeaderStreams == 0 && !current.IsLeader && current.Leader != 0 {
+		return []string{(*Shard)(t).getNodeName(current.Leader)}
+	}
 	if t.env.MaxLeaderStreams == 0 || streamCount <= t.env.MaxLeaderStreams || !current.IsLeader {
 		return nil
 	}
