@@ -241,7 +241,7 @@ func (c *compaction) rewrite(ctx context.Context, source segment, positions []ui
 			positions = positions[1:]
 		}
 		if !isErased {
-			copySlot(output, stored)
+			copySlot(&c.log.codec, output, stored)
 			return nil
 		}
 		erasedCount++

@@ -83,7 +83,10 @@ func (l *Log) eraseFiles(ctx context.Context) error {
 	if err := wait.PollUntil(ctx, releasePollInterval, isReleased); err != nil {
 		return err
 	}
-	return l.truncate(ctx, boundary, l.wal.Erase)
+	if err := l.truncate(ctx, boundary, l.wal.Erase); err != nil {
+		return err
+	}
+	return l.eraseArchive(ctx)
 }
 
 // truncate restates the identity, and then discards the records before a sequence number.
