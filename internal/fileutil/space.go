@@ -2,7 +2,6 @@ package fileutil
 
 import (
 	"os"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +14,3 @@ func GetFreeBytes(path string) (int64, error) {
 	}
 	return int64(status.Bavail * uint64(status.Bsize)), nil
 }
-
-// FormatID returns the file name of a numeric ID.
-func FormatID(id uint64) string { return strconv.FormatUint(id, 16) }

@@ -209,22 +209,12 @@ func (n *Node) openFiles(context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Writing once halves the bytes written, but each wipe of the log then rewrites all new segments.
-	// It is an experiment and off by default; see journal/disk.md.
-	archiveDirectory := ""
-	if os.Getenv("CHAINLOG_WRITE_ONCE") == "1" {
-		archiveDirectory = filepath.Join(n.config.DataDirectory, storageDirectory, storage.ArchiveDirectory)
-		if err := fileutil.CreateDirectory(archiveDirectory); err != nil {
-			return err
-		}
-	}
 	n.env.Log, err = raftlog.Open(filepath.Join(n.config.DataDirectory, walDirectory), wal.Options{
-		MarkerPath: markerPath, ReserveBytes: n.config.ReserveBytes, OnFailure: n.fail, ArchiveDirectory: archiveDirectory,
+		MarkerPath: markerPath, ReserveBytes: n.config.ReserveBytes, OnFailure: n.fail,
 	}, n.logger)
 	if err != nil {
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
-	n.env.Log.ResolveReferences = n.env.Store.ResolveReferences
 	n.addCleanup(n.env.Log.Close)
 	return nil
 }

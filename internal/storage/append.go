@@ -84,11 +84,7 @@ func (l *recordLog) bufferRecord(record *Record, shouldCompress bool) {
 	current := l.chunks[len(l.chunks)-1]
 	current.enlarge()
 	start := len(current.slots)
-	if record.Reference.Offset != 0 {
-		current.slots = l.codec.appendReferenceSlot(current.slots, record)
-	} else {
-		current.slots = l.codec.appendSlot(current.slots, record, frameFormat{l.signers.assignNumber(record), record.Rejected, shouldCompress, false})
-	}
+	current.slots = l.codec.appendSlot(current.slots, record, frameFormat{l.signers.assignNumber(record), record.Rejected, shouldCompress})
 	current.signers = l.signers.keys
 	current.finishSlot(record.ChainHash)
 	l.bufferedBytes += len(current.slots) - start

@@ -241,7 +241,7 @@ func (c *compaction) rewrite(ctx context.Context, source segment, positions []ui
 			positions = positions[1:]
 		}
 		if !isErased {
-			copySlot(&c.log.codec, output, stored)
+			copySlot(output, stored)
 			return nil
 		}
 		erasedCount++

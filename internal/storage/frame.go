@@ -29,7 +29,6 @@ type frameFormat struct {
 	isRejected   bool
 	// isCompressed applies to the data before that key. appendFrame ignores it if little is gained.
 	isCompressed bool
-	isReference  bool
 }
 
 // appendFrame appends a checksum, the data length and flags, the signer number, the timestamp and the data.
@@ -50,9 +49,6 @@ func (c *segmentCodec) appendFrame(buffer []byte, record *entry.Record, format f
 		if compressed := s2.EncodeSnappy(buffer[start+maxFrameHeaderBytes:cap(buffer)], beforeKey); len(compressed) <= len(beforeKey)*7/8 {
 			beforeKey, flags = compressed, flags|flagCompressed
 		}
-	}
-	if format.isReference {
-		format.signerNumber = referenceSignerNumber
 	}
 	buffer = binary.AppendUvarint(append(buffer, 0, 0, 0, 0), uint64(len(beforeKey)+len(afterKey))<<flagBits|flags)
 	buffer = binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer, uint64(format.signerNumber)), uint64(record.Timestamp))
@@ -81,9 +77,8 @@ type storedRecord struct {
 	entry.Record
 	row
 	frameFormat
-	slot         []byte // nil if this row or the previous one is damaged
-	frameBytes   int
-	wasReference bool
+	slot       []byte // nil if this row or the previous one is damaged
+	frameBytes int
 }
 
 func (r *storedRecord) isIntact() bool { return r.frameBytes > 0 }
@@ -94,17 +89,13 @@ func (r *storedRecord) parseFrame() {
 	rest := r.slot[min(checksumBytes, len(r.slot)):]
 	lengthAndFlags, lengthBytes := binary.Uvarint(rest)
 	signerNumber, numberBytes := binary.Uvarint(rest[max(lengthBytes, 0):])
-	isReference := signerNumber == referenceSignerNumber
-	if isReference {
-		signerNumber = 0
-	}
 	dataStart, dataBytes := checksumBytes+lengthBytes+numberBytes+timestampBytes, lengthAndFlags>>flagBits
 	if lengthBytes <= 0 || numberBytes <= 0 || uint64(dataStart)+dataBytes > uint64(len(r.slot)) ||
 		signerNumber > maxSignerCount || signerNumber != 0 && dataBytes < ed25519.SignatureSize {
 		return
 	}
 	r.frameBytes = dataStart + int(dataBytes)
-	r.frameFormat = frameFormat{int(signerNumber), lengthAndFlags&flagRejected != 0, lengthAndFlags&flagCompressed != 0, isReference}
+	r.frameFormat = frameFormat{int(signerNumber), lengthAndFlags&flagRejected != 0, lengthAndFlags&flagCompressed != 0}
 	r.Timestamp, r.Data = int64(binary.BigEndian.Uint64(r.slot[dataStart-timestampBytes:])), r.slot[dataStart:r.frameBytes]
 }
 

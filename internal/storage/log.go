@@ -84,7 +84,6 @@ type recordLog struct {
 	background  sync.WaitGroup
 
 	maintenanceMutex sync.Mutex // held by compaction and repair
-	resolvedPosition uint64     // no record up to here refers to the archive
 	indexingMutex    sync.Mutex // held while the index catches up with the files
 	treeMutex        sync.Mutex // held while Merkle nodes are added to the index
 

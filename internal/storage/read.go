@@ -78,7 +78,7 @@ func (f *logFiles) readFiles(batch *readBatch, from, to uint64, maxBytes int) (e
 		return err
 	}
 	f.codec.verifyFrames(batch, batch.signers, firstNumber)
-	return f.readReferences(batch)
+	return nil
 }
 
 // setUnlocatedRecords fills batch with the record at from, whose slot a damaged
@@ -159,7 +159,7 @@ func (l *recordLog) readStored(batch *readBatch, from, to uint64, maxBytes int) 
 	l.mutex.Unlock()
 	batch.parseSlots(from, batch.rows, start)
 	l.codec.verifyFrames(batch, signers, 1)
-	return l.readReferences(batch)
+	return nil
 }
 
 // readVisible is readStored with stubs in Data for what tombstones up to lastTombstone erase.

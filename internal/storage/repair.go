@@ -172,7 +172,7 @@ func (r *repair) replaceInSegment(ctx context.Context, chain *fetchedChain, expe
 	from, to := chain.position+1, min(target.last, chain.to)
 	_, err := r.log.rewriteSegment(ctx, target, func(output *chunk, stored *storedRecord) error {
 		if stored.Position < from || stored.Position > to {
-			copySlot(&r.log.codec, output, stored)
+			copySlot(output, stored)
 			return nil
 		}
 		record, err := chain.readNext(ctx)

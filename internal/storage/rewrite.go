@@ -10,12 +10,7 @@ type slotRewriter func(output *chunk, stored *storedRecord) error
 
 // copySlot is the slotRewriter that keeps a record, without the unused end of a
 // slot that was erased in place. A damaged record stays damaged.
-func copySlot(codec *segmentCodec, output *chunk, stored *storedRecord) {
-	if stored.wasReference {
-		output.slots = codec.appendRewrittenSlot(output.slots, &stored.Record, stored.frameFormat)
-		output.finishSlot(stored.chainHash)
-		return
-	}
+func copySlot(output *chunk, stored *storedRecord) {
 	slot := stored.slot
 	if stored.isIntact() && len(slot) > stored.frameBytes {
 		slot = slot[:min(len(slot), stored.frameBytes+getStubGrowth(stored.Data))]

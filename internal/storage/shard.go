@@ -24,8 +24,7 @@ type Record struct {
 	// rejected record that does not decode.
 	Entry *entry.Entry
 	// Rejected marks an invalid entry under a signed head. No Find method returns it.
-	Rejected  bool
-	Reference Reference
+	Rejected bool
 }
 
 // Start is the chain after some position, from which a shard can continue without earlier records.

@@ -14,7 +14,7 @@ const minCompressedBytes = 64 << 10
 // more time than it saves otherwise (journal/disk.md).
 func (w *writer) encodeBatch(b *batch) (buffer []byte, isCompressed bool) {
 	payload := b.buffer[batchHeaderSize:]
-	isWorthwhile := w.log.options.ArchiveDirectory == "" && len(payload) >= minCompressedBytes && w.directWriter.IsCongested() && codec.ContainsText(payload)
+	isWorthwhile := len(payload) >= minCompressedBytes && w.directWriter.IsCongested() && codec.ContainsText(payload)
 	maxBytes := s2.MaxEncodedLen(len(payload))
 	if !isWorthwhile && !w.log.options.shouldAlwaysCompress || maxBytes < 0 {
 		return b.buffer, false

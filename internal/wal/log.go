@@ -26,8 +26,6 @@ type Record struct {
 	Data  []byte
 	// Parts continue Data in Append, which saves the caller a copy. A replayed record has none.
 	Parts [][]byte
-	// OnDurable, if set, is called before the done callback of a successful Append.
-	OnDurable func(Location)
 }
 
 func (r Record) countBytes() int64 {
@@ -84,7 +82,6 @@ type batch struct {
 	buffer      []byte // aligned; space for the header, then records; zero beyond its length
 	recordCount uint32
 	callbacks   []func(error)
-	locations   []locationRequest
 	syncFrom    time.Time // when a sync was first requested; zero if none was
 	startsFile  bool
 	drop        *dropRequest // carried out after the sync
@@ -113,9 +110,6 @@ func (l *Log) Append(records []Record, needsSync bool, done func(error)) uint64 
 			b.buffer = append(allocateAligned(2 * required)[:0], b.buffer...)
 		}
 		for _, record := range records {
-			if record.OnDurable != nil {
-				b.locations = append(b.locations, locationRequest{int64(len(b.buffer) + recordHeaderSize), record.OnDurable})
-			}
 			b.buffer = appendRecord(b.buffer, record)
 		}
 		b.recordCount += uint32(len(records))

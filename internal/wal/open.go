@@ -20,8 +20,6 @@ type Options struct {
 	MaxFileSize int64
 	// ReserveBytes is the free space below which CheckSpace fails. The default is 256 MiB.
 	ReserveBytes int64
-	// ArchiveDirectory, if set, gets a hard link to every file, and no file is recycled or compressed.
-	ArchiveDirectory string
 	// OnFailure, if set, is called once with the first I/O error, which is fatal to the log. It
 	// must not call Close.
 	OnFailure func(error)

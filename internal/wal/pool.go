@@ -157,9 +157,6 @@ func (p *filePool) createSpare(size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := p.archiveFile(spare.name); err != nil {
-		return errors.Join(err, handle.Close())
-	}
 	spare.handle = handle
 	return p.publishSpare(spare)
 }
@@ -184,7 +181,7 @@ func (p *filePool) publishSpare(spare *logFile) error {
 
 // dropFiles syncs the directory after each file, so that a crash leaves no gap in the log.
 func (p *filePool) dropFiles(request *dropRequest, fileSize int64) error {
-	canRecycle := p.log.options.ArchiveDirectory == "" && !request.isErasure && p.log.CheckSpace() == nil
+	canRecycle := !request.isErasure && p.log.CheckSpace() == nil
 	for _, file := range request.files {
 		p.mutex.Lock()
 		hasRoom := len(p.spares) < maxSpareCount

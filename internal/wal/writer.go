@@ -115,9 +115,6 @@ func (w *writer) writeBatch(b *batch) error {
 		return err
 	}
 	w.last = header
-	for _, request := range b.locations {
-		request.onDurable(Location{file.name.logID ^ file.name.number, header.offset + request.offset})
-	}
 	w.nextSequence += uint64(b.recordCount)
 	file.endOffset, file.nextSequence = header.getEndOffset(), w.nextSequence
 	file.size, file.plainBytes = max(file.size, file.endOffset), file.plainBytes+plainBytes

@@ -21,9 +21,6 @@ type Group struct {
 	spans []span
 	// idleCheckCount counts the retention checks since a span was last released.
 	idleCheckCount int
-
-	locatedMutex sync.Mutex
-	located      []locatedPart
 }
 
 // span locates the records of one append.
@@ -42,9 +39,6 @@ func (g *Group) Append(writes [][][]byte, lastWrite uint64, onDurable func()) {
 	var byteCount int64
 	for i, parts := range writes {
 		records[i] = wal.Record{Group: g.number, Parts: parts}
-		if g.log.archiveDirectory != "" {
-			records[i].OnDurable = func(location wal.Location) { g.addLocatedParts(lastWrite, parts, location) }
-		}
 		for _, part := range parts {
 			byteCount += int64(len(part))
 		}
@@ -65,7 +59,6 @@ func (g *Group) Append(writes [][][]byte, lastWrite uint64, onDurable func()) {
 
 // Release declares that the writes numbered below firstNeeded are no longer needed.
 func (g *Group) Release(firstNeeded uint64) {
-	g.releaseLocatedParts(firstNeeded)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for len(g.spans) > 0 && g.spans[0].lastWrite < firstNeeded {

@@ -3,7 +3,6 @@
 package raftlog
 
 import (
-	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -43,12 +42,9 @@ type Identity struct {
 
 // Log is a node's open log. It is safe for concurrent use.
 type Log struct {
-	wal              *wal.Log
-	directory        string
-	identity         Identity
-	archiveDirectory string
-	// ResolveReferences must be set if the log has an archive. It ends all references to dropped files.
-	ResolveReferences func(context.Context) error
+	wal       *wal.Log
+	directory string
+	identity  Identity
 	// appendedBytes counts the replayed and appended bytes of all groups.
 	appendedBytes atomic.Int64
 
@@ -128,7 +124,7 @@ func discardDirectory(directory string) error {
 func (l *Log) RemoveDiscarded() error { return os.RemoveAll(l.directory + discardedSuffix) }
 
 func replayDirectory(directory string, options wal.Options) (*Log, wal.Report, error) {
-	log := &Log{directory: directory, archiveDirectory: options.ArchiveDirectory, eraseSlot: semaphore.NewWeighted(1), groups: map[uint64]*Group{}}
+	log := &Log{directory: directory, eraseSlot: semaphore.NewWeighted(1), groups: map[uint64]*Group{}}
 	var report wal.Report
 	var err error
 	log.wal, report, err = wal.Open(directory, options, log.replayRecord)

@@ -83,10 +83,7 @@ func (l *Log) eraseFiles(ctx context.Context) error {
 	if err := wait.PollUntil(ctx, releasePollInterval, isReleased); err != nil {
 		return err
 	}
-	if err := l.truncate(ctx, boundary, l.wal.Erase); err != nil {
-		return err
-	}
-	return l.eraseArchive(ctx)
+	return l.truncate(ctx, boundary, l.wal.Erase)
 }
 
 // truncate restates the identity, and then discards the records before a sequence number.

@@ -75,9 +75,6 @@ func (s *Shard) applyBatch(batch replica.Batch, buffer *[]storage.Record) (repli
 	records := (*buffer)[:0]
 	for _, record := range applied.Records {
 		records = append(records, storage.Record{Record: record.Record, ChainHash: record.ChainHash, Entry: record.Entry})
-		if location, isFound := s.log.Locate(record.Data); isFound {
-			records[len(records)-1].Reference = storage.Reference(location)
-		}
 	}
 	*buffer = records
 	defer clear(records)
