@@ -121,12 +121,30 @@ Two of six deliberately broken builds passed the differential test. One ignored 
 malformed, which lets a forger match the fixed point that an unused lane computes; the other kept tables
 for keys that are not on the curve. Both now have their own test.
 
+## Without AVX-512
+
+Machines without IFMA used the library, whose batch takes 26 µs a signature and repeats all of a batch after one bad signature.
+They now run the same combs, cache and driver on five AVX2 kernels. A limb of 51 bits is kept as 26 and 25 bits in the halves of
+its word, so both forms of an element have one size. Point operations are calls of the field kernels, since 16 registers leave
+nothing to gain by fusing them, and every sum is carried, so that all elements have one bound.
+
+| µs a signature, 2,000 keys, one run | Batch of 1 | 4 | 8 | 64 | 1,024 |
+|---|---|---|---|---|---|
+| Library | 48 | 37 | | 26 | |
+| AVX2 | 84 | 22 | 11.4 | 9.7 | 9.6 |
+| IFMA | 16 | 4.7 | 2.4 | 2.1 | 2.0 |
+
+One or two signatures therefore go to the library. A product of eight lanes takes 70 ns, where 45 was estimated. Copying the
+second factor to aligned memory changed nothing that the noise let through. Scalar combs on a library's field arithmetic were
+estimated at 13 µs and not built. The differential test found no differing verdict in 30 million cases with these kernels
+(`CHAINLOG_DISABLE_AVX512=1`, `-seed 5000`).
+
 ## Signing
 
-A load generator signs every event. A constant-time signer that spreads one nonce's 64 windows over the
-lanes took 8.0 µs for one signature, and 3.8 µs each for eight that share the inversion, against the
-library's 17.0 (best; commit 485a8d1). Writers that send one event at a time cannot batch, so only the
-single form was kept: 9.8 µs against 18.4 (means on a busy machine). The inversion is about 40% of it.
+A load generator signs every event, on the cores that it shares with the cluster. A constant-time signer that spread one nonce's
+64 windows over the lanes took 9.8 µs against the library's 18.4, with 40% of that in the inversion (commit 8965813). Writers that
+send one event at a time cannot share the inversion, unless the nonce does not depend on the message. So the generator now draws
+random nonces, 256 at a time, and multiplies them with the verifier's comb: 2.3 µs against 17.9, and two kernels fewer.
 
-It is off unless a process calls `signature.EnableAcceleratedSigning`. Unlike verification, it handles
-secrets and has no second opinion, and it has had no side-channel review.
+Every signature is valid and has its own nonce, but table addresses depend on the nonce. It is off unless a process calls
+`signature.EnableLoadGeneratorSigning`, which `chainlog bench` does only for a cluster that exists for the run.
