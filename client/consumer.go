@@ -48,12 +48,13 @@ type RelayOffer struct {
 	// ID is a random value that identifies the relay in upstream paths.
 	ID uint64
 	// OnUpstreamPath is called when the Consumer connects, and when the IDs of the relays between
-	// it and a replica change.
-	OnUpstreamPath func(path []uint64)
-	// OnBatch receives each batch, in order, as soon as its Pages may be passed on. A batch of events
-	// needs no verdicts for that, and does not wait for Next. A batch with any other entry, and those
-	// behind it, wait until Next has judged them, so consumer.CanRead reflects every revocation that
-	// OnBatch has received. OnBatch must not block, and must not keep batch.Records.
+	// it and a replica change. isLocal tells that the source is a relay on this machine, which
+	// other machines reach by the same address.
+	OnUpstreamPath func(path []uint64, isLocal bool)
+	// OnBatch receives each batch, in order, as soon as its Pages may be passed on. Most batches need
+	// no verdicts for that, and do not wait for Next. One with an entry that can change a permission,
+	// and those behind it, wait until Next has judged them, so consumer.CanRead reflects every
+	// revocation that OnBatch has received. OnBatch must not block, and must not keep batch.Records.
 	OnBatch func(consumer *Consumer, batch *Batch)
 	// CountDescendants returns the number of subscribers that the relay feeds, directly or not.
 	CountDescendants func() int
@@ -69,7 +70,7 @@ type Alarm struct {
 	Err *entry.Error
 }
 
-// Batch is a run of consecutive verified records. It stays valid after the next call of Next.
+// Batch is a run of consecutive verified records. It stays valid until Recycle, if that is called.
 type Batch struct {
 	Records []Record
 	// Head is a majority-signed head that covers the records.
@@ -77,9 +78,25 @@ type Batch struct {
 	// Pages are the verified pages as received, if ConsumerOptions.RelayOffer is set.
 	Pages []*api.Page
 
-	prepared []verifier.Prepared
+	// allRecords also has the records before ConsumerOptions.From.
+	allRecords []Record
+	prepared   []verifier.Prepared
 	// isDeferred reports that RelayOffer.OnBatch receives the batch after its verdicts.
 	isDeferred bool
+}
+
+var recycledBatches = sync.Pool{New: func() any { return new(Batch) }}
+
+// Recycle lets a later batch reuse the memory of b, its Records and their Entry structs, none of
+// which may be used again. The keys, payloads and Data stay valid. Calling it is optional, and
+// halves a Consumer's allocation.
+func (b *Batch) Recycle() {
+	clear(b.allRecords)
+	for i := range b.prepared {
+		b.prepared[i].Reset()
+	}
+	*b = Batch{allRecords: b.allRecords[:0], prepared: b.prepared[:0]}
+	recycledBatches.Put(b)
 }
 
 // Consumer returns a shard's entries in order. It verifies hashes, signatures and authority, and
@@ -238,7 +255,9 @@ func (c *Consumer) relayBatch(batch *Batch) {
 	}
 	batch.isDeferred = c.deferredCount.Load() > 0
 	for i := range batch.Records {
-		batch.isDeferred = batch.isDeferred || batch.Records[i].Entry.Kind != entry.KindEvents
+		if kind := batch.Records[i].Entry.Kind; kind != entry.KindEvents && kind != entry.KindTombstone && kind != entry.KindAttest {
+			batch.isDeferred = true
+		}
 	}
 	if batch.isDeferred {
 		c.deferredCount.Add(1)

@@ -253,7 +253,7 @@ func TestConsumerFollowsRedirectsAndReportsTheUpstreamPath(t *testing.T) {
 		}
 	}})
 	paths := make(chan []uint64, 100)
-	offer := &client.RelayOffer{Port: 1, ID: 7, OnUpstreamPath: func(path []uint64) { paths <- path }}
+	offer := &client.RelayOffer{Port: 1, ID: 7, OnUpstreamPath: func(path []uint64, _ bool) { paths <- path }}
 	consumer, _ := f.newConsumer(client.ConsumerOptions{RelayOffer: offer})
 	requireRecords(t, consumer, f.Log, 1)
 	requireEqual(t, "upstream path", fmt.Sprint(<-paths), "[5]")

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
@@ -17,7 +19,9 @@ func (t *tailer) verifyPages(pages []*api.Page) (*Batch, error) {
 	}
 	// The last head covers all the records. A relay passes each page on, so it checks every head.
 	checkedPages := pages[len(pages)-1:]
-	batch := &Batch{Records: make([]Record, len(records))}
+	batch := recycledBatches.Get().(*Batch)
+	batch.allRecords = slices.Grow(batch.allRecords, len(records))[:len(records)]
+	batch.Records = batch.allRecords
 	if t.options.RelayOffer != nil {
 		checkedPages, batch.Pages = pages, pages
 	}
@@ -32,7 +36,7 @@ func (t *tailer) verifyPages(pages []*api.Page) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if batch.prepared, err = verifier.PrepareRecordsAndHeads(snapshot.state, t.shard, records, heads); err != nil {
+	if batch.prepared, err = verifier.PrepareRecordsAndHeads(snapshot.state, t.shard, records, heads, batch.prepared); err != nil {
 		return nil, err
 	}
 	chain, index := t.chain, 0

@@ -264,12 +264,12 @@ func (t *tailer) consumeSource(from source, replicas []node) (source, error) {
 		}
 		t.resetFailureCounts()
 		t.relayBatch(batch)
+		position, endPosition := t.chain.GetPosition(), max(batch.Head.Size, stream.sourcePosition.Load())
 		select {
 		case t.batches <- batch:
 		case <-t.ctx.Done():
 			return from, context.Cause(t.ctx)
 		}
-		position, endPosition := t.chain.GetPosition(), max(batch.Head.Size, stream.sourcePosition.Load())
 		if t.backlog.isFallingBehind(2*stream.getLagTimeout(), waitStart, waitEnd, position, endPosition-position) && t.options.Node == "" {
 			return from, entry.Errorf(entry.CodeUnavailable, "source %s sends more slowly than the shard grows: position %d of %d", from.Name, position, endPosition)
 		}

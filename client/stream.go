@@ -280,7 +280,7 @@ func (r *frameReceiver) handleStatus(payload []byte) error {
 		return entry.Errorf(entry.CodeRelayCycle, "source %s receives its pages from this relay", r.stream.source.Name)
 	}
 	if (!r.hasStatus || !slices.Equal(path, r.upstreamPath)) && r.offer.OnUpstreamPath != nil {
-		r.offer.OnUpstreamPath(path)
+		r.offer.OnUpstreamPath(path, r.stream.source.isRelay && transport.IsLocalPeer(r.stream.conn))
 	}
 	r.hasStatus, r.upstreamPath = true, path
 	return nil

@@ -36,6 +36,15 @@ type Prepared struct {
 	link chainLink
 }
 
+// Reset drops p's references to its entry, and keeps the memory for one event and one signature.
+func (p *Prepared) Reset() {
+	events, signatures := p.Entry.Events, p.Entry.Signatures
+	if *p = (Prepared{}); cap(events) == 1 && cap(signatures) == 1 {
+		clear(events[:1])
+		p.Entry.Events, p.Entry.Signatures = events[:0], signatures[:0]
+	}
+}
+
 // Prepare runs the stateless checks on encoded entries of a shard, and splits a large batch over
 // the cores. It is safe for concurrent use. No result depends on the other entries of the batch.
 func Prepare(shardID entry.Hash, data [][]byte) []Prepared {
@@ -49,12 +58,13 @@ func Prepare(shardID entry.Hash, data [][]byte) []Prepared {
 
 // PrepareRecords is Prepare for the records' data.
 func PrepareRecords(shardID entry.Hash, records []entry.Record) []Prepared {
-	return prepareRecords(shardID, records, nil)
+	return prepareRecords(shardID, records, nil, nil)
 }
 
 // PrepareRecordsAndHeads is PrepareRecords for a registered shard, and state.VerifyHead for each
 // of heads. The heads' signatures join the records' batch, which halves the cost of a short page.
-func PrepareRecordsAndHeads(state *Registry, name entry.ShardName, records []entry.Record, heads []proof.Head) ([]Prepared, error) {
+// The result reuses the memory of buffer, which may be nil.
+func PrepareRecordsAndHeads(state *Registry, name entry.ShardName, records []entry.Record, heads []proof.Head, buffer []Prepared) ([]Prepared, error) {
 	var headSignatures extraSignatures
 	isComplete := true
 	for _, head := range heads {
@@ -62,7 +72,7 @@ func PrepareRecordsAndHeads(state *Registry, name entry.ShardName, records []ent
 		headSignatures.items, isComplete = append(headSignatures.items, items...), isComplete && items != nil
 	}
 	shard, _ := state.GetShard(name)
-	prepared := prepareRecords(shard.ID, records, &headSignatures)
+	prepared := prepareRecords(shard.ID, records, &headSignatures, buffer)
 	if !isComplete || !headSignatures.areValid {
 		for _, head := range heads {
 			if err := state.VerifyHead(name, head); err != nil {
@@ -79,8 +89,8 @@ type extraSignatures struct {
 	areValid bool
 }
 
-func prepareRecords(shardID entry.Hash, records []entry.Record, extra *extraSignatures) []Prepared {
-	prepared := make([]Prepared, len(records))
+func prepareRecords(shardID entry.Hash, records []entry.Record, extra *extraSignatures, buffer []Prepared) []Prepared {
+	prepared := slices.Grow(buffer[:0], len(records))[:len(records)]
 	for i := range records {
 		prepared[i].Data = records[i].Data
 	}

@@ -110,6 +110,12 @@ func (f *Feed) SetUpstreamPath(path []uint64) {
 	}
 }
 
+func (f *Feed) setRetentionBytes(byteCount int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.options.RetentionBytes = byteCount
+}
+
 // DropPages releases every page that the feed holds.
 func (f *Feed) DropPages() {
 	f.dropPagesBefore(time.Now().Add(time.Hour))

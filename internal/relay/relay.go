@@ -21,6 +21,10 @@ import (
 // DefaultRetentionBytes holds about four seconds of a busy shard.
 const DefaultRetentionBytes = 128 << 20
 
+// localRetentionDivisor reduces the retention of a relay whose source is on its own machine. No
+// subscriber is redirected to it unless that source fails, and then only the machine's other views.
+const localRetentionDivisor = 16
+
 // maxLiveAge is the age of its latest record above which a relay counts as replaying.
 const maxLiveAge = time.Second
 
@@ -141,8 +145,15 @@ func (s *Shard) GetOffer() *client.RelayOffer {
 	}
 	return &client.RelayOffer{
 		Port: uint16(s.relay.listener.Addr().(*net.TCPAddr).Port), RetentionBytes: uint64(s.relay.options.RetentionBytes), ID: s.relay.id,
-		OnUpstreamPath: func(path []uint64) { s.feed.SetUpstreamPath(append(slices.Clone(path), s.relay.id)) },
-		OnBatch:        s.publishBatch, CountDescendants: func() int { return int(s.feed.descendantCount.Load()) },
+		OnUpstreamPath: func(path []uint64, isLocal bool) {
+			s.feed.SetUpstreamPath(append(slices.Clone(path), s.relay.id))
+			retentionBytes := s.relay.options.RetentionBytes
+			if isLocal {
+				retentionBytes /= localRetentionDivisor
+			}
+			s.feed.setRetentionBytes(retentionBytes)
+		},
+		OnBatch: s.publishBatch, CountDescendants: func() int { return int(s.feed.descendantCount.Load()) },
 	}
 }
 

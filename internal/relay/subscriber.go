@@ -3,7 +3,6 @@ package relay
 import (
 	"container/list"
 	"math"
-	"net"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -66,7 +65,7 @@ type subscriber struct {
 func newSubscriber(request *api.TailRequest, conn *transport.Conn) *subscriber {
 	created := &subscriber{
 		host:           getHost(conn.Peer),
-		isLocal:        getHost(conn.Peer).address == conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
+		isLocal:        transport.IsLocalPeer(conn),
 		offer:          request.RelayOffer,
 		relay:          resolveOffer(request.RelayOffer, conn.Peer),
 		refuseRedirect: request.RefuseRedirect,

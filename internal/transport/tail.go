@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -14,4 +15,10 @@ func GetStatusInterval(shard entry.ShardName) time.Duration {
 		return 2 * time.Second
 	}
 	return 100 * time.Millisecond
+}
+
+// IsLocalPeer reports whether conn stays on this machine. Loopback does not count: there a whole
+// cluster shares one address, and each process stands for a machine.
+func IsLocalPeer(conn *Conn) bool {
+	return !conn.Peer.Address.IsLoopback() && conn.Peer.Address == conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 }

@@ -130,13 +130,18 @@ func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream
 type clusterStream struct {
 	*client.Consumer
 	cluster *Cluster
+	// batch holds the records that ReadRecords returned last, or is nil.
+	batch *client.Batch
 }
 
 func (s *clusterStream) ReadRecords(ctx context.Context) ([]client.Record, error) {
-	batch, err := s.Next(ctx)
-	if err != nil {
+	if s.batch != nil {
+		s.batch.Recycle()
+	}
+	var err error
+	if s.batch, err = s.Next(ctx); err != nil {
 		return nil, err
 	}
-	s.cluster.raiseHeadPosition(batch.Head.Size)
-	return batch.Records, nil
+	s.cluster.raiseHeadPosition(s.batch.Head.Size)
+	return s.batch.Records, nil
 }
