@@ -77,6 +77,7 @@ Seeds refer to the simulation as it was at the time.
 | Number a generation one above the highest known | After one clock in the future, the clock no longer separates numbers, and two founders drew the same. Found in 13 of the first 800 seeds that run `recover` during faults. The low 30 bits are now random. |
 | Let a provisional leader wait for joiners without limit | Cut off before any peer heard of it, it later admits a wiped node of the generation that replaced it. Found by reading; `TestAbandonedGenerationDoesNotResumeWithAWipedNode`. |
 | Take log time from each voter's last ping | A node under two Raft IDs counted twice, and a dead node's reading outlived the correction of its clock. Found by reading. Each live node now counts once. |
+| Ask only the voters while just three of five replicas vote | Two of them committed the fourth's promotion and were both rolled back, which is a minority of the set. The three confirmed each other without the fourth, which held the receipts. Found at seed 626,917. The whole placement must now answer while a majority of the voters is a minority of the set. |
 | Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |
 | Fixed Raft IDs for the first members | A wiped founder cannot know whether it has used its ID. |
 
@@ -95,7 +96,8 @@ the case where two of five nodes reboot while a third is down, so they were not 
   nodes or for another `recover`. Until the others have copied its log, the founder may hold the only copy.
 - If `recover` reaches no node that knows the newest generation, only the clocks order the two. A node that returns
   with the higher number then stays outside the shard until its disk is replaced.
-- One or two replicas tolerate no lost disk.
+- One or two replicas tolerate no lost disk. While only three of five replicas vote, or five of seven, a receipt survives
+  one lost disk fewer than usual. Waiting for more voters would stop a shard that has just a majority of its nodes.
 - Nothing in the cluster notices if, after a reboot, a majority returns from old images, or one node returns
   from an image of a time when it was the only replica. Consumers that hold a newer head do.
 
@@ -115,7 +117,8 @@ At commit cc63967, seed 325111 of 100,000 failed the progress check: after `reco
 applied position stayed at 5. A wrong guess: that a timestamp ten years ahead had expired the grants. The checker
 rejects such a timestamp, and none occurred. Receipts had been lost, as the table above describes, so every later
 entry had a sequence gap. Four in ten seeds now concentrate on that region: a wrong clock from the start, images of
-founders, and `recover` during the faults, twice in a row with different majorities.
+founders, and `recover` during the faults, twice in a row with different majorities. With these,
+seeds 400001 to 415000, 500001 to 532000 and 600001 to 630000 had one failure, seed 626917 above.
 
 Each clause was removed in turn to see that a test notices:
 

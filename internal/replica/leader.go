@@ -226,6 +226,10 @@ func (r *Replica) hasCommittedInTerm() bool {
 // hasEnoughVoters reports whether a committed entry is on enough nodes for a receipt. It is false
 // between a founding or recovery and the promotion of the other replicas.
 func (r *Replica) hasEnoughVoters(members membership) bool {
-	required := computeMajority(len(r.config.Placement.getActiveSet(members.activeSet).Nodes))
-	return len(members.voters) >= min(required, computeMajority(len(r.config.Placement.getTargetSet().Nodes)))
+	return len(members.voters) >= computeMajority(r.getSetSize(members))
+}
+
+// getSetSize returns the size of the replica set, or of the smaller one during a change.
+func (r *Replica) getSetSize(members membership) int {
+	return min(len(r.config.Placement.getActiveSet(members.activeSet).Nodes), len(r.config.Placement.getTargetSet().Nodes))
 }

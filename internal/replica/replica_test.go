@@ -174,6 +174,15 @@ func TestClockOfANodeWithTwoRaftIDsCountsOnce(t *testing.T) {
 	}
 }
 
+func TestThreeVotersOfFiveConfirmADiskOnlyWithEveryNode(t *testing.T) {
+	r := newInstantGroup(t).replicas[1]
+	r.restartSurvey()
+	r.config.Placement.Sets = []ReplicaSet{{Number: 1, Nodes: []NodeID{1, 2, 3, 4, 5}, StartPosition: 1}}
+	if missing := fmt.Sprint(r.listMissingNodes()); missing != "[2 3 4 5]" {
+		t.Errorf("the replica waits for nodes %s, expected [2 3 4 5]", missing)
+	}
+}
+
 func FuzzDecodeMessage(f *testing.F) {
 	for _, frame := range newInstantGroup(f).frames {
 		f.Add(frame)

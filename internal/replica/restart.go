@@ -122,12 +122,12 @@ func (r *Replica) listMissingVoters() []uint64 {
 }
 
 // listMissingNodes returns the nodes whose answers are needed to bound what this replica has lost.
-// A sole voter commits membership changes that no other voter holds, so then the answers lead to the
-// newest membership only if they come from the whole placement. Any node may also hold a generation
-// that has replaced a provisional one.
+// A sole voter, or a quorum that is a minority of the replica set, commits membership changes that may
+// be lost from all those voters. Then the answers lead to the newest membership only if they come from
+// the whole placement. Any node may also hold a generation that has replaced a provisional one.
 func (r *Replica) listMissingNodes() []NodeID {
 	ids, memberships := r.listMissingVoters(), r.listCandidateMemberships()
-	if memberships[0].isProvisional || slices.ContainsFunc(memberships, func(m membership) bool { return m.isSoleVoter(r.state.id) }) {
+	if memberships[0].isProvisional || slices.ContainsFunc(memberships, func(m membership) bool { return m.isSoleVoter(r.state.id) || r.hasMinorityQuorum(m) }) {
 		for _, node := range deleteNode(r.config.Placement.listNodes(), r.config.Node) {
 			if r.survey.answers[node] == nil {
 				ids = append(ids, uint64(node))
@@ -138,6 +138,12 @@ func (r *Replica) listMissingNodes() []NodeID {
 		ids = append(ids, uint64(r.frozenBy))
 	}
 	return listNodesOf(ids)
+}
+
+// hasMinorityQuorum reports whether a majority of the voters is a minority of the replica set, as with
+// three voters of five.
+func (r *Replica) hasMinorityQuorum(members membership) bool {
+	return 2*computeMajority(len(members.voters)) < r.getSetSize(members)
 }
 
 // findFloor returns the most recent log that a voter reported, or zero if this replica's log is as
