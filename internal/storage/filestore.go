@@ -44,6 +44,9 @@ type File interface {
 	WriteUncached(data []byte, offset int64) error
 	// StartWriteback hints that the bytes written so far should go to the device before Sync.
 	StartWriteback()
+	// FreeIfRemoved hints that the blocks of a file whose last name is durably gone should be
+	// freed in steps, and not all at once by Close. It does nothing to a file that has a name.
+	FreeIfRemoved()
 	// DropCache hints that the file will not be read soon.
 	DropCache()
 }

@@ -127,7 +127,8 @@ func (l *recordLog) applyPatches(target segment, patches []patch) error {
 
 func (l *recordLog) installRewrite(target segment) error {
 	// Freeing a large file takes milliseconds. An open handle delays that until readers can run again.
-	if replaced, err := l.files.OpenForRead(target.name + recordsSuffix); err == nil {
+	replaced, openErr := l.files.OpenForWrite(target.name + recordsSuffix)
+	if openErr == nil {
 		defer replaced.Close()
 	}
 	err := func() error {
@@ -144,5 +145,8 @@ func (l *recordLog) installRewrite(target segment) error {
 	if err != nil {
 		return err
 	}
-	return syncParent(l.files, target.name)
+	if err = syncParent(l.files, target.name); err == nil && openErr == nil {
+		replaced.FreeIfRemoved()
+	}
+	return err
 }

@@ -10,3 +10,5 @@ func (f localFile) WriteUncached(data []byte, offset int64) error {
 }
 
 func (localFile) StartWriteback() {}
+
+func (localFile) FreeIfRemoved() {}

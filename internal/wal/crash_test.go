@@ -50,6 +50,9 @@ func (m *crashModel) openAndVerify(t *testing.T, d *memoryDisk, options Options)
 func (m *crashModel) makeRandomRequest(l *Log, random *rand.Rand) {
 	switch random.IntN(12) {
 	case 0:
+		if random.IntN(4) == 0 {
+			l.PrepareErase(nil)
+		}
 		l.Rotate()
 	case 1, 2:
 		m.firstRequired += random.Uint64N(uint64(len(m.records)) + 2 - m.firstRequired)

@@ -141,6 +141,12 @@ func (l *Log) Drop(beforeSequence uint64, done func(error)) {
 	l.enqueueDrop(&dropRequest{beforeSequence: beforeSequence, done: done})
 }
 
+// PrepareErase stops the recycling of files until the next Erase. If Rotate and Erase follow done,
+// Erase need not truncate the newest file, which would delay appends by tens of milliseconds.
+func (l *Log) PrepareErase(done func(error)) {
+	l.enqueueDrop(&dropRequest{stopsRecycling: true, done: done})
+}
+
 // Erase is Drop, but done(nil) also means that no file holds any byte of a record that this or
 // an earlier call dropped. New files must then be preallocated, so Drop is the one to call often.
 func (l *Log) Erase(beforeSequence uint64, done func(error)) {

@@ -242,6 +242,31 @@ func TestEraseLeavesNoDroppedBytesInRecycledFiles(t *testing.T) {
 	})
 }
 
+func TestPrepareEraseStopsRecyclingUntilErase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newMemoryDisk()
+		l, _, _ := openTestLog(t, d, newTestOptions(t))
+		appendAndDrop := func() (isRecycled bool) {
+			for range 60 {
+				appendEach(t, l, strings.Repeat("secret", 300))
+				synctest.Wait()
+			}
+			testutil.RequireNoError(t, waitForDrop(l.Drop, l.Rotate()))
+			return d.containsBytes("secret")
+		}
+		appendAndDrop()
+		l.PrepareErase(nil)
+		synctest.Wait()
+		if appendAndDrop() {
+			t.Fatal("a file was recycled after PrepareErase")
+		}
+		testutil.RequireNoError(t, waitForDrop(l.Erase, 0))
+		if !appendAndDrop() {
+			t.Fatal("no file was recycled after Erase")
+		}
+	})
+}
+
 func TestMarkerIsUnchangedUntilEnabled(t *testing.T) {
 	d, options := newMemoryDisk(), newTestOptions(t)
 	restart := func(d *memoryDisk, expected MarkerState, shouldEnable bool) {

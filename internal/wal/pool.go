@@ -18,14 +18,18 @@ const (
 	maxZeroedFileSize = 8 << 20
 	// zeroWriteSize bounds how long one preallocating write can delay a sync.
 	zeroWriteSize = 256 << 10
+	// freeStepCount is the number of steps in which the largest file is freed. A file system that
+	// discards freed blocks keeps the device from syncing meanwhile: 17 ms for 64 MiB at once.
+	freeStepCount = 32
 )
 
 var getZeroBlocks = sync.OnceValue(func() []byte { return allocateAligned(zeroWriteSize) })
 
-// dropRequest is a call of Drop or Erase.
+// dropRequest is a call of Drop, PrepareErase or Erase.
 type dropRequest struct {
 	beforeSequence  uint64
 	isErasure       bool
+	stopsRecycling  bool
 	done            func(error)
 	files           []*logFile // to recycle or remove, oldest first
 	filesToTruncate []logFile
@@ -35,9 +39,11 @@ type dropRequest struct {
 // durably named. If it is small or recycled, its blocks are written too, so that syncing a batch
 // in it changes no file system metadata.
 type filePool struct {
-	log      *Log
-	lastName fileName // used only by the pool's goroutine
-	stopped  chan struct{}
+	log     *Log
+	stopped chan struct{}
+	// Only the pool's goroutine uses these.
+	lastName           fileName
+	isRecyclingStopped bool
 
 	mutex    sync.Mutex
 	changed  sync.Cond
@@ -181,7 +187,8 @@ func (p *filePool) publishSpare(spare *logFile) error {
 
 // dropFiles syncs the directory after each file, so that a crash leaves no gap in the log.
 func (p *filePool) dropFiles(request *dropRequest, fileSize int64) error {
-	canRecycle := !request.isErasure && p.log.CheckSpace() == nil
+	p.isRecyclingStopped = request.stopsRecycling || p.isRecyclingStopped && !request.isErasure
+	canRecycle := !request.isErasure && !p.isRecyclingStopped && p.log.CheckSpace() == nil
 	for _, file := range request.files {
 		p.mutex.Lock()
 		hasRoom := len(p.spares) < maxSpareCount
@@ -205,11 +212,25 @@ func (p *filePool) dropFiles(request *dropRequest, fileSize int64) error {
 	return p.removeRecycledSpares()
 }
 
+// removeFile frees the file's blocks only once its name is durably gone, since a shortened file
+// would be a gap in the log.
 func (p *filePool) removeFile(file *logFile) error {
+	handle, err := p.log.disk.openFile(file.name.String())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = handle.Close() }()
 	if err := p.log.disk.removeFile(file.name.String()); err != nil {
 		return err
 	}
-	return p.log.disk.syncDirectory()
+	if err := p.log.disk.syncDirectory(); err != nil {
+		return err
+	}
+	stepSize := roundUpToBlock(p.log.options.MaxFileSize / freeStepCount)
+	for size := file.size - stepSize; size > 0; size -= stepSize {
+		_ = handle.Truncate(size) // Close frees what is left.
+	}
+	return nil
 }
 
 // recycleFile gives file a new number, which invalidates the batch headers in it.

@@ -73,6 +73,9 @@ func (l *Log) Erase(ctx context.Context) error {
 }
 
 func (l *Log) eraseFiles(ctx context.Context) error {
+	if err := waitForResult(ctx, l.wal.PrepareErase); err != nil {
+		return err
+	}
 	boundary := l.wal.Rotate()
 	for _, group := range l.listGroups() {
 		group.releaseBefore(boundary)
@@ -89,8 +92,12 @@ func (l *Log) eraseFiles(ctx context.Context) error {
 // truncate restates the identity, and then discards the records before a sequence number.
 func (l *Log) truncate(ctx context.Context, beforeSequence uint64, discard func(uint64, func(error))) error {
 	appendIdentity(l.wal, l.identity)
+	return waitForResult(ctx, func(done func(error)) { discard(beforeSequence, done) })
+}
+
+func waitForResult(ctx context.Context, startRequest func(done func(error))) error {
 	result := make(chan error, 1)
-	discard(beforeSequence, func(err error) { result <- err })
+	startRequest(func(err error) { result <- err })
 	select {
 	case err := <-result:
 		return err
