@@ -148,7 +148,7 @@ func (l *Log) PrepareErase(done func(error)) {
 }
 
 // Erase is Drop, but done(nil) also means that no file holds any byte of a record that this or
-// an earlier call dropped. New files must then be preallocated, so Drop is the one to call often.
+// an earlier call dropped. New files must then be allocated, so Drop is the one to call often.
 func (l *Log) Erase(beforeSequence uint64, done func(error)) {
 	l.enqueueDrop(&dropRequest{beforeSequence: beforeSequence, isErasure: true, done: done})
 }
