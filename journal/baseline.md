@@ -50,3 +50,5 @@ and its cause is open: direct I/O explains about 13% and the limit on small batc
 
 Buffered writes followed by `sync_file_range`, as in the baseline, are the next thing to try. One attempt met a load average above
 100, at which that build, 964113b, f0302de and the baseline all gave about 122,000 events/s. Nothing was changed.
+
+[disk.md](disk.md) later found the disk saturated, and direct writes from 4 KiB pages a third slower than from a huge page.

@@ -46,12 +46,7 @@ alternating runs each:
 | `-bench Append -benchtime 4000000x`, CPU per record | 1.74, 1.91, 2.09 µs | 1.55, 1.62, 1.70 µs |
 | `chainlog bench --rate 0 --connections 12 --views 0 --payload-bytes 512 --server-cpus 0-11`, acks/s | 100,855, 102,046, 105,247 | 104,248, 108,121, 112,136 |
 
-**Writing once** (a busy shard's segment as its write-ahead log) was not built. The second write costs
-0.13 µs per KiB, under 1% of a replica's CPU per event, so it can pay only when the disk is the limit:
-three replicas of 690-byte records on one 1,900 MB/s disk, near 460,000 events/s. That is a calculation.
-An attempt to measure the bound by skipping the segment write gave no figure, because the benchmark's
-check of its receipts needs the records. Writing once would also put uncommitted and rejected entries
-into segments.
+[disk.md](disk.md) has the later work on writing, and writing once.
 
 ## Results
 
@@ -74,6 +69,22 @@ That is 205 to 218, above the goal of 200. About 6 of those are Pebble's recycle
 | An inclusion proof | 0.50 ms | 0.68 ms |
 
 `-bench IdleShards`: 5.6 kB of heap and 14 kB of files for each shard, and no goroutine.
+
+## Public keys once in a segment
+
+To get below 200 bytes, one of the two 32-byte fields had to go. Trimming timestamps, offsets and index terms added up to
+about 19 bytes by calculation, which leaves unique keys at the limit. Without the chain hash, a tile reads and hashes 256
+records. The public key repeats, so each segment got a third file with its keys, and a slot holds a number.
+
+| `-bench Append -benchtime 3000000x`, 2,000 signers | Segments | Index | Total |
+|---|---|---|---|
+| Before, 10 events a key / `-events-per-key 1` | 178.7 | 28.8 / 39.6 | 207 / 218 |
+| After | 149.8 | 29.0 / 38.3 | 179 / 188 |
+
+Tiles and proofs read only the table, which is unchanged. A record costs one more read and one more copy. A segment in which
+no key repeats takes 2 bytes a record more than before. The first lookup table, a map with 32-byte keys, took 0.3 µs a record;
+one with the first 4 bytes takes about 0.07 µs in a node's profile. One damaged key damages all its records in the segment,
+so repair joins such ranges into one rewrite.
 
 ## What failed
 

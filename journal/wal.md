@@ -56,7 +56,7 @@ has a p99 of 17 ms, and it fills memory with data that is never read.
 Writing zeros first saves about 0.1 ms of a small sync. The guess that it also helps large batches was
 wrong: at 1 MiB it gains nothing and costs CPU until files start to be recycled.
 
-Not tried: `O_DSYNC` in place of `fdatasync`, and overlapping a write with the previous sync.
+[disk.md](disk.md) has the later changes: zeros only in small files, a huge page, and compression.
 
 ## Checks
 

@@ -4,32 +4,35 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"path/filepath"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
-)
 
-const maxDecodedBytes = 256 << 20
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
 
 // decompressBlocks returns the content of the blocks that a congested node has compressed in a
 // segment or a log file (docs/storage.md). It tries every offset at which one could start and checks
 // no checksum, so it also finds blocks that the node no longer refers to.
 func decompressBlocks(path string, content []byte) (blocks [][]byte) {
-	findBlock, step := findSlotBlock, 1
+	findBlock, step, maxDecodedBytes := findSlotBlock, 1, entry.MaxEncodedBytes
 	switch filepath.Ext(path) {
 	case ".records":
 	case ".wal":
-		findBlock, step = findBatchBlock, 4096
+		findBlock, step, maxDecodedBytes = findBatchBlock, 4096, 256<<20
 	default:
 		return nil
 	}
+	var scratch []byte // Most attempts fail.
 	for offset := 0; offset < len(content); offset += step {
 		block := findBlock(content[offset:])
 		if len(block) == 0 {
 			continue
 		}
 		if size, err := s2.DecodedLen(block); err == nil && size <= maxDecodedBytes {
-			if decoded, err := s2.Decode(nil, block); err == nil {
-				blocks = append(blocks, decoded)
+			scratch = slices.Grow(scratch, size)
+			if decoded, err := s2.Decode(scratch, block); err == nil {
+				blocks = append(blocks, slices.Clone(decoded))
 			}
 		}
 	}
