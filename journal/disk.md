@@ -94,6 +94,19 @@ removed:
 The node's tests passed with it, and those on real processes but for one, whose `audit` of a shard without a majority met a
 refused connection. It had no crash test of its own.
 
+## Result
+
+All changes against commit 8965813, alternating, with 12 writers, while other work left the machine under 15% idle:
+
+| | Before, two runs | After, four runs |
+|---|---|---|
+| random | 201,945 and 223,285/s | 225,955 to 232,669/s |
+| The disk is busy | 92% | 72 to 78% |
+| The log's write and sync, p50 | 4.9 to 5.9 ms | 2.1 to 2.7 ms |
+
+Under the same conditions, one run of `--rate 250000 --writers 64 --views 0 --shard-count 16` carried 216,255/s with the disk
+busy 60% of the time, and at 40k the log's write and sync had p99 7.3 ms. Pebble's writes were not paced.
+
 ## What failed
 
 - With compression, the log's size and its files' capacity were at first counted on disk. A file then held any amount of
