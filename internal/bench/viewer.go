@@ -70,7 +70,10 @@ func newViewRunner(w *worker, task Task) *viewRunner {
 	}
 }
 
-func (r *viewRunner) isAttester(index int) bool { return r.task.First+index < attesterCount }
+// isAttester selects the first and the last view of the shard, which are on separate machines if it has several.
+func (r *viewRunner) isAttester(index int) bool {
+	return r.task.First+index == 0 || r.task.First+index == r.shard.Views-1
+}
 
 func (r *viewRunner) isRestarted(index int) bool { return r.plan.RestartViews && !r.isAttester(index) }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -23,6 +25,10 @@ const (
 	maxConcurrentUploads = 4
 	// maxUploadRounds bounds how often one replica may report missing chunks.
 	maxUploadRounds = 3
+	// An upload shares its links with appends and pages, so it sends uploadBytesPerSecond to a
+	// replica, or as much more as it needs to end within maxUploadSpread.
+	uploadBytesPerSecond = 8 << 20
+	maxUploadSpread      = 10 * time.Second
 )
 
 func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClient {
@@ -101,7 +107,10 @@ func (c *Cluster) uploadSnapshot(ctx context.Context, service apiconnect.Snapsho
 		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxConcurrentUploads)
+		dueTime := time.Now()
 		for chunk, err := range encodeChunks(missing) {
+			wait.Sleep(ctx, time.Until(dueTime))
+			dueTime = dueTime.Add(min(time.Duration(len(chunk))*time.Second/uploadBytesPerSecond, maxUploadSpread/time.Duration(len(missing))))
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return errors.Join(group.Wait(), err)
 			}
