@@ -11,9 +11,15 @@
 | The same, restart | Catch-up streams stayed on the replicas | `fan-out.md` | |
 | 238 machines | The busiest leader's packet rate | Its tunnel process at 97% of a core, its node at 2.3 of 8 cores | Dedicated machines took ack p99 from 7.9 s to 1.0 s. Not solved. |
 | 1,000 machines | One core for a view of the busiest shard and its tunnel (inferred; not profiled) | Those views 0.1 to 8 s behind at the median, the shard's ack p50 51 ms | None |
+| 29 machines, one shard | The relay tree overloaded single links, and formed too late | A visible p99 of 2.2 s | A fixed fan-out with one stream to each machine (`fan-out.md`) |
+| The same | Dips of a link's throughput, and a follower that trails | A trace of each hop | Standbys (`fan-out.md`) |
+| The same | Snapshot uploads | The attesters' machine 1.6 s behind after a checkpoint | Paced uploads (`view-cost.md`) |
+| 68 machines, three countries at full size | Receipts | Ack p99 of 158 and 172 ms on the two busiest shards. On one country's small shards, events were visible 20 ms before their receipts arrived; its writers' machines were up to 72% busy. | |
 
 ## Wrong guesses
 
+- That touching a machine's memory before a run would help, because a first touch costs 18 µs a page. The views took 7% less CPU, but both runs that followed it directly had receipts that stalled for over 130 ms.
+- That a machine which loses 20 to 55% of its CPU time to the hypervisor could be found beforehand. With every core busy, none of 37 lost over 1%; under the real load, three lost 16 to 22%. The loss mostly stays with the same machines from run to run. Its cause is unknown.
 - That a 4-core machine could run 7 node processes of quiet shards for little. Each has its own WAL and peer connections, and the machines were 84% busy.
 - That the tail latency of mid-sized shards came from the views. It fell when fewer streams crossed the tunnel.
 

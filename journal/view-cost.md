@@ -85,3 +85,17 @@ patched to `GOMAXPROCS=4`, this is the worst second from the checkpoint to the e
 | Before | 2,312 and 1,274 | 66 and 53 |
 | All but the locking | 86 and 431 | 63 and 194 |
 | All, one run | 55 | 40 |
+
+## Live views on small machines
+
+With 3 to 7 views on a machine at 40,000/s, an event takes 14 to 16 µs. The profile is flat: signatures 17%, decoding and hashes 14%, storing rows 21% (over half of it first touches of memory, at about 18 µs a page on those machines), `Reduce` and the history hash 8%, receiving 9% and relaying 9%. On one machine, views add 2.5 ms to the receipt's median.
+
+| Change | By itself | Kept |
+|---|---|---|
+| Recycling a batch's records and decoded entries | 12 live views: 8.77 to 8.49 and 9.44 to 9.04 cores, on a loaded machine. No change in three paired replays. | yes |
+| 8 MiB of retention, not 128, for a view whose source is on its machine | The heap of 6 or 7 views had grown to 2.2 GB, and they were about 100 ms late until it had. The gain was not measured alone. | yes |
+| Prefetching a tombstone's rows, and staging only those that exist | 9.4 against 9.2 and 10.9 against 11.1 µs a key | no |
+
+**The goal of 250,000/s for one core is still missed**; the replay took 10.9 µs an entry on that day.
+
+An attester uploaded its snapshot to all replicas as fast as the links allowed, and those links also carry the appends and pages. It now spreads an upload over up to 10 s, which makes a starting view's snapshot up to that much older. The benchmark also had both attesters on one machine, and now separates them. With both changes, on 12 machines with 160,000 keys, the visible p99 of the four seconds from the checkpoint went from 235, 311, 204 and 191 ms to 142, 105, 128 and 105. That is one pair of runs, in which other seconds reached 285 ms.
