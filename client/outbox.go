@@ -105,13 +105,18 @@ func encodeUnsigned(events []entry.Event) []byte {
 	return unsigned.Encode()
 }
 
+// GetOutboxPath returns the file in directory that holds the outbox of shard.
+func GetOutboxPath(directory string, shard entry.ShardName) string {
+	return filepath.Join(directory, strings.ReplaceAll(string(shard), "/", ".")+".outbox")
+}
+
 // OpenOutbox opens or creates the outbox of shard in directory, which can hold several shards'.
 // It needs no network.
 func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 	if !shard.IsValid() {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "shard name %.80q is not canonical; convert it with entry.ParseShardName", shard)
 	}
-	path := filepath.Join(directory, strings.ReplaceAll(string(shard), "/", ".")+".outbox")
+	path := GetOutboxPath(directory, shard)
 	if err := fileutil.CreateDirectory(directory); err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "create the outbox directory: %v", err)
 	}

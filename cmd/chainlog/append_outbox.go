@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"os"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -23,7 +24,7 @@ const (
 	outboxBatchDelay = 5 * time.Millisecond
 	// uploadRetryInterval is how long append only queues after a failed upload.
 	uploadRetryInterval = time.Minute
-	// shardCheckTimeout bounds the check for a mistyped shard, which an offline device cannot make.
+	// shardCheckTimeout bounds how long the lookup of its shard delays the queuing in an existing outbox.
 	shardCheckTimeout = time.Second
 )
 
@@ -68,21 +69,17 @@ type outboxRun struct {
 // appendThroughOutbox queues inputs durably, and uploads them after whatever earlier runs queued.
 // It stops at an invalid line, so that a run with the corrected input continues there.
 func appendThroughOutbox(ctx context.Context, logClient *client.Client, directory string, inputs iter.Seq[inputEntry], report *appendReport) (err error) {
-	checkCtx, cancel := context.WithTimeout(ctx, shardCheckTimeout)
-	_, err = logClient.GetShardID(checkCtx, report.shard)
-	cancel()
-	if code := entry.GetCode(err); code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
+	run := outboxRun{logClient: logClient, report: report}
+	if err := run.checkShard(ctx, directory); err != nil {
 		return err
 	}
-	outbox, err := client.OpenOutbox(directory, report.shard)
-	if err != nil {
+	if run.outbox, err = client.OpenOutbox(directory, report.shard); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, outbox.Close()) }()
-	if err := outbox.Prune(time.Now().Add(-outboxRetention)); err != nil {
+	defer func() { err = errors.Join(err, run.outbox.Close()) }()
+	if err := run.outbox.Prune(time.Now().Add(-outboxRetention)); err != nil {
 		return err
 	}
-	run := outboxRun{outbox: outbox, logClient: logClient, report: report}
 	for batch := range batchInputs(ctx, inputs) {
 		if err := run.appendBatch(ctx, batch); err != nil {
 			return err
@@ -100,6 +97,27 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, director
 		return markReported(entry.Errorf(entry.CodeCanceled, "interrupted; run the command again to continue"), exitUnknown)
 	case run.ids.count == 0:
 		return run.uploadQueue(ctx)
+	}
+	return nil
+}
+
+// checkShard returns an error if the cluster has no such shard. Before an outbox is created, it waits
+// for the cluster as long as an upload would, so that a slow answer leaves no outbox for a mistyped
+// shard. Any other failure then counts as the first upload's, so an offline device waits only once.
+func (r *outboxRun) checkShard(ctx context.Context, directory string) error {
+	_, statErr := os.Stat(client.GetOutboxPath(directory, r.report.shard))
+	isNew := statErr != nil
+	if !isNew {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, shardCheckTimeout)
+		defer cancel()
+	}
+	_, err := r.logClient.GetShardID(ctx, r.report.shard)
+	if code := entry.GetCode(err); code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
+		return err
+	}
+	if isNew {
+		r.uploadErr, r.uploadTime = err, time.Now()
 	}
 	return nil
 }
@@ -204,6 +222,9 @@ func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEn
 
 // uploadQueue handles a run without input, whose results are those of the entries queued earlier.
 func (r *outboxRun) uploadQueue(ctx context.Context) error {
+	if r.uploadErr != nil {
+		return newQueuedError(r.uploadErr)
+	}
 	err := r.outbox.Upload(ctx, r.logClient, func(result client.OutboxResult) {
 		r.report.app.printResultLine(r.report.shard, result.Result, &r.report.tally)
 	})

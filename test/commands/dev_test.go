@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -184,5 +185,25 @@ func TestOutboxAppendsEachEventOnceAcrossCrashesAndOutages(t *testing.T) {
 		if record := records[receipt.Position-1]; record.Events[0].Key != fmt.Sprintf("scan-%d", index) || (index > 0 && receipt.Position <= receipts[index-1].Position) {
 			t.Fatalf("line %d has receipt %+v, for record %+v", index+1, receipt, record)
 		}
+	}
+}
+
+func TestMistypedShardGetsNoOutboxWhenTheClusterAnswersLate(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 3 * time.Second
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	directory := filepath.Join(t.TempDir(), "outbox")
+	results := make(chan harness.Result, 1)
+	go func() {
+		results <- cluster.Run(harness.FormatEvents("scan", 1), "append", "nl/rmt", "--outbox-directory", directory, "--timeout", "2m")
+	}()
+	time.Sleep(outageDuration)
+	cluster.MustStart(cluster.Nodes...)
+	(<-results).RequireExitCode(t, 3)
+	if _, err := os.Stat(directory); !os.IsNotExist(err) {
+		t.Errorf("stat of the outbox directory returned %v, expected that it does not exist", err)
 	}
 }
