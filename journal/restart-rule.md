@@ -40,7 +40,7 @@ forgotten votes and its log bounds the forgotten acknowledgements. If the member
 change is in the log of a majority of the previous voters, so following answers reaches the newest one.
 
 **Founding and recovery** both start a *generation*: one replica becomes the only voter under a new Raft ID
-and the others join as learners. Appends wait until a majority of the replica set votes. A shard is founded
+and the others join as learners. Appends wait until a majority of the replica set votes, with a large enough quorum. A shard is founded
 only when every node of its only replica set holds nothing and one of them has had an intact disk since
 before the shard was created. `recover` needs a majority of nodes to answer, runs on the most recent log,
 and first freezes the others, durably, so that the old generation cannot resume behind its back.
@@ -54,6 +54,20 @@ its founder need know its number, so that number orders nothing. Instead:
   reconnect, become unconfirmed. They resume once the whole placement has answered and holds nothing more recent.
 
 By the time a generation issues a receipt, a majority knows its number, so the next founder draws a higher one.
+
+**No quorum fits on a minority of the replica set.** The argument above needs one intact disk in every quorum. Raft
+counts a quorum in voters, but the disks that may be lost are counted in nodes of the set, and after a founding, a
+`recover` or lost disks, fewer nodes vote. So the invariant is: *in a membership that takes proposals, every Raft
+quorum covers more distinct nodes than any minority of the set.* It holds for commits, elections and membership changes
+alike, because the library's own quorum enforces it:
+
+- Where the replicas that vote are too few, the leader adds a *placeholder*: a voter that belongs to no node and never
+  answers. Three replicas of five get one, for a quorum of 3 of 4. Four of seven get two, for 4 of 6.
+- A generation stays provisional until the invariant holds. No later removal or promotion may break it, so a placeholder
+  is added before a replaced voter leaves, and removed after the next promotion.
+- A node with two voting Raft IDs counts once.
+
+With three replicas no placeholder is ever needed, since two voters already have a quorum of two.
 
 ## Options that failed
 
@@ -78,6 +92,9 @@ Seeds refer to the simulation as it was at the time.
 | Let a provisional leader wait for joiners without limit | Cut off before any peer heard of it, it later admits a wiped node of the generation that replaced it. Found by reading; `TestAbandonedGenerationDoesNotResumeWithAWipedNode`. |
 | Take log time from each voter's last ping | A node under two Raft IDs counted twice, and a dead node's reading outlived the correction of its clock. Found by reading. Each live node now counts once. |
 | Ask only the voters while just three of five replicas vote | Two of them committed the fourth's promotion and were both rolled back, which is a minority of the set. The three confirmed each other without the fourth, which held the receipts. Found at seed 626,917. The whole placement must now answer while a majority of the voters is a minority of the set. |
+| Only that, with a quorum of two among three voters of five | Two voters committed entries, issued their receipts and were both rolled back. Every node answered, but none held the entries: a fork, at seed 734,113. No rule for restarts can repair an entry whose every copy is lost, so the quorum itself had to grow. |
+| Take appends only once four of five replicas vote, or six of seven | Not built. It is safe, but `recover` on a bare majority would never resume, and a registry in that state could not change its own replica set. |
+| Hold back commits in the leader until a majority of the set has acknowledged | Not built. Two of five could still elect a leader and both forget the term, and it would have to filter match indexes inside the Raft library. |
 | Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |
 | Fixed Raft IDs for the first members | A wiped founder cannot know whether it has used its ID. |
 
@@ -96,8 +113,9 @@ the case where two of five nodes reboot while a third is down, so they were not 
   nodes or for another `recover`. Until the others have copied its log, the founder may hold the only copy.
 - If `recover` reaches no node that knows the newest generation, only the clocks order the two. A node that returns
   with the higher number then stays outside the shard until its disk is replaced.
-- One or two replicas tolerate no lost disk. While only three of five replicas vote, or five of seven, a receipt survives
-  one lost disk fewer than usual. Waiting for more voters would stop a shard that has just a majority of its nodes.
+- One or two replicas tolerate no lost disk.
+- While only a bare majority of the set votes, appends need every voter, and a lost disk among them needs `recover`. That
+  was always so for two voters of three. Three of five used to carry on with two, which is what lost receipts.
 - Nothing in the cluster notices if, after a reboot, a majority returns from old images, or one node returns
   from an image of a time when it was the only replica. Consumers that hold a newer head do.
 
@@ -135,6 +153,7 @@ Each clause was removed in turn to see that a test notices:
 | Asking pending voters | `TestOldImageWaitsForAVoterWhosePromotionNoPeerHasApplied` |
 | Asking the removed voter | `TestRebootedReplicaWaitsForAVoterThatMayNotKnowOfItsRemoval` |
 | The term check in heartbeats | `TestRolledBackLogWithOtherEntriesIsNotCommittedByHeartbeat` |
+| Placeholders and the size of the quorum | random seeds (`TestRandomFaultsWhileReplicasJoin`), `TestRollbackOfAMajorityOfTheVotersLosesNoReceipt` |
 | Ignoring answers under a new Raft ID | `TestRecoverResumesShardAfterRebootWithCorruptWAL` |
 
 A wrong guess: that random seeds would find these by themselves. In 400 seeds they showed a safety violation

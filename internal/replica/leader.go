@@ -167,7 +167,7 @@ func (r *Replica) findLowestFollowerIndex() uint64 {
 		return lowest
 	}
 	for _, id := range r.membership.listMembers() {
-		if id == r.state.id {
+		if id == r.state.id || isPlaceholder(id) {
 			continue
 		}
 		// A follower that has not answered in this term, such as the last leader, may hold all earlier terms.
@@ -221,15 +221,4 @@ func (r *Replica) transferLeadership(to uint64) {
 // everything that earlier leaders committed.
 func (r *Replica) hasCommittedInTerm() bool {
 	return r.log.getTerm(r.pipeline.queuedIndex) == r.state.term
-}
-
-// hasEnoughVoters reports whether a committed entry is on enough nodes for a receipt. It is false
-// between a founding or recovery and the promotion of the other replicas.
-func (r *Replica) hasEnoughVoters(members membership) bool {
-	return len(members.voters) >= computeMajority(r.getSetSize(members))
-}
-
-// getSetSize returns the size of the replica set, or of the smaller one during a change.
-func (r *Replica) getSetSize(members membership) int {
-	return min(len(r.config.Placement.getActiveSet(members.activeSet).Nodes), len(r.config.Placement.getTargetSet().Nodes))
 }

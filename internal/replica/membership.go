@@ -19,10 +19,13 @@ func isInvalidRaftID(id uint64) bool { return getNode(id) == 0 || id>>63 != 0 }
 
 func getNode(raftID uint64) NodeID { return NodeID(raftID) }
 
+// listNodesOf returns the distinct nodes of raftIDs in ascending order. A placeholder has none.
 func listNodesOf(raftIDs []uint64) []NodeID {
-	nodes := make([]NodeID, len(raftIDs))
-	for i, id := range raftIDs {
-		nodes[i] = getNode(id)
+	nodes := make([]NodeID, 0, len(raftIDs))
+	for _, id := range raftIDs {
+		if !isPlaceholder(id) {
+			nodes = append(nodes, getNode(id))
+		}
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
@@ -35,7 +38,8 @@ type membership struct {
 	// replica without a log.
 	generation uint64
 	// version counts the changes within the generation.
-	version          uint64
+	version uint64
+	// voters may include placeholders.
 	voters, learners []uint64
 	// removedVoter is the voter that the latest change removed, or 0. It may not know of its
 	// removal, and can win an election until one more change is committed.
@@ -77,7 +81,7 @@ func (m membership) deriveNext(change raftpb.ConfChangeType, id uint64) membersh
 		next.voters = append(next.voters, id)
 	case change == raftpb.ConfChangeAddLearnerNode:
 		next.learners = append(next.learners, id)
-	case m.hasVoter(id):
+	case m.hasVoter(id) && !isPlaceholder(id):
 		next.removedVoter = id
 	}
 	return next
@@ -108,7 +112,8 @@ func (d *decoder) readMembership() membership {
 	m.origin, m.voters, m.learners = d.readLogVersion(), d.readIDs(), d.readIDs()
 	members := m.listMembers()
 	slices.Sort(members)
-	if len(m.voters) == 0 && m.generation != 0 || slices.ContainsFunc(members, isInvalidRaftID) || len(slices.Compact(members)) < len(members) {
+	if replicaVoters := m.listReplicaVoters(); len(replicaVoters) == 0 && m.generation != 0 ||
+		slices.ContainsFunc(append(replicaVoters, m.learners...), isInvalidRaftID) || len(slices.Compact(members)) < len(members) {
 		d.Fail("voters %x and learners %x are not distinct Raft IDs with at least one voter", m.voters, m.learners)
 	}
 	return m

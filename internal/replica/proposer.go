@@ -227,7 +227,8 @@ func (r *Replica) computeTimestamp() (timestamp int64, isKnown bool) {
 			clocks = append(clocks, r.now.Monotonic.Microseconds()+peer.clockOffset)
 		}
 	}
-	majority := computeMajority(len(nodes))
+	_, duplicateCount := r.membership.countVoterNodes()
+	majority := computeMajority(len(r.membership.voters) - duplicateCount) // a placeholder is an unknown clock
 	if len(clocks) < majority {
 		return 0, false
 	}

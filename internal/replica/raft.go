@@ -206,6 +206,9 @@ func (r *Replica) annotateMessage(m *raftpb.Message) {
 }
 
 func (r *Replica) sendRaftMessage(m *raftpb.Message) {
+	if isPlaceholder(m.GetTo()) {
+		return
+	}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
 		m.Commit = new(r.state.commit)
 	}

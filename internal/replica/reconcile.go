@@ -92,9 +92,16 @@ func (r *Replica) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) 
 	isInTarget := func(id uint64) bool { return slices.Contains(target.Nodes, getNode(id)) }
 	// A replaced voter goes first: until then, no rebooted replica can confirm its disk.
 	for _, id := range m.voters {
-		if r.isReplaced(id) && r.canRemoveVoter(id) {
+		if r.isReplaced(id) && r.canRemoveVoter(m, id) {
 			return raftpb.ConfChangeRemoveNode, id
 		}
+	}
+	// If the remaining voters would have too small a quorum, a placeholder is added before the removal.
+	placeholder := m.derivePlaceholderID()
+	padded := m.deriveNext(raftpb.ConfChangeAddNode, placeholder)
+	if slices.ContainsFunc(m.voters, func(id uint64) bool { return r.isReplaced(id) && r.canRemoveVoter(padded, id) }) &&
+		r.hasHealthyQuorum(padded) {
+		return raftpb.ConfChangeAddNode, placeholder
 	}
 	for _, id := range m.learners {
 		if r.isReplaced(id) || !isInTarget(id) {
@@ -107,15 +114,22 @@ func (r *Replica) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) 
 		}
 	}
 	for _, id := range m.learners {
-		if r.canPromote(id) {
+		if r.canPromote(id) && (!r.hasEnoughVoters(m) || r.hasEnoughVoters(m.deriveNext(raftpb.ConfChangeAddNode, id))) {
 			return raftpb.ConfChangeAddNode, id
 		}
+	}
+	// Appends do not wait for further learners, which may be slow or down.
+	if r.hasMajorityOfSet(m) && r.hasMinorityQuorum(m) && r.hasHealthyQuorum(padded) {
+		return raftpb.ConfChangeAddNode, placeholder
+	}
+	if index := slices.IndexFunc(m.voters, isPlaceholder); index >= 0 && r.canRemoveVoter(m, m.voters[index]) {
+		return raftpb.ConfChangeRemoveNode, m.voters[index]
 	}
 	// A voter outside the target stays until every node of the target votes.
 	if extra := slices.IndexFunc(m.voters, func(id uint64) bool { return !isInTarget(id) }); extra >= 0 {
 		voterNodes := listNodesOf(m.voters)
 		if !slices.ContainsFunc(target.Nodes, func(node NodeID) bool { return !slices.Contains(voterNodes, node) }) &&
-			r.canRemoveVoter(m.voters[extra]) {
+			r.canRemoveVoter(m, m.voters[extra]) {
 			return raftpb.ConfChangeRemoveNode, m.voters[extra]
 		}
 	}
@@ -130,14 +144,20 @@ func (r *Replica) canPromote(id uint64) bool {
 	return r.isCaughtUp(id) && appliedIndex >= r.leadership.changeIndex && r.log.getTerm(appliedIndex) == r.state.term
 }
 
-// canRemoveVoter reports whether the other voters are enough for receipts, and a majority of them is
-// caught up.
-func (r *Replica) canRemoveVoter(removed uint64) bool {
-	next, healthyCount := r.membership.deriveNext(raftpb.ConfChangeRemoveNode, removed), 0
-	for _, id := range next.voters {
+// canRemoveVoter reports whether the other voters of members are enough for receipts, and can commit.
+// A provisional membership has issued no receipt, so any of its replicas may leave.
+func (r *Replica) canRemoveVoter(members membership, removed uint64) bool {
+	next := members.deriveNext(raftpb.ConfChangeRemoveNode, removed)
+	return (r.hasEnoughVoters(next) || members.isProvisional && !isPlaceholder(removed)) && r.hasHealthyQuorum(next)
+}
+
+// hasHealthyQuorum reports whether a majority of the voters of members is caught up.
+func (r *Replica) hasHealthyQuorum(members membership) bool {
+	healthyCount := 0
+	for _, id := range members.voters {
 		if id == r.state.id || r.isCaughtUp(id) && !r.isReplaced(id) {
 			healthyCount++
 		}
 	}
-	return r.hasEnoughVoters(next) && healthyCount >= computeMajority(len(next.voters))
+	return healthyCount >= computeMajority(len(members.voters))
 }

@@ -80,7 +80,7 @@ func (r *Replica) findNewestMembership() membership {
 	holders := slices.DeleteFunc(reports, func(p *report) bool {
 		return !newest.hasVoter(p.id) || !slices.ContainsFunc(p.pending, func(m membership) bool { return m.version > newest.version })
 	})
-	if len(holders) == len(newest.voters) {
+	if len(holders) == len(newest.listReplicaVoters()) {
 		newest.removedVoter = 0
 	}
 	return newest
@@ -105,7 +105,7 @@ func (r *Replica) listCandidateMemberships() []membership {
 func (r *Replica) listRequiredVoters() (ids []uint64) {
 	memberships := r.listCandidateMemberships()
 	for _, m := range memberships {
-		ids = append(ids, m.voters...)
+		ids = append(ids, m.listReplicaVoters()...)
 	}
 	if removed := memberships[0].removedVoter; removed != 0 {
 		ids = append(ids, removed)
@@ -138,12 +138,6 @@ func (r *Replica) listMissingNodes() []NodeID {
 		ids = append(ids, uint64(r.frozenBy))
 	}
 	return listNodesOf(ids)
-}
-
-// hasMinorityQuorum reports whether a majority of the voters is a minority of the replica set, as with
-// three voters of five.
-func (r *Replica) hasMinorityQuorum(members membership) bool {
-	return 2*computeMajority(len(members.voters)) < r.getSetSize(members)
 }
 
 // findFloor returns the most recent log that a voter reported, or zero if this replica's log is as

@@ -152,7 +152,7 @@ func (r *Replica) needsRecover() bool {
 	}) {
 		return !r.hasLog() || !r.isVoter() || r.isUnconfirmed() || slices.ContainsFunc(r.membership.voters, isLost)
 	}
-	survivors := slices.DeleteFunc(slices.Clone(r.membership.voters), isLost)
+	survivors := slices.DeleteFunc(r.membership.listReplicaVoters(), isLost)
 	return r.hasLog() && len(survivors) < computeMajority(len(r.membership.voters))
 }
 

@@ -26,6 +26,8 @@ type options struct {
 	trustsDisks bool
 	// skipsFsync reports writes as durable before they are.
 	skipsFsync bool
+	// delaysJoiners selects the faults that keep nodes of the replica set from voting.
+	delaysJoiners bool
 	// trace receives the replicas' logs and the faults.
 	trace io.Writer
 }

@@ -31,13 +31,20 @@ type faultInjector struct {
 }
 
 func newFaultInjector(c *cluster) *faultInjector {
-	f := &faultInjector{cluster: c, images: map[*node][]disk{}, damaged: map[*node]uint64{}, skewed: drawElement(c, c.nodes)}
-	all := []func(*node){
+	return &faultInjector{cluster: c, images: map[*node][]disk{}, damaged: map[*node]uint64{}, skewed: drawElement(c, c.nodes)}
+}
+
+func (f *faultInjector) listGeneralFaults() []func(*node) {
+	return []func(*node){
 		f.killProcess, f.rebootNode, f.rebootAllNodes, f.pauseProcess, f.stallDisk, f.isolateNode, f.breakLink, f.splitNetwork,
 		f.wipeDisk, f.restoreImage, f.restoreImage, f.restoreBehindPartition, f.corruptWAL, f.changeReplicaSet, f.skewClock, f.drainNode,
 		f.recoverWithoutNode,
 	}
-	convergenceProbability := 0.85
+}
+
+// selectGeneralFaults draws the faults of a run, and usually lets the shard converge before them.
+func (f *faultInjector) selectGeneralFaults() {
+	c, all, convergenceProbability := f.cluster, f.listGeneralFaults(), 0.85
 	if c.drawChance(0.4) {
 		// These runs start many generations, often on the node with the wrong clock.
 		f.faults = []func(*node){f.skewClock, f.restoreImage, drawElement(c, []func(*node){f.wipeDisk, f.recoverWithoutNode, f.changeReplicaSet})}
@@ -56,7 +63,6 @@ func newFaultInjector(c *cluster) *faultInjector {
 	if c.drawChance(convergenceProbability) {
 		c.runUntil(progressTimeout, c.isConverged)
 	}
-	return f
 }
 
 func (f *faultInjector) injectFaults(duration time.Duration) {
@@ -268,10 +274,12 @@ func (f *faultInjector) changeReplicaSet(n *node) {
 	}
 }
 
-// recoverWithoutNode reboots the other nodes while absent is cut off, and runs recover on them. That
-// loses no receipt, since no disk is damaged and each receipt is on two nodes. Sometimes the founder is
-// cut off before any node hears of its generation, and the others recover again.
-func (f *faultInjector) recoverWithoutNode(absent *node) {
+func (f *faultInjector) recoverWithoutNode(absent *node) { f.recoverWithoutNodes(absent) }
+
+// recoverWithoutNodes reboots the other nodes while absent, a minority, is cut off, and runs recover on
+// them. That may lose no receipt, since no disk is damaged. Sometimes the founder is cut off before any
+// node hears of its generation, and the others recover again.
+func (f *faultInjector) recoverWithoutNodes(absent ...*node) {
 	c := f.cluster
 	f.forgetRepairedNodes()
 	if len(f.damaged) > 0 || f.isCopyingAfterRecovery || f.countTolerated() == 0 || c.isChangingSets() || c.checker.getSize() == 0 {
@@ -280,13 +288,15 @@ func (f *faultInjector) recoverWithoutNode(absent *node) {
 	faultProbability := c.network.faultProbability
 	f.stopFaults()
 	c.runFor(maxFaultDuration)
-	c.network.isolateNode(absent)
-	for _, n := range absent.listOthers() {
+	for _, n := range absent {
+		c.network.isolateNode(n)
+	}
+	for _, n := range excludeNodes(c.nodes, absent) {
 		n.cutPower()
 		n.start()
 	}
 	f.mayNeedRecovery, f.isCopyingAfterRecovery = true, true
-	founder := f.recoverWithout(absent)
+	founder := f.recoverWithout(absent...)
 	if founder != nil && c.drawChance(0.5) {
 		c.network.restoreAllLinks()
 		c.network.isolateNode(founder)
@@ -301,10 +311,10 @@ func (f *faultInjector) recoverWithoutNode(absent *node) {
 }
 
 // recoverWithout runs recover on the members other than absent, and returns the one on which it succeeded.
-func (f *faultInjector) recoverWithout(absent *node) *node {
+func (f *faultInjector) recoverWithout(absent ...*node) *node {
 	c := f.cluster
 	c.runFor(time.Second)
-	for _, n := range slices.DeleteFunc(c.listMembers(), func(n *node) bool { return n == absent }) {
+	for _, n := range excludeNodes(c.listMembers(), absent) {
 		c.tracef("the operator runs recover on node %d", n.id)
 		r := n.sendRequest(func(target *replica.Replica, tag *request) { target.Recover(tag, nil) }, func(response) {})
 		if c.runUntil(10*time.Second, func() bool { return r.isFinished }); r.isSuccessful() {

@@ -40,9 +40,11 @@ type node struct {
 	isRegistryFrozen bool
 }
 
-func (n *node) listOthers() []*node {
-	return slices.DeleteFunc(slices.Clone(n.cluster.nodes), func(other *node) bool { return other == n })
+func excludeNodes(nodes, excluded []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excluded, n) })
 }
+
+func (n *node) listOthers() []*node { return excludeNodes(n.cluster.nodes, []*node{n}) }
 
 func (n *node) getStatus() replica.Status {
 	if n.process == nil || n.process.replica == nil {

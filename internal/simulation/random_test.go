@@ -18,8 +18,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 60, "number of seeds that TestRandomFaults runs")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and TestRandomFaultsWhileReplicasJoin")
+	seedCount = flag.Uint64("seed-count", 60, "number of seeds that each of those tests runs")
 	isTracing = flag.Bool("print-trace", false, "print faults and replica logs")
 )
 
@@ -57,6 +57,11 @@ func runSeed(seed uint64, configure func(*options)) (result summary, failure str
 	}
 	c := newCluster(o)
 	injector := newFaultInjector(c)
+	if o.delaysJoiners {
+		injector.selectJoinFaults()
+	} else {
+		injector.selectGeneralFaults()
+	}
 	for range 1 + c.random.IntN(2) {
 		c.startWriter(drawElement(c, []time.Duration{150 * time.Millisecond, time.Second}))
 	}
@@ -97,10 +102,21 @@ func runSeeds(first, count uint64, configure func(*options), visit func(seed uin
 	workers.Wait()
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { requireNoViolation(t, nil) }
+
+func TestRandomFaultsWhileReplicasJoin(t *testing.T) {
+	requireNoViolation(t, func(o *options) {
+		o.replicaCount, o.spareCount, o.delaysJoiners = []int{5, 5, 5, 6, 7}[o.seed%5], o.spareCount/2, true
+		o.preferredLeader = min(o.preferredLeader, replica.NodeID(o.replicaCount))
+	})
+}
+
+// requireNoViolation runs the seeds that the flags select.
+func requireNoViolation(t *testing.T, configure func(*options)) {
+	t.Helper()
 	var total summary
 	var failureCount, runCount int
-	runSeeds(*firstSeed, *seedCount, nil, func(seed uint64, result summary, failure string) bool {
+	runSeeds(*firstSeed, *seedCount, configure, func(seed uint64, result summary, failure string) bool {
 		if runCount++; failure != "" {
 			failureCount++
 			t.Errorf("seed %d: %s", seed, failure)
