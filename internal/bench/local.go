@@ -76,6 +76,10 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	}
 	plan.ProfileDirectory = options.ProfileDirectory
 	plan.addLocalWorkers()
+	if cluster != nil {
+		// The workers stand for other machines. On a saturated one they must not starve the nodes' log writers.
+		launcher.WorkerCommand = slices.Concat([]string{"nice", "-n", "10"}, launcher.WorkerCommand)
+	}
 	if err := plan.save(directory); err != nil {
 		return nil, err
 	}
@@ -157,6 +161,15 @@ func (p *Plan) addLocalWorkers() {
 	writerCount := max(1+(p.Connections-1)/maxWorkerConnections, 1+(p.Rate-1)/maxWorkerRate)
 	p.addWorkers(RoleWriter, listIndexes(len(p.Shards)), make([]string, writerCount))
 	p.addWorkers(RoleView, listIndexes(len(p.Shards)), make([]string, max(1, min(p.Views, runtime.NumCPU()/2))))
+	// Each role shares half of the cores. Processes that all size themselves for the whole machine
+	// spend it on spinning threads.
+	workerCounts := map[Role]int{}
+	for _, worker := range p.Workers {
+		workerCounts[worker.Role]++
+	}
+	for i := range p.Workers {
+		p.Workers[i].ProcessorCount = max(2, runtime.NumCPU()/2/workerCounts[p.Workers[i].Role])
+	}
 }
 
 func listIndexes(count int) []int {

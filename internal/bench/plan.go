@@ -120,6 +120,8 @@ type WorkerPlan struct {
 	// Host is empty in a run on one machine.
 	Host  string `json:"host,omitempty"`
 	Tasks []Task `json:"tasks"`
+	// ProcessorCount, if not 0, is the worker's GOMAXPROCS.
+	ProcessorCount int `json:"processor_count,omitempty"`
 }
 
 // Plan is a Workload, divided among shards and workers. Shards are in descending order of load.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"sync/atomic"
@@ -83,6 +84,9 @@ func RunWorker(ctx context.Context, plan *Plan, options WorkerOptions) error {
 		signature.EnableLoadGeneratorSigning()
 	}
 
+	if count := plan.Workers[options.Index].ProcessorCount; count > 0 {
+		runtime.GOMAXPROCS(count)
+	}
 	if plan.Workers[options.Index].Role == RoleWriter {
 		// One process stands for thousands of devices, which would share no garbage collector.
 		debug.SetGCPercent(writerGCPercent)

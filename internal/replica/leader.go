@@ -16,6 +16,11 @@ const (
 	idleHeartbeatInterval = 5 * time.Second
 	// diskStallTimeout is how long the leader's disk may trail a majority before it hands over.
 	diskStallTimeout = 250 * time.Millisecond
+	// It must also trail by stallFactor times the majority's own delay. Under overload all disks are
+	// slow by turns, and each handover adds to the load.
+	stallFactor = 4
+	// slowDiskTimeout is how long a disk that does not stall may trail without a break.
+	slowDiskTimeout = 5 * time.Second
 	// transferTimeout bounds how long proposals wait for a leadership transfer.
 	transferTimeout = 300 * time.Millisecond
 	// transferRetryDelay follows a transfer that timed out.
@@ -30,6 +35,8 @@ type leaderState struct {
 	followers   []followerState
 	// outrunAt is when a majority was first seen to be ahead of the stalled disk, or 0.
 	outrunAt time.Duration
+	// majorityDelay is about how long that majority took for the first entry that the disk held back.
+	majorityDelay time.Duration
 	// transferee is the target of the transfer in progress, or raft.None.
 	transferee                       uint64
 	transferDeadline, nextTransferAt time.Duration
@@ -147,9 +154,11 @@ func (r *Replica) isDiskStalled() bool {
 		return false
 	}
 	if l.outrunAt == 0 {
-		l.outrunAt = r.now.Monotonic
+		l.outrunAt, l.majorityDelay = r.now.Monotonic, r.getDiskDelay()-heartbeatInterval
 	}
-	return r.now.Monotonic-l.outrunAt >= diskStallTimeout-heartbeatInterval
+	trailingDuration := r.now.Monotonic - l.outrunAt
+	return trailingDuration >= slowDiskTimeout ||
+		r.getDiskDelay() >= diskStallTimeout && trailingDuration >= max(diskStallTimeout-heartbeatInterval, stallFactor*l.majorityDelay)
 }
 
 // isCaughtUp reports whether a live follower has acknowledged nearly all committed entries.
