@@ -67,6 +67,11 @@ the device as 256 ranges for each MiB, which is the left column above, and the d
 header matches and resets the encoder's stride. Hence a test of 16 samples for text comes first. Compressing always would save
 a fifth of the disk space, but costs that time on an idle disk too, and hides all payloads from a search of the files.
 
+Commit f3548d5 has it, and it was removed after runs on a quiet machine. There the same load was bound by CPU, not by the disk:
+221,084 and 347,408 events/s without it, 216,041 and 216,827 with it, in alternating runs on a host whose speed drifted. With 20,000
+connections it did harm. A wait for a core counted as congestion, the log's one writer then spent 4 to 6 ms on each MiB, and its
+batches grew until they took a second.
+
 ## Writing once
 
 Commit `bce2d03` has it behind `CHAINLOG_WRITE_ONCE=1`, and the next commit removes it. The log's files get a second name and are
@@ -111,5 +116,5 @@ busy 60% of the time, and at 40k the log's write and sync had p99 7.3 ms. Pebble
 
 - With compression, the log's size and its files' capacity were at first counted on disk. A file then held any amount of
   compressible records, and retention never dropped it. Both now count bytes before compression.
-- The promise check searches files for markers, and reported content as missing once a slow disk made a node compress. It now
-  decompresses at every offset where a block could start.
+- The promise check searches files for markers, and reported content as missing once a slow disk made a node compress. It had
+  to decompress at every offset where a block could start.

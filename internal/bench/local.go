@@ -77,8 +77,9 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	plan.ProfileDirectory = options.ProfileDirectory
 	plan.addLocalWorkers()
 	if cluster != nil {
-		// The workers stand for other machines. On a saturated one they must not starve the nodes' log writers.
-		launcher.WorkerCommand = slices.Concat([]string{"nice", "-n", "10"}, launcher.WorkerCommand)
+		// The workers stand for other machines. On a saturated one they must not starve the
+		// nodes' log writers, nor starve themselves (journal/connections.md).
+		launcher.WorkerCommand = slices.Concat([]string{"nice", "-n", "3"}, launcher.WorkerCommand)
 	}
 	if err := plan.save(directory); err != nil {
 		return nil, err

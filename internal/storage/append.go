@@ -59,10 +59,8 @@ func (l *recordLog) append(records []Record) error {
 	if first != l.position+1 {
 		return fmt.Errorf("append at position %d to %s: expected position %d", first, l.directory, l.position+1)
 	}
-	// Compression costs more time than it saves unless the disk is the limit; see journal/disk.md.
-	shouldCompress := l.store.directWriter.IsCongested() || l.store.options.shouldAlwaysCompress
 	for i := range records {
-		l.bufferRecord(&records[i], shouldCompress)
+		l.bufferRecord(&records[i])
 	}
 	l.position, l.chainHash = last, records[len(records)-1].ChainHash
 	l.index.Add(first, last, postings)
@@ -73,7 +71,7 @@ func (l *recordLog) append(records []Record) error {
 }
 
 // bufferRecord adds record to the last chunk. The caller holds l.mutex.
-func (l *recordLog) bufferRecord(record *Record, shouldCompress bool) {
+func (l *recordLog) bufferRecord(record *Record) {
 	if l.frozenCount == len(l.chunks) {
 		l.chunks = append(l.chunks, &chunk{first: record.Position})
 		if l.frozenCount > 0 || len(l.writtenChunks) > 0 {
@@ -84,7 +82,7 @@ func (l *recordLog) bufferRecord(record *Record, shouldCompress bool) {
 	current := l.chunks[len(l.chunks)-1]
 	current.enlarge()
 	start := len(current.slots)
-	current.slots = l.codec.appendSlot(current.slots, record, frameFormat{l.signers.assignNumber(record), record.Rejected, shouldCompress})
+	current.slots = l.codec.appendSlot(current.slots, record, l.signers.assignNumber(record))
 	current.signers = l.signers.keys
 	current.finishSlot(record.ChainHash)
 	l.bufferedBytes += len(current.slots) - start

@@ -204,7 +204,7 @@ func (c *compaction) planPatches(ctx context.Context, source segment, positions 
 			} else if !isErased {
 				continue
 			}
-			frame := l.codec.appendFrame(nil, &stored.Record, stored.frameFormat)
+			frame := l.codec.appendFrame(nil, &stored.Record, stored.isRejected, stored.signerNumber)
 			wastedBytes += int64(max(0, stored.frameBytes-len(frame)))
 			if method == EraseByRewrite || len(frame) > len(stored.slot) || (method == EraseAutomatically && wastedBytes > wasteLimit) {
 				return nil, nil, errRewriteIsBetter
@@ -245,7 +245,7 @@ func (c *compaction) rewrite(ctx context.Context, source segment, positions []ui
 			return nil
 		}
 		erasedCount++
-		output.slots = c.log.codec.appendRewrittenSlot(output.slots, &stored.Record, stored.frameFormat)
+		output.slots = c.log.codec.appendRewrittenSlot(output.slots, &stored.Record, stored.isRejected, stored.signerNumber)
 		output.finishSlot(stored.chainHash)
 		return nil
 	})

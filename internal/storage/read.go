@@ -19,7 +19,7 @@ type readBatch struct {
 	rows    []row
 	slots   []byte
 	signers []byte
-	entries []byte // the data of the records whose frames are compressed or leave out a public key
+	entries []byte // the data of the records whose frames leave out a public key
 	// files, if set, keeps the last segment open from one read to the next.
 	files *openFileCache
 }
@@ -235,7 +235,7 @@ func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page
 		if err := l.readVisible(batch, lastTombstone, next, to, min(max(maxBytes-len(page), 1), maxBatchBytes)); err != nil {
 			return nil, 0, err
 		}
-		page = slices.Grow(page, max(len(batch.slots), len(batch.entries)+len(batch.records)*maxFrameHeaderBytes))
+		page = slices.Grow(page, len(batch.slots)+len(batch.records)*signerBytes)
 		for i := range batch.records {
 			stored := &batch.records[i]
 			if !stored.isIntact() && count == 0 {

@@ -185,7 +185,7 @@ func (r *repair) replaceInSegment(ctx context.Context, chain *fetchedChain, expe
 		if err != nil {
 			return err
 		}
-		output.slots = r.log.codec.appendRewrittenSlot(output.slots, &record.Record, frameFormat{isRejected: record.Rejected})
+		output.slots = r.log.codec.appendRewrittenSlot(output.slots, &record.Record, record.Rejected, 0)
 		output.finishSlot(record.ChainHash)
 		return nil
 	})

@@ -250,26 +250,3 @@ func TestTreeNodesCatchUpWithoutAReader(t *testing.T) {
 	testutil.RequireNoError(t, shard.Append(records))
 	testutil.WaitUntil(t, "the index is complete", func() bool { return shard.log.index.GetTreeSize() == recordCount })
 }
-
-func TestCompressedRecordsAreReadErasedAndRepaired(t *testing.T) {
-	h, fileSystem := newHistory(t, 12), vfs.NewMem()
-	for i := range 200 {
-		// The marker's first occurrence in a record stays literal, which checkMarkers confirms.
-		h.writers[0].AppendEvent("scan", fmt.Sprint("key-", i%2, i/199), fmt.Sprintf("marker-%d;", i)+strings.Repeat("x", 3000))
-	}
-	options := newTestOptions(fileSystem)
-	options.shouldAlwaysCompress = true
-	shard := h.openShard(t, openTestStore(t, options))
-	for _, key := range []string{"key-1 1", "key-0 0"} {
-		testutil.RequireNoError(t, h.syncTo(shard, h.Admin.EraseKey(key)))
-		testutil.Must(shard.Compact(t.Context()))
-		h.checkMarkers(t, fileSystem, h.GetPosition())
-	}
-	if size := testutil.Must(fileSystem.Stat(testDirectory + "/" + shard.log.getSegment(1).name + recordsSuffix)).Size(); size > 1000<<testSegmentHeight {
-		t.Errorf("the first segment has %d bytes, expected at most 1,000 for each record", size)
-	}
-	testutil.RequireNoError(t, h.syncTo(shard, h.extend(500).GetPosition()))
-	testutil.Must(shard.Compact(t.Context()))
-	testutil.RequireNoError(t, shard.Repair(t.Context(), Damage{Ranges: []Range{{300, 310}}}, h.fetch))
-	h.checkShard(t, shard)
-}

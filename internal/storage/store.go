@@ -48,9 +48,8 @@ type Options struct {
 	Files FileStore
 
 	// Tests set these.
-	fileSystem           vfs.FS
-	segmentHeight        uint8
-	shouldAlwaysCompress bool
+	fileSystem    vfs.FS
+	segmentHeight uint8
 }
 
 // Store is the storage of one node. It is safe for concurrent use.

@@ -81,10 +81,9 @@ func (m *crashModel) makeRandomRequest(l *Log, random *rand.Rand) {
 // power or restarts only the process, which leaves unsynced data readable in the cache.
 func TestDurableRecordsSurviveIOErrorsAndPowerLoss(t *testing.T) {
 	options := newTestOptions(t)
-	for seed := range uint64(140) {
+	for seed := range uint64(100) {
 		synctest.Test(t, func(t *testing.T) {
 			t.Logf("seed %d", seed)
-			options.shouldAlwaysCompress = seed >= 100
 			random, d := rand.New(rand.NewPCG(seed, 0)), newMemoryDisk()
 			model := &crashModel{endsAppend: map[uint64]bool{0: true}, firstRequired: 1}
 			isMarkerEnabled := false

@@ -10,8 +10,7 @@ import (
 // A log file is a series of batches. Each starts at a multiple of blockSize and is padded with
 // zeros, so that no write touches a sector that holds synced data. All integers are little-endian.
 //
-//	batch  = header, payload, padding
-//	payload = record..., as one S2 block if the header says so
+//	batch  = header, record..., padding
 //	header = log ID (8), version (4), header CRC (4), then the fields of batchHeader
 //	record = group (8), length (4), data
 //
@@ -19,7 +18,7 @@ import (
 const (
 	formatVersion    = 1
 	blockSize        = 4096
-	batchHeaderSize  = 81
+	batchHeaderSize  = 80
 	recordHeaderSize = 12
 )
 
@@ -35,8 +34,7 @@ type batchHeader struct {
 	token         uint64 // random; identifies this batch in the restart marker
 	payloadSize   int64
 	recordCount   uint32
-	payloadCRC    uint32 // like payloadSize, of the bytes in the file
-	isCompressed  bool
+	payloadCRC    uint32
 }
 
 func (h *batchHeader) encode(block []byte, logID uint64) {
@@ -52,9 +50,6 @@ func (h *batchHeader) encode(block []byte, logID uint64) {
 	order.PutUint64(block[64:], uint64(h.payloadSize))
 	order.PutUint32(block[72:], h.recordCount)
 	order.PutUint32(block[76:], h.payloadCRC)
-	if block[80] = 0; h.isCompressed {
-		block[80] = 1
-	}
 	order.PutUint32(block[12:], computeHeaderCRC(block))
 }
 
@@ -83,12 +78,11 @@ func decodeBatchHeader(content []byte, name fileName, offset int64) (batchHeader
 		payloadSize:   int64(order.Uint64(block[64:])),
 		recordCount:   order.Uint32(block[72:]),
 		payloadCRC:    order.Uint32(block[76:]),
-		isCompressed:  block[80] != 0,
 	}
 	return header, header.fileNumber == name.number && header.offset == offset
 }
 
-// getPayload returns the batch's payload from its file's content, if it is intact.
+// getPayload returns the batch's records from its file's content, if they are intact.
 func (h *batchHeader) getPayload(content []byte) ([]byte, bool) {
 	rest := content[h.offset+batchHeaderSize:]
 	if h.payloadSize < 0 || h.payloadSize > int64(len(rest)) {

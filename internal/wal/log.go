@@ -45,8 +45,7 @@ type Status struct {
 	PendingBytes int64
 	// StallDuration is the age of the oldest request that still waits for a sync, or 0.
 	StallDuration time.Duration
-	// Bytes is the size of all the batches that have not been dropped, before compression. A replay
-	// needs that much memory.
+	// Bytes is the size of all the batches that have not been dropped.
 	Bytes int64
 	// SyncCount and SyncDuration total the batches written since Open.
 	SyncCount    uint64

@@ -23,8 +23,6 @@ type Options struct {
 	// OnFailure, if set, is called once with the first I/O error, which is fatal to the log. It
 	// must not call Close.
 	OnFailure func(error)
-
-	shouldAlwaysCompress bool // set by tests
 }
 
 // Open replays the log in directory, which it creates if necessary, and opens it for appending.

@@ -3,8 +3,6 @@ package wal
 import (
 	"fmt"
 	"slices"
-
-	"github.com/klauspost/compress/s2"
 )
 
 // CorruptionError reports damage to data that had been synced. The log cannot be used: the caller
@@ -30,7 +28,7 @@ type Report struct {
 	// FirstSequence and LastSequence are the inclusive range of the records. LastSequence is 0 if
 	// the log has never held a record.
 	FirstSequence, LastSequence uint64
-	// FileCount and Bytes leave out preallocated space. Bytes is counted before compression.
+	// FileCount and Bytes leave out preallocated space.
 	FileCount int
 	Bytes     int64
 	// HasTornTail is set if the header of an incomplete batch follows the last complete one.
@@ -114,7 +112,7 @@ func (s *scanner) scanFile(name fileName) error {
 			offset += blockSize
 			continue
 		}
-		if err := s.replayBatch(file, header, payload); err != nil {
+		if err := s.replayBatch(name, header, payload); err != nil {
 			return err
 		}
 		s.lastBytes = content[offset : offset+batchHeaderSize+header.payloadSize]
@@ -127,24 +125,18 @@ func (s *scanner) scanFile(name fileName) error {
 	}
 	s.files = append(s.files, file)
 	s.report.FileCount++
-	s.report.Bytes += file.plainBytes
+	s.report.Bytes += file.endOffset
 	return nil
 }
 
-func (s *scanner) replayBatch(file *logFile, header batchHeader, payload []byte) (err error) {
-	if header.isCompressed {
-		if payload, err = s2.Decode(nil, payload); err != nil {
-			return &CorruptionError{file.name.String(), header.offset, "the batch does not decompress: " + err.Error()}
-		}
-	}
-	file.plainBytes += roundUpToBlock(int64(batchHeaderSize + len(payload)))
+func (s *scanner) replayBatch(name fileName, header batchHeader, payload []byte) error {
 	if s.last.batchNumber == 0 {
 		s.report.FirstSequence = header.firstSequence
 	}
 	for i := range uint64(header.recordCount) {
 		record, rest, ok := decodeRecord(payload)
 		if !ok {
-			return &CorruptionError{file.name.String(), header.offset, fmt.Sprintf("record %d of %d overruns its batch", i+1, header.recordCount)}
+			return &CorruptionError{name.String(), header.offset, fmt.Sprintf("record %d of %d overruns its batch", i+1, header.recordCount)}
 		}
 		if s.replay != nil {
 			if err := s.replay(header.firstSequence+i, record); err != nil {

@@ -21,10 +21,9 @@ type logFile struct {
 	name         fileName
 	handle       diskFile // open only while the file is active or spare
 	size         int64    // at which the file is full; a new file may be shorter
-	endOffset    int64    // of the last batch
-	plainBytes   int64    // what endOffset would be without compression
-	nextSequence uint64   // follows the file's last record
-	isRecycled   bool     // dropped records may follow endOffset
+	endOffset    int64  // of the last batch
+	nextSequence uint64 // follows the file's last record
+	isRecycled   bool   // dropped records may follow endOffset
 }
 
 // writer is the state of the goroutine that writes batches.
@@ -36,7 +35,6 @@ type writer struct {
 	nextSequence  uint64
 	marker        *marker
 	directWriter  fileutil.DirectWriter
-	compressed    []byte
 }
 
 func (w *writer) run() {
@@ -90,10 +88,9 @@ func (w *writer) takeWork() (*batch, []func(error), error) {
 // writeBatch makes b durable and updates the marker.
 func (w *writer) writeBatch(b *batch) error {
 	startTime := time.Now()
-	buffer, isCompressed := w.encodeBatch(b)
-	payload, blocks := buffer[batchHeaderSize:], buffer[:roundUpToBlock(int64(len(buffer)))]
-	plainBytes := roundUpToBlock(int64(len(b.buffer)))
-	if err := w.selectFile(plainBytes, b.startsFile); err != nil {
+	payload := b.buffer[batchHeaderSize:]
+	blocks := b.buffer[:roundUpToBlock(int64(len(b.buffer)))]
+	if err := w.selectFile(int64(len(blocks)), b.startsFile); err != nil {
 		return err
 	}
 	file := w.getActiveFile()
@@ -105,7 +102,7 @@ func (w *writer) writeBatch(b *batch) error {
 		batchNumber: w.last.batchNumber + 1, firstSequence: w.nextSequence,
 		firstFile: w.files[0].name.number, token: generateToken(),
 		payloadSize: int64(len(payload)), recordCount: b.recordCount,
-		payloadCRC: crc32.Checksum(payload, castagnoliTable), isCompressed: isCompressed,
+		payloadCRC: crc32.Checksum(payload, castagnoliTable),
 	}
 	header.encode(blocks, file.name.logID)
 	if err := w.writeBlocks(file, blocks); err != nil {
@@ -117,13 +114,13 @@ func (w *writer) writeBatch(b *batch) error {
 	w.last = header
 	w.nextSequence += uint64(b.recordCount)
 	file.endOffset, file.nextSequence = header.getEndOffset(), w.nextSequence
-	file.size, file.plainBytes = max(file.size, file.endOffset), file.plainBytes+plainBytes
+	file.size = max(file.size, file.endOffset)
 	if err := w.updateMarker(b.markerDone != nil); err != nil {
 		return err
 	}
 	w.log.mutex.Lock()
 	w.log.status.SyncedSequence = w.nextSequence - 1
-	w.log.status.Bytes += plainBytes
+	w.log.status.Bytes += int64(len(blocks))
 	w.log.status.SyncCount++
 	w.log.status.SyncDuration += time.Since(startTime)
 	w.log.mutex.Unlock()
@@ -170,7 +167,6 @@ func (w *writer) finishBatch(b *batch, err error) {
 		l.stop(fmt.Errorf("write-ahead log failed: %w", err))
 	}
 	clear(b.buffer) // supplies the next batch's padding, and keeps no erased record in memory
-	w.clearCompressed()
 	l.mutex.Lock()
 	l.writingFrom = time.Time{}
 	l.status.PendingBytes -= int64(len(b.buffer) - batchHeaderSize)
@@ -191,13 +187,12 @@ func (w *writer) finishBatch(b *batch, err error) {
 func (w *writer) getActiveFile() *logFile { return w.files[len(w.files)-1] }
 
 // selectFile moves to a spare file if the active one has no room for size bytes. If no spare is
-// ready, it waits for one only when it must; otherwise the write extends the active file. Sizes
-// count before compression, so that a file bounds the records that Drop must leave.
+// ready, it waits for one only when it must; otherwise the write extends the active file.
 func (w *writer) selectFile(size int64, startsFile bool) error {
 	if len(w.files) == 0 {
 		return w.activateSpare(true)
 	}
-	if file := w.getActiveFile(); startsFile || file.plainBytes+size > file.size {
+	if file := w.getActiveFile(); startsFile || file.endOffset+size > file.size {
 		return w.activateSpare(startsFile)
 	}
 	return nil
@@ -210,7 +205,7 @@ func (w *writer) activateSpare(shouldWait bool) error {
 	}
 	if len(w.files) > 0 {
 		file := w.getActiveFile()
-		w.log.pool.adjustFileSize(file.plainBytes, time.Since(w.fileStartTime))
+		w.log.pool.adjustFileSize(file.endOffset, time.Since(w.fileStartTime))
 		err = file.handle.Close()
 		file.handle = nil
 	}
@@ -222,7 +217,7 @@ func (w *writer) activateSpare(shouldWait bool) error {
 func (w *writer) detachFiles(request *dropRequest) {
 	var droppedBytes int64
 	for len(w.files) > 1 && w.files[0].nextSequence <= request.beforeSequence {
-		droppedBytes += w.files[0].plainBytes
+		droppedBytes += w.files[0].endOffset
 		request.files, w.files = append(request.files, w.files[0]), w.files[1:]
 	}
 	w.log.mutex.Lock()

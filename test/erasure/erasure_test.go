@@ -33,8 +33,8 @@ func findMarkers(data string) []string {
 	return slices.Compact(markers)
 }
 
-// findMarkerFiles returns the files under directory that contain each marker. At these loads no file
-// that holds records or rows is compressed, which the tests confirm by first finding the markers in each.
+// findMarkerFiles returns the files under directory that contain each marker. No file that holds
+// records or rows is compressed, which the tests confirm by first finding the markers in each.
 func findMarkerFiles(t *testing.T, directory string) map[string][]string {
 	t.Helper()
 	files := map[string][]string{}

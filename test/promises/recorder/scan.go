@@ -19,13 +19,11 @@ func (s *Shard) FindMarkers(directory string) []history.EventID {
 		if err == nil && file.Type().IsRegular() {
 			content, err = os.ReadFile(path)
 		}
-		for _, block := range append(decompressBlocks(path, content), content) {
-			history.FindMarkers(block, func(shard string, id history.EventID) {
-				if shard == string(s.Name) {
-					markers[id] = true
-				}
-			})
-		}
+		history.FindMarkers(content, func(shard string, id history.EventID) {
+			if shard == string(s.Name) {
+				markers[id] = true
+			}
+		})
 		if errors.Is(err, fs.ErrNotExist) && path != directory {
 			return nil // The running process has deleted the file.
 		}
