@@ -78,6 +78,7 @@ type recordLog struct {
 	baseFrontier  proof.Frontier
 	index         *index.Index
 	erasures      erasureSet
+	subtrees      subtreeCache
 
 	lifetime    context.Context // canceled by close
 	endLifetime context.CancelFunc

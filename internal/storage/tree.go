@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
@@ -17,6 +18,15 @@ const (
 
 // treeStepLeafCount bounds the nodes that extendTree holds before it adds them to the index.
 const treeStepLeafCount = 1 << 16
+
+// subtreeCache holds recently computed nodes of each height up to TileHeight. The proofs of
+// successive live pages share them with each other and with extendTree.
+type subtreeCache [TileHeight + 1][32]atomic.Pointer[cachedSubtree]
+
+type cachedSubtree struct {
+	offset uint64
+	hash   entry.Hash
+}
 
 // readSubtree is the log's proof.SubtreeReader. The index holds the nodes from
 // TileHeight up. Lower nodes, and those that it lacks, are computed from the chain
@@ -44,13 +54,19 @@ func (l *recordLog) computeSubtree(height int, offset uint64, computed map[index
 		}
 	}
 	if height <= TileHeight && first > l.base {
+		slot := &l.subtrees[height][offset%uint64(len(l.subtrees[height]))]
+		if cached := slot.Load(); cached != nil && cached.offset == offset {
+			return cached.hash, nil
+		}
 		chainHashes, err := l.readChainHashes(first, last)
 		if err != nil {
 			return entry.Hash{}, err
 		}
 		var subtree proof.Frontier
 		subtree.AppendAll(chainHashes)
-		return subtree.GetLastSubtree(), nil
+		hash := subtree.GetLastSubtree()
+		slot.Store(&cachedSubtree{offset, hash})
+		return hash, nil
 	}
 	left, err := l.computeSubtree(height-1, 2*offset, computed)
 	if err != nil {
