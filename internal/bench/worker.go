@@ -53,6 +53,8 @@ type worker struct {
 	// clock is set before run is called.
 	clock      runClock
 	relayBytes atomic.Uint64
+	// schedulerCount is the number of goroutines that generate an open-loop load.
+	schedulerCount atomic.Int64
 }
 
 // runner executes one Task.

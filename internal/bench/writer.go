@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"runtime"
 	"slices"
 	"time"
 
@@ -151,6 +152,8 @@ func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
 	if rate == 0 {
 		return nil
 	}
+	r.schedulerCount.Add(1)
+	maxPreciseCount := int64(runtime.GOMAXPROCS(0) / 2)
 	var minSleep time.Duration
 	if rate*minSchedulerSleep.Seconds() > 0.5 {
 		minSleep = minSchedulerSleep
@@ -163,7 +166,13 @@ func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
 		}
 		events, scheduledAt := source.generateEntry(), time.Duration(seconds*float64(time.Second))
 		for wait := scheduledAt - r.clock.getElapsed(); wait > 0 && ctx.Err() == nil; wait = scheduledAt - r.clock.getElapsed() {
-			sleepPrecisely(min(max(wait, minSleep), maxSleep))
+			// A precise sleep keeps its processor until the runtime takes it away, which delays receipts
+			// if there are many sleepers. A process that has many is busy, and its timers are then precise.
+			if duration := min(max(wait, minSleep), maxSleep); r.schedulerCount.Load() <= maxPreciseCount {
+				sleepPrecisely(duration)
+			} else {
+				time.Sleep(duration)
+			}
 		}
 		if err := r.appendEntry(ctx, r.connections[source.random.IntN(len(r.connections))], events, scheduledAt); err != nil {
 			return err
