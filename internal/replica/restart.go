@@ -169,6 +169,14 @@ func (r *Replica) confirmDisk() {
 		r.confirmSoleVoter()
 		return
 	}
+	if ids := r.listUnconfirmedProvisionalVoters(); len(ids) > 1 && slices.Contains(ids, r.state.id) {
+		// Together they may have forgotten a whole term or commit, of which no answer knows. The
+		// generation has issued no receipt, so one of them replaces it and the others join.
+		if r.state.id == slices.Min(ids) {
+			r.startGeneration()
+		}
+		return
+	}
 	for _, p := range r.listGroupReports() {
 		if p.term > r.state.term {
 			r.state.term, r.state.vote = p.term, 0
@@ -181,6 +189,21 @@ func (r *Replica) confirmDisk() {
 	r.config.Logger.Info("disk confirmed", "term", r.state.term, "floor_index", r.state.floor.index)
 	r.rewriteAndHold()
 	r.startRaft()
+}
+
+// listUnconfirmedProvisionalVoters returns the required voters that are unconfirmed, if the generation
+// is provisional and a minority of the replica set is a quorum of it.
+func (r *Replica) listUnconfirmedProvisionalVoters() (ids []uint64) {
+	if newest := r.findNewestMembership(); !newest.isProvisional || !r.hasMinorityQuorum(newest) {
+		return nil
+	}
+	required := r.listRequiredVoters()
+	for _, p := range r.listGroupReports() {
+		if p.isUnconfirmed && slices.Contains(required, p.id) {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
 }
 
 // confirmSoleVoter handles a disk that lists no other voter. Nobody can bound what it has lost. Unless

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,6 +90,42 @@ func TestRemovalOfTwoWipedVotersKeepsAQuorumOfThree(t *testing.T) {
 		s.appendEntry()
 		s.c.stallDisk(time.Hour)
 		s.requireNever("two replicas issued a receipt", s.submitNext(s.a).isSuccessful)
+		s.requireRecovery()
+	})
+}
+
+func TestProvisionalVotersThatAreBothRolledBackDoNotRepeatATerm(t *testing.T) {
+	runTranscript(t, options{replicaCount: 5}, func(s *transcript) {
+		for _, n := range s.nodes[2:] {
+			n.stallDisk(time.Hour)
+		}
+		s.waitUntil("B votes", func() bool { return len(s.b.getStatus().Voters) == 2 })
+		s.runFor(time.Second)
+		imageA, imageB := s.a.disk, s.b.disk
+		// rebootFromImages returns the generation and term of the next leader. No other node hears of them.
+		rebootFromImages := func() [2]uint64 {
+			s.a.cutPower()
+			s.b.cutPower()
+			s.network.restoreAllLinks()
+			s.a.rebootFromImage(imageA)
+			s.b.rebootFromImage(imageB)
+			s.waitUntil("A and B are confirmed or join", func() bool {
+				return !slices.ContainsFunc(s.nodes[:2], func(n *node) bool {
+					return n.process.replica == nil || n.getStatus().State == replica.StateUnconfirmed
+				})
+			})
+			for _, n := range s.nodes[2:] {
+				s.network.isolateNode(n)
+			}
+			s.waitUntil("A or B leads", func() bool { return s.a.getStatus().IsLeader || s.b.getStatus().IsLeader })
+			status := s.a.getStatus()
+			if !status.IsLeader {
+				status = s.b.getStatus()
+			}
+			return [2]uint64{status.Generation, status.Term}
+		}
+		first := rebootFromImages()
+		s.require(rebootFromImages() != first, "generation %d had term %d twice", first[0], first[1])
 		s.requireRecovery()
 	})
 }
