@@ -66,6 +66,8 @@ alike, because the library's own quorum enforces it:
 - A generation stays provisional until the invariant holds. No later removal or promotion may break it, so a placeholder
   is added before a replaced voter leaves, and removed after the next promotion.
 - A node with two voting Raft IDs counts once.
+- A provisional generation does have smaller quorums, which can be rolled back as a whole. So if two of its voters are
+  unconfirmed together, they do not resume it: once every node has answered, the one with the lowest Raft ID starts another.
 
 With three replicas no placeholder is ever needed, since two voters already have a quorum of two.
 
@@ -93,6 +95,7 @@ Seeds refer to the simulation as it was at the time.
 | Take log time from each voter's last ping | A node under two Raft IDs counted twice, and a dead node's reading outlived the correction of its clock. Found by reading. Each live node now counts once. |
 | Ask only the voters while just three of five replicas vote | Two of them committed the fourth's promotion and were both rolled back, which is a minority of the set. The three confirmed each other without the fourth, which held the receipts. Found at seed 626,917. The whole placement must now answer while a majority of the voters is a minority of the set. |
 | Only that, with a quorum of two among three voters of five | Two voters committed entries, issued their receipts and were both rolled back. Every node answered, but none held the entries: a fork, at seed 734,113. No rule for restarts can repair an entry whose every copy is lost, so the quorum itself had to grow. |
+| Resume a provisional generation whenever the whole placement has answered | Its two voters, of a set of six, were both rolled back and forgot a term that no other node had heard of. That term then had a second leader. Found at seed 4,383 of `TestRandomFaultsWhileReplicasJoin`. |
 | Take appends only once four of five replicas vote, or six of seven | Not built. It is safe, but `recover` on a bare majority would never resume, and a registry in that state could not change its own replica set. |
 | Hold back commits in the leader until a majority of the set has acknowledged | Not built. Two of five could still elect a leader and both forget the term, and it would have to filter match indexes inside the Raft library. |
 | Found a shard with a majority of empty replicas | One wiped replica and one that never started are a majority. |
@@ -154,6 +157,7 @@ Each clause was removed in turn to see that a test notices:
 | Asking the removed voter | `TestRebootedReplicaWaitsForAVoterThatMayNotKnowOfItsRemoval` |
 | The term check in heartbeats | `TestRolledBackLogWithOtherEntriesIsNotCommittedByHeartbeat` |
 | Placeholders and the size of the quorum | random seeds (`TestRandomFaultsWhileReplicasJoin`), `TestRollbackOfAMajorityOfTheVotersLosesNoReceipt` |
+| Replacing a provisional generation | `TestProvisionalVotersThatAreBothRolledBackDoNotRepeatATerm` |
 | Ignoring answers under a new Raft ID | `TestRecoverResumesShardAfterRebootWithCorruptWAL` |
 
 A wrong guess: that random seeds would find these by themselves. In 400 seeds they showed a safety violation
