@@ -17,6 +17,9 @@ import (
 // arrival. The embedded connection is closed, and supplies only the addresses.
 type polledConn struct {
 	net.Conn
+	// id names the connection in the poller's events. The descriptor cannot, because a new connection
+	// may take it over while an event of the old one is pending.
+	id int32
 
 	// descriptorMutex is held for reading during a system call, so that Close cannot free the
 	// descriptor for reuse meanwhile. descriptor is -1 after Close.
@@ -63,7 +66,8 @@ func (w *waiter) setDeadline(deadline time.Time) error {
 	return nil
 }
 
-// handleReadiness is called by the poller. Spurious calls are harmless.
+// handleReadiness is called by the poller. A spurious hasInput is harmless. A spurious hasEnded
+// would make the reader spin.
 func (p *polledConn) handleReadiness(hasInput, hasEnded bool) {
 	if p.isWriteBlocked.Load() {
 		p.writer.wakeup.Notify()
@@ -167,7 +171,7 @@ func (p *polledConn) Close() error {
 	if p.descriptor < 0 {
 		return net.ErrClosed
 	}
-	err := closeDescriptor(p.descriptor)
+	err := p.closeDescriptor()
 	p.descriptor = -1
 	p.hasEnded.Store(true)
 	p.reader.wakeup.Notify()

@@ -31,8 +31,9 @@ const (
 var poller struct {
 	mutex      sync.Mutex
 	descriptor int
-	// connections is keyed by descriptor. It is nil until the poller starts.
+	// connections is keyed by polledConn.id. It is nil until the poller starts.
 	connections map[int32]*polledConn
+	nextID      int32
 }
 
 // newPolledConn moves conn's socket from the Go runtime to the poller, and closes conn.
@@ -63,20 +64,26 @@ func registerConn(conn *polledConn) (err error) {
 		poller.connections = map[int32]*polledConn{}
 		go runPoller(poller.descriptor)
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(conn.descriptor)}
+	// The IDs wrap around.
+	for poller.connections[poller.nextID] != nil {
+		poller.nextID++
+	}
+	conn.id = poller.nextID
+	poller.nextID++
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: conn.id}
 	if err := unix.EpollCtl(poller.descriptor, unix.EPOLL_CTL_ADD, conn.descriptor, &event); err != nil {
 		return os.NewSyscallError("epoll_ctl", err)
 	}
-	poller.connections[event.Fd] = conn
+	poller.connections[conn.id] = conn
 	return nil
 }
 
-func closeDescriptor(descriptor int) error {
+func (p *polledConn) closeDescriptor() error {
 	poller.mutex.Lock()
-	delete(poller.connections, int32(descriptor))
+	delete(poller.connections, p.id)
 	poller.mutex.Unlock()
 	// A child process that has not reached exec would keep the socket, and its registration, alive.
-	return errors.Join(unix.EpollCtl(poller.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil), unix.Close(descriptor))
+	return errors.Join(unix.EpollCtl(poller.descriptor, unix.EPOLL_CTL_DEL, p.descriptor, nil), unix.Close(p.descriptor))
 }
 
 func runPoller(descriptor int) {
@@ -93,11 +100,7 @@ func runPoller(descriptor int) {
 		if busyCount++; roundStart.Sub(waitStart) > pollInterval {
 			busyCount = 0
 		}
-		poller.mutex.Lock()
-		for i, event := range events[:count] {
-			connections[i] = poller.connections[event.Fd]
-		}
-		poller.mutex.Unlock()
+		findConnections(events[:count], connections)
 		dispatchEvents(events[:count], connections[:count])
 		clear(connections[:count])
 		// A blocking system call keeps this thread's runnable goroutines waiting until the runtime notices.
@@ -106,6 +109,15 @@ func runPoller(descriptor int) {
 			// The Go timers round up to a millisecond. An interrupted sleep only starts the round early.
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(remaining.Nanoseconds())), nil)
 		}
+	}
+}
+
+// findConnections sets connections[i] to the subject of events[i], or to nil if that has been closed.
+func findConnections(events []unix.EpollEvent, connections []*polledConn) {
+	poller.mutex.Lock()
+	defer poller.mutex.Unlock()
+	for i, event := range events {
+		connections[i] = poller.connections[event.Fd]
 	}
 }
 

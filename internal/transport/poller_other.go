@@ -10,4 +10,6 @@ import (
 // newPolledConn returns nil: without epoll, each connection's own goroutine reads it.
 func newPolledConn(*net.TCPConn) (*polledConn, error) { return nil, nil }
 
-var readDescriptor, writeDescriptor, closeDescriptor = syscall.Read, syscall.Write, syscall.Close
+func (p *polledConn) closeDescriptor() error { return syscall.Close(p.descriptor) }
+
+var readDescriptor, writeDescriptor = syscall.Read, syscall.Write
