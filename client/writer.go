@@ -330,6 +330,9 @@ func (w *Writer) handleTimer() {
 			w.leaders.startWatching()
 		}
 		w.closeStalledConnection(now)
+	} else if len(w.pipeline.undelivered) > 0 {
+		// A slow callback may keep these entries undelivered, and enqueue arms the timer only for a first one.
+		w.armTimer(now, now.Add(stallTimeout))
 	}
 	w.startSender()
 	w.deliverAndUnlock()

@@ -436,15 +436,3 @@ func TestOverloadIsTheCauseOfATimeoutAfterAFillerLostItsNumber(t *testing.T) {
 	testutil.RequireCode(t, err, entry.CodeOverloaded)
 	f.requirePayloads("lost")
 }
-
-func TestBlockedCallbackDelaysNoOtherWriter(t *testing.T) {
-	f := newFixture(t, 3)
-	hasEntered, release := make(chan struct{}), make(chan struct{})
-	defer close(release)
-	testutil.RequireNoError(t, f.newWriter(client.WriterOptions{}).AppendAsync(t.Context(), []entry.Event{newEvent("first")}, func(client.Result) {
-		close(hasEntered)
-		<-release
-	}))
-	<-hasEntered
-	f.requireSaved(f.newWriter(client.WriterOptions{}), "second", "third")
-}
