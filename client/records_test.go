@@ -151,6 +151,18 @@ func TestHeadIsConfirmedOnlyWithAMajority(t *testing.T) {
 	requireEqual(t, "outcome of an unreachable position", entry.GetCode(err) == entry.CodePositionNotReached || entry.GetCode(err) == entry.CodeUnavailable, true)
 }
 
+func TestPausedReplicaDoesNotPreventTheConfirmationOfAHead(t *testing.T) {
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 5)
+	for _, paused := range f.Nodes {
+		paused.SetBehavior(fakecluster.Behavior{IsPaused: true})
+		head, err := f.client.GetConfirmedHead(t.Context(), shard, 0)
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "size of the confirmed head", head.Size, 7)
+		paused.SetBehavior(fakecluster.Behavior{})
+	}
+}
+
 func TestReplicaThatConfirmsAnOldHeadIsOutvoted(t *testing.T) {
 	f := newFixture(t, 3)
 	appendEvents(f.scanner, 5)

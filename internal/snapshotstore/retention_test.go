@@ -119,7 +119,7 @@ func TestSnapshotsNeverOutgrowTheFreeSpace(t *testing.T) {
 	_, err = f.putManifest(f.buildSnapshot("small").manifest)
 	testutil.RequireCode(t, err, entry.CodeLimitExceeded)
 
-	f.freeBytes.Store(16 * keyBytes)
+	f.freeBytes.Store(8 * keyBytes)
 	f.upload(refused)
 	f.expectRetention(true, "aaaaaaaa", "bbbbbbbb", "cccccccc")
 }
