@@ -7,7 +7,7 @@ WAL's writer, the signature kernels and the TypeScript client were not read.
 
 The duplicate finder reported almost only generated code, import blocks and command definitions. Every real duplicate
 below was found by searching for an idiom or by reading, because the copies were short and differed in spelling. `deadcode`
-found nothing that tests do not reach. No function exceeds 70 lines, and no hand-written file 450.
+found nothing that tests do not reach. No function exceeded 70 lines, and no hand-written file 450.
 
 ## Changed
 
@@ -48,3 +48,33 @@ dropped everything. A wait whose context has already ended now always fails, whe
 | `verifier.PrepareInPlace`, `Outbox.CountQueued` and some administrative calls of `client` have only test callers | They are library functions for users. |
 | `TransferLeadership`, `GetViewStatus` and three response fields have no caller or reader in the commands | They are part of the public API. |
 | `storage.Options.EraseMethod` is not in the node's configuration | It keeps the designs that compaction.md compares. |
+
+## Second review: the poller, gateways, standbys and the signers file
+
+We read the poller, the Writer, forwarding, the relay tree with its standbys, the signers file, snapshot copying and the AVX2
+kernels, looking for lost wakeups, hangs, unbounded memory and wrong outcomes. Of the changes to the write-ahead log we read only
+the diff, and we did not read `internal/replica`, the benchmark or the TypeScript client. Nothing that we found loses an entry or
+gives a wrong receipt. Each of the first two rows has a test that fails without its fix.
+
+| Finding | Now |
+|---|---|
+| The poller named a connection by its descriptor. A pending end-of-stream event of a closed connection could reach the next owner of the descriptor, whose reader then spun until it closed. | Events carry a connection ID. |
+| A Writer's timer lapsed if it fired while a slow callback held back only finished entries. A later entry then had no deadline and no stall detection, so `Flush` could wait forever on a silent leader. | The timer runs while any entry is undelivered. |
+| No test fixed the outcomes of forwarded entries. | `TestForwardedEntryIsRefusedOnlyIfItWasNeverSent` |
+| `TestHeadIsConfirmedOnlyWithAMajority` became stricter, but no longer showed a confirmation with one replica paused. | A test of its own shows that. |
+| `TestSnapshotsNeverOutgrowTheFreeSpace` gave its last upload twice the former free space, which it does not need. | The former value. Its first two uploads still run without a tight limit, because the attester's eighth would refuse them. |
+
+The retry around the damaged last entry in `test/promises` repeats only an injection that found nothing to damage, at most five
+times. Its assertions and its history check are unchanged.
+
+The AVX2 bounds hold by calculation. The largest operand is a negated table entry, with short limbs below 2^27 and 2^26. Then 19
+times a limb is below 2^32, and the largest column of a product is below 125 × 2^54, which is below 2^61.
+
+`deadcode` found nothing that tests do not reach. Outside generated code, the 45 largest pairs of the duplicate finder were import
+blocks, command definitions, constant tables and the checker's independent encodings.
+
+| Left as it is | Reason |
+|---|---|
+| One damaged key in a signers file damages every record of that key in the segment. | Peers repair it with one rewrite. A shard with one replica needs its backup, as for any damaged record. |
+| A copied snapshot chunk may hold stubs that no tombstone justifies, and the replica keeps it. | Views check the stubs, and snapshots can be recomputed. |
+| A subscriber's reports are not verified. They can lower its source's fan-out for 5 minutes, or pace a replica's pages to 10 ms. | They cost only latency, and the subscriber needs the read permission. |

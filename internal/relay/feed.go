@@ -86,7 +86,7 @@ func (f *Feed) Advance(position uint64) {
 }
 
 // Publish adds a verified page with at least one record, and keeps message. hasTombstone tells
-// whether it holds an accepted tombstone.
+// whether its batch holds a tombstone, which may not have been judged yet.
 func (f *Feed) Publish(message *api.Page, hasTombstone bool) {
 	added := newPage(message)
 	f.mutex.Lock()
