@@ -141,6 +141,20 @@ entry had a sequence gap. Four in ten seeds now concentrate on that region: a wr
 founders, and `recover` during the faults, twice in a row with different majorities. With these,
 seeds 400001 to 415000, 500001 to 532000 and 600001 to 630000 had one failure, seed 626917 above.
 
+At commit 0bd4481, seeds 700001 to 800000 had one failure, seed 734113 above. A wrong guess: that the fix for seed
+626917 had closed that region. It changed who must answer, and left quorums of two among five.
+`TestRandomFaultsWhileReplicasJoin` now concentrates there: 5 to 7 replicas, a minority kept from voting after a
+founding, a `recover` or wiped disks, and rollbacks of the leader together with other voters, within the same limit on
+damaged disks.
+
+| Code | Seeds of that test | Result |
+|---|---|---|
+| Before placeholders | 1 to 200 | 2 forks, the first at seed 2, and 8 runs without progress |
+| With placeholders | 1 to 7,200 | Two leaders in one term, at seed 4,383 |
+| Also replacing a provisional generation | 1 to 8,000 | No failure in 68,223 lost or old disks and 7,528 runs of `recover` |
+
+With both changes, seeds 730001 to 740000 of `TestRandomFaults` pass too.
+
 Each clause was removed in turn to see that a test notices:
 
 | Removed | Fails |
