@@ -40,6 +40,26 @@ ran on time, so nodes also suspected live peers. Three changes break the loop:
 A limit on concurrent dials in the client was considered and not built. It would improve the benchmark, whose writers share a process,
 and do nothing for 20,000 devices.
 
+A fourth damps handovers: a leader's write must take five times as long as the majority's, since under overload all disks are slow by turns.
+
+## 250,000 events/s on one machine
+
+An event costs about 85 µs of CPU on a fully busy machine, with two views, and each request about 70 µs more. The kernel left 10 to 15%
+of the 32 vCPUs idle even with 100 runnable threads, so the rate fits only when a request carries about four events, which a
+latency of 0.3 s or more brings about. Single runs at 250,000/s with 8 shards, in the order of the changes:
+
+| Change | Views | Result |
+|---|---|---|
+| Every process sized for 32 cores | 8 | 165,000/s, with elections and refusals |
+| `GOMAXPROCS` 8 for nodes, 3 for writers, 2 for views | 8 | 261,000/s while it drained the warmup's backlog; log writes of up to 0.5 s |
+| Nodes unchanged, workers at niceness 10 | 16 | 189,000/s: the nodes were healthy, and the starved writers timed out their own connections |
+| Workers at niceness 0 | 16 | 221,000/s, with refusals |
+| Workers at niceness 3, and no compression (`disk.md`) | 16 | 226,000 to 256,000/s, some with refusals |
+| A cache of low Merkle nodes | 16 | Proofs for live pages went from 2.9 to 1.8% of the nodes' CPU |
+| The runtime's timers for many schedulers | 16 | 280,000/s while it drained a backlog; ack p50 from 1.3 to 0.7 s |
+
+Huge pages for the Go heap, touched in advance or not, were tried while the log's writer still collapsed, and showed nothing.
+
 ## Where a failover's time goes
 
 From one run with a killed leader and 2,000 writers, whose receipt gap was 218 ms:

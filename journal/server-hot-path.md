@@ -64,6 +64,5 @@ Huge pages looked like the cure for page faults. On B a first touch costs 2.7 to
 
 ## Not built
 
-- Writing a busy shard's entries once, with the segment as its log. It would halve the disk traffic that limits B.
 - Proposing before the leader has checked the signatures, which would take that stage off the receipt's path.
 - Fewer messages and head signatures for each proposal of a quiet shard.
