@@ -72,6 +72,12 @@ Commit f3548d5 has it, and it was removed after runs on a quiet machine. There t
 connections it did harm. A wait for a core counted as congestion, the log's one writer then spent 4 to 6 ms on each MiB, and its
 batches grew until they took a second.
 
+**Earlier syncs.** With 16 busy shards, each kept 4 s of unsynced records and 64 MiB of stored ones, so a node's heap and its log
+grew for most of a run. A build that synced every second, kept 8 MiB and skipped the first wipe gave 334,472 and 346,906 events/s
+against 328,641 and 288,789 in alternating runs of 10 s, and longest receipt gaps of 55 ms against 277 and 347. A node now syncs every
+second while its log exceeds 256 MiB, and keeps 16 MiB. The wipe stays. Syncing by a shard's own size (16 MiB) was also tried; the
+host's noise hid its effect.
+
 ## Writing once
 
 Commit `bce2d03` has it behind `CHAINLOG_WRITE_ONCE=1`, and the next commit removes it. The log's files get a second name and are

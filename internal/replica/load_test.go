@@ -27,7 +27,7 @@ func TestFollowerOfABusyShardNeedsAtMostOneSnapshot(t *testing.T) {
 		g := newInstantGroup(t)
 		g.frames, g.snapshotCount, g.snapshotDelay = nil, 0, 2*time.Second
 		leader, follower := g.replicas[1], g.replicas[3]
-		leader.config.RetainedBytes = loadBytesPerSecond
+		leader.config.RetainedBytes = 4 * loadBytesPerSecond / laggingRetentionFactor
 		g.isolatedNode = 3
 		g.runLoad(outage)
 		g.isolatedNode = 0

@@ -13,9 +13,9 @@ const (
 	storeThresholdBytes = 64 << 20
 	// maxUnstoredBytes of entries that are not stored stop proposals and appends.
 	maxUnstoredBytes     = 256 << 20
-	defaultRetainedBytes = 64 << 20
+	defaultRetainedBytes = 16 << 20
 	// laggingRetentionFactor multiplies Config.RetainedBytes on a leader whose follower needs the entries.
-	laggingRetentionFactor = 4
+	laggingRetentionFactor = 16
 	// retentionPeriod bounds, to twice its value, how long stored entries stay in memory. They may
 	// hold content that is erased later.
 	retentionPeriod = 10 * time.Second

@@ -17,7 +17,11 @@ import (
 const (
 	// syncInterval is the mean time for which applied records stay unsynced. The write-ahead log
 	// holds them meanwhile, so it bounds only the work of a restart.
-	syncInterval      = 4 * time.Second
+	syncInterval = 4 * time.Second
+	// While the node's log exceeds busyLogBytes, busySyncInterval applies. Unsynced records keep their
+	// memory and their log files from being reused, and both are slower when new (journal/disk.md).
+	busySyncInterval  = time.Second
+	busyLogBytes      = 256 << 20
 	applyPointVersion = 1
 )
 
@@ -99,8 +103,12 @@ func (s *Shard) runSync() {
 			return
 		case <-s.syncs.dirty:
 			if due == nil {
+				interval := syncInterval
+				if s.env.Log.GetStatus().Bytes > busyLogBytes {
+					interval = busySyncInterval
+				}
 				// The jitter spreads the syncs of a node's shards, and of a shard's replicas.
-				due = time.After(syncInterval/2 + rand.N(syncInterval))
+				due = time.After(interval/2 + rand.N(interval))
 			}
 			continue
 		case <-due:
