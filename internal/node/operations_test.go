@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -177,6 +178,20 @@ func TestProbesAndMetricsFollowTheMajority(t *testing.T) {
 	leader.waitForPage(t, "/readyz", http.StatusServiceUnavailable, "nl/rtm")
 	leader.waitForPage(t, "/metrics", http.StatusOK, `chainlog_shard_problem{code="no_quorum",shard="nl/rtm"} 1`)
 	leader.waitForPage(t, "/livez", http.StatusOK, "ok")
+}
+
+func TestReplicaWithAnEmptyDiskNamesTheNodesThatItNeeds(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	c.stopNodes(c.nodes...)
+	node := c.nodes[0]
+	testutil.RequireNoError(t, os.RemoveAll(node.config.DataDirectory))
+	c.startNodes(node)
+	expected := fmt.Sprintf("[%s %s %s]", c.nodes[0].Name, c.nodes[1].Name, c.nodes[2].Name)
+	node.waitForStatus(t, "has a no_quorum remedy with "+expected, func(status *api.ShardStatus) bool {
+		return slices.ContainsFunc(status.Problems, func(problem *api.Problem) bool {
+			return problem.Code == "no_quorum" && strings.Contains(problem.Remedy, expected)
+		})
+	})
 }
 
 func TestNodeWithoutDiskSpaceRefusesAppendsAndStillServes(t *testing.T) {

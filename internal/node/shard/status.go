@@ -205,7 +205,12 @@ func (s *Shard) listProblems(current replica.Status) []*api.Problem {
 			problem.Code = "unconfirmed"
 			problem.Remedy = fmt.Sprintf("start nodes %v; if one is gone for good, run `chainlog recover %s`", s.listNodeNames(current.WaitingFor), s.name)
 		case current.Leader == 0 || current.IsLeader:
-			problem.Code, problem.Remedy = "no_quorum", fmt.Sprintf("start or reconnect a majority of nodes %v", s.listNodeNames(current.Voters))
+			// The names come from the registry, because a replica with an empty disk knows no voters.
+			var names []string
+			for _, node := range s.env.GetRegistry().ListReplicaNodes(s.name) {
+				names = append(names, node.Name)
+			}
+			problem.Code, problem.Remedy = "no_quorum", fmt.Sprintf("start or reconnect a majority of nodes %v", names)
 		}
 		problems = append(problems, problem)
 	}
