@@ -61,6 +61,8 @@ type fixture struct {
 type fixtureOptions struct {
 	devcluster.Options
 	hasProxies bool
+	// maxLeaderStreams is the nodes' setting. Above it, writers append through followers.
+	maxLeaderStreams int
 	// isInstrumented selects the build of getInstrumentedExecutable, in which defect may be switched on.
 	isInstrumented bool
 	defect         string
@@ -78,6 +80,7 @@ func startFixture(t *testing.T, options fixtureOptions) *fixture {
 	}
 	options.ConfigureNode = func(config *node.Config) {
 		config.ScrubInterval = node.Duration(5 * time.Second)
+		config.MaxLeaderStreams = options.maxLeaderStreams
 		if f.network != nil {
 			config.ListenAddress = f.network.addProxy(config.Name, config.ListenAddress)
 		}

@@ -33,16 +33,18 @@ var diskFailures = []fault{
 	{"fill every disk", func(c *campaign) { c.failDisks("full", c.Nodes...) }},
 }
 
-// rejoinNode starts a node that has lost data, perhaps during another fault, and returns once it
-// serves every record again. Only then may another node lose data.
-func (c *campaign) rejoinNode(target *devcluster.Process) {
-	c.MustStart(target)
+// rejoinNodes starts nodes that have lost data, perhaps during another fault, and returns once they
+// serve every record again. Only then may another node lose data.
+func (c *campaign) rejoinNodes(targets ...*devcluster.Process) {
+	c.MustStart(targets...)
 	if c.flipCoin() {
 		c.injectBriefFault()
 	}
 	for _, shard := range c.recorder.ListShards() {
-		if slices.Contains(c.listReplicas(shard.Name), target) {
-			c.requireNoError("read the rejoined replica of "+string(shard.Name), shard.ReadReplica(c.newContext(), target.Name))
+		for _, replica := range c.listReplicas(shard.Name) {
+			if slices.Contains(targets, replica) {
+				c.requireNoError("read the rejoined replica of "+string(shard.Name), shard.ReadReplica(c.newContext(), replica.Name))
+			}
 		}
 	}
 }
@@ -50,7 +52,7 @@ func (c *campaign) rejoinNode(target *devcluster.Process) {
 func (c *campaign) wipeDisk() {
 	target := c.chooseReplica()
 	c.requireNoError("wipe", target.Wipe())
-	c.rejoinNode(target)
+	c.rejoinNodes(target)
 }
 
 // copyDisk returns a directory with a copy of the data of a node that is down.
@@ -69,21 +71,26 @@ func (f *fixture) restoreDisk(process *devcluster.Process, image string, isReboo
 	f.requireNoError("restore the disk", os.CopyFS(process.DataDirectory, os.DirFS(image)))
 }
 
+// saveImage replaces the image of target, and returns once the shards have saved newer entries.
+func (c *campaign) saveImage(target *devcluster.Process) {
+	target.Kill()
+	c.requireNoError("delete the previous image", os.RemoveAll(c.images[target]))
+	c.images[target] = c.copyDisk(target)
+	c.MustStart(target)
+	c.expectAvailability()
+	c.waitUntilHealthy()
+	c.sleepUpTo(maxFaultDuration)
+}
+
 // restoreOldImage uses an image from this fault or from any earlier one, so the image can predate
 // moves, erasures and other Raft IDs.
 func (c *campaign) restoreOldImage(isRebooted bool) {
 	target := c.chooseReplica()
 	if isReplaced := c.flipCoin(); isReplaced || c.images[target] == "" {
-		target.Kill()
-		c.requireNoError("delete the previous image", os.RemoveAll(c.images[target]))
-		c.images[target] = c.copyDisk(target)
-		c.MustStart(target)
-		c.expectAvailability()
-		c.waitUntilHealthy()
-		c.sleepUpTo(maxFaultDuration)
+		c.saveImage(target)
 	}
 	c.restoreDisk(target, c.images[target], isRebooted)
-	c.rejoinNode(target)
+	c.rejoinNodes(target)
 }
 
 // damageFunc damages content at offset, and returns the result.
@@ -119,7 +126,7 @@ func (c *campaign) damageFile(pattern string, damage damageFunc) {
 		c.logStep("  %s at offset %d of %d, rebooted %t", path, offset, len(contents[path]), isRebooted)
 		c.requireNoError("damage the file", os.WriteFile(path, damage(contents[path], offset), 0o600))
 	}
-	c.rejoinNode(target)
+	c.rejoinNodes(target)
 }
 
 func countUsedBytes(content []byte) int { return len(bytes.TrimRight(content, "\x00")) }
