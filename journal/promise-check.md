@@ -109,3 +109,62 @@ The failed run left no stack, and a seed does not fix the scheduling, so the cau
 With a 700 ms sleep before the attempts, the old code hung in `Configure` at the first move, and the new code passed.
 The first guess, that the registry's leader had stopped taking appends, had no support in the nodes' logs. The campaign
 now logs why a move is repeated.
+
+## The check after gateways, placeholders and the new relay tree
+
+A checker that wrote none of the code listed the promises from the requirements and the documents again, and compared them with the tests.
+
+| New since the last check | What checked it | Gap, and what was done |
+|---|---|---|
+| Followers forward appends | Two process tests and unit tests | No recorded history had `max_leader_streams`. The run below and a new campaign do. |
+| A majority confirms heads | Every recorder compares each confirmed head with its latest receipt | None |
+| Placeholder voters | The simulation only | No process test had over three replicas. The run below and the new campaign lose two of five disks at once. Seven replicas are still only simulated. |
+| The relay tree and standbys | Unit tests; the campaign's two views share a machine | The run below has six views on six machines, and 40 s above the standby threshold. No campaign reaches it. |
+| The segment format | Crash tests of the storage package; the campaign's corrupted and truncated segments | The campaign's power loss covers only the WAL. The run below drops unsynced writes of every file. |
+
+The documents called a receipt "the leader's word". Through a gateway it is a follower's too, which they now say.
+
+### On 13 machines
+
+Commit `1377e30`, on 24 cores for about 8 minutes in all: 5 nodes, 6 attesting views, and 2 machines of recorders. `nl/rtm` and
+the registry had 5 replicas, and two more shards had 3. `max_leader_streams` was 2, with 18 writers on each shard, and the nodes'
+metrics showed append streams on followers. The load was 3,000 appends/s for 340 s, with erasure, compaction, checkpoints and
+forged entries. For 40 s, one shard also took 500 appends/s of 10 kB. Append timeouts were 2, 3 and 10 s. A start after a power loss had no restart marker.
+
+| Second | Fault | Longest receipt gap of a writer that could reach a majority |
+|---|---|---|
+| 8 | Power loss on the leader of `nl/rtm`, for 3 s | Under 0.7 s; 0.7 s when it took the shard back |
+| 22 | Power loss on all nodes, for 3 s | 4.5 s, with the outage |
+| 42, 56 | Two nodes cut off from three for 6 s, first together with a recorder | 0.8 s |
+| 70, 84 | One-way partitions of 6 s, the second also of a recorder | 0.9 s |
+| 98 | All five nodes apart, for 12 s | 12.9 s, with the outage |
+| 120 | One disk capped at 10 operations a second, for 12 s | Under 0.7 s |
+| 140 to 155 | Leaders paused for 0.7, 0.7 and 3 s | 0.7 s |
+| 161 | A leader stopped with SIGTERM, and restarted | Under 0.7 s |
+| 168 | Two of five disks wiped at once | Under 0.7 s |
+| 194 to 214 | One view paused, one without power, two cut off, during the large entries | Under 0.7 s |
+| 226 | Two machines destroyed at once, and replaced with empty disks 71 s later | 0.8 s |
+| 298 | The leader of `nl/rtm` paused for 1 s while both joined, with three of five replicas and a placeholder voting | 1.3 s |
+
+| Checked | Count |
+|---|---|
+| Appends saved, refused, unknown | 1,016,172; 25,670; 1,775 |
+| Deliveries | 16,189,668 |
+| Heads, view reads, key reads, compared digests | 20,292; 57,133; 9,681; 956 |
+| Forged entries, erased events, checkpoints | 5,066; 77,537; 190 |
+| **Violations** | **0** |
+
+- The gaps come from the recorded times, since `promisecheck` does not know when a fault happens. So does this: no append
+  was both sent and saved while the nodes were apart or without power.
+- The replaced nodes voted in every shard 31 s after their start. The slowest had 200 MB of large entries to copy, on 2 cores.
+- During the large entries, a view had 1.5 to 1.6 connections to other views on average, and 1.0 before. That suggests standbys,
+  but no metric counts them.
+- The gap of 0.7 s at a planned handover is longer than its election, which took 0.2 s. The cause was not investigated.
+- One defect, in a message: a replica with an empty disk and no leader advised to "start or reconnect a majority of nodes []".
+  It now takes the names from the registry.
+- Not checked: `residency`, and erasure in the nodes' files.
+
+### The campaign with five replicas
+
+`TestPromisesHoldWithFiveReplicasAndGateways` keeps those cases on one machine: `max_leader_streams` is 1, and its 12 faults include two
+wiped disks and two old images at once. Seeds 1 to 4 passed with one round, 5 to 8 with three, and seed 1 with the race detector.
