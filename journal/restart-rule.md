@@ -177,3 +177,6 @@ Each clause was removed in turn to see that a test notices:
 A wrong guess: that random seeds would find these by themselves. In 400 seeds they showed a safety violation
 for none of the single clauses from the floor down. Each needs three or four faults in a fixed order within
 milliseconds, so each has a scripted test.
+
+At `3ac6465`, seeds 800001 to 900000 of `TestRandomFaults` passed. The full-size paused-leader case passed there too: 20 pauses at
+40,301 appends/s, 932,652 receipts, and a longest receipt gap of 927 ms while the old leader was offered the full rate as well.

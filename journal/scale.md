@@ -56,3 +56,5 @@ With two of its replicas cut off for 3 s, the receipt gap was 3.3 s. Receipts we
 |---|---|---|---|
 | Before the speed work on the node | 721,218 | 15.3 million | 0 |
 | `fa18259`, at 3,000 appends/s for 220 s | 661,285 | 14.1 million | 0 |
+
+`promise-check.md` has the later run on 13 machines. It preceded a change of the shards' sync interval, so a shorter one on 4 machines followed at `37d84f6`.
