@@ -49,6 +49,20 @@ rate may just have drifted upwards during the series. So the loss is real, since
 and its cause is open: direct I/O explains about 13% and the limit on small batches about 6%, from two runs each.
 
 Buffered writes followed by `sync_file_range`, as in the baseline, are the next thing to try. One attempt met a load average above
-100, at which that build, 964113b, f0302de and the baseline all gave about 122,000 events/s. Nothing was changed.
+100, at which that build, 964113b, f0302de and the baseline all gave about 122,000 events/s. Nothing was changed then; `disk.md` found the cause, which was direct writes from 4 KiB pages.
 
 [disk.md](disk.md) later found the disk saturated, and direct writes from 4 KiB pages a third slower than from a huge page.
+
+## After the work on connections and the disk
+
+The comparison ran twice. The first series, at `1377e30` with 4-second runs, missed twice NATS with fsync on 16 shards, and lost to
+the baseline there. Earlier syncs (`disk.md`) followed, and the second series, with 6-second runs, is in `docs/performance.md`. NATS's
+own rate fell by a quarter between the two, so the better ratio is only partly a gain.
+
+| First series | 1 shard, events/s | 16 shards, events/s | Visible p99 at 40,000/s, ms |
+|---|---|---|---|
+| chainlog | 289,469 (288,913) | 279,095 (250,461) | 18.9 (20.3) |
+| Without AVX-512 | 169,339 (163,035) | 208,839 (161,909) | 35.0 (49.5) |
+| Baseline | 259,986 (232,135) | 328,859 (231,582) | 25.5 (34.6) |
+| NATS, no fsync | 88,114 (82,761) | 269,585 (260,723) | 29.4 (3,578) |
+| NATS, fsync | 40,357 (35,174) | 173,211 (150,227) | 417 (4,001) |
