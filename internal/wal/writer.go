@@ -21,9 +21,9 @@ type logFile struct {
 	name         fileName
 	handle       diskFile // open only while the file is active or spare
 	size         int64    // at which the file is full; a new file may be shorter
-	endOffset    int64  // of the last batch
-	nextSequence uint64 // follows the file's last record
-	isRecycled   bool   // dropped records may follow endOffset
+	endOffset    int64    // of the last batch
+	nextSequence uint64   // follows the file's last record
+	isRecycled   bool     // dropped records may follow endOffset
 }
 
 // writer is the state of the goroutine that writes batches.
