@@ -121,6 +121,7 @@ func (app *application) wrapCommand(command *cobra.Command) {
 		if app.timeout <= 0 {
 			return newUsageError("--timeout is %s; it must be positive, such as 10s", app.timeout)
 		}
+		defer allocateHeapBallast(command.Name())()
 		return run(command, arguments)
 	}
 }

@@ -3,17 +3,11 @@ package main
 import (
 	"context"
 	"errors"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/internal/node"
 )
-
-// heapBallastBytes is allocated and never touched, so it takes no memory itself. It lets that much
-// more garbage gather between collections, which a node's small live heap would otherwise start many
-// times a second. See journal/server-hot-path.md.
-const heapBallastBytes = 128 << 20
 
 func newServeCommand(app *application) *cobra.Command {
 	return &cobra.Command{
@@ -28,7 +22,6 @@ On SIGTERM or SIGINT it hands over the shards that it leads and exits.`,
 			if err != nil {
 				return err
 			}
-			defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			server, err := node.Start(ctx, config, app.newLogger())
