@@ -13,7 +13,7 @@ import (
 
 const (
 	// A batch is what is queued when the sender is free, up to these limits. No timer delays it.
-	maxBatchEntries = 256
+	maxBatchEntries = 1024
 	maxBatchBytes   = 1 << 20
 	// minEntriesPerSigner is the signing work, about 0.4 ms, that justifies another goroutine.
 	minEntriesPerSigner = 32

@@ -61,7 +61,7 @@ func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[
 func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint) error {
 	start := len(s.results)
 	end := start
-	for sizeBytes := 0; end < len(s.entries) && end-start < 4*maxBatchEntries && sizeBytes < maxBatchBytes; end++ {
+	for sizeBytes := 0; end < len(s.entries) && end-start < maxBatchEntries && sizeBytes < maxBatchBytes; end++ {
 		sizeBytes += len(s.entries[end])
 	}
 	// This call shows that the node is reachable, so a failure to connect leaves no outcome unknown.

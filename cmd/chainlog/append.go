@@ -19,8 +19,10 @@ const (
 	formatJSONLines = "jsonl"
 	formatEPCIS     = "epcis"
 
+	// maxPendingEntries covers the round trip of a shard at its maximum rate.
+	maxPendingEntries = 16384
 	// maxUnprintedResults lets the writer fill its window while earlier results are printed.
-	maxUnprintedResults = 2 * client.DefaultMaxPendingEntries
+	maxUnprintedResults = 2 * maxPendingEntries
 	// drainTimeout is how long append keeps reading, and refusing, its input after the shard has
 	// become unavailable. A file then gets a result for each line, and an endless stream ends.
 	drainTimeout = time.Second

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,11 +33,16 @@ func newResultLine(shard entry.ShardName, result client.Result) resultLine {
 }
 
 // String returns the form for people.
-func (line resultLine) String() string {
-	if line.Outcome == client.Saved {
-		return fmt.Sprintf("saved in %s at position %d, chain hash %s", line.Shard, line.Position, line.ChainHash)
+func (line resultLine) String() string { return string(line.appendText(nil)) }
+
+// appendText avoids fmt for a receipt, which would take longer than parsing its line of input.
+func (line resultLine) appendText(text []byte) []byte {
+	if line.Outcome != client.Saved {
+		return fmt.Appendf(text, "%s in %s: %s: %s", line.Outcome, line.Shard, line.Code, line.Message)
 	}
-	return fmt.Sprintf("%s in %s: %s: %s", line.Outcome, line.Shard, line.Code, line.Message)
+	text = append(append(text, "saved in "...), line.Shard...)
+	text = strconv.AppendUint(append(text, " at position "...), line.Position, 10)
+	return hex.AppendEncode(append(text, ", chain hash "...), line.ChainHash[:])
 }
 
 // resultTally counts the results of a command that appends several entries, and derives its exit code.
@@ -93,6 +100,7 @@ type appendReport struct {
 	atomicNumbers []int
 	bar           *progressbar.ProgressBar
 
+	text          []byte // the memory of the latest line
 	tally         resultTally
 	failedNumbers []string // the first maxListedNumbers
 	lastNumber    int
@@ -106,17 +114,7 @@ func (r *appendReport) printResult(number int, result client.Result) {
 		numbers = []int{number}
 	}
 	for _, number := range numbers {
-		line := struct {
-			resultLine
-			Line  int `json:"line,omitempty"`
-			Event int `json:"event,omitempty"`
-		}{resultLine: newResultLine(r.shard, result)}
-		if r.unit == "line" {
-			line.Line = number
-		} else {
-			line.Event = number
-		}
-		r.app.printResult(&line, "%s %d: %s", r.unit, number, &line.resultLine)
+		r.printLine(number, newResultLine(r.shard, result))
 		r.tally.add(result)
 		if result.Err != nil && len(r.failedNumbers) < maxListedNumbers {
 			r.failedNumbers = append(r.failedNumbers, fmt.Sprint(number))
@@ -124,6 +122,26 @@ func (r *appendReport) printResult(number int, result client.Result) {
 		r.lastNumber = number
 	}
 	_ = r.bar.Add(1) // A bar that cannot be drawn does not affect the result.
+}
+
+func (r *appendReport) printLine(number int, line resultLine) {
+	if !r.app.isJSON {
+		r.text = strconv.AppendInt(append(append(r.text[:0], r.unit...), ' '), int64(number), 10)
+		r.text = append(line.appendText(append(r.text, ": "...)), '\n')
+		r.app.writeOutput(r.text)
+		return
+	}
+	numbered := struct {
+		resultLine
+		Line  int `json:"line,omitempty"`
+		Event int `json:"event,omitempty"`
+	}{resultLine: line}
+	if r.unit == "line" {
+		numbered.Line = number
+	} else {
+		numbered.Event = number
+	}
+	r.app.printJSON(&numbered)
 }
 
 // printQueue prints results in order until queue is closed, or until sending has stopped and the

@@ -20,7 +20,7 @@ const (
 // after an error. While a port opens, it waits up to timeout for the key's grant to be carried over.
 func connectWriter(ctx context.Context, logClient *client.Client, shard entry.ShardName, timeout time.Duration) (*client.Writer, error) {
 	shard, err := logClient.ResolveWriteShard(ctx, shard)
-	writer := logClient.NewWriter(shard, client.WriterOptions{})
+	writer := logClient.NewWriter(shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries})
 	if err != nil {
 		return writer, err
 	}
