@@ -29,31 +29,25 @@ func (e *element) getLimbs(lane int) []uint64 {
 	return []uint64{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
 }
 
-// getLimbMask returns the bits that a limb may have set.
-func getLimbMask() uint64 {
+// getMaxLimb returns the largest limb that the kernels accept.
+func getMaxLimb() uint64 {
 	if usesIFMA {
 		return 1<<52 - 1
 	}
-	return (1<<26-1)<<32 | (1<<27 - 1)
+	return new(big.Int).Sqrt(new(big.Int).Lsh(big.NewInt(1), 103)).Uint64()
 }
 
-func (e *element) getInteger(lane int) *big.Int {
-	limbs := e.getLimbs(lane)
-	for i, limb := range limbs {
-		if !usesIFMA {
-			limbs[i] = limb>>32<<26 + limb%(1<<32)
-		}
-	}
-	return combineLimbs(51, limbs)
-}
+func (e *element) getInteger(lane int) *big.Int { return combineLimbs(51, e.getLimbs(lane)) }
 
 // generateElement favors limbs at the ends of their range, where carries and biases would fail.
+// Products of 2^25 and 3 * 2^25 are ties for the rounding of the AVX2 kernels, and have their
+// largest and smallest remainders.
 func generateElement(random *rand.Rand) (result element) {
-	mask := getLimbMask()
+	maxLimb := getMaxLimb()
 	for lane := range laneCount {
-		common := []uint64{0, mask & (mask >> 1), mask, mask}[random.IntN(4)]
+		common := []uint64{0, 1 << 25, 3 << 25, 1<<51 - 1, maxLimb, maxLimb}[random.IntN(6)]
 		for i := range result {
-			result[i][lane] = []uint64{common, common, common, common, common ^ random.Uint64N(32), random.Uint64() & mask}[random.IntN(6)]
+			result[i][lane] = []uint64{common, common, common, common, min(maxLimb, common^random.Uint64N(32)), random.Uint64N(maxLimb)}[random.IntN(6)]
 		}
 	}
 	return result
@@ -64,7 +58,7 @@ func requireLane(t *testing.T, name string, actual *element, lane int, expected 
 	var words wordVectors
 	packElement(&words, actual)
 	expected = new(big.Int).Mod(expected, fieldPrime)
-	if slices.ContainsFunc(actual.getLimbs(lane), func(limb uint64) bool { return limb&^getLimbMask() != 0 }) || toInteger(words.getLane(lane)).Cmp(expected) != 0 {
+	if slices.Max(actual.getLimbs(lane)) >= 1<<51+1<<18 || toInteger(words.getLane(lane)).Cmp(expected) != 0 {
 		t.Fatalf("%s, lane %d: limbs %x pack to %x, expected %x", name, lane, actual.getLimbs(lane), toInteger(words.getLane(lane)), expected)
 	}
 }
@@ -84,7 +78,9 @@ func TestFieldKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
 		unpackElement(&unpacked, &words)
 		for lane := range laneCount {
 			x, y := a.getInteger(lane), b.getInteger(lane)
-			requireLane(t, "pack", &a, lane, x)
+			if packed := toInteger(words.getLane(lane)); packed.Cmp(new(big.Int).Mod(x, fieldPrime)) != 0 {
+				t.Fatalf("limbs %x pack to %x", a.getLimbs(lane), packed)
+			}
 			requireLane(t, "unpack", &unpacked, lane, x)
 			requireLane(t, "sum", &sum, lane, addIntegers(x, y))
 			requireLane(t, "difference", &difference, lane, subtractIntegers(x, y))

@@ -12,7 +12,7 @@ import (
 
 func requireSupport(t testing.TB) {
 	if !IsSupported() {
-		t.Skip("this processor has no AVX2")
+		t.Skip("this processor lacks AVX2 or FMA")
 	}
 }
 

@@ -6,14 +6,14 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// usesIFMA selects the kernels, and with them the form of an element. Setting the environment
+// usesIFMA selects the kernels. Setting the environment
 // variable CHAINLOG_DISABLE_AVX512 to any value selects AVX2, to measure or test what other
 // processors run (journal/signatures.md).
 var usesIFMA = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2 &&
 	os.Getenv("CHAINLOG_DISABLE_AVX512") == ""
 
 // IsSupported reports whether this processor can run Accept.
-func IsSupported() bool { return cpu.X86.HasAVX2 }
+func IsSupported() bool { return cpu.X86.HasAVX2 && cpu.X86.HasFMA }
 
 // UsesAVX512 reports whether Accept uses AVX-512 IFMA in place of AVX2.
 func UsesAVX512() bool { return usesIFMA }
@@ -55,6 +55,7 @@ func squareElement(result, a *element, count int) {
 	}
 }
 
+// unpackElement requires values below 2^255.
 func unpackElement(result *element, words *wordVectors) {
 	if usesIFMA {
 		unpackElementIFMA(result, words)
@@ -76,8 +77,10 @@ func packElement(words *wordVectors, a *element) {
 func doublePoint(p *point, count int) {
 	if usesIFMA {
 		doublePointIFMA(p, count)
-	} else {
-		doublePointAVX2(p, count)
+		return
+	}
+	for range count {
+		doublePointAVX2(p)
 	}
 }
 
@@ -85,7 +88,7 @@ func addPoint(result, p *point, q *addend) {
 	if usesIFMA {
 		addPointIFMA(result, p, q)
 	} else {
-		addPointAVX2(result, p, q, false)
+		addPointAVX2(result, p, q)
 	}
 }
 

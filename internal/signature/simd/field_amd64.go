@@ -16,9 +16,6 @@ var (
 
 func broadcastElement(limbs ...uint64) (result element) {
 	for i, limb := range limbs {
-		if !usesIFMA {
-			limb = limb>>26<<32 | limb%(1<<26)
-		}
 		for lane := range laneCount {
 			result[i][lane] = limb
 		}

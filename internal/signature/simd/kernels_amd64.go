@@ -7,8 +7,8 @@ const laneCount = 8
 
 type vector [laneCount]uint64
 
-// element is an integer modulo p = 2^255 - 19, as limbs in radix 2^51. With IFMA each is below
-// 2^52. With AVX2 each is low + 2^26 high, stored as low + 2^32 high, where low < 2^27 and high < 2^26.
+// element is an integer modulo p = 2^255 - 19, as limbs in radix 2^51. A kernel's result has limbs
+// below 2^51 + 2^18. The IFMA kernels accept limbs below 2^52, and the AVX2 kernels below 2^51.5.
 type element [5]vector
 
 // wordVectors is a 256-bit integer as little-endian words.
@@ -78,8 +78,14 @@ func multiplyElementsAVX2(result, a, b *element)
 //go:noescape
 func squareElementAVX2(result, a *element)
 
-// gatherElementAVX2 unpacks the low 255 bits of each lane's value, and negates the lanes whose mask
-// is all ones. Every other mask must be zero.
-//
 //go:noescape
-func gatherElementAVX2(result *element, addresses *[laneCount]*uint256, negationMasks *vector)
+func unpackElementAVX2(result *element, words *wordVectors)
+
+//go:noescape
+func doublePointAVX2(p *point)
+
+//go:noescape
+func addPointAVX2(result, p *point, q *addend)
+
+//go:noescape
+func addTableEntriesAVX2(p *point, tables *laneTables, digits *vector)

@@ -2,31 +2,37 @@ package main
 
 import (
 	"fmt"
+	"math"
 
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
 )
 
-// The AVX2 kernels handle four lanes at a time. Each 51-bit limb is a pair of short limbs, of 26
-// bits in the low half of its word and 25 bits in the high half.
+// The AVX2 kernels handle four lanes at a time, and have the limbs of field.go. They multiply in
+// double precision (Emmart, Zheng and Weems). For integers a and b with ab < 2^103,
+//
+//	high = a*b + highOffset                      rounds ab to a multiple of 2^51
+//	low  = a*b + (highOffset + lowOffset - high) is exact, and holds the signed remainder
+//
+// Each has a fixed exponent, so its bit pattern is a constant plus an integer, and the patterns are
+// summed as integers. A reduced limb must be below 2^51.5. A product's limbs are below 2^59.
 const (
-	halfSize       = vectorSize / 2
-	shortLimbCount = 2 * limbCount
+	halfSize = vectorSize / 2
+
+	highOffset       = 0x1p103
+	lowOffset        = 0x1.8p52
+	conversionOffset = 0x1p52
+	// productBiasShift scales p so that its limbs exceed the 77 remainders, each at least -2^50, that
+	// a product's limb can have.
+	productBiasShift = 6
+	// maxScratchCount is the number of products in the longest kernel.
+	maxScratchCount = 8
 )
 
-func getShortLimbBits(index int) int { return 26 - index%2 }
-
-func joinShortLimbs(low, high uint64) uint64 { return high<<32 | low }
-
-// getPrimeMultiple returns the pair at index of a multiple of p.
-func getPrimeMultiple(factor uint64, index int) uint64 {
-	low := uint64(1<<26 - 1)
-	if index == 0 {
-		low -= 18
-	}
-	return factor * joinShortLimbs(low, 1<<25-1)
-}
+// halfElement emits the code for one limb of four lanes. With 16 registers, a value stays in memory
+// until an operation needs it.
+type halfElement func(index int) VecVirtual
 
 var halfConstants = map[uint64]Mem{}
 
@@ -40,6 +46,8 @@ func getHalfConstant(value uint64) Mem {
 	}
 	return halfConstants[value]
 }
+
+func getFloatConstant(value float64) Mem { return getHalfConstant(math.Float64bits(value)) }
 
 func applyToHalf(instruction func(...Op), operands ...Op) VecVirtual {
 	result := YMM()
@@ -69,157 +77,171 @@ func extractHalfBits(loadWord func(index int) VecVirtual, offset int) VecVirtual
 	return result
 }
 
-// storeCarried stores pairs after one parallel round of carries.
-func storeCarried(result Mem, pairs []VecVirtual) {
-	var carries []VecVirtual // each has the carry out of the high half in its low half
-	for _, pair := range pairs {
-		carries = append(carries, applyToHalf(VPSHUFD, U8(0xb1), applyToHalf(VPSRLVD, getHalfConstant(joinShortLimbs(26, 25)), pair)))
-	}
-	incoming := applyToHalf(VPMULUDQ, getHalfConstant(19), carries[limbCount-1])
-	for i, pair := range pairs {
-		carry := YMM()
-		VPBLENDD(U8(0xaa), carries[i], incoming, carry)
-		VPAND(getHalfConstant(joinShortLimbs(1<<26-1, 1<<25-1)), pair, pair)
-		VMOVDQU(applyToHalf(VPADDD, carry, pair), result.Offset(i*vectorSize))
-		incoming = carries[i]
-	}
+func loadHalfElement(source Mem) halfElement {
+	return func(i int) VecVirtual { return loadHalf(source, i) }
 }
 
-func addHalves(result, a, b Mem, isSubtraction bool) {
-	var pairs []VecVirtual
+func storeHalfElement(target Mem, a halfElement) {
 	for i := range limbCount {
-		pair := loadHalf(a, i)
-		if isSubtraction {
-			VPADDD(getHalfConstant(getPrimeMultiple(4, i)), pair, pair)
-			VPSUBD(b.Offset(i*vectorSize), pair, pair)
-		} else {
-			VPADDD(b.Offset(i*vectorSize), pair, pair)
-		}
-		pairs = append(pairs, pair)
-	}
-	storeCarried(result, pairs)
-}
-
-// loadShortLimb leaves other bits in the high halves, which VPMULUDQ ignores.
-func loadShortLimb(source Mem, index int) VecVirtual {
-	if index%2 == 0 {
-		return loadHalf(source, index/2)
-	}
-	return applyToHalf(VPSHUFD, U8(0xb1), source.Offset(index/2*vectorSize))
-}
-
-// multiplyHalves is the schoolbook product. Short limbs are below twice their radix, so each column
-// stays below 2^61.
-func multiplyHalves(result, a, b, scratch Mem, isSquare bool) {
-	var plain, wrapped [shortLimbCount]Mem
-	for j := range shortLimbCount {
-		limb := loadShortLimb(b, j)
-		// The copy is aligned, which an element on a goroutine's stack is not.
-		plain[j], wrapped[j] = scratch.Offset(2*j*halfSize), scratch.Offset((2*j+1)*halfSize)
-		VMOVDQU(limb, plain[j])
-		if j >= limbCount || j > 0 && !isSquare {
-			VMOVDQU(applyToHalf(VPMULUDQ, getHalfConstant(19), limb), wrapped[j])
-		}
-	}
-	var columns [shortLimbCount]VecVirtual
-	for i := range shortLimbCount {
-		doublings := []VecVirtual{loadShortLimb(a, i)}
-		for j := range shortLimbCount {
-			// Two odd limbs have half a bit too little weight each. A square has each cross term twice.
-			doublingCount := i & j & 1
-			if isSquare && j < i {
-				continue
-			} else if isSquare && j > i {
-				doublingCount++
-			}
-			for last := len(doublings) - 1; last < doublingCount; last++ {
-				doublings = append(doublings, applyToHalf(VPADDD, doublings[last], doublings[last]))
-			}
-			factor, column := plain[j], &columns[(i+j)%shortLimbCount]
-			if i+j >= shortLimbCount {
-				factor = wrapped[j]
-			}
-			if product := applyToHalf(VPMULUDQ, factor, doublings[doublingCount]); *column == nil {
-				*column = product
-			} else {
-				VPADDQ(product, *column, *column)
-			}
-		}
-	}
-	storeColumns(result, columns)
-}
-
-// storeColumns carries along two interleaved chains, and stores the pairs.
-func storeColumns(result Mem, columns [shortLimbCount]VecVirtual) {
-	for _, index := range []int{0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0} {
-		bits, next := getShortLimbBits(index), columns[(index+1)%shortLimbCount]
-		carry := applyToHalf(VPSRLQ, U8(bits), columns[index])
-		VPAND(getHalfConstant(1<<bits-1), columns[index], columns[index])
-		VPADDQ(carry, next, next)
-		if index == shortLimbCount-1 { // 2^255 = 19 = 1 + 2 + 16
-			VPADDQ(applyToHalf(VPADDQ, carry, carry), next, next)
-			VPADDQ(applyToHalf(VPSLLQ, U8(4), carry), next, next)
-		}
-	}
-	for i := range limbCount {
-		VMOVDQU(applyLogic(VPOR, columns[2*i], applyToHalf(VPSLLQ, U8(32), columns[2*i+1])), result.Offset(i*vectorSize))
+		VMOVDQU(a(i), target.Offset(i*vectorSize))
 	}
 }
 
-// gatherHalf loads, transposes and unpacks four canonical values, and negates those whose mask is set.
-func gatherHalf(result, addresses, masks Mem) {
-	var rows, words [4]VecVirtual
-	for lane := range rows {
-		address := GP64()
-		MOVQ(addresses.Offset(8*lane), address)
-		rows[lane] = loadHalf(Mem{Base: address}, 0)
+// reduceHalfElement is reduceElement. Its result occupies five registers.
+func reduceHalfElement(a halfElement) halfElement {
+	var limbs, carries element
+	for i := range limbs {
+		limb := a(i)
+		limbs[i], carries[(i+1)%limbCount] = applyLogic(VPAND, getHalfConstant(limbMask), limb), applyToHalf(VPSRLQ, U8(limbBits), limb)
 	}
-	for parity, interleave := range []func(...Op){VPUNPCKLQDQ, VPUNPCKHQDQ} {
-		low, high := applyToHalf(interleave, rows[1], rows[0]), applyToHalf(interleave, rows[3], rows[2])
-		for half, selector := range []U8{0x20, 0x31} {
-			words[2*half+parity] = YMM()
-			VPERM2I128(selector, high, low, words[2*half+parity])
-		}
+	VPMULUDQ(getHalfConstant(19), carries[0], carries[0])
+	for i, limb := range limbs {
+		VPADDQ(carries[i], limb, limb)
 	}
-	mask := loadHalf(masks, 0)
-	for i := range limbCount {
-		limb := extractHalfBits(func(index int) VecVirtual { return words[index] }, 51*i)
-		VPBLENDD(U8(0xaa), applyToHalf(VPSLLQ, U8(32-26), limb), limb, limb)
-		VPAND(getHalfConstant(joinShortLimbs(1<<26-1, 1<<25-1)), limb, limb)
-		// 2p - x is the complement of x plus 2p + 1.
-		bias := applyLogic(VPAND, getHalfConstant(getPrimeMultiple(2, i)+joinShortLimbs(1, 1)), mask)
-		VMOVDQU(applyToHalf(VPADDD, bias, applyLogic(VPXOR, mask, limb)), result.Offset(i*vectorSize))
+	return func(i int) VecVirtual { return limbs[i] }
+}
+
+func convertToFloat(limb VecVirtual) VecVirtual {
+	return applyToHalf(VSUBPD, getFloatConstant(conversionOffset), applyLogic(VPOR, getFloatConstant(conversionOffset), limb))
+}
+
+// halfColumn is a sum of bit patterns, and the sum of their constant parts modulo 2^64.
+type halfColumn struct {
+	sum      VecVirtual
+	constant uint64
+}
+
+func (c *halfColumn) addPattern(pattern VecVirtual, offset float64, isDoubled bool) {
+	if c.constant += math.Float64bits(offset); isDoubled {
+		c.constant += math.Float64bits(offset)
+		VPADDQ(pattern, pattern, pattern)
+	}
+	if c.sum == nil {
+		c.sum = pattern
+	} else {
+		VPADDQ(pattern, c.sum, c.sum)
 	}
 }
 
-// generateHalfKernel is generateKernel with one call of body for each half of the lanes. Every
+// multiplyHalfElements returns the wide product of a and b, or the square of a if b is nil. It uses
+// one half of each vector of scratch for the result, and the other for b.
+func multiplyHalfElements(a, b halfElement, scratch Mem) halfElement {
+	getFactor := func(j int) Op { return scratch.Offset(halfSize + j*vectorSize) }
+	if b != nil {
+		storeHalfElement(scratch.Offset(halfSize), func(i int) VecVirtual { return convertToFloat(b(i)) })
+	}
+	limbs := mapLimbs(func(i int) VecVirtual { return convertToFloat(a(i)) })
+	if b == nil {
+		getFactor = func(j int) Op { return limbs[j] }
+	}
+	highStart, bothOffsets := loadHalf(getFloatConstant(highOffset), 0), loadHalf(getFloatConstant(highOffset+lowOffset), 0)
+	var columns [2 * limbCount]halfColumn
+	for index := range columns {
+		for i := max(0, index-limbCount+1); i <= min(index, limbCount-1) && (b != nil || 2*i <= index); i++ {
+			factor, isDoubled, high := getFactor(index-i), b == nil && 2*i < index, YMM()
+			VMOVDQA(highStart, high)
+			VFMADD231PD(factor, limbs[i], high)
+			low := applyToHalf(VSUBPD, high, bothOffsets)
+			VFMADD231PD(factor, limbs[i], low)
+			columns[index].addPattern(low, lowOffset, isDoubled)
+			columns[index+1].addPattern(high, highOffset, isDoubled)
+		}
+		sum, limbIndex := columns[index].sum, index%limbCount
+		target := scratch.Offset(limbIndex * vectorSize)
+		if index >= limbCount { // 2^255 = 19 = 16 + 2 + 1
+			bias := getPrimeLimb(limbIndex)<<productBiasShift - columns[limbIndex].constant - 19*columns[index].constant
+			multiple := applyToHalf(VPADDQ, applyToHalf(VPSLLQ, U8(4), sum), applyToHalf(VPADDQ, sum, sum))
+			sum = applyToHalf(VPADDQ, multiple, applyToHalf(VPADDQ, getHalfConstant(bias), applyToHalf(VPADDQ, target, sum)))
+		}
+		VMOVDQU(sum, target)
+	}
+	return loadHalfElement(scratch)
+}
+
+// newHalfField returns the operations for one kernel.
+func newHalfField() field[halfElement] {
+	scratch := allocateElements(maxScratchCount)
+	multiply := func(a, b halfElement) halfElement {
+		product := multiplyHalfElements(a, b, scratch[0])
+		scratch = scratch[1:]
+		return product
+	}
+	combineWith := func(instruction func(...Op)) func(a, b halfElement) halfElement {
+		return func(a, b halfElement) halfElement {
+			return func(i int) VecVirtual { return applyToHalf(instruction, b(i), a(i)) }
+		}
+	}
+	return field[halfElement]{
+		load: loadHalfElement, store: storeHalfElement, reduce: reduceHalfElement,
+		add: combineWith(VPADDQ), subtractLimbs: combineWith(VPSUBQ), multiply: multiply,
+		square: func(a halfElement) halfElement { return multiply(a, nil) },
+		addBias: func(a halfElement) halfElement {
+			return func(i int) VecVirtual { return applyToHalf(VPADDQ, getHalfConstant(getPrimeLimb(i)<<biasShift), a(i)) }
+		},
+	}
+}
+
+// gatherHalfElement is gatherElement for four lanes. The values must be below 2^255.
+func gatherHalfElement(getAddress func(lane int) Mem) halfElement {
+	var words [4]VecVirtual
+	for pair := range 2 {
+		var rows [2]VecVirtual // two words of lanes 0 and 2, and of lanes 1 and 3
+		for lane := range rows {
+			rows[lane] = YMM()
+			VBROADCASTI128(getAddress(lane).Offset(16*pair), rows[lane])
+			VINSERTI128(U8(1), getAddress(lane+2).Offset(16*pair), rows[lane], rows[lane])
+		}
+		words[2*pair], words[2*pair+1] = applyToHalf(VPUNPCKLQDQ, rows[1], rows[0]), applyToHalf(VPUNPCKHQDQ, rows[1], rows[0])
+	}
+	return unpackHalfElement(func(index int) VecVirtual { return words[index] })
+}
+
+// unpackHalfElement ignores bit 255.
+func unpackHalfElement(loadWord func(index int) VecVirtual) halfElement {
+	return func(i int) VecVirtual {
+		if i == 0 {
+			return applyLogic(VPAND, getHalfConstant(limbMask), loadWord(0))
+		}
+		return applyLogic(VPAND, getHalfConstant(limbMask), extractHalfBits(loadWord, i*limbBits))
+	}
+}
+
+// generateHalfKernel is generateKernel with body in a loop over the two halves of the lanes. Every
 // parameter points to vectors.
-func generateHalfKernel(name, parameters string, body func(scratch Mem, arguments ...Mem)) {
+func generateHalfKernel(name, parameters string, body func(arguments ...Mem)) {
 	generateKernel(name, parameters, func(arguments ...Mem) {
-		scratch := allocateElements(2)[0]
-		for range 2 {
-			body(scratch, arguments...)
-			for i := range arguments {
-				arguments[i] = arguments[i].Offset(halfSize)
-			}
+		remaining := GP64()
+		MOVQ(U32(2), remaining)
+		Label("half")
+		body(arguments...)
+		for _, argument := range arguments {
+			ADDQ(U8(halfSize), argument.Base)
 		}
+		DECQ(remaining)
+		JNZ(LabelRef("half"))
 	})
 }
 
 func generateAVX2Kernels() {
-	generateHalfKernel("addElementsAVX2", "result, a, b", func(_ Mem, arguments ...Mem) {
-		addHalves(arguments[0], arguments[1], arguments[2], false)
+	generateBinaryKernels("AVX2", generateHalfKernel, newHalfField)
+	generateHalfKernel("squareElementAVX2", "result, a", func(arguments ...Mem) {
+		f := newHalfField()
+		f.storeReduced(arguments[0], f.square(f.load(arguments[1])))
 	})
-	generateHalfKernel("subtractElementsAVX2", "result, a, b", func(_ Mem, arguments ...Mem) {
-		addHalves(arguments[0], arguments[1], arguments[2], true)
+	generateHalfKernel("unpackElementAVX2", "result, words", func(arguments ...Mem) {
+		storeHalfElement(arguments[0], unpackHalfElement(loadHalfElement(arguments[1])))
 	})
-	generateHalfKernel("multiplyElementsAVX2", "result, a, b", func(scratch Mem, arguments ...Mem) {
-		multiplyHalves(arguments[0], arguments[1], arguments[2], scratch, false)
+	generateHalfKernel("doublePointAVX2", "p", func(arguments ...Mem) {
+		newHalfField().doublePoint(newPoint(arguments[0]), allocateElements(4))
 	})
-	generateHalfKernel("squareElementAVX2", "result, a", func(scratch Mem, arguments ...Mem) {
-		multiplyHalves(arguments[0], arguments[1], arguments[1], scratch, true)
+	generateHalfKernel("addPointAVX2", "result, p, q", func(arguments ...Mem) {
+		newHalfField().addStoredAddend(arguments[0], arguments[1], arguments[2])
 	})
-	generateHalfKernel("gatherElementAVX2", "result, addresses, negationMasks", func(_ Mem, arguments ...Mem) {
-		gatherHalf(arguments[0], arguments[1], arguments[2])
+	generateHalfKernel("addTableEntriesAVX2", "p, tables, digits", func(arguments ...Mem) {
+		newHalfField().addTableEntries(arguments[0], arguments[1], arguments[2], gatherHalfElement, func(a halfElement) halfElement {
+			mask := applyToHalf(VPCMPGTQ, getHalfConstant(negativeDigit-1), loadHalf(arguments[2], 0))
+			limbs := mapLimbs(func(i int) VecVirtual { return applyToHalf(VPSUBQ, mask, applyLogic(VPXOR, mask, a(i))) })
+			return func(i int) VecVirtual { return limbs[i] }
+		})
 	})
 }

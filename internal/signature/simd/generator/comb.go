@@ -77,39 +77,55 @@ func gatherElement(getAddress func(lane int) Mem) element {
 	return unpackElement(words)
 }
 
-func addTableEntries(p point, tables, digits Mem) {
-	gatherSigned := func(flip U8) element {
-		return gatherElement(func(lane int) Mem {
-			offset := GP64()
+func (f field[E]) addTableEntries(p, tables, digits Mem, gather func(getAddress func(lane int) Mem) E, applySign func(E) E) {
+	// gatherAt computes each lane's address once, however often gather asks for it.
+	gatherAt := func(computeAddress func(lane int) Mem) E {
+		addresses := map[int]Mem{}
+		return gather(func(lane int) Mem {
+			if _, ok := addresses[lane]; !ok {
+				addresses[lane] = computeAddress(lane)
+			}
+			return addresses[lane]
+		})
+	}
+	gatherSigned := func(flip U8) E {
+		return gatherAt(func(lane int) Mem {
+			offset, entry := GP64(), loadEntryAddress(tables, digits, lane)
 			MOVL(digits.Offset(8*lane+4), offset.As32())
 			if flip != 0 {
 				XORQ(flip, offset)
 			}
-			return loadEntryAddress(tables, digits, lane).Idx(offset, 1)
+			ADDQ(offset, entry.Base)
+			return entry
 		})
 	}
-	isNegated := K()
-	VPTESTMQ_BCST(getConstant(negativeDigit), loadVector(digits, 0), isNegated)
-	addPoint(p, p, addend{
-		loadYPlusX:  func() element { return gatherSigned(0) },
-		loadYMinusX: func() element { return gatherSigned(packedSize) },
-		loadT2D: func() element {
-			return gatherElement(func(lane int) Mem { return loadEntryAddress(tables, digits, lane).Offset(2 * packedSize) })
+	f.addPoint(newPoint(p), newPoint(p), addend[E]{
+		loadYPlusX:  func() E { return gatherSigned(0) },
+		loadYMinusX: func() E { return gatherSigned(packedSize) },
+		loadT2D: func() E {
+			return gatherAt(func(lane int) Mem { return loadEntryAddress(tables, digits, lane).Offset(2 * packedSize) })
 		},
-		scaleZ:    func(z element) element { return z },
-		isNegated: isNegated,
-	}, allocateElements(4))
+		scaleZ:    keepElement[E],
+		applySign: applySign,
+	})
 }
 
 func generateCombKernels() {
-	generateHalfKernel("recodeKeyScalars", "digits, scalars", func(_ Mem, arguments ...Mem) {
+	generateHalfKernel("recodeKeyScalars", "digits, scalars", func(arguments ...Mem) {
 		recodeScalars(arguments[0], arguments[1], keyToothCount)
 	})
-	generateHalfKernel("recodeBaseScalars", "digits, scalars", func(_ Mem, arguments ...Mem) {
+	generateHalfKernel("recodeBaseScalars", "digits, scalars", func(arguments ...Mem) {
 		recodeScalars(arguments[0], arguments[1], baseToothCount)
 	})
 	generateKernel("addTableEntriesIFMA", "p, tables, digits", func(arguments ...Mem) {
-		addTableEntries(newPoint(arguments[0]), arguments[1], arguments[2])
+		ifmaField.addTableEntries(arguments[0], arguments[1], arguments[2], gatherElement, func(a element) element {
+			isNegated := K()
+			VPTESTMQ_BCST(getConstant(negativeDigit), loadVector(arguments[2], 0), isNegated)
+			for _, limb := range a {
+				VPSUBQ(limb, createZeroVector(), isNegated, limb)
+			}
+			return a
+		})
 	})
 	generateKernel("prefetchTableEntries", "tables, digits", func(arguments ...Mem) {
 		for lane := range laneCount {

@@ -22,7 +22,27 @@ const (
 	biasShift = 11
 )
 
+// field emits the operations of one instruction set, whose elements have type E. The functions of
+// this file give their contracts.
+type field[E any] struct {
+	load                         func(source Mem) E
+	store                        func(target Mem, a E)
+	reduce, addBias, square      func(a E) E
+	add, subtractLimbs, multiply func(a, b E) E
+}
+
+func (f field[E]) storeReduced(target Mem, a E) { f.store(target, f.reduce(a)) }
+
+func (f field[E]) subtract(a, b E) E { return f.subtractLimbs(f.addBias(a), b) }
+
+func (f field[E]) multiplyStored(a, b Mem) E { return f.multiply(f.load(a), f.load(b)) }
+
 type element [limbCount]VecVirtual
+
+var ifmaField = field[element]{
+	load: loadElement, store: storeElement, reduce: reduceElement, addBias: addBias, square: squareElement,
+	add: addElements, subtractLimbs: subtractLimbs, multiply: multiplyElements,
+}
 
 func mapLimbs(compute func(i int) VecVirtual) (result element) {
 	for i := range result {
@@ -41,20 +61,21 @@ func storeElement(target Mem, a element) {
 	}
 }
 
-func storeReduced(target Mem, a element) { storeElement(target, reduceElement(a)) }
-
 func addElements(a, b element) element {
 	return mapLimbs(func(i int) VecVirtual { return applyInstruction(VPADDQ, a[i], b[i]) })
+}
+
+func getPrimeLimb(index int) uint64 {
+	if index == 0 {
+		return limbMask - 18
+	}
+	return limbMask
 }
 
 // addBias adds a multiple of p, after which up to two products can be subtracted limb by limb.
 func addBias(a element) element {
 	return mapLimbs(func(i int) VecVirtual {
-		limb := uint64(limbMask)
-		if i == 0 {
-			limb -= 18
-		}
-		return applyInstruction(VPADDQ_BCST, getConstant(limb<<biasShift), a[i])
+		return applyInstruction(VPADDQ_BCST, getConstant(getPrimeLimb(i)<<biasShift), a[i])
 	})
 }
 
@@ -62,8 +83,6 @@ func addBias(a element) element {
 func subtractLimbs(a, b element) element {
 	return mapLimbs(func(i int) VecVirtual { return applyInstruction(VPSUBQ, b[i], a[i]) })
 }
-
-func subtractElements(a, b element) element { return subtractLimbs(addBias(a), b) }
 
 // reduceElement carries all limbs at once, which leaves each below 2^51 + 19 * 2^13.
 func reduceElement(a element) element {
@@ -163,8 +182,6 @@ func (c *columns) addShifted(terms *columns, shift U8) {
 	}
 }
 
-func multiplyStored(a, b Mem) element { return multiplyElements(loadElement(a), loadElement(b)) }
-
 // unpackElement splits four 64-bit words, of a value below 2^256, into reduced limbs.
 func unpackElement(words []VecVirtual) element {
 	return mapLimbs(func(i int) VecVirtual {
@@ -205,15 +222,18 @@ func loadWords(source Mem) []VecVirtual {
 	return []VecVirtual{loadVector(source, 0), loadVector(source, 1), loadVector(source, 2), loadVector(source, 3)}
 }
 
-func generateFieldKernels() {
-	for _, kernel := range []struct {
-		name    string
-		compute func(a, b element) element
-	}{{"addElementsIFMA", addElements}, {"subtractElementsIFMA", subtractElements}, {"multiplyElementsIFMA", multiplyElements}} {
-		generateKernel(kernel.name, "result, a, b", func(arguments ...Mem) {
-			storeReduced(arguments[0], kernel.compute(loadElement(arguments[1]), loadElement(arguments[2])))
+func generateBinaryKernels[E any](suffix string, generate func(name, parameters string, body func(...Mem)), newField func() field[E]) {
+	for i, name := range []string{"addElements", "subtractElements", "multiplyElements"} {
+		generate(name+suffix, "result, a, b", func(arguments ...Mem) {
+			f := newField()
+			compute := []func(a, b E) E{f.add, f.subtract, f.multiply}[i]
+			f.storeReduced(arguments[0], compute(f.load(arguments[1]), f.load(arguments[2])))
 		})
 	}
+}
+
+func generateFieldKernels() {
+	generateBinaryKernels("IFMA", generateKernel, func() field[element] { return ifmaField })
 	generateKernel("squareElementIFMA", "result, a, count", func(arguments ...Mem) {
 		a := loadElement(arguments[1])
 		Label("loop")

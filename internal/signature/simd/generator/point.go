@@ -3,7 +3,6 @@ package main
 import (
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
-	. "github.com/mmcloughlin/avo/reg"
 )
 
 // point is the reduced elements E, F, G and H in memory, which stand for x = E/G and y = H/F.
@@ -17,74 +16,78 @@ func newPoint(base Mem) point {
 	return point{elements[0], elements[1], elements[2], elements[3]}
 }
 
-func doublePoint(result, p point, temporary []Mem) {
+func (f field[E]) doublePoint(p point, temporary []Mem) {
 	x, y, sum, z := temporary[0], temporary[1], temporary[2], temporary[3]
-	wideX := multiplyStored(p.e, p.f)
-	storeReduced(x, wideX)
-	wideY := multiplyStored(p.g, p.h)
-	storeReduced(y, wideY)
-	storeReduced(sum, addElements(wideX, wideY))
-	storeReduced(z, multiplyStored(p.f, p.g))
+	wideX := f.multiplyStored(p.e, p.f)
+	f.storeReduced(x, wideX)
+	wideY := f.multiplyStored(p.g, p.h)
+	f.storeReduced(y, wideY)
+	f.storeReduced(sum, f.add(wideX, wideY))
+	f.storeReduced(z, f.multiplyStored(p.f, p.g))
 
-	xx, yy := squareElement(loadElement(x)), squareElement(loadElement(y))
-	h, g := addElements(yy, xx), subtractElements(yy, xx)
-	storeReduced(result.h, h)
-	storeReduced(result.g, g)
-	storeReduced(result.e, subtractElements(squareElement(loadElement(sum)), h))
-	zz := squareElement(loadElement(z))
+	xx, yy := f.square(f.load(x)), f.square(f.load(y))
+	h, g := f.add(yy, xx), f.subtract(yy, xx)
+	f.storeReduced(p.h, h)
+	f.storeReduced(p.g, g)
+	f.storeReduced(p.e, f.subtract(f.square(f.load(sum)), h))
+	zz := f.square(f.load(z))
 	// G holds one bias, so F = 2ZZ - G needs two. No limb exceeds 2^63 + 2^61.1.
-	storeReduced(result.f, subtractLimbs(addBias(addBias(addElements(zz, zz))), g))
+	f.storeReduced(p.f, f.subtractLimbs(f.addBias(f.addBias(f.add(zz, zz))), g))
 }
 
 // addend supplies the second operand of an addition.
-type addend struct {
-	loadYPlusX, loadYMinusX, loadT2D func() element
+type addend[E any] struct {
+	loadYPlusX, loadYMinusX, loadT2D func() E
 	// scaleZ multiplies the first operand's wide Z by the addend's Z.
-	scaleZ func(z element) element
-	// isNegated, if set, selects the lanes in which the addend's T has the opposite sign.
-	isNegated Register
+	scaleZ func(z E) E
+	// applySign negates the limbs, modulo 2^64, of the lanes in which the addend's T has the opposite
+	// sign. The bias undoes the wraparound.
+	applySign func(product E) E
 }
 
-func addPoint(result, p point, q addend, temporary []Mem) {
+func keepElement[E any](a E) E { return a }
+
+func (f field[E]) addPoint(result, p point, q addend[E]) {
+	temporary := allocateElements(4)
 	difference, sum, t, z := temporary[0], temporary[1], temporary[2], temporary[3]
-	x, y := multiplyStored(p.e, p.f), multiplyStored(p.g, p.h)
-	storeReduced(difference, subtractElements(y, x))
-	storeReduced(sum, addElements(y, x))
-	storeReduced(t, multiplyStored(p.e, p.h))
-	storeElement(z, q.scaleZ(multiplyStored(p.f, p.g)))
+	x, y := f.multiplyStored(p.e, p.f), f.multiplyStored(p.g, p.h)
+	f.storeReduced(difference, f.subtract(y, x))
+	f.storeReduced(sum, f.add(y, x))
+	f.storeReduced(t, f.multiplyStored(p.e, p.h))
+	f.store(z, q.scaleZ(f.multiplyStored(p.f, p.g)))
 
-	a := multiplyElements(q.loadYMinusX(), loadElement(difference))
-	b := multiplyElements(q.loadYPlusX(), loadElement(sum))
-	storeReduced(result.e, subtractElements(b, a))
-	storeReduced(result.h, addElements(b, a))
+	a := f.multiply(q.loadYMinusX(), f.load(difference))
+	b := f.multiply(q.loadYPlusX(), f.load(sum))
+	f.storeReduced(result.e, f.subtract(b, a))
+	f.storeReduced(result.h, f.add(b, a))
 
-	c := multiplyElements(q.loadT2D(), loadElement(t))
-	if q.isNegated != nil {
-		for _, limb := range c {
-			VPSUBQ(limb, createZeroVector(), q.isNegated, limb) // wraps around; the bias undoes that
-		}
-	}
-	wideZ := loadElement(z)
-	d := addBias(addElements(wideZ, wideZ))
-	storeReduced(result.f, subtractLimbs(d, c))
-	storeReduced(result.g, addElements(d, c))
+	c := q.applySign(f.multiply(q.loadT2D(), f.load(t)))
+	wideZ := f.load(z)
+	d := f.addBias(f.add(wideZ, wideZ))
+	f.storeReduced(result.f, f.subtractLimbs(d, c))
+	f.storeReduced(result.g, f.add(d, c))
+}
+
+func (f field[E]) addStoredAddend(result, p, stored Mem) {
+	q := splitElements(stored, 4)
+	f.addPoint(newPoint(result), newPoint(p), addend[E]{
+		loadYPlusX:  func() E { return f.load(q[0]) },
+		loadYMinusX: func() E { return f.load(q[1]) },
+		loadT2D:     func() E { return f.load(q[2]) },
+		scaleZ:      func(z E) E { return f.multiply(f.reduce(z), f.load(q[3])) },
+		applySign:   keepElement[E],
+	})
 }
 
 func generatePointKernels() {
 	generateKernel("doublePointIFMA", "p, count", func(arguments ...Mem) {
 		p, temporary := newPoint(arguments[0]), allocateElements(4)
 		Label("loop")
-		doublePoint(p, p, temporary)
+		ifmaField.doublePoint(p, temporary)
 		DECQ(arguments[1].Base)
 		JNZ(LabelRef("loop"))
 	})
 	generateKernel("addPointIFMA", "result, p, q", func(arguments ...Mem) {
-		q := splitElements(arguments[2], 4)
-		addPoint(newPoint(arguments[0]), newPoint(arguments[1]), addend{
-			loadYPlusX:  func() element { return loadElement(q[0]) },
-			loadYMinusX: func() element { return loadElement(q[1]) },
-			loadT2D:     func() element { return loadElement(q[2]) },
-			scaleZ:      func(z element) element { return multiplyElements(reduceElement(z), loadElement(q[3])) },
-		}, allocateElements(4))
+		ifmaField.addStoredAddend(arguments[0], arguments[1], arguments[2])
 	})
 }
