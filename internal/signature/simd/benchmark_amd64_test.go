@@ -30,7 +30,7 @@ func signItems(itemCount, keyCount int) []Item {
 	return items
 }
 
-func clearCache() { sharedCache.sets = [cacheSetCount]cacheSet{} }
+func clearCache() { sharedCache.sets, sharedPromoter = [cacheSetCount]cacheSet{}, promoter{} }
 
 func benchmarkBatches(b *testing.B, items []Item, batchSize int, accept func([]Item, []bool)) {
 	accepted, start := make([]bool, batchSize), 0
@@ -56,7 +56,10 @@ func BenchmarkAccept(b *testing.B) {
 				if items == nil {
 					items = signItems(max(2*keyCount, 8192), keyCount)
 					clearCache()
-					Accept(items, make([]bool, len(items)))
+					// With few keys, this is enough for nearly all to get their large tables.
+					for usedCount := 0; usedCount < min(200*keyCount, 500_000); usedCount += len(items) {
+						Accept(items, make([]bool, len(items)))
+					}
 				}
 				benchmarkBatches(b, items, batchSize, Accept)
 			})
@@ -86,7 +89,7 @@ func BenchmarkKernel(b *testing.B) {
 	p, q := &points[0], &points[1]
 	var digests [2]wordVectors
 	items := signItems(laneCount, 1)
-	var scalars wordVectors
+	small, large, base := &combTerm{comb: &smallComb, tables: *tables}, &combTerm{comb: &largeComb, tables: *tables}, &combTerm{comb: &baseComb, tables: *tables}
 	for _, kernel := range []struct {
 		name string
 		run  func()
@@ -94,8 +97,9 @@ func BenchmarkKernel(b *testing.B) {
 		{"multiplyElements", func() { multiplyElements(&p.e, &q.e, &q.f) }},
 		{"invertElement", func() { invertElement(&p.e, &p.e) }},
 		{"doublePoint", func() { doublePoint(p, 1) }},
-		{"addTableEntries", func() { addTableEntries(p, tables, &scalars[0]) }},
-		{"multiplyCombs", func() { multiplyCombs(p, &scalars, &scalars, tables) }},
+		{"addTableEntries", func() { addTableEntries(p, tables, &base.digits[0]) }},
+		{"sumSmallTerms", func() { sumTerms(p, small, base) }},
+		{"sumLargeTerms", func() { sumTerms(p, large, base) }},
 		{"hashChallenges", func() { hashChallenges(&digests, items) }},
 		{"reduceScalarOneLane", func() { reduceScalar(digests[0].getLane(0), digests[1].getLane(0)) }},
 	} {

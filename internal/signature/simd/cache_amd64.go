@@ -6,16 +6,21 @@ import (
 	"sync/atomic"
 )
 
-// The cache holds at most 32,768 tables of 3,200 bytes (100 MiB), allocated as keys appear.
+// The cache holds at most 32,768 keys of 3,136 bytes (98 MiB), allocated as keys appear.
 const (
 	cacheSetCount = 2048
 	cacheWayCount = 16
 )
 
-// keyTable is the comb table of a public key's negation. It is immutable once it is in a cache.
+// keyTable has the tables of a public key's negation.
 type keyTable struct {
-	entries   [keyEntryCount]tableEntry
+	// publicKey and entries, the table for smallComb, are immutable once this is in a cache.
 	publicKey [32]byte
+	// large, useCount and isResident belong to the promoter, whose mutex guards isResident.
+	large      atomic.Pointer[largeTable]
+	useCount   atomic.Uint32
+	isResident bool
+	entries    *[smallEntryCount]tableEntry
 }
 
 // tableCache is a lock-free, set-associative cache with random replacement, which degrades

@@ -3,23 +3,32 @@ package simd
 import "sync"
 
 // Scalar multiplication uses Hamburg's signed comb. An odd scalar is written with the digits +1
-// and -1 in t rows (teeth) of d columns (the spacing). A table holds all 2^(t-1) sums
+// and -1 in n blocks of t rows (teeth) and d columns (the spacing). Block b of a table holds, for
+// Q = 2^(btd) P, all 2^(t-1) sums
 //
-//	2^((t-1)d) P ± 2^((t-2)d) P ± ... ± 2^d P ± P
+//	2^((t-1)d) Q ± 2^((t-2)d) Q ± ... ± 2^d Q ± Q
 //
-// where bit i of the index selects the sign of tooth i. Each column then costs one doubling and
-// the addition or subtraction of one entry. The generator has its own copy of the tooth counts.
+// where bit i of the index selects the sign of tooth i. Each column then costs one doubling and,
+// for each block, the addition or subtraction of one entry.
+type comb struct{ toothCount, blockCount, spacing int }
+
+// The generator has its own copy of these. Each covers at least scalarBits.
+var (
+	smallComb = comb{toothCount: 6, blockCount: 1, spacing: 43}
+	largeComb = comb{toothCount: 8, blockCount: 2, spacing: 16}
+	baseComb  = comb{toothCount: 12, blockCount: 2, spacing: 11}
+)
+
 const (
-	scalarBits     = 255
-	keyToothCount  = 6
-	keySpacing     = (scalarBits + keyToothCount - 1) / keyToothCount
-	keyEntryCount  = 1 << (keyToothCount - 1)
-	baseToothCount = 12
-	baseSpacing    = (scalarBits + baseToothCount - 1) / baseToothCount
-	baseEntryCount = 1 << (baseToothCount - 1)
+	scalarBits      = 255
+	smallEntryCount = 1 << 5
+	largeEntryCount = 2 << 7
+	baseEntryCount  = 2 << 11
+	maxToothCount   = 12
+	maxDigitCount   = 43
 
 	// prefetchDistance is how many columns ahead entries are requested from memory.
-	prefetchDistance = 3
+	prefetchDistance = 2
 )
 
 // tableEntry is an affine point as y+x, y-x and 2dxy.
@@ -28,11 +37,14 @@ type tableEntry [3]uint256
 // laneTables points to the first entry of each lane's table.
 type laneTables [laneCount]*tableEntry
 
+// combDigits holds the digit of a block and column at index block*spacing + column.
+type combDigits [maxDigitCount]vector
+
 // getBaseTables returns the base point's table in every lane.
 var getBaseTables = sync.OnceValue(func() *laneTables {
 	base := decodeBasePoint()
 	table := make([]tableEntry, baseEntryCount)
-	buildTables([][]tableEntry{table}, &base, baseToothCount, baseSpacing, make([]point, baseEntryCount))
+	baseComb.buildTables([][]tableEntry{table}, &base, make([]point, baseEntryCount/baseComb.blockCount))
 	var tables laneTables
 	for lane := range tables {
 		tables[lane] = &table[0]
@@ -40,31 +52,42 @@ var getBaseTables = sync.OnceValue(func() *laneTables {
 	return &tables
 })
 
-// buildTables fills tables[lane] from that lane of p. It overwrites p and sums, which has one
-// point for each entry.
-func buildTables(tables [][]tableEntry, p *point, toothCount, spacing int, sums []point) {
+// buildTables fills tables[lane] from that lane of p. It overwrites p and buffer, which needs one
+// point for each entry of a block.
+func (c *comb) buildTables(tables [][]tableEntry, p *point, buffer []point) {
+	sums := buffer[:1<<(c.toothCount-1)]
+	for block := range c.blockCount {
+		if block > 0 {
+			doublePoint(p, c.spacing)
+		}
+		c.computeSums(sums, p)
+		normalizePoints(sums)
+		for index := range sums {
+			storeEntries(tables, block*len(sums)+index, &sums[index].e, &sums[index].h)
+		}
+	}
+}
+
+// computeSums sets sums to the entries of the block whose first tooth is p, and p to its last tooth.
+func (c *comb) computeSums(sums []point, p *point) {
 	// Start with every sign negative. Changing the sign of a tooth then adds twice that tooth.
-	var doubledTeeth [baseToothCount - 1]addend
+	var doubledTeeth [maxToothCount - 1]addend
 	var tooth addend
 	sums[0] = identityPoint
-	for i := range toothCount - 1 {
+	for i := range c.toothCount - 1 {
 		tooth.setPoint(p)
 		addPoint(&sums[0], &sums[0], &tooth)
 		doublePoint(p, 1)
 		doubledTeeth[i].setPoint(p)
-		doublePoint(p, spacing-1)
+		doublePoint(p, c.spacing-1)
 	}
 	sums[0].negate()
 	tooth.setPoint(p)
 	addPoint(&sums[0], &sums[0], &tooth)
-	for i := range toothCount - 1 {
+	for i := range c.toothCount - 1 {
 		for index := range 1 << i {
 			addPoint(&sums[1<<i+index], &sums[index], &doubledTeeth[i])
 		}
-	}
-	normalizePoints(sums)
-	for index := range sums {
-		storeEntries(tables, index, &sums[index].e, &sums[index].h)
 	}
 }
 
@@ -83,30 +106,41 @@ func storeEntries(tables [][]tableEntry, index int, x, y *element) {
 	}
 }
 
-// multiplyCombs sets result to [baseScalars]B + [keyScalars]P, where keyTables are those of P.
-// The scalars must be odd and below 2^scalarBits.
-func multiplyCombs(result *point, baseScalars, keyScalars *wordVectors, keyTables *laneTables) {
-	var keyDigits [keySpacing]vector
-	var baseDigits [baseSpacing]vector
-	baseTables := getBaseTables()
-	recodeKeyScalars(&keyDigits, keyScalars)
-	for column := keySpacing - prefetchDistance; column < keySpacing; column++ {
-		prefetchTableEntries(keyTables, &keyDigits[column])
+// combTerm is a scalar times a point in each lane.
+type combTerm struct {
+	digits combDigits
+	tables laneTables
+	comb   *comb
+}
+
+// setScalars requires t.comb, and scalars that are odd and below 2^scalarBits.
+func (t *combTerm) setScalars(scalars *wordVectors) {
+	switch t.comb {
+	case &smallComb:
+		recodeSmallScalars(&t.digits, scalars)
+	case &largeComb:
+		recodeLargeScalars(&t.digits, scalars)
+	case &baseComb:
+		recodeBaseScalars(&t.digits, scalars)
 	}
-	recodeBaseScalars(&baseDigits, baseScalars)
+}
+
+// sumTerms sets result to the sum of terms, which share their doublings. The first has the widest spacing.
+func sumTerms(result *point, terms ...*combTerm) {
 	*result = identityPoint
-	for column := keySpacing - 1; column >= 0; column-- {
-		if next := column - prefetchDistance; next >= 0 {
-			prefetchTableEntries(keyTables, &keyDigits[next])
-			if next < baseSpacing {
-				prefetchTableEntries(baseTables, &baseDigits[next])
+	spacing := terms[0].comb.spacing
+	for column := spacing - 1 + prefetchDistance; column >= 0; column-- {
+		for _, t := range terms {
+			for start := 0; start < t.comb.blockCount*t.comb.spacing; start += t.comb.spacing {
+				if next := column - prefetchDistance; next >= 0 && next < t.comb.spacing {
+					prefetchTableEntries(&t.tables, &t.digits[start+next])
+				}
+				if column < t.comb.spacing {
+					addTableEntries(result, &t.tables, &t.digits[start+column])
+				}
 			}
 		}
-		addTableEntries(result, keyTables, &keyDigits[column])
-		if column < baseSpacing {
-			addTableEntries(result, baseTables, &baseDigits[column])
-		}
-		if column > 0 {
+		if column > 0 && column < spacing {
 			doublePoint(result, 1)
 		}
 	}

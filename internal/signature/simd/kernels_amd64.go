@@ -44,15 +44,16 @@ func doublePointIFMA(p *point, count int)
 //go:noescape
 func addPointIFMA(result, p *point, q *addend)
 
-// recodeKeyScalars converts odd scalars below 2^scalarBits to one digit for each column of a key's comb.
-//
-//go:noescape
-func recodeKeyScalars(digits *[keySpacing]vector, scalars *wordVectors)
+// These convert odd scalars below 2^scalarBits to the digits of smallComb, largeComb and baseComb.
 
-// recodeBaseScalars is recodeKeyScalars for the base point's comb.
-//
 //go:noescape
-func recodeBaseScalars(digits *[baseSpacing]vector, scalars *wordVectors)
+func recodeSmallScalars(digits *combDigits, scalars *wordVectors)
+
+//go:noescape
+func recodeLargeScalars(digits *combDigits, scalars *wordVectors)
+
+//go:noescape
+func recodeBaseScalars(digits *combDigits, scalars *wordVectors)
 
 //go:noescape
 func addTableEntriesIFMA(p *point, tables *laneTables, digits *vector)

@@ -48,6 +48,7 @@ func Sign(privateKey *[64]byte, message []byte) (signature [64]byte) {
 func (b *nonceBatch) refill() {
 	points := pointBuffers.Get().(*pointBuffer)
 	defer pointBuffers.Put(points)
+	term := combTerm{comb: &baseComb, tables: *getBaseTables()}
 	for group := range maxGroupCount {
 		var randomBytes [laneCount * 64]byte
 		rand.Read(randomBytes[:])
@@ -59,23 +60,12 @@ func (b *nonceBatch) refill() {
 			_ = nonce.ToBytes(encoding[:])
 			scalars.setLane(lane, makeOdd(decodeUint256(encoding[:])))
 		}
-		multiplyBase(&points[group], &scalars)
+		term.setScalars(&scalars)
+		sumTerms(&points[group], &term)
 	}
 	normalizePoints(points[:maxGroupCount])
 	for group := range b.commitments {
 		encodePoints(&b.commitments[group], &points[group])
 	}
 	b.unusedCount = maxChunkSize
-}
-
-// multiplyBase is multiplyCombs without a key.
-func multiplyBase(result *point, scalars *wordVectors) {
-	var digits [baseSpacing]vector
-	recodeBaseScalars(&digits, scalars)
-	*result = identityPoint
-	for column := baseSpacing - 1; column >= 0; column-- {
-		if addTableEntries(result, getBaseTables(), &digits[column]); column > 0 {
-			doublePoint(result, 1)
-		}
-	}
 }

@@ -21,7 +21,8 @@ var (
 	pointBuffers = sync.Pool{New: func() any { return new(pointBuffer) }}
 )
 
-type pointBuffer [max(maxGroupCount, keyEntryCount)]point
+// pointBuffer holds a chunk's groups, or a block of a large table.
+type pointBuffer [max(maxGroupCount, 1<<7)]point
 
 // Accept sets accepted[i] to true only if items[i] is valid under ZIP-215. False means undecided.
 // It requires IsSupported and is safe for concurrent use.
@@ -34,42 +35,76 @@ func Accept(items []Item, accepted []bool) {
 	}
 }
 
+// laneItem is an item whose key is on the curve and whose s is canonical.
+type laneItem struct {
+	// index is the item's position in its chunk.
+	index      int
+	smallTable *tableEntry
+	largeTable *largeTable
+}
+
 func acceptChunk(items []Item, accepted []bool, points *pointBuffer) {
-	var tables [maxChunkSize]*keyTable
-	resolveTables(items, tables[:len(items)], points)
-	groupCount := (len(items) + laneCount - 1) / laneCount
-	for group := range groupCount {
-		start, end := group*laneCount, min((group+1)*laneCount, len(items))
-		computeCommitments(&points[group], items[start:end], tables[start:end], accepted[start:end])
+	var buffer [maxChunkSize]laneItem
+	lanes := assignLanes(buffer[:0], items, points)
+	clear(accepted)
+	groupCount := 0
+	for group := range slices.Chunk(lanes, laneCount) {
+		computeCommitments(&points[groupCount], items, group)
+		groupCount++
 	}
 	normalizePoints(points[:groupCount])
 	var encodings wordVectors
-	for i, item := range items {
+	for i, lane := range lanes {
 		if i%laneCount == 0 {
 			encodePoints(&encodings, &points[i/laneCount])
 		}
-		accepted[i] = accepted[i] && encodings.getLane(i%laneCount) == decodeUint256(item.Signature[:32])
+		accepted[lane.index] = encodings.getLane(i%laneCount) == decodeUint256(items[lane.index].Signature[:32])
 	}
 }
 
-// computeCommitments sets each lane of result to [s]B - [h]A for up to eight items, and
-// isWellFormed to whether the item has a table and a canonical s. Other lanes get some curve point.
-func computeCommitments(result *point, items []Item, tables []*keyTable, isWellFormed []bool) {
-	var digests [2]wordVectors
-	hashChallenges(&digests, items)
-	var responses, challenges wordVectors
-	keyTables := *getBaseTables()
-	for lane, item := range items {
-		response := decodeUint256(item.Signature[32:])
-		isWellFormed[lane] = tables[lane] != nil && isBelowOrder(response)
-		if !isWellFormed[lane] {
+// assignLanes appends the well-formed items to the empty slice lanes, those with a large table first.
+func assignLanes(lanes []laneItem, items []Item, points *pointBuffer) []laneItem {
+	var tables [maxChunkSize]*keyTable
+	resolveTables(items, tables[:len(items)], points)
+	largeCount := 0
+	for i, item := range items {
+		if tables[i] == nil || !isBelowOrder(decodeUint256(item.Signature[32:])) {
 			continue
 		}
-		responses.setLane(lane, makeOdd(response))
-		challenges.setLane(lane, makeOdd(reduceScalar(digests[0].getLane(lane), digests[1].getLane(lane))))
-		keyTables[lane] = &tables[lane].entries[0]
+		lane := laneItem{index: i, smallTable: &tables[i].entries[0], largeTable: sharedPromoter.recordUse(tables[i], points)}
+		if lanes = append(lanes, lane); lane.largeTable != nil {
+			lanes[len(lanes)-1], lanes[largeCount] = lanes[largeCount], lane
+			largeCount++
+		}
 	}
-	multiplyCombs(result, &responses, &challenges, &keyTables)
+	return lanes
+}
+
+// computeCommitments sets a lane of result to [s]B - [h]A for each of the one to eight elements of
+// group, and the other lanes to some curve point. It uses the large tables if all have one.
+func computeCommitments(result *point, items []Item, group []laneItem) {
+	base := combTerm{comb: &baseComb, tables: *getBaseTables()}
+	key := combTerm{comb: &largeComb, tables: base.tables}
+	if slices.ContainsFunc(group, func(lane laneItem) bool { return lane.largeTable == nil }) {
+		key.comb = &smallComb
+	}
+	var groupItems [laneCount]Item
+	for i, lane := range group {
+		groupItems[i], key.tables[i] = items[lane.index], lane.smallTable
+		if key.comb == &largeComb {
+			key.tables[i] = &lane.largeTable[0]
+		}
+	}
+	var digests [2]wordVectors
+	hashChallenges(&digests, groupItems[:len(group)])
+	var responses, challenges wordVectors
+	for i := range group {
+		responses.setLane(i, makeOdd(decodeUint256(groupItems[i].Signature[32:])))
+		challenges.setLane(i, makeOdd(reduceScalar(digests[0].getLane(i), digests[1].getLane(i))))
+	}
+	key.setScalars(&challenges)
+	base.setScalars(&responses)
+	sumTerms(result, &key, &base)
 }
 
 // hashChallenges computes SHA-512(R || A || message) of up to eight items.
@@ -116,25 +151,34 @@ func resolveTables(items []Item, tables []*keyTable, points *pointBuffer) {
 			tables[i] = pending[index]
 		}
 		if len(pending) == laneCount || (len(pending) > 0 && i == len(items)-1) {
-			buildKeyTables(pending, tables[:i+1], points)
+			buildSmallTables(pending, tables[:i+1], points)
 			pending = pending[:0]
 		}
 	}
 }
 
-// buildKeyTables fills and caches the pending tables. It replaces by nil each reference to one
-// whose key is not on the curve.
-func buildKeyTables(pending, references []*keyTable, points *pointBuffer) {
+// buildKeyTables fills entries[i] with the table for c of the negation of keys[i].
+func buildKeyTables(c *comb, keys []*keyTable, entries [][]tableEntry, points *pointBuffer) (isOnCurve [laneCount]bool) {
 	var encodings wordVectors
+	for lane, table := range keys {
+		encodings.setLane(lane, decodeUint256(table.publicKey[:]))
+	}
+	var negations point
+	isOnCurve = decodePoints(&negations, &encodings)
+	negations.negate()
+	c.buildTables(entries, &negations, points[:])
+	return isOnCurve
+}
+
+// buildSmallTables fills and caches the pending tables. It replaces by nil each reference to one
+// whose key is not on the curve.
+func buildSmallTables(pending, references []*keyTable, points *pointBuffer) {
 	var entries [laneCount][]tableEntry
 	for lane, table := range pending {
-		encodings.setLane(lane, decodeUint256(table.publicKey[:]))
+		table.entries = new([smallEntryCount]tableEntry)
 		entries[lane] = table.entries[:]
 	}
-	var keys point
-	isOnCurve := decodePoints(&keys, &encodings)
-	keys.negate()
-	buildTables(entries[:len(pending)], &keys, keyToothCount, keySpacing, points[:keyEntryCount])
+	isOnCurve := buildKeyTables(&smallComb, pending, entries[:len(pending)], points)
 	for lane, table := range pending {
 		if isOnCurve[lane] {
 			sharedCache.insertTable(table)

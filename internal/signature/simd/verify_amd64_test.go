@@ -9,22 +9,16 @@ import (
 	"testing"
 )
 
-// The lane of a malformed item computes a fixed point, which a forger can use as the commitment.
-func TestMalformedItemsAreNotAcceptedWithTheUnusedLanesPoint(t *testing.T) {
+func TestMalformedItemsAreNotAccepted(t *testing.T) {
 	requireSupport(t)
-	points := make([]point, 1)
-	computeCommitments(&points[0], nil, nil, nil)
-	normalizePoints(points)
-	var encodings wordVectors
-	encodePoints(&encodings, &points[0])
-	var canonical [64]byte
-	for i := range encodings {
-		binary.LittleEndian.PutUint64(canonical[8*i:], encodings[i][0])
+	valid := signItems(1, 1)[0]
+	nonCanonical := *valid.Signature
+	response := addUint256(decodeUint256(nonCanonical[32:]), groupOrder)
+	if _, err := binary.Encode(nonCanonical[32:], binary.LittleEndian, []uint64{response.w0, response.w1, response.w2, response.w3}); err != nil {
+		t.Fatal(err)
 	}
-	nonCanonical := canonical
-	nonCanonical[63] = 0xff
 	offCurveKey := &[32]byte{2}
-	items := []Item{{PublicKey: signItems(1, 1)[0].PublicKey, Signature: &nonCanonical}, {PublicKey: offCurveKey, Signature: &canonical}}
+	items := []Item{{valid.PublicKey, valid.Message, &nonCanonical}, {offCurveKey, valid.Message, valid.Signature}}
 	accepted := []bool{true, true}
 	Accept(items, accepted)
 	if accepted[0] || accepted[1] {

@@ -8,44 +8,63 @@ import (
 	. "github.com/mmcloughlin/avo/reg"
 )
 
-// These must equal the constants in comb_amd64.go, which explains the method.
+// comb is explained in comb_amd64.go, whose values these must equal.
+type comb struct{ toothCount, blockCount, spacing int }
+
+var (
+	smallComb = comb{toothCount: 6, blockCount: 1, spacing: 43}
+	largeComb = comb{toothCount: 8, blockCount: 2, spacing: 16}
+	baseComb  = comb{toothCount: 12, blockCount: 2, spacing: 11}
+)
+
 const (
-	keyToothCount  = 6
-	baseToothCount = 12
-	packedSize     = 32
-	entrySize      = 3 * packedSize
+	packedSize = 32
+	entrySize  = 3 * packedSize
 )
 
 // A digit's low half is the byte offset of a table entry. Its high half is the offset of y+x in
 // that entry: 0, or packedSize to negate the entry by exchanging y+x and y-x.
 const negativeDigit = packedSize << 32
 
-// recodeScalars needs only AVX2, and handles four lanes.
-func recodeScalars(digits, scalars Mem, toothCount int) {
-	spacing := (255 + toothCount - 1) / toothCount
+// generateRecodingKernel needs only AVX2.
+func (c comb) generateRecodingKernel(name string) {
+	generateHalfKernel(name, "digits, scalars", func(arguments ...Mem) {
+		for block := range c.blockCount {
+			c.recodeBlock(arguments[0].Offset(block*c.spacing*vectorSize), arguments[1], block)
+		}
+	})
+}
+
+func (c comb) recodeBlock(digits, scalars Mem, block int) {
 	// An odd k below 2^n is the sum of (2b[i] - 1) 2^i over the n bits b of k/2 + 2^(n-1).
 	extractTooth := func(tooth int) VecVirtual {
-		return extractHalfBits(func(index int) VecVirtual { return loadHalf(scalars, index) }, 1+tooth*spacing)
+		return extractHalfBits(loadHalfElement(scalars), 1+(block*c.toothCount+tooth)*c.spacing)
 	}
-	signs := applyLogic(VPOR, getHalfConstant(1<<(spacing-1)), extractTooth(toothCount-1))
-	teeth := make([]VecVirtual, toothCount-1)
+	signs := extractTooth(c.toothCount - 1)
+	if block == c.blockCount-1 {
+		VPOR(getHalfConstant(1<<(c.spacing-1)), signs, signs)
+	}
+	teeth := make([]VecVirtual, c.toothCount-1)
 	for i := range teeth {
 		teeth[i] = applyLogic(VPXOR, signs, extractTooth(i))
 	}
-	bit, offset, loop := loadHalf(getHalfConstant(1), 0), GP64(), fmt.Sprint("loop", digits.Disp)
+	bit, offset, loop := loadHalf(getHalfConstant(1), 0), GP64(), fmt.Sprint("block", block)
 	selectIfClear := func(value VecVirtual, constant uint64) VecVirtual {
 		return applyLogic(VPAND, getHalfConstant(constant), applyToHalf(VPCMPEQQ, bit, applyLogic(VPANDN, bit, value)))
 	}
 	MOVQ(U32(0), offset)
 	Label(loop)
 	digit := selectIfClear(signs, negativeDigit)
+	if block > 0 {
+		VPADDQ(getHalfConstant(uint64(block*entrySize)<<len(teeth)), digit, digit)
+	}
 	for i, tooth := range teeth {
 		VPADDQ(selectIfClear(tooth, entrySize<<i), digit, digit)
 	}
 	VMOVDQU(digit, digits.Idx(offset, 1))
 	VPADDQ(bit, bit, bit)
 	ADDQ(U8(vectorSize), offset)
-	CMPQ(offset, U32(spacing*vectorSize))
+	CMPQ(offset, U32(c.spacing*vectorSize))
 	JNE(LabelRef(loop))
 }
 
@@ -111,12 +130,9 @@ func (f field[E]) addTableEntries(p, tables, digits Mem, gather func(getAddress 
 }
 
 func generateCombKernels() {
-	generateHalfKernel("recodeKeyScalars", "digits, scalars", func(arguments ...Mem) {
-		recodeScalars(arguments[0], arguments[1], keyToothCount)
-	})
-	generateHalfKernel("recodeBaseScalars", "digits, scalars", func(arguments ...Mem) {
-		recodeScalars(arguments[0], arguments[1], baseToothCount)
-	})
+	smallComb.generateRecodingKernel("recodeSmallScalars")
+	largeComb.generateRecodingKernel("recodeLargeScalars")
+	baseComb.generateRecodingKernel("recodeBaseScalars")
 	generateKernel("addTableEntriesIFMA", "p, tables, digits", func(arguments ...Mem) {
 		ifmaField.addTableEntries(arguments[0], arguments[1], arguments[2], gatherElement, func(a element) element {
 			isNegated := K()
