@@ -138,7 +138,7 @@ func TestFullCacheEvictsAndNeverReturnsAnotherKeysTable(t *testing.T) {
 	var keys [][32]byte
 	for i := uint64(0); len(keys) < 3*cacheWayCount; i++ {
 		key := [32]byte(binary.LittleEndian.AppendUint64(make([]byte, 24), i))
-		if set, _ := cache.locateSet(&key); set == &cache.sets[0] {
+		if set, _ := cache.locateSet(cache.hashKey(&key)); set == &cache.sets[0] {
 			keys = append(keys, key)
 			table := &keyTable{publicKey: key}
 			if cache.insertTable(table); cache.findTable(&key) != table {
@@ -148,7 +148,7 @@ func TestFullCacheEvictsAndNeverReturnsAnotherKeysTable(t *testing.T) {
 	}
 	foundCount := 0
 	for _, key := range keys {
-		_, tag := cache.locateSet(&key)
+		_, tag := cache.locateSet(cache.hashKey(&key))
 		for way := range cacheWayCount {
 			cache.sets[0].tags[way].Store(tag) // as if every hash collided
 		}

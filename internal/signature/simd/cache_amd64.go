@@ -27,8 +27,8 @@ type keyTable struct {
 // gradually when keys outnumber it. Races can lose or duplicate a table, but a lookup compares the
 // whole key and so never returns a wrong one.
 type tableCache struct {
-	seed maphash.Seed // secret, so that nobody can aim keys at one set
 	sets [cacheSetCount]cacheSet
+	seed maphash.Seed // secret, so that nobody can aim keys at one set
 }
 
 type cacheSet struct {
@@ -36,14 +36,15 @@ type cacheSet struct {
 	tables [cacheWayCount]atomic.Pointer[keyTable]
 }
 
-func (c *tableCache) locateSet(publicKey *[32]byte) (set *cacheSet, tag uint32) {
-	hash := maphash.Bytes(c.seed, publicKey[:])
+func (c *tableCache) hashKey(publicKey *[32]byte) uint64 { return maphash.Bytes(c.seed, publicKey[:]) }
+
+func (c *tableCache) locateSet(hash uint64) (set *cacheSet, tag uint32) {
 	return &c.sets[hash%cacheSetCount], uint32(hash >> 32)
 }
 
 // findTable returns nil if publicKey has no table.
 func (c *tableCache) findTable(publicKey *[32]byte) *keyTable {
-	set, tag := c.locateSet(publicKey)
+	set, tag := c.locateSet(c.hashKey(publicKey))
 	for way := range cacheWayCount {
 		if set.tags[way].Load() == tag {
 			if table := set.tables[way].Load(); table != nil && table.publicKey == *publicKey {
@@ -54,11 +55,19 @@ func (c *tableCache) findTable(publicKey *[32]byte) *keyTable {
 	return nil
 }
 
-// findTables is findTable for each item, except that it may miss a table. Its short loops let the
-// processor overlap the memory accesses of many items.
+// findTables is findTable for each of at most maxChunkSize items, except that it may miss a table.
+// Its short loops let the processor overlap the memory accesses of many items.
 func (c *tableCache) findTables(items []Item, tables []*keyTable) {
+	var hashes [maxChunkSize]uint64
 	for i, item := range items {
-		set, tag := c.locateSet(item.PublicKey)
+		hashes[i] = c.hashKey(item.PublicKey)
+	}
+	for _, hash := range hashes[:len(items)] {
+		set, _ := c.locateSet(hash)
+		_, _ = set.tags[0].Load(), set.tables[0].Load() // a prefetch, since the compiler keeps atomic loads
+	}
+	for i, hash := range hashes[:len(items)] {
+		set, tag := c.locateSet(hash)
 		match := 0
 		for way := range cacheWayCount {
 			if set.tags[way].Load() == tag {
@@ -75,7 +84,7 @@ func (c *tableCache) findTables(items []Item, tables []*keyTable) {
 }
 
 func (c *tableCache) insertTable(table *keyTable) {
-	set, tag := c.locateSet(&table.publicKey)
+	set, tag := c.locateSet(c.hashKey(&table.publicKey))
 	for way := range cacheWayCount {
 		if set.tables[way].CompareAndSwap(nil, table) {
 			set.tags[way].Store(tag)

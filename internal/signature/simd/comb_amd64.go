@@ -28,7 +28,7 @@ const (
 	maxDigitCount   = 43
 
 	// prefetchDistance is how many columns ahead entries are requested from memory.
-	prefetchDistance = 2
+	prefetchDistance = 4
 )
 
 // tableEntry is an affine point as y+x, y-x and 2dxy.

@@ -46,9 +46,10 @@ func Sign(privateKey *[64]byte, message []byte) (signature [64]byte) {
 }
 
 func (b *nonceBatch) refill() {
-	points := pointBuffers.Get().(*pointBuffer)
-	defer pointBuffers.Put(points)
-	term := combTerm{comb: &baseComb, tables: *getBaseTables()}
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	points, term := w.points, &w.baseTerm
+	term.comb, term.tables = &baseComb, *getBaseTables()
 	for group := range maxGroupCount {
 		var randomBytes [laneCount * 64]byte
 		rand.Read(randomBytes[:])
@@ -61,7 +62,7 @@ func (b *nonceBatch) refill() {
 			scalars.setLane(lane, makeOdd(decodeUint256(encoding[:])))
 		}
 		term.setScalars(&scalars)
-		sumTerms(&points[group], &term)
+		sumTerms(&points[group], term)
 	}
 	normalizePoints(points[:maxGroupCount])
 	for group := range b.commitments {

@@ -11,28 +11,28 @@ const (
 	// maxGroupCount groups of eight signatures share one inversion.
 	maxGroupCount = 32
 	maxChunkSize  = maxGroupCount * laneCount
+	// minLargeTableBatchSizeIFMA is the batch size from which the IFMA kernels use large tables. They
+	// gain little more than the cache misses cost, so a process with only short batches builds none.
+	minLargeTableBatchSizeIFMA = 128
 	// digestSize is the message length for which challenges are hashed in parallel.
 	digestSize = 32
 )
 
 var (
 	sharedCache = tableCache{seed: maphash.MakeSeed()}
-	// pointBuffers hold no pointers, so the allocator aligns them to cache lines.
-	pointBuffers = sync.Pool{New: func() any { return new(pointBuffer) }}
+	workspaces  = sync.Pool{New: func() any { return &workspace{points: new(pointBuffer)} }}
 )
 
-// pointBuffer holds a chunk's groups, or a block of a large table.
+// pointBuffer holds a chunk's groups, or a block of a large table. It has no pointers, so the
+// allocator aligns it to cache lines.
 type pointBuffer [max(maxGroupCount, 1<<7)]point
 
-// Accept sets accepted[i] to true only if items[i] is valid under ZIP-215. False means undecided.
-// It requires IsSupported and is safe for concurrent use.
-func Accept(items []Item, accepted []bool) {
-	points := pointBuffers.Get().(*pointBuffer)
-	defer pointBuffers.Put(points)
-	for start := 0; start < len(items); start += maxChunkSize {
-		end := min(start+maxChunkSize, len(items))
-		acceptChunk(items[start:end], accepted[start:end], points)
-	}
+// workspace is the memory of one call, which would take too long to clear on the stack.
+type workspace struct {
+	keyTerm, baseTerm combTerm
+	tables            [maxChunkSize]*keyTable
+	lanes             [maxChunkSize]laneItem
+	points            *pointBuffer
 }
 
 // laneItem is an item whose key is on the curve and whose s is canonical.
@@ -43,16 +43,45 @@ type laneItem struct {
 	largeTable *largeTable
 }
 
-func acceptChunk(items []Item, accepted []bool, points *pointBuffer) {
-	var buffer [maxChunkSize]laneItem
-	lanes := assignLanes(buffer[:0], items, points)
-	clear(accepted)
-	groupCount := 0
-	for group := range slices.Chunk(lanes, laneCount) {
-		computeCommitments(&points[groupCount], items, group)
-		groupCount++
+// Accept sets accepted[i] to true only if items[i] is valid under ZIP-215. False means undecided.
+// It requires IsSupported and is safe for concurrent use.
+func Accept(items []Item, accepted []bool) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	clear(accepted[:len(items)])
+	usesLargeTables := !usesIFMA || len(items) >= minLargeTableBatchSizeIFMA
+	for start := 0; start < len(items); start += maxChunkSize {
+		chunk := items[start:min(start+maxChunkSize, len(items))]
+		w.acceptLanes(chunk, w.assignLanes(chunk, usesLargeTables), accepted[start:])
 	}
-	normalizePoints(points[:groupCount])
+}
+
+// assignLanes returns the well-formed items, those with a large table first.
+func (w *workspace) assignLanes(items []Item, usesLargeTables bool) []laneItem {
+	resolveTables(items, w.tables[:len(items)], w.points)
+	lanes, largeCount := w.lanes[:0], 0
+	for i, table := range w.tables[:len(items)] {
+		if table == nil || !isBelowOrder(decodeUint256(items[i].Signature[32:])) {
+			continue
+		}
+		lane := laneItem{index: i, smallTable: &table.entries[0]}
+		if usesLargeTables {
+			lane.largeTable = sharedPromoter.recordUse(table, w.points)
+		}
+		if lanes = append(lanes, lane); lane.largeTable != nil {
+			lanes[len(lanes)-1], lanes[largeCount] = lanes[largeCount], lane
+			largeCount++
+		}
+	}
+	return lanes
+}
+
+func (w *workspace) acceptLanes(items []Item, lanes []laneItem, accepted []bool) {
+	points := w.points[:(len(lanes)+laneCount-1)/laneCount]
+	for group := range points {
+		w.computeCommitments(&points[group], items, lanes[group*laneCount:min((group+1)*laneCount, len(lanes))])
+	}
+	normalizePoints(points)
 	var encodings wordVectors
 	for i, lane := range lanes {
 		if i%laneCount == 0 {
@@ -62,29 +91,12 @@ func acceptChunk(items []Item, accepted []bool, points *pointBuffer) {
 	}
 }
 
-// assignLanes appends the well-formed items to the empty slice lanes, those with a large table first.
-func assignLanes(lanes []laneItem, items []Item, points *pointBuffer) []laneItem {
-	var tables [maxChunkSize]*keyTable
-	resolveTables(items, tables[:len(items)], points)
-	largeCount := 0
-	for i, item := range items {
-		if tables[i] == nil || !isBelowOrder(decodeUint256(item.Signature[32:])) {
-			continue
-		}
-		lane := laneItem{index: i, smallTable: &tables[i].entries[0], largeTable: sharedPromoter.recordUse(tables[i], points)}
-		if lanes = append(lanes, lane); lane.largeTable != nil {
-			lanes[len(lanes)-1], lanes[largeCount] = lanes[largeCount], lane
-			largeCount++
-		}
-	}
-	return lanes
-}
-
 // computeCommitments sets a lane of result to [s]B - [h]A for each of the one to eight elements of
 // group, and the other lanes to some curve point. It uses the large tables if all have one.
-func computeCommitments(result *point, items []Item, group []laneItem) {
-	base := combTerm{comb: &baseComb, tables: *getBaseTables()}
-	key := combTerm{comb: &largeComb, tables: base.tables}
+func (w *workspace) computeCommitments(result *point, items []Item, group []laneItem) {
+	key, base := &w.keyTerm, &w.baseTerm
+	base.comb, base.tables = &baseComb, *getBaseTables()
+	key.comb, key.tables = &largeComb, base.tables
 	if slices.ContainsFunc(group, func(lane laneItem) bool { return lane.largeTable == nil }) {
 		key.comb = &smallComb
 	}
@@ -104,7 +116,7 @@ func computeCommitments(result *point, items []Item, group []laneItem) {
 	}
 	key.setScalars(&challenges)
 	base.setScalars(&responses)
-	sumTerms(result, &key, &base)
+	sumTerms(result, key, base)
 }
 
 // hashChallenges computes SHA-512(R || A || message) of up to eight items.
