@@ -122,7 +122,8 @@ func (g *caseGenerator) generatePoint() testPoint {
 func (g *caseGenerator) generateCase() (item Item, isHonest bool) {
 	if g.random.IntN(8) == 0 {
 		pool := chooseElement(g.random, [][]testPoint{g.keys, g.commitments})
-		pool[g.random.IntN(len(pool))] = g.generatePoint()
+		// High indexes are replaced rarely, so their keys recur often enough to get large tables.
+		pool[g.random.IntN(1+g.random.IntN(1+g.random.IntN(len(pool))))] = g.generatePoint()
 	}
 	key, commitment := chooseElement(g.random, g.keys), chooseElement(g.random, g.commitments)
 	message := g.generateBytes(chooseElement(g.random, []int{32, 32, 32, g.random.IntN(200)}))

@@ -118,6 +118,15 @@ func TestPointKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
 	}
 }
 
+func TestCombsCoverAScalarAndFitTheirTables(t *testing.T) {
+	for c, entryCount := range map[comb]int{smallComb: smallEntryCount, largeComb: largeEntryCount, baseComb: baseEntryCount} {
+		digitCount := c.blockCount * c.spacing
+		if digitCount*c.toothCount < scalarBits || digitCount > maxDigitCount || c.toothCount > maxToothCount || c.blockCount<<(c.toothCount-1) != entryCount {
+			t.Errorf("comb %+v does not match its constants, or %d entries", c, entryCount)
+		}
+	}
+}
+
 func TestReducedScalarsAreOddCongruentAndInRange(t *testing.T) {
 	random, order := rand.New(rand.NewPCG(3, 3)), toInteger(groupOrder)
 	for range 50000 {

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// A key that recurs gets a large table, which saves a third of a verification and costs about ten
-// to build.
+// A key that recurs gets a large table, which saves a third of the point operations of a
+// verification and takes those of ten to build.
 const (
 	// maxLargeTableCount tables of 24 KiB take 96 MiB.
 	maxLargeTableCount = 4096

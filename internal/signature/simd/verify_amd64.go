@@ -25,7 +25,7 @@ var (
 
 // pointBuffer holds a chunk's groups, or a block of a large table. It has no pointers, so the
 // allocator aligns it to cache lines.
-type pointBuffer [max(maxGroupCount, 1<<7)]point
+type pointBuffer [max(maxGroupCount, largeEntryCount/2)]point
 
 // workspace is the memory of one call, which would take too long to clear on the stack.
 type workspace struct {
