@@ -1,5 +1,5 @@
-// Package simd accelerates Ed25519 verification on x86-64 processors with AVX-512 IFMA or AVX2, by
-// checking eight signatures at once, one in each 64-bit lane.
+// Package simd accelerates Ed25519 verification on x86-64 processors with AVX-512 IFMA, or with AVX2
+// and FMA, by checking eight signatures at once, one in each 64-bit lane.
 //
 // It only ever accepts. A signature (R, s) is accepted if s is below the group order L and R is
 // byte for byte the encoding of [s]B - [h]A, for some h that equals the challenge modulo L. That
