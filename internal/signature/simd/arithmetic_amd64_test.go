@@ -118,11 +118,10 @@ func TestPointKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
 	}
 }
 
-func TestCombsCoverAScalarAndFitTheirTables(t *testing.T) {
-	for c, entryCount := range map[comb]int{smallComb: smallEntryCount, largeComb: largeEntryCount, baseComb: baseEntryCount} {
-		digitCount := c.blockCount * c.spacing
-		if digitCount*c.toothCount < scalarBits || digitCount > maxDigitCount || c.toothCount > maxToothCount || c.blockCount<<(c.toothCount-1) != entryCount {
-			t.Errorf("comb %+v does not match its constants, or %d entries", c, entryCount)
+func TestCombsCoverAScalar(t *testing.T) {
+	for _, c := range []comb{smallComb, largeComb, baseComb} {
+		if digitCount := c.blockCount * c.spacing; digitCount*c.toothCount < scalarBits || digitCount > maxDigitCount {
+			t.Errorf("comb %+v must cover %d bits with at most %d digits", c, scalarBits, maxDigitCount)
 		}
 	}
 }

@@ -100,6 +100,7 @@ func BenchmarkKernel(b *testing.B) {
 		{"addTableEntries", func() { addTableEntries(p, tables, &base.digits[0]) }},
 		{"sumSmallTerms", func() { sumTerms(p, small, base) }},
 		{"sumLargeTerms", func() { sumTerms(p, large, base) }},
+		{"buildBaseTables", func() { baseComb.buildBaseTables() }},
 		{"hashChallenges", func() { hashChallenges(&digests, items) }},
 		{"reduceScalarOneLane", func() { reduceScalar(digests[0].getLane(0), digests[1].getLane(0)) }},
 	} {

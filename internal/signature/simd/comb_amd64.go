@@ -23,7 +23,6 @@ const (
 	scalarBits      = 255
 	smallEntryCount = 1 << 5
 	largeEntryCount = 2 << 7
-	baseEntryCount  = 2 << 11
 	maxToothCount   = 12
 	maxDigitCount   = 43
 
@@ -41,35 +40,42 @@ type laneTables [laneCount]*tableEntry
 type combDigits [maxDigitCount]vector
 
 // getBaseTables returns the base point's table in every lane.
-var getBaseTables = sync.OnceValue(func() *laneTables {
-	base := decodeBasePoint()
-	table := make([]tableEntry, baseEntryCount)
-	baseComb.buildTables([][]tableEntry{table}, &base, make([]point, baseEntryCount/baseComb.blockCount))
-	var tables laneTables
-	for lane := range tables {
-		tables[lane] = &table[0]
-	}
-	return &tables
-})
+var getBaseTables = sync.OnceValue(baseComb.buildBaseTables)
 
-// buildTables fills tables[lane] from that lane of p. It overwrites p and buffer, which needs one
-// point for each entry of a block.
-func (c *comb) buildTables(tables [][]tableEntry, p *point, buffer []point) {
-	sums := buffer[:1<<(c.toothCount-1)]
+// buildBaseTables gives each lane an eighth of every block to compute.
+func (c *comb) buildBaseTables() *laneTables {
+	const laneToothCount = 3
+	blockSize := 1 << (c.toothCount - 1)
+	table := make([]tableEntry, c.blockCount*blockSize)
+	var parts [laneCount][]tableEntry
+	var tables laneTables
+	for lane := range laneCount {
+		parts[lane], tables[lane] = table[lane*blockSize/laneCount:], &table[0]
+	}
+	base := decodeBasePoint()
+	c.buildTables(parts[:], &base, laneToothCount, make([]point, blockSize/laneCount))
+	return &tables
+}
+
+// buildTables fills tables[lane] from that lane of p. The lane's number supplies the top
+// laneToothCount bits of the index in a block, and only the entries with those bits are stored,
+// from the block's start. It overwrites p and buffer, which needs one point for each of them.
+func (c *comb) buildTables(tables [][]tableEntry, p *point, laneToothCount int, buffer []point) {
+	sums := buffer[:1<<(c.toothCount-1-laneToothCount)]
 	for block := range c.blockCount {
 		if block > 0 {
 			doublePoint(p, c.spacing)
 		}
-		c.computeSums(sums, p)
+		c.computeSums(sums, p, laneToothCount)
 		normalizePoints(sums)
 		for index := range sums {
-			storeEntries(tables, block*len(sums)+index, &sums[index].e, &sums[index].h)
+			storeEntries(tables, block<<(c.toothCount-1)+index, &sums[index].e, &sums[index].h)
 		}
 	}
 }
 
 // computeSums sets sums to the entries of the block whose first tooth is p, and p to its last tooth.
-func (c *comb) computeSums(sums []point, p *point) {
+func (c *comb) computeSums(sums []point, p *point, laneToothCount int) {
 	// Start with every sign negative. Changing the sign of a tooth then adds twice that tooth.
 	var doubledTeeth [maxToothCount - 1]addend
 	var tooth addend
@@ -84,7 +90,17 @@ func (c *comb) computeSums(sums []point, p *point) {
 	sums[0].negate()
 	tooth.setPoint(p)
 	addPoint(&sums[0], &sums[0], &tooth)
-	for i := range c.toothCount - 1 {
+	indexToothCount := c.toothCount - 1 - laneToothCount
+	for i := range laneToothCount {
+		var changed point
+		addPoint(&changed, &sums[0], &doubledTeeth[indexToothCount+i])
+		for lane := range laneCount {
+			if lane>>i&1 == 1 {
+				sums[0].copyLane(lane, &changed)
+			}
+		}
+	}
+	for i := range indexToothCount {
 		for index := range 1 << i {
 			addPoint(&sums[1<<i+index], &sums[index], &doubledTeeth[i])
 		}

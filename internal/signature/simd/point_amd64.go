@@ -93,6 +93,13 @@ func encodePoints(encodings *wordVectors, p *point) {
 	}
 }
 
+func (p *point) copyLane(lane int, source *point) {
+	p.e.copyLane(lane, &source.e)
+	p.f.copyLane(lane, &source.f)
+	p.g.copyLane(lane, &source.g)
+	p.h.copyLane(lane, &source.h)
+}
+
 func (p *point) negate() { subtractElements(&p.e, &zeroElement, &p.e) }
 
 func (a *addend) setPoint(p *point) {

@@ -178,7 +178,7 @@ func buildKeyTables(c *comb, keys []*keyTable, entries [][]tableEntry, points *p
 	var negations point
 	isOnCurve = decodePoints(&negations, &encodings)
 	negations.negate()
-	c.buildTables(entries, &negations, points[:])
+	c.buildTables(entries, &negations, 0, points[:])
 	return isOnCurve
 }
 
