@@ -50,9 +50,9 @@ func (w *DirectWriter) recordWrite(startTime time.Time) {
 	}
 }
 
-// WriteAt calls write for consecutive pieces of data, each at a page-aligned address and at its
-// own file offset. Every piece but the last is a multiple of 4,096 bytes.
-func (w *DirectWriter) WriteAt(data []byte, offset int64, write func(piece []byte, offset int64) error) error {
+// WriteAt calls write for consecutive pieces of the concatenation of parts, each at a page-aligned
+// address and at its own file offset. Every piece but the last is a multiple of 4,096 bytes.
+func (w *DirectWriter) WriteAt(parts [][]byte, offset int64, write func(piece []byte, offset int64) error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.page == nil {
@@ -60,17 +60,23 @@ func (w *DirectWriter) WriteAt(data []byte, offset int64, write func(piece []byt
 			return err
 		}
 	}
-	if len(data) >= minCountedBytes {
-		defer w.recordWrite(time.Now())
-	}
-	for len(data) > 0 {
-		pieceBytes := copy(w.page, data)
-		if err := write(w.page[:pieceBytes], offset); err != nil {
-			return err
+	startTime, startOffset, filledBytes := time.Now(), offset, 0
+	for _, part := range parts {
+		for len(part) > 0 {
+			if filledBytes == len(w.page) {
+				if err := write(w.page, offset); err != nil {
+					return err
+				}
+				offset, filledBytes = offset+int64(filledBytes), 0
+			}
+			copiedBytes := copy(w.page[filledBytes:], part)
+			part, filledBytes = part[copiedBytes:], filledBytes+copiedBytes
 		}
-		data, offset = data[pieceBytes:], offset+int64(pieceBytes)
 	}
-	return nil
+	if offset+int64(filledBytes)-startOffset >= minCountedBytes {
+		defer w.recordWrite(startTime)
+	}
+	return write(w.page[:filledBytes], offset)
 }
 
 func (w *DirectWriter) mapPage() error {

@@ -21,7 +21,7 @@ const (
 	certificateCheckInterval = 2 * time.Second
 	// certificateWarningPeriod is how long before its expiry a certificate is a problem.
 	certificateWarningPeriod = 14 * 24 * time.Hour
-	// A write that has waited for stallThreshold makes the node decline every leadership, those of
+	// A log that has completed no write for stallThreshold makes the node decline every leadership, those of
 	// idle shards included, until stallHoldPeriod after the disk has recovered.
 	stallThreshold  = time.Second
 	stallHoldPeriod = 5 * time.Second

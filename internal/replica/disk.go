@@ -153,7 +153,7 @@ func (r *Replica) ReportDurable(sequence uint64) {
 		for len(q.retained) > 0 && q.retained[0].sequence < write.supersedesBefore {
 			q.retained = q.retained[1:]
 		}
-		if r.now.Monotonic-write.emittedAt > diskStallTimeout {
+		if r.now.Monotonic-write.emittedAt > slowWriteDuration {
 			r.election.slowDiskAt = r.now.Monotonic
 		}
 	}

@@ -27,8 +27,9 @@ const (
 	busyBytesPerSecond  = 1 << 20
 	// foundingTerm is the term of a new shard's first leader, which hands over without that delay.
 	foundingTerm = 2
-	// slowDiskPenalty is how long after a slow Write a preferred leader does not ask to lead.
-	slowDiskPenalty = 30 * time.Second
+	// After a Write that took slowWriteDuration, a preferred leader does not ask to lead for slowDiskPenalty.
+	slowWriteDuration = 250 * time.Millisecond
+	slowDiskPenalty   = 30 * time.Second
 )
 
 type electionState struct {
@@ -40,7 +41,7 @@ type electionState struct {
 	// followedAt is 0 if busyPreferenceDelay does not apply.
 	followedAt     time.Duration
 	followedOffset uint64
-	// slowDiskAt is when a Write last took longer than diskStallTimeout, or 0.
+	// slowDiskAt is when a Write last took longer than slowWriteDuration, or 0.
 	slowDiskAt time.Duration
 }
 
@@ -145,7 +146,7 @@ func (r *Replica) shouldRequestLeadership() bool {
 	e := &r.election
 	return r.config.Placement.PreferredLeader == r.config.Node && r.leader != raft.None && !r.isLeader() &&
 		r.now.Monotonic >= e.nextTransferRequestAt && !r.isBusyAfterLeaderChange() && r.mayCampaign() && r.isSettled() &&
-		!r.getPeer(r.config.Node).DeclinesLeadership && r.getDiskDelay() <= diskStallTimeout &&
+		!r.getPeer(r.config.Node).DeclinesLeadership && r.getDiskDelay() <= slowWriteDuration &&
 		(e.slowDiskAt == 0 || r.now.Monotonic-e.slowDiskAt >= slowDiskPenalty) &&
 		r.log.countBytes(r.applied.id.index, r.state.commit) <= maxLagBytes
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -14,13 +15,8 @@ const (
 	heartbeatInterval = 50 * time.Millisecond
 	// idleHeartbeatInterval applies otherwise. Failover does not depend on it.
 	idleHeartbeatInterval = 5 * time.Second
-	// diskStallTimeout is how long the leader's disk may trail a majority before it hands over.
-	diskStallTimeout = 250 * time.Millisecond
-	// It must also trail by stallFactor times the majority's own delay. Under overload all disks are
-	// slow by turns, and each handover adds to the load.
-	stallFactor = 4
-	// slowDiskTimeout is how long a disk that does not stall may trail without a break.
-	slowDiskTimeout = 5 * time.Second
+	// slowDiskTimeout is how long the leader's disk may delay receipts before the leader hands over.
+	slowDiskTimeout = time.Second
 	// transferTimeout bounds how long proposals wait for a leadership transfer.
 	transferTimeout = 300 * time.Millisecond
 	// transferRetryDelay follows a transfer that timed out.
@@ -33,10 +29,8 @@ const (
 type leaderState struct {
 	heartbeatAt time.Duration
 	followers   []followerState
-	// outrunAt is when a majority was first seen to be ahead of the stalled disk, or 0.
-	outrunAt time.Duration
-	// majorityDelay is about how long that majority took for the first entry that the disk held back.
-	majorityDelay time.Duration
+	// throttledAt is since when the leader's disk has delayed receipts without a break, or 0.
+	throttledAt time.Duration
 	// transferee is the target of the transfer in progress, or raft.None.
 	transferee                       uint64
 	transferDeadline, nextTransferAt time.Duration
@@ -133,7 +127,7 @@ func (r *Replica) tickLeader() {
 		l.transferee, l.nextTransferAt = raft.None, r.now.Monotonic+transferRetryDelay
 		r.raft.TransferLeader(r.state.id) // aborts the transfer
 	}
-	if r.isDiskStalled() || r.getPeer(r.config.Node).DeclinesLeadership {
+	if r.isDiskTooSlow() || r.getPeer(r.config.Node).DeclinesLeadership {
 		r.handOver()
 	}
 	r.proposeCheckpointTimer()
@@ -145,20 +139,18 @@ func (r *Replica) tickLeader() {
 	}
 }
 
-// isDiskStalled reports whether this disk has held back committed entries for diskStallTimeout.
-// A disk that is no slower than the majority's is no reason to hand over.
-func (r *Replica) isDiskStalled() bool {
+// isDiskTooSlow reports whether, for slowDiskTimeout, this disk has trailed the majority's while
+// committed entries piled up. Trailing alone delays nobody, and on a saturated machine some disk
+// always does.
+func (r *Replica) isDiskTooSlow() bool {
 	l := &r.leadership
-	if r.state.commit <= r.pipeline.queuedIndex || r.getDiskDelay() < heartbeatInterval {
-		l.outrunAt = 0
+	if r.state.commit <= r.pipeline.loggedIndex || r.getDiskDelay() < heartbeatInterval ||
+		r.log.countBytes(r.applied.id.index, r.state.commit) <= maxLagBytes {
+		l.throttledAt = 0
 		return false
 	}
-	if l.outrunAt == 0 {
-		l.outrunAt, l.majorityDelay = r.now.Monotonic, r.getDiskDelay()-heartbeatInterval
-	}
-	trailingDuration := r.now.Monotonic - l.outrunAt
-	return trailingDuration >= slowDiskTimeout ||
-		r.getDiskDelay() >= diskStallTimeout && trailingDuration >= max(diskStallTimeout-heartbeatInterval, stallFactor*l.majorityDelay)
+	l.throttledAt = cmp.Or(l.throttledAt, r.now.Monotonic)
+	return r.now.Monotonic-l.throttledAt >= slowDiskTimeout
 }
 
 // isCaughtUp reports whether a live follower has acknowledged nearly all committed entries.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +15,8 @@ const (
 	// maxUnstoredBytes of entries that are not stored stop proposals and appends.
 	maxUnstoredBytes     = 256 << 20
 	defaultRetainedBytes = 16 << 20
+	// maxUnloggedBytes bounds the entries that a leader applies before they are in its own WAL.
+	maxUnloggedBytes = 64 << 20
 	// laggingRetentionFactor multiplies Config.RetainedBytes on a leader whose follower needs the entries.
 	laggingRetentionFactor = 16
 	// retentionPeriod bounds, to twice its value, how long stored entries stay in memory. They may
@@ -27,6 +30,9 @@ type applyPipeline struct {
 	storedIndex, emittedIndex, queuedIndex uint64
 	queue                                  []Batch
 	outstandingCount                       int
+	// loggedIndex is the last entry that the Raft library has delivered, which it does once the entry
+	// is committed and in the WAL. It trails queuedIndex only through queueAheadOfDisk.
+	loggedIndex uint64
 	// recoveredIndex is the commit index that the WAL held at the start.
 	recoveredIndex uint64
 	// checkpointDueAt is the latest Progress.checkpointDueAt.
@@ -56,6 +62,9 @@ func (r *Replica) dropQueuedBatches() {
 // not in the Applier, so that a slow Applier delays no election.
 func (r *Replica) queueCommitted(entries []*raftpb.Entry) {
 	for _, e := range entries {
+		if e.GetIndex() <= r.pipeline.queuedIndex {
+			continue
+		}
 		batch := Batch{id: entryID{term: e.GetTerm(), index: e.GetIndex()}}
 		if e.GetType() == raftpb.EntryConfChangeV2 {
 			r.applyChange(e)
@@ -66,6 +75,23 @@ func (r *Replica) queueCommitted(entries []*raftpb.Entry) {
 		r.pipeline.queue = append(r.pipeline.queue, batch)
 		r.pipeline.queuedIndex = e.GetIndex()
 	}
+}
+
+// queueAheadOfDisk queues the entries that a majority of followers has committed without the leader's
+// own disk, so that receipts do not wait for it. A leader's first entry and membership changes wait
+// for the library, whose checks of further changes depend on having delivered them.
+func (r *Replica) queueAheadOfDisk() {
+	p := &r.pipeline
+	if !r.isLeader() || !r.hasCommittedInTerm() {
+		return
+	}
+	entries := r.log.getRange(p.queuedIndex, r.state.commit)
+	if end := slices.IndexFunc(entries, func(e *raftpb.Entry) bool {
+		return e.GetType() != raftpb.EntryNormal || r.log.countBytes(p.loggedIndex, e.GetIndex()) > maxUnloggedBytes
+	}); end >= 0 {
+		entries = entries[:end]
+	}
+	r.queueCommitted(entries)
 }
 
 func (r *Replica) applyChange(e *raftpb.Entry) {
@@ -123,10 +149,18 @@ func (r *Replica) needsStore() bool {
 func (r *Replica) compactLog() {
 	p := &r.pipeline
 	unneededIndex := min(r.log.findIndexWithin(p.storedIndex, r.config.RetainedBytes), r.findLowestFollowerIndex())
-	r.log.discardThrough(max(unneededIndex, r.log.findIndexWithin(p.storedIndex, laggingRetentionFactor*r.config.RetainedBytes)))
+	r.discardLog(max(unneededIndex, r.log.findIndexWithin(p.storedIndex, laggingRetentionFactor*r.config.RetainedBytes)))
 	if r.now.Monotonic >= p.expiresAt {
-		r.log.discardThrough(p.expiringIndex)
+		r.discardLog(p.expiringIndex)
 		r.proposer.buffer = nil
 		p.expiringIndex, p.expiresAt = p.storedIndex, r.now.Monotonic+retentionPeriod
 	}
+}
+
+// discardLog releases the entries up to index, except those that the Raft library has yet to deliver.
+func (r *Replica) discardLog(index uint64) {
+	if r.raft != nil {
+		index = min(index, r.pipeline.loggedIndex)
+	}
+	r.log.discardThrough(index)
 }

@@ -49,7 +49,7 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("create Raft node %x: %v", r.state.id, err))
 	}
-	r.raft = node
+	r.raft, r.pipeline.loggedIndex = node, r.pipeline.queuedIndex
 	r.election = electionState{campaignAt: r.now.Monotonic + r.getStartupDelay(), slowDiskAt: r.election.slowDiskAt}
 }
 
@@ -167,7 +167,9 @@ func (r *Replica) drainReady() {
 			}
 		}
 		if applyMessage != nil {
-			r.queueCommitted(applyMessage.GetEntries())
+			entries := applyMessage.GetEntries()
+			r.pipeline.loggedIndex = entries[len(entries)-1].GetIndex()
+			r.queueCommitted(entries)
 			r.deliverResponses(applyMessage.GetResponses())
 		}
 		if storageMessage != nil {

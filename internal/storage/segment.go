@@ -195,7 +195,7 @@ func (w *segmentWriter) writeSlots(data []byte, isCongested bool) error {
 	}
 	offset := w.size + cachedBytes
 	for piece := range slices.Chunk(data[cachedBytes:], pieceBytes) {
-		if err := w.directWriter.WriteAt(piece, offset, w.records.WriteUncached); err != nil {
+		if err := w.directWriter.WriteAt([][]byte{piece}, offset, w.records.WriteUncached); err != nil {
 			return err
 		}
 		offset += int64(len(piece))

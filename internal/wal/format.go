@@ -89,21 +89,25 @@ func (h *batchHeader) getPayload(content []byte) ([]byte, bool) {
 		return nil, false
 	}
 	payload := rest[:h.payloadSize]
-	return payload, crc32.Checksum(payload, castagnoliTable) == h.payloadCRC
+	return payload, computePayloadCRC([][]byte{payload}) == h.payloadCRC
 }
 
 func (h *batchHeader) getEndOffset() int64 {
 	return h.offset + roundUpToBlock(batchHeaderSize+h.payloadSize)
 }
 
-func appendRecord(buffer []byte, record Record) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer, record.Group)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(record.countBytes()))
-	buffer = append(buffer, record.Data...)
-	for _, part := range record.Parts {
-		buffer = append(buffer, part...)
+// appendRecordParts appends the encoding of record to parts, without copying its bytes.
+func appendRecordParts(parts [][]byte, record Record) [][]byte {
+	header := binary.LittleEndian.AppendUint64(make([]byte, 0, recordHeaderSize), record.Group)
+	header = binary.LittleEndian.AppendUint32(header, uint32(record.countBytes()))
+	return append(append(parts, header, record.Data), record.Parts...)
+}
+
+func computePayloadCRC(parts [][]byte) (checksum uint32) {
+	for _, part := range parts {
+		checksum = crc32.Update(checksum, castagnoliTable, part)
 	}
-	return buffer
+	return checksum
 }
 
 func decodeRecord(payload []byte) (record Record, rest []byte, ok bool) {

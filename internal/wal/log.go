@@ -17,8 +17,12 @@ var (
 	ErrDiskFull = errors.New("disk is full")
 )
 
-// maxUnsyncedBytes is how much may wait in memory for a record that needs a sync.
-const maxUnsyncedBytes = 1 << 20
+const (
+	// maxUnsyncedBytes is how much may wait in memory for a record that needs a sync.
+	maxUnsyncedBytes = 1 << 20
+	// fullBatchBytes closes a batch, so that a log with a backlog still completes syncs often.
+	fullBatchBytes = 8 << 20
+)
 
 // Record is an opaque value of one group, shorter than 4 GiB.
 type Record struct {
@@ -43,7 +47,8 @@ type Status struct {
 	// PendingBytes counts what is appended but not yet durable. Append never refuses, so the caller
 	// bounds memory by admitting no new work while this is high.
 	PendingBytes int64
-	// StallDuration is the age of the oldest request that still waits for a sync, or 0.
+	// StallDuration is how long a request has waited for a sync while none completed, or 0. A backlog
+	// alone is no stall.
 	StallDuration time.Duration
 	// Bytes is the size of all the batches that have not been dropped.
 	Bytes int64
@@ -67,28 +72,29 @@ type Log struct {
 	// isOutOfSpace is set while the writer retries a write that found the disk full.
 	isOutOfSpace atomic.Bool
 
-	mutex       sync.Mutex
-	hasWork     sync.Cond
-	queue       []*batch // the last one is open for more records
-	writingFrom time.Time
-	freeBuffers [][]byte
+	mutex   sync.Mutex
+	hasWork sync.Cond
+	queue   []*batch // the last one is open for more records
+	// waitingFrom is when a sync was last completed or, after an idle period, requested. It is zero while none is due.
+	waitingFrom time.Time
 	status      Status
 	err         error // ErrClosed, or the first I/O error
 }
 
 // batch is the unit of writing and syncing.
 type batch struct {
-	buffer      []byte // aligned; space for the header, then records; zero beyond its length
+	parts       [][]byte // one for the header, then the records
+	payloadSize int64
 	recordCount uint32
 	callbacks   []func(error)
-	syncFrom    time.Time // when a sync was first requested; zero if none was
+	needsSync   bool
 	startsFile  bool
 	drop        *dropRequest // carried out after the sync
 	markerDone  func(error)  // if set, the marker is created after the sync
 }
 
-// Append copies records to the end of the log and returns the sequence number of the last one.
-// Sequence numbers are consecutive from 1. After a crash the log holds a prefix of the Append
+// Append adds records to the end of the log and returns the sequence number of the last one. It
+// retains their bytes, which must not change. Sequence numbers are consecutive from 1. After a crash the log holds a prefix of the Append
 // calls, each with all its records or none.
 //
 // The callbacks of all Append calls run in order. With needsSync, done(nil) means that these and
@@ -105,20 +111,18 @@ func (l *Log) Append(records []Record, needsSync bool, done func(error)) uint64 
 	}
 	return l.enqueueRequest(done, func() {
 		b := l.getOpenBatch()
-		if required := int64(len(b.buffer)) + size; required > int64(cap(b.buffer)) {
-			b.buffer = append(allocateAligned(2 * required)[:0], b.buffer...)
-		}
 		for _, record := range records {
-			b.buffer = appendRecord(b.buffer, record)
+			b.parts = appendRecordParts(b.parts, record)
 		}
+		b.payloadSize += size
 		b.recordCount += uint32(len(records))
 		l.status.LastSequence += uint64(len(records))
 		l.status.PendingBytes += size
 		if done != nil {
 			b.callbacks = append(b.callbacks, done)
 		}
-		if needsSync || len(b.buffer) > maxUnsyncedBytes {
-			b.requestSync()
+		if needsSync || b.payloadSize > maxUnsyncedBytes {
+			l.requestSync(b)
 		}
 	})
 }
@@ -129,7 +133,7 @@ func (l *Log) Rotate() uint64 {
 	return 1 + l.enqueueRequest(nil, func() {
 		b := l.startBatch()
 		b.startsFile = true
-		b.requestSync()
+		l.requestSync(b)
 	})
 }
 
@@ -162,7 +166,7 @@ func (l *Log) enqueueDrop(request *dropRequest) {
 			b = l.startBatch()
 		}
 		b.drop = request
-		b.requestSync()
+		l.requestSync(b)
 	})
 }
 
@@ -176,7 +180,7 @@ func (l *Log) EnableMarker() error {
 	l.enqueueRequest(done, func() {
 		b := l.startBatch()
 		b.markerDone = done
-		b.requestSync()
+		l.requestSync(b)
 	})
 	return <-result
 }
@@ -201,11 +205,11 @@ func (l *Log) enqueueRequest(done func(error), change func()) uint64 {
 }
 
 func (l *Log) isWorkQueued() bool {
-	return len(l.queue) > 0 && (!l.queue[0].syncFrom.IsZero() || len(l.queue[0].callbacks) > 0)
+	return len(l.queue) > 0 && (l.queue[0].needsSync || len(l.queue[0].callbacks) > 0)
 }
 
 func (l *Log) getOpenBatch() *batch {
-	if len(l.queue) == 0 {
+	if len(l.queue) == 0 || l.queue[len(l.queue)-1].payloadSize >= fullBatchBytes {
 		return l.startBatch()
 	}
 	return l.queue[len(l.queue)-1]
@@ -213,22 +217,16 @@ func (l *Log) getOpenBatch() *batch {
 
 func (l *Log) startBatch() *batch {
 	if len(l.queue) > 0 {
-		l.queue[len(l.queue)-1].requestSync()
+		l.requestSync(l.queue[len(l.queue)-1])
 	}
-	b := &batch{}
-	if last := len(l.freeBuffers) - 1; last >= 0 {
-		b.buffer, l.freeBuffers = l.freeBuffers[last], l.freeBuffers[:last]
-	} else {
-		b.buffer = allocateAligned(16 * blockSize)
-	}
-	b.buffer = b.buffer[:batchHeaderSize]
+	b := &batch{parts: make([][]byte, 1, 16)}
 	l.queue = append(l.queue, b)
 	return b
 }
 
-func (b *batch) requestSync() {
-	if b.syncFrom.IsZero() {
-		b.syncFrom = time.Now()
+func (l *Log) requestSync(b *batch) {
+	if b.needsSync = true; l.waitingFrom.IsZero() {
+		l.waitingFrom = time.Now()
 	}
 }
 
@@ -236,12 +234,9 @@ func (b *batch) requestSync() {
 func (l *Log) GetStatus() Status {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	status, oldest := l.status, l.writingFrom
-	if oldest.IsZero() && len(l.queue) > 0 {
-		oldest = l.queue[0].syncFrom
-	}
-	if !oldest.IsZero() {
-		status.StallDuration = time.Since(oldest)
+	status := l.status
+	if !l.waitingFrom.IsZero() {
+		status.StallDuration = time.Since(l.waitingFrom)
 	}
 	return status
 }

@@ -3,18 +3,16 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"syscall"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
-const (
-	spaceRetryInterval = 50 * time.Millisecond
-	maxFreeBufferCount = 2
-	maxFreeBufferSize  = 32 << 20
-)
+const spaceRetryInterval = 50 * time.Millisecond
+
+// zeroPadding completes the last block of a batch.
+var zeroPadding [blockSize]byte
 
 // logFile is one file of the log, or a spare one.
 type logFile struct {
@@ -77,20 +75,18 @@ func (w *writer) takeWork() (*batch, []func(error), error) {
 	b := l.queue[0]
 	callbacks := b.callbacks
 	b.callbacks = nil
-	if l.err == nil && b.syncFrom.IsZero() {
+	if l.err == nil && !b.needsSync {
 		return nil, callbacks, nil
 	}
 	l.queue[0], l.queue = nil, l.queue[1:]
-	l.writingFrom = b.syncFrom
 	return b, callbacks, l.err
 }
 
 // writeBatch makes b durable and updates the marker.
 func (w *writer) writeBatch(b *batch) error {
 	startTime := time.Now()
-	payload := b.buffer[batchHeaderSize:]
-	blocks := b.buffer[:roundUpToBlock(int64(len(b.buffer)))]
-	if err := w.selectFile(int64(len(blocks)), b.startsFile); err != nil {
+	size := roundUpToBlock(batchHeaderSize + b.payloadSize)
+	if err := w.selectFile(size, b.startsFile); err != nil {
 		return err
 	}
 	file := w.getActiveFile()
@@ -101,11 +97,11 @@ func (w *writer) writeBatch(b *batch) error {
 		version: formatVersion, fileNumber: file.name.number, offset: file.endOffset,
 		batchNumber: w.last.batchNumber + 1, firstSequence: w.nextSequence,
 		firstFile: w.files[0].name.number, token: generateToken(),
-		payloadSize: int64(len(payload)), recordCount: b.recordCount,
-		payloadCRC: crc32.Checksum(payload, castagnoliTable),
+		payloadSize: b.payloadSize, recordCount: b.recordCount, payloadCRC: computePayloadCRC(b.parts[1:]),
 	}
-	header.encode(blocks, file.name.logID)
-	if err := w.writeBlocks(file, blocks); err != nil {
+	b.parts[0] = make([]byte, batchHeaderSize)
+	header.encode(b.parts[0], file.name.logID)
+	if err := w.writeBlocks(file, append(b.parts, zeroPadding[:size-batchHeaderSize-b.payloadSize])); err != nil {
 		return err
 	}
 	if err := file.handle.syncData(); err != nil {
@@ -120,7 +116,7 @@ func (w *writer) writeBatch(b *batch) error {
 	}
 	w.log.mutex.Lock()
 	w.log.status.SyncedSequence = w.nextSequence - 1
-	w.log.status.Bytes += int64(len(blocks))
+	w.log.status.Bytes += size
 	w.log.status.SyncCount++
 	w.log.status.SyncDuration += time.Since(startTime)
 	w.log.mutex.Unlock()
@@ -131,9 +127,9 @@ func (w *writer) writeBatch(b *batch) error {
 }
 
 // writeBlocks repeats the write while the disk is full. That is safe because no sync has failed.
-func (w *writer) writeBlocks(file *logFile, blocks []byte) error {
+func (w *writer) writeBlocks(file *logFile, parts [][]byte) error {
 	for {
-		err := w.directWriter.WriteAt(blocks, file.endOffset, func(piece []byte, offset int64) error {
+		err := w.directWriter.WriteAt(parts, file.endOffset, func(piece []byte, offset int64) error {
 			_, err := file.handle.WriteAt(piece, offset)
 			return err
 		})
@@ -166,13 +162,11 @@ func (w *writer) finishBatch(b *batch, err error) {
 	if err != nil && !errors.Is(err, ErrClosed) {
 		l.stop(fmt.Errorf("write-ahead log failed: %w", err))
 	}
-	clear(b.buffer) // supplies the next batch's padding, and keeps no erased record in memory
 	l.mutex.Lock()
-	l.writingFrom = time.Time{}
-	l.status.PendingBytes -= int64(len(b.buffer) - batchHeaderSize)
-	if len(l.freeBuffers) < maxFreeBufferCount && cap(b.buffer) <= maxFreeBufferSize {
-		l.freeBuffers = append(l.freeBuffers, b.buffer)
+	if l.waitingFrom = (time.Time{}); len(l.queue) > 0 && l.queue[0].needsSync {
+		l.waitingFrom = time.Now()
 	}
+	l.status.PendingBytes -= b.payloadSize
 	l.mutex.Unlock()
 	if b.markerDone != nil {
 		b.markerDone(err)

@@ -32,7 +32,7 @@ type span struct {
 }
 
 // Append writes one nonempty record for each list of parts, the last of which is write number
-// lastWrite. It calls onDurable, which must not block, once they are synced, and never if the
+// lastWrite. The parts must not change. It calls onDurable, which must not block, once they are synced, and never if the
 // log fails.
 func (g *Group) Append(writes [][][]byte, lastWrite uint64, onDurable func()) {
 	records := make([]wal.Record, len(writes))
