@@ -47,8 +47,7 @@ consensus would save one round trip per replacement and double the cases in the 
 WAL records are lists of slices that share the entry's bytes, and decoding aliases the frame. The library's own
 copy of each proposal remains; the buffer that it copies from is reused.
 
-**Handover.** A leader transfers when committed entries have waited 250 ms for its own disk. A threshold on
-fsync time alone would move every leader whenever a shared disk is slow for all replicas. The preferred leader
+**Handover.** A leader transfers when its own disk has delayed receipts for a second ([leader-disk.md](leader-disk.md)). The preferred leader
 asks for the leadership itself, because only it knows whether its disk was slow lately.
 
 ## Measurements

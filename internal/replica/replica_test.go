@@ -27,6 +27,8 @@ type instantGroup struct {
 	// snapshotDelay is how long a snapshot takes, and installAt when the pending one is installed.
 	snapshotDelay time.Duration
 	installAt     [4]time.Duration
+	// stalledNode reports no Write as durable.
+	stalledNode NodeID
 	// mayDisagree allows replicas to reject each other's messages, and to exchange them without end.
 	mayDisagree bool
 }
@@ -75,7 +77,7 @@ func (g *instantGroup) executeEffects() {
 			effects := r.TakeEffects()
 			isBusy = isBusy || len(effects.Messages)+len(effects.Writes)+len(effects.Batches) > 0 || effects.Snapshot != nil
 			g.deliverMessages(r.config.Node, effects.Messages)
-			if count := len(effects.Writes); count > 0 {
+			if count := len(effects.Writes); count > 0 && r.config.Node != g.stalledNode {
 				r.ReportDurable(effects.Writes[count-1].Sequence)
 			}
 			for _, batch := range effects.Batches {

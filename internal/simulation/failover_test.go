@@ -157,6 +157,38 @@ func TestStallsOfASaturatedMachineCauseNoElection(t *testing.T) {
 	})
 }
 
+func TestBacklogOfOneDiskAtATimeCausesNoElectionAndNoDelay(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		term := s.b.getStatus().Term
+		for range 3 {
+			for _, n := range s.nodes {
+				n.stallDisk(900 * time.Millisecond)
+				for range 10 {
+					latency := s.measureReceiptGap(func() {})
+					s.require(latency < 10*time.Millisecond, "an append took %s while the disk of node %d trailed", latency, n.id)
+					s.runFor(100 * time.Millisecond)
+				}
+			}
+		}
+		s.require(s.b.getStatus().Term == term, "the term rose from %d", term)
+	})
+}
+
+func TestReceiptsAheadOfTheLeadersDiskSurviveTheLossOfAllPower(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.b.stallDisk(time.Hour)
+		for range 5 {
+			s.appendEntry()
+		}
+		s.require(s.findLeader() == s.b && len(s.b.process.unsynced) >= 5, "B must have issued the receipts without its disk")
+		// The store is synced although the log is not.
+		p := s.b.process
+		s.b.disk.stored, s.b.disk.applyState, p.unsynced = slices.Clip(p.records), p.applier.EncodeState(), nil
+		s.rebootAll()
+		s.requireRecovery()
+	})
+}
+
 func TestFollowerCutOffFromTheLeaderDoesNotDeposeIt(t *testing.T) {
 	runWithLeader(t, threeLedByB, func(s *transcript) {
 		term := s.b.getStatus().Term

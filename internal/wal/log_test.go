@@ -157,6 +157,34 @@ func TestAppendsDuringStalledSyncShareTheNextSync(t *testing.T) {
 	})
 }
 
+func TestBacklogIsSyncedInBoundedBatchesAndIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount, operationDuration = 4, 100 * time.Millisecond
+		d := newMemoryDisk()
+		l, _, _ := openTestLog(t, d, newTestOptions(t))
+		appendEach(t, l, "opens the first file")
+		d.setHook(func(operation string) error {
+			if operation == "sync" {
+				time.Sleep(operationDuration)
+			}
+			return nil
+		})
+		record := Record{Group: 1, Data: make([]byte, fullBatchBytes)}
+		for range batchCount {
+			l.Append([]Record{record}, true, nil)
+		}
+		for status := l.GetStatus(); status.PendingBytes > 0; status = l.GetStatus() {
+			if status.StallDuration > operationDuration {
+				t.Errorf("StallDuration is %s, expected at most one sync's %s", status.StallDuration, operationDuration)
+			}
+			time.Sleep(operationDuration / 3)
+		}
+		if syncCount := l.GetStatus().SyncCount; syncCount != 1+batchCount {
+			t.Errorf("SyncCount is %d, expected %d", syncCount, 1+batchCount)
+		}
+	})
+}
+
 func TestFullDiskDelaysWritesUntilThereIsSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, options := newMemoryDisk(), newTestOptions(t)
