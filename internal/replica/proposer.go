@@ -14,9 +14,6 @@ import (
 const (
 	// maxProposalBytes bounds the entries in one proposal, except that one entry always fits.
 	maxProposalBytes = 1 << 20
-	// maxPartialProposals is how many uncommitted entries the log may hold before submissions wait
-	// for a commit or for a full proposal. This clocks the batching; no timer does.
-	maxPartialProposals = 2
 	// maxUnappliedBytes of log entries that are not applied stop proposals.
 	maxUnappliedBytes = 16 << 20
 	// maxQueuedBytes of waiting submissions make further ones fail as overloaded.
@@ -166,9 +163,6 @@ func (r *Replica) proposeQueued() {
 		}
 	}
 	for len(p.queue)+len(p.checkpointTags) > 0 && r.canPropose() {
-		if r.log.getLastIndex()-r.state.commit >= maxPartialProposals && p.queuedBytes < maxProposalBytes {
-			return
-		}
 		count, size := 0, 0
 		for ; count < len(p.queue) && (count == 0 || size+len(p.queue[count].Prepared.Data) <= maxProposalBytes); count++ {
 			size += len(p.queue[count].Prepared.Data) + submissionOverheadBytes

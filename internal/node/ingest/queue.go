@@ -26,11 +26,11 @@ const (
 	// maxSubmittedBytes bounds what the replica holds. The replica is first in, first out, so any
 	// longer backlog waits here, where a quiet writer passes a flooding one.
 	maxSubmittedBytes = 16 << 20
-	// maxSmallBatches is how many batches the replica may hold before entries wait for a result, or
-	// until fullBatchBytes have gathered. Without that, a busy shard would check signatures one or two
-	// at a time, only for the entries to wait in the replica.
-	maxSmallBatches = 2
-	fullBatchBytes  = 256 << 10
+	// The first two batches in the replica may have any size. Each further one must be batchStepBytes
+	// larger, up to fullBatchBytes. A batch costs a round of messages and signatures, and its size
+	// delays every stage, so it grows with the square root of what is in flight (journal/batching.md).
+	batchStepBytes = 16 << 10
+	fullBatchBytes = 512 << 10
 	// maxQueueDelay is how long an entry may wait for its turn before it is refused.
 	maxQueueDelay = time.Second
 	// overloadRetryDelay is the retry hint of an `overloaded` refusal.
@@ -128,7 +128,8 @@ func (q *Queue) close() {
 
 // isBatchDueLocked reports whether waiting entries should be submitted now.
 func (q *Queue) isBatchDueLocked() bool {
-	return len(q.active) > 0 && q.submittedBytes < maxSubmittedBytes && (q.submittedBatchCount < maxSmallBatches || q.waitingBytes >= fullBatchBytes)
+	return len(q.active) > 0 && q.submittedBytes < maxSubmittedBytes &&
+		q.waitingBytes >= min(int64(q.submittedBatchCount-1)*batchStepBytes, fullBatchBytes)
 }
 
 // countSubmitted adds to what the replica holds, and wakes Run if that makes a batch due.
