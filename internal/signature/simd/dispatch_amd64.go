@@ -100,3 +100,12 @@ func addTableEntries(p *point, tables *laneTables, digits *vector) {
 		addTableEntriesAVX2(p, tables, digits)
 	}
 }
+
+// hashMessages computes SHA-512 of a 96-byte message. Both are bytes read as little-endian words.
+func hashMessages(digests *[2]wordVectors, messages *[3]wordVectors) {
+	if usesIFMA {
+		hashMessagesIFMA(digests, messages)
+	} else {
+		hashMessagesAVX2(digests, messages)
+	}
+}

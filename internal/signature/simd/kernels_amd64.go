@@ -61,11 +61,11 @@ func addTableEntriesIFMA(p *point, tables *laneTables, digits *vector)
 //go:noescape
 func prefetchTableEntries(tables *laneTables, digits *vector)
 
-// hashMessages computes SHA-512 of a 96-byte message. Both are bytes read as little-endian words.
-// It requires usesIFMA.
-//
 //go:noescape
-func hashMessages(digests *[2]wordVectors, messages *[3]wordVectors)
+func hashMessagesIFMA(digests *[2]wordVectors, messages *[3]wordVectors)
+
+//go:noescape
+func hashMessagesAVX2(digests *[2]wordVectors, messages *[3]wordVectors)
 
 //go:noescape
 func addElementsAVX2(result, a, b *element)

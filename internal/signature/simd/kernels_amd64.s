@@ -3895,9 +3895,9 @@ DATA byteReversal<>+48(SB)/8, $0x0001020304050607
 DATA byteReversal<>+56(SB)/8, $0x08090a0b0c0d0e0f
 GLOBL byteReversal<>(SB), RODATA|NOPTR, $64
 
-// func hashMessages(digests uintptr, messages uintptr)
+// func hashMessagesIFMA(digests uintptr, messages uintptr)
 // Requires: AVX, AVX512BW, AVX512F
-TEXT ·hashMessages(SB), $0-16
+TEXT ·hashMessagesIFMA(SB), $0-16
 	MOVQ         digests+0(FP), AX
 	MOVQ         messages+8(FP), CX
 	VPBROADCASTQ constant6a09e667f3bcc908<>+0(SB), Z0
@@ -3933,8 +3933,8 @@ TEXT ·hashMessages(SB), $0-16
 	VMOVDQU64    704(CX), Z19
 	VPSHUFB      byteReversal<>+0(SB), Z19, Z19
 	VPBROADCASTQ constant8000000000000000<>+0(SB), Z20
-	VPXORQ       Z21, Z21, Z21
-	VPXORQ       Z22, Z22, Z22
+	VPBROADCASTQ constant0<>+0(SB), Z21
+	VPBROADCASTQ constant0<>+0(SB), Z22
 	VPBROADCASTQ constant300<>+0(SB), Z23
 	LEAQ         roundConstants<>+0(SB), CX
 	VPADDQ.BCST  (CX), Z8, Z24
@@ -4781,8 +4781,1787 @@ GLOBL constant5be0cd19137e2179<>(SB), RODATA|NOPTR, $8
 DATA constant8000000000000000<>+0(SB)/8, $0x8000000000000000
 GLOBL constant8000000000000000<>(SB), RODATA|NOPTR, $8
 
+DATA constant0<>+0(SB)/8, $0x0000000000000000
+GLOBL constant0<>(SB), RODATA|NOPTR, $8
+
 DATA constant300<>+0(SB)/8, $0x0000000000000300
 GLOBL constant300<>(SB), RODATA|NOPTR, $8
+
+// func hashMessagesAVX2(digests uintptr, messages uintptr)
+// Requires: AVX, AVX2
+TEXT ·hashMessagesAVX2(SB), $1344-16
+	MOVQ digests+0(FP), AX
+	MOVQ messages+8(FP), CX
+	MOVQ $0x00000002, DX
+
+half:
+	VMOVDQU      half6a09e667f3bcc908<>+0(SB), Y0
+	VMOVDQU      halfbb67ae8584caa73b<>+0(SB), Y1
+	VMOVDQU      half3c6ef372fe94f82b<>+0(SB), Y2
+	VMOVDQU      halfa54ff53a5f1d36f1<>+0(SB), Y3
+	VMOVDQU      half510e527fade682d1<>+0(SB), Y4
+	VMOVDQU      half9b05688c2b3e6c1f<>+0(SB), Y5
+	VMOVDQU      half1f83d9abfb41bd6b<>+0(SB), Y6
+	VMOVDQU      half5be0cd19137e2179<>+0(SB), Y7
+	LEAQ         63(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      (CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, (BX)
+	VMOVDQU      64(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 64(BX)
+	VMOVDQU      128(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 128(BX)
+	VMOVDQU      192(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 192(BX)
+	VMOVDQU      256(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      320(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 320(BX)
+	VMOVDQU      384(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 384(BX)
+	VMOVDQU      448(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 448(BX)
+	VMOVDQU      512(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 512(BX)
+	VMOVDQU      576(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 576(BX)
+	VMOVDQU      640(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 640(BX)
+	VMOVDQU      704(CX), Y8
+	VPSHUFB      byteReversal<>+0(SB), Y8, Y8
+	VMOVDQU      Y8, 704(BX)
+	VMOVDQU      half8000000000000000<>+0(SB), Y8
+	VMOVDQU      Y8, 768(BX)
+	VMOVDQU      half0<>+0(SB), Y8
+	VMOVDQU      Y8, 832(BX)
+	VMOVDQU      half0<>+0(SB), Y8
+	VMOVDQU      Y8, 896(BX)
+	VMOVDQU      half300<>+0(SB), Y8
+	VMOVDQU      Y8, 960(BX)
+	LEAQ         roundConstants<>+0(SB), SI
+	VMOVDQU      (BX), Y8
+	VPBROADCASTQ (SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y6, Y9, Y9
+	VPSRLQ       $0x0e, Y4, Y10
+	VPSLLQ       $0x32, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y4, Y11
+	VPSLLQ       $0x2e, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y4, Y11
+	VPSLLQ       $0x17, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPOR         Y1, Y2, Y8
+	VPAND        Y0, Y8, Y8
+	VPAND        Y1, Y2, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y0, Y9
+	VPSLLQ       $0x24, Y0, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y0, Y10
+	VPSLLQ       $0x1e, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y0, Y10
+	VPSLLQ       $0x19, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VMOVDQU      64(BX), Y8
+	VPBROADCASTQ 8(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y5, Y9, Y9
+	VPSRLQ       $0x0e, Y3, Y10
+	VPSLLQ       $0x32, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y3, Y11
+	VPSLLQ       $0x2e, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y3, Y11
+	VPSLLQ       $0x17, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPOR         Y0, Y1, Y8
+	VPAND        Y7, Y8, Y8
+	VPAND        Y0, Y1, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y7, Y9
+	VPSLLQ       $0x24, Y7, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y7, Y10
+	VPSLLQ       $0x1e, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y7, Y10
+	VPSLLQ       $0x19, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      128(BX), Y8
+	VPBROADCASTQ 16(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y4, Y9, Y9
+	VPSRLQ       $0x0e, Y2, Y10
+	VPSLLQ       $0x32, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y2, Y11
+	VPSLLQ       $0x2e, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y2, Y11
+	VPSLLQ       $0x17, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPOR         Y7, Y0, Y8
+	VPAND        Y6, Y8, Y8
+	VPAND        Y7, Y0, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y6, Y9
+	VPSLLQ       $0x24, Y6, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y6, Y10
+	VPSLLQ       $0x1e, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y6, Y10
+	VPSLLQ       $0x19, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      192(BX), Y8
+	VPBROADCASTQ 24(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPSRLQ       $0x0e, Y1, Y10
+	VPSLLQ       $0x32, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y1, Y11
+	VPSLLQ       $0x2e, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y1, Y11
+	VPSLLQ       $0x17, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPOR         Y6, Y7, Y8
+	VPAND        Y5, Y8, Y8
+	VPAND        Y6, Y7, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y5, Y9
+	VPSLLQ       $0x24, Y5, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y5, Y10
+	VPSLLQ       $0x1e, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y5, Y10
+	VPSLLQ       $0x19, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VMOVDQU      256(BX), Y8
+	VPBROADCASTQ 32(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y2, Y9, Y9
+	VPSRLQ       $0x0e, Y0, Y10
+	VPSLLQ       $0x32, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y0, Y11
+	VPSLLQ       $0x2e, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y0, Y11
+	VPSLLQ       $0x17, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPOR         Y5, Y6, Y8
+	VPAND        Y4, Y8, Y8
+	VPAND        Y5, Y6, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y4, Y9
+	VPSLLQ       $0x24, Y4, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y4, Y10
+	VPSLLQ       $0x1e, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y4, Y10
+	VPSLLQ       $0x19, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VMOVDQU      320(BX), Y8
+	VPBROADCASTQ 40(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y1, Y9, Y9
+	VPSRLQ       $0x0e, Y7, Y10
+	VPSLLQ       $0x32, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y7, Y11
+	VPSLLQ       $0x2e, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y7, Y11
+	VPSLLQ       $0x17, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPOR         Y4, Y5, Y8
+	VPAND        Y3, Y8, Y8
+	VPAND        Y4, Y5, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y3, Y10
+	VPSLLQ       $0x1e, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y3, Y10
+	VPSLLQ       $0x19, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      384(BX), Y8
+	VPBROADCASTQ 48(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y0, Y9, Y9
+	VPSRLQ       $0x0e, Y6, Y10
+	VPSLLQ       $0x32, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y6, Y11
+	VPSLLQ       $0x2e, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y6, Y11
+	VPSLLQ       $0x17, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPOR         Y3, Y4, Y8
+	VPAND        Y2, Y8, Y8
+	VPAND        Y3, Y4, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y2, Y9
+	VPSLLQ       $0x24, Y2, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y2, Y10
+	VPSLLQ       $0x1e, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y2, Y10
+	VPSLLQ       $0x19, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      448(BX), Y8
+	VPBROADCASTQ 56(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y7, Y9, Y9
+	VPSRLQ       $0x0e, Y5, Y10
+	VPSLLQ       $0x32, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y5, Y11
+	VPSLLQ       $0x2e, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y5, Y11
+	VPSLLQ       $0x17, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPOR         Y2, Y3, Y8
+	VPAND        Y1, Y8, Y8
+	VPAND        Y2, Y3, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y1, Y9
+	VPSLLQ       $0x24, Y1, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y1, Y10
+	VPSLLQ       $0x1e, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y1, Y10
+	VPSLLQ       $0x19, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      512(BX), Y8
+	VPBROADCASTQ 64(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y6, Y9, Y9
+	VPSRLQ       $0x0e, Y4, Y10
+	VPSLLQ       $0x32, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y4, Y11
+	VPSLLQ       $0x2e, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y4, Y11
+	VPSLLQ       $0x17, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPOR         Y1, Y2, Y8
+	VPAND        Y0, Y8, Y8
+	VPAND        Y1, Y2, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y0, Y9
+	VPSLLQ       $0x24, Y0, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y0, Y10
+	VPSLLQ       $0x1e, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y0, Y10
+	VPSLLQ       $0x19, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VMOVDQU      576(BX), Y8
+	VPBROADCASTQ 72(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y5, Y9, Y9
+	VPSRLQ       $0x0e, Y3, Y10
+	VPSLLQ       $0x32, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y3, Y11
+	VPSLLQ       $0x2e, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y3, Y11
+	VPSLLQ       $0x17, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPOR         Y0, Y1, Y8
+	VPAND        Y7, Y8, Y8
+	VPAND        Y0, Y1, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y7, Y9
+	VPSLLQ       $0x24, Y7, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y7, Y10
+	VPSLLQ       $0x1e, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y7, Y10
+	VPSLLQ       $0x19, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      640(BX), Y8
+	VPBROADCASTQ 80(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y4, Y9, Y9
+	VPSRLQ       $0x0e, Y2, Y10
+	VPSLLQ       $0x32, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y2, Y11
+	VPSLLQ       $0x2e, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y2, Y11
+	VPSLLQ       $0x17, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPOR         Y7, Y0, Y8
+	VPAND        Y6, Y8, Y8
+	VPAND        Y7, Y0, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y6, Y9
+	VPSLLQ       $0x24, Y6, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y6, Y10
+	VPSLLQ       $0x1e, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y6, Y10
+	VPSLLQ       $0x19, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      704(BX), Y8
+	VPBROADCASTQ 88(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPSRLQ       $0x0e, Y1, Y10
+	VPSLLQ       $0x32, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y1, Y11
+	VPSLLQ       $0x2e, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y1, Y11
+	VPSLLQ       $0x17, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPOR         Y6, Y7, Y8
+	VPAND        Y5, Y8, Y8
+	VPAND        Y6, Y7, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y5, Y9
+	VPSLLQ       $0x24, Y5, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y5, Y10
+	VPSLLQ       $0x1e, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y5, Y10
+	VPSLLQ       $0x19, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VMOVDQU      768(BX), Y8
+	VPBROADCASTQ 96(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y2, Y9, Y9
+	VPSRLQ       $0x0e, Y0, Y10
+	VPSLLQ       $0x32, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y0, Y11
+	VPSLLQ       $0x2e, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y0, Y11
+	VPSLLQ       $0x17, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPOR         Y5, Y6, Y8
+	VPAND        Y4, Y8, Y8
+	VPAND        Y5, Y6, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y4, Y9
+	VPSLLQ       $0x24, Y4, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y4, Y10
+	VPSLLQ       $0x1e, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y4, Y10
+	VPSLLQ       $0x19, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VMOVDQU      832(BX), Y8
+	VPBROADCASTQ 104(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y1, Y9, Y9
+	VPSRLQ       $0x0e, Y7, Y10
+	VPSLLQ       $0x32, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y7, Y11
+	VPSLLQ       $0x2e, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y7, Y11
+	VPSLLQ       $0x17, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPOR         Y4, Y5, Y8
+	VPAND        Y3, Y8, Y8
+	VPAND        Y4, Y5, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y3, Y10
+	VPSLLQ       $0x1e, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y3, Y10
+	VPSLLQ       $0x19, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      896(BX), Y8
+	VPBROADCASTQ 112(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y0, Y9, Y9
+	VPSRLQ       $0x0e, Y6, Y10
+	VPSLLQ       $0x32, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y6, Y11
+	VPSLLQ       $0x2e, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y6, Y11
+	VPSLLQ       $0x17, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPOR         Y3, Y4, Y8
+	VPAND        Y2, Y8, Y8
+	VPAND        Y3, Y4, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y2, Y9
+	VPSLLQ       $0x24, Y2, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y2, Y10
+	VPSLLQ       $0x1e, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y2, Y10
+	VPSLLQ       $0x19, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      960(BX), Y8
+	VPBROADCASTQ 120(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y7, Y9, Y9
+	VPSRLQ       $0x0e, Y5, Y10
+	VPSLLQ       $0x32, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y5, Y11
+	VPSLLQ       $0x2e, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y5, Y11
+	VPSLLQ       $0x17, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPOR         Y2, Y3, Y8
+	VPAND        Y1, Y8, Y8
+	VPAND        Y2, Y3, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y1, Y9
+	VPSLLQ       $0x24, Y1, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y1, Y10
+	VPSLLQ       $0x1e, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y1, Y10
+	VPSLLQ       $0x19, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	MOVQ         $0x00000004, DI
+
+loop:
+	ADDQ         $0x00000080, SI
+	VMOVDQU      (BX), Y8
+	VMOVDQU      576(BX), Y9
+	VMOVDQU      64(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      896(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, (BX)
+	VPBROADCASTQ (SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y6, Y9, Y9
+	VPSRLQ       $0x0e, Y4, Y10
+	VPSLLQ       $0x32, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y4, Y11
+	VPSLLQ       $0x2e, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y4, Y11
+	VPSLLQ       $0x17, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPOR         Y1, Y2, Y8
+	VPAND        Y0, Y8, Y8
+	VPAND        Y1, Y2, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y0, Y9
+	VPSLLQ       $0x24, Y0, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y0, Y10
+	VPSLLQ       $0x1e, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y0, Y10
+	VPSLLQ       $0x19, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VMOVDQU      64(BX), Y8
+	VMOVDQU      640(BX), Y9
+	VMOVDQU      128(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      960(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 64(BX)
+	VPBROADCASTQ 8(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y5, Y9, Y9
+	VPSRLQ       $0x0e, Y3, Y10
+	VPSLLQ       $0x32, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y3, Y11
+	VPSLLQ       $0x2e, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y3, Y11
+	VPSLLQ       $0x17, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPOR         Y0, Y1, Y8
+	VPAND        Y7, Y8, Y8
+	VPAND        Y0, Y1, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y7, Y9
+	VPSLLQ       $0x24, Y7, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y7, Y10
+	VPSLLQ       $0x1e, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y7, Y10
+	VPSLLQ       $0x19, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      128(BX), Y8
+	VMOVDQU      704(BX), Y9
+	VMOVDQU      192(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      (BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 128(BX)
+	VPBROADCASTQ 16(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y4, Y9, Y9
+	VPSRLQ       $0x0e, Y2, Y10
+	VPSLLQ       $0x32, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y2, Y11
+	VPSLLQ       $0x2e, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y2, Y11
+	VPSLLQ       $0x17, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPOR         Y7, Y0, Y8
+	VPAND        Y6, Y8, Y8
+	VPAND        Y7, Y0, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y6, Y9
+	VPSLLQ       $0x24, Y6, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y6, Y10
+	VPSLLQ       $0x1e, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y6, Y10
+	VPSLLQ       $0x19, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      192(BX), Y8
+	VMOVDQU      768(BX), Y9
+	VMOVDQU      256(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      64(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 192(BX)
+	VPBROADCASTQ 24(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPSRLQ       $0x0e, Y1, Y10
+	VPSLLQ       $0x32, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y1, Y11
+	VPSLLQ       $0x2e, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y1, Y11
+	VPSLLQ       $0x17, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPOR         Y6, Y7, Y8
+	VPAND        Y5, Y8, Y8
+	VPAND        Y6, Y7, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y5, Y9
+	VPSLLQ       $0x24, Y5, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y5, Y10
+	VPSLLQ       $0x1e, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y5, Y10
+	VPSLLQ       $0x19, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VMOVDQU      256(BX), Y8
+	VMOVDQU      832(BX), Y9
+	VMOVDQU      320(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      128(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 256(BX)
+	VPBROADCASTQ 32(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y2, Y9, Y9
+	VPSRLQ       $0x0e, Y0, Y10
+	VPSLLQ       $0x32, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y0, Y11
+	VPSLLQ       $0x2e, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y0, Y11
+	VPSLLQ       $0x17, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPOR         Y5, Y6, Y8
+	VPAND        Y4, Y8, Y8
+	VPAND        Y5, Y6, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y4, Y9
+	VPSLLQ       $0x24, Y4, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y4, Y10
+	VPSLLQ       $0x1e, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y4, Y10
+	VPSLLQ       $0x19, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VMOVDQU      320(BX), Y8
+	VMOVDQU      896(BX), Y9
+	VMOVDQU      384(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      192(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 320(BX)
+	VPBROADCASTQ 40(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y1, Y9, Y9
+	VPSRLQ       $0x0e, Y7, Y10
+	VPSLLQ       $0x32, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y7, Y11
+	VPSLLQ       $0x2e, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y7, Y11
+	VPSLLQ       $0x17, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPOR         Y4, Y5, Y8
+	VPAND        Y3, Y8, Y8
+	VPAND        Y4, Y5, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y3, Y10
+	VPSLLQ       $0x1e, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y3, Y10
+	VPSLLQ       $0x19, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      384(BX), Y8
+	VMOVDQU      960(BX), Y9
+	VMOVDQU      448(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      256(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 384(BX)
+	VPBROADCASTQ 48(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y0, Y9, Y9
+	VPSRLQ       $0x0e, Y6, Y10
+	VPSLLQ       $0x32, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y6, Y11
+	VPSLLQ       $0x2e, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y6, Y11
+	VPSLLQ       $0x17, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPOR         Y3, Y4, Y8
+	VPAND        Y2, Y8, Y8
+	VPAND        Y3, Y4, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y2, Y9
+	VPSLLQ       $0x24, Y2, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y2, Y10
+	VPSLLQ       $0x1e, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y2, Y10
+	VPSLLQ       $0x19, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      448(BX), Y8
+	VMOVDQU      (BX), Y9
+	VMOVDQU      512(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      320(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 448(BX)
+	VPBROADCASTQ 56(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y7, Y9, Y9
+	VPSRLQ       $0x0e, Y5, Y10
+	VPSLLQ       $0x32, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y5, Y11
+	VPSLLQ       $0x2e, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y5, Y11
+	VPSLLQ       $0x17, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPOR         Y2, Y3, Y8
+	VPAND        Y1, Y8, Y8
+	VPAND        Y2, Y3, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y1, Y9
+	VPSLLQ       $0x24, Y1, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y1, Y10
+	VPSLLQ       $0x1e, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y1, Y10
+	VPSLLQ       $0x19, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      512(BX), Y8
+	VMOVDQU      64(BX), Y9
+	VMOVDQU      576(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      384(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 512(BX)
+	VPBROADCASTQ 64(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y6, Y9, Y9
+	VPSRLQ       $0x0e, Y4, Y10
+	VPSLLQ       $0x32, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y4, Y11
+	VPSLLQ       $0x2e, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y4, Y11
+	VPSLLQ       $0x17, Y4, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPOR         Y1, Y2, Y8
+	VPAND        Y0, Y8, Y8
+	VPAND        Y1, Y2, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y0, Y9
+	VPSLLQ       $0x24, Y0, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y0, Y10
+	VPSLLQ       $0x1e, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y0, Y10
+	VPSLLQ       $0x19, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VMOVDQU      576(BX), Y8
+	VMOVDQU      128(BX), Y9
+	VMOVDQU      640(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      448(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 576(BX)
+	VPBROADCASTQ 72(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y5, Y9, Y9
+	VPSRLQ       $0x0e, Y3, Y10
+	VPSLLQ       $0x32, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y3, Y11
+	VPSLLQ       $0x2e, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y3, Y11
+	VPSLLQ       $0x17, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPOR         Y0, Y1, Y8
+	VPAND        Y7, Y8, Y8
+	VPAND        Y0, Y1, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y7, Y9
+	VPSLLQ       $0x24, Y7, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y7, Y10
+	VPSLLQ       $0x1e, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y7, Y10
+	VPSLLQ       $0x19, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      640(BX), Y8
+	VMOVDQU      192(BX), Y9
+	VMOVDQU      704(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      512(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 640(BX)
+	VPBROADCASTQ 80(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y4, Y9, Y9
+	VPSRLQ       $0x0e, Y2, Y10
+	VPSLLQ       $0x32, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y2, Y11
+	VPSLLQ       $0x2e, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y2, Y11
+	VPSLLQ       $0x17, Y2, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPOR         Y7, Y0, Y8
+	VPAND        Y6, Y8, Y8
+	VPAND        Y7, Y0, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y6, Y9
+	VPSLLQ       $0x24, Y6, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y6, Y10
+	VPSLLQ       $0x1e, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y6, Y10
+	VPSLLQ       $0x19, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      704(BX), Y8
+	VMOVDQU      256(BX), Y9
+	VMOVDQU      768(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      576(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 704(BX)
+	VPBROADCASTQ 88(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPSRLQ       $0x0e, Y1, Y10
+	VPSLLQ       $0x32, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y1, Y11
+	VPSLLQ       $0x2e, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y1, Y11
+	VPSLLQ       $0x17, Y1, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPOR         Y6, Y7, Y8
+	VPAND        Y5, Y8, Y8
+	VPAND        Y6, Y7, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y5, Y9
+	VPSLLQ       $0x24, Y5, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y5, Y10
+	VPSLLQ       $0x1e, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y5, Y10
+	VPSLLQ       $0x19, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y4, Y4
+	VMOVDQU      768(BX), Y8
+	VMOVDQU      320(BX), Y9
+	VMOVDQU      832(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      640(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 768(BX)
+	VPBROADCASTQ 96(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y2, Y9, Y9
+	VPSRLQ       $0x0e, Y0, Y10
+	VPSLLQ       $0x32, Y0, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y0, Y11
+	VPSLLQ       $0x2e, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y0, Y11
+	VPSLLQ       $0x17, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPOR         Y5, Y6, Y8
+	VPAND        Y4, Y8, Y8
+	VPAND        Y5, Y6, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y4, Y9
+	VPSLLQ       $0x24, Y4, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y4, Y10
+	VPSLLQ       $0x1e, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y4, Y10
+	VPSLLQ       $0x19, Y4, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VMOVDQU      832(BX), Y8
+	VMOVDQU      384(BX), Y9
+	VMOVDQU      896(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      704(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 832(BX)
+	VPBROADCASTQ 104(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y1, Y9, Y9
+	VPSRLQ       $0x0e, Y7, Y10
+	VPSLLQ       $0x32, Y7, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y7, Y11
+	VPSLLQ       $0x2e, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y7, Y11
+	VPSLLQ       $0x17, Y7, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPOR         Y4, Y5, Y8
+	VPAND        Y3, Y8, Y8
+	VPAND        Y4, Y5, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y3, Y10
+	VPSLLQ       $0x1e, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y3, Y10
+	VPSLLQ       $0x19, Y3, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      896(BX), Y8
+	VMOVDQU      448(BX), Y9
+	VMOVDQU      960(BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      768(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 896(BX)
+	VPBROADCASTQ 112(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y0, Y9, Y9
+	VPSRLQ       $0x0e, Y6, Y10
+	VPSLLQ       $0x32, Y6, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y6, Y11
+	VPSLLQ       $0x2e, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y6, Y11
+	VPSLLQ       $0x17, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPOR         Y3, Y4, Y8
+	VPAND        Y2, Y8, Y8
+	VPAND        Y3, Y4, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y2, Y9
+	VPSLLQ       $0x24, Y2, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y2, Y10
+	VPSLLQ       $0x1e, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y2, Y10
+	VPSLLQ       $0x19, Y2, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      960(BX), Y8
+	VMOVDQU      512(BX), Y9
+	VMOVDQU      (BX), Y10
+	VPSRLQ       $0x01, Y10, Y11
+	VPSLLQ       $0x3f, Y10, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x08, Y10, Y12
+	VPSLLQ       $0x38, Y10, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y11, Y12, Y11
+	VPSRLQ       $0x07, Y10, Y10
+	VPXOR        Y11, Y10, Y10
+	VMOVDQU      832(BX), Y11
+	VPSRLQ       $0x13, Y11, Y12
+	VPSLLQ       $0x2d, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x3d, Y11, Y13
+	VPSLLQ       $0x03, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y12, Y13, Y12
+	VPSRLQ       $0x06, Y11, Y11
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y8, 960(BX)
+	VPBROADCASTQ 120(SI), Y9
+	VPADDQ       Y8, Y9, Y8
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y7, Y9, Y9
+	VPSRLQ       $0x0e, Y5, Y10
+	VPSLLQ       $0x32, Y5, Y11
+	VPOR         Y10, Y11, Y10
+	VPSRLQ       $0x12, Y5, Y11
+	VPSLLQ       $0x2e, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x29, Y5, Y11
+	VPSLLQ       $0x17, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPOR         Y2, Y3, Y8
+	VPAND        Y1, Y8, Y8
+	VPAND        Y2, Y3, Y9
+	VPOR         Y8, Y9, Y8
+	VPSRLQ       $0x1c, Y1, Y9
+	VPSLLQ       $0x24, Y1, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y1, Y10
+	VPSLLQ       $0x1e, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSRLQ       $0x27, Y1, Y10
+	VPSLLQ       $0x19, Y1, Y11
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	DECQ         DI
+	JNZ          loop
+	VPADDQ       half6a09e667f3bcc908<>+0(SB), Y0, Y0
+	VPSHUFB      byteReversal<>+0(SB), Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VPADDQ       halfbb67ae8584caa73b<>+0(SB), Y1, Y1
+	VPSHUFB      byteReversal<>+0(SB), Y1, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPADDQ       half3c6ef372fe94f82b<>+0(SB), Y2, Y2
+	VPSHUFB      byteReversal<>+0(SB), Y2, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPADDQ       halfa54ff53a5f1d36f1<>+0(SB), Y3, Y3
+	VPSHUFB      byteReversal<>+0(SB), Y3, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPADDQ       half510e527fade682d1<>+0(SB), Y4, Y4
+	VPSHUFB      byteReversal<>+0(SB), Y4, Y0
+	VMOVDQU      Y0, 256(AX)
+	VPADDQ       half9b05688c2b3e6c1f<>+0(SB), Y5, Y5
+	VPSHUFB      byteReversal<>+0(SB), Y5, Y0
+	VMOVDQU      Y0, 320(AX)
+	VPADDQ       half1f83d9abfb41bd6b<>+0(SB), Y6, Y6
+	VPSHUFB      byteReversal<>+0(SB), Y6, Y0
+	VMOVDQU      Y0, 384(AX)
+	VPADDQ       half5be0cd19137e2179<>+0(SB), Y7, Y7
+	VPSHUFB      byteReversal<>+0(SB), Y7, Y0
+	VMOVDQU      Y0, 448(AX)
+	ADDQ         $0x20, AX
+	ADDQ         $0x20, CX
+	DECQ         DX
+	JNZ          half
+	VZEROUPPER
+	RET
+
+DATA half6a09e667f3bcc908<>+0(SB)/8, $0x6a09e667f3bcc908
+DATA half6a09e667f3bcc908<>+8(SB)/8, $0x6a09e667f3bcc908
+DATA half6a09e667f3bcc908<>+16(SB)/8, $0x6a09e667f3bcc908
+DATA half6a09e667f3bcc908<>+24(SB)/8, $0x6a09e667f3bcc908
+GLOBL half6a09e667f3bcc908<>(SB), RODATA|NOPTR, $32
+
+DATA halfbb67ae8584caa73b<>+0(SB)/8, $0xbb67ae8584caa73b
+DATA halfbb67ae8584caa73b<>+8(SB)/8, $0xbb67ae8584caa73b
+DATA halfbb67ae8584caa73b<>+16(SB)/8, $0xbb67ae8584caa73b
+DATA halfbb67ae8584caa73b<>+24(SB)/8, $0xbb67ae8584caa73b
+GLOBL halfbb67ae8584caa73b<>(SB), RODATA|NOPTR, $32
+
+DATA half3c6ef372fe94f82b<>+0(SB)/8, $0x3c6ef372fe94f82b
+DATA half3c6ef372fe94f82b<>+8(SB)/8, $0x3c6ef372fe94f82b
+DATA half3c6ef372fe94f82b<>+16(SB)/8, $0x3c6ef372fe94f82b
+DATA half3c6ef372fe94f82b<>+24(SB)/8, $0x3c6ef372fe94f82b
+GLOBL half3c6ef372fe94f82b<>(SB), RODATA|NOPTR, $32
+
+DATA halfa54ff53a5f1d36f1<>+0(SB)/8, $0xa54ff53a5f1d36f1
+DATA halfa54ff53a5f1d36f1<>+8(SB)/8, $0xa54ff53a5f1d36f1
+DATA halfa54ff53a5f1d36f1<>+16(SB)/8, $0xa54ff53a5f1d36f1
+DATA halfa54ff53a5f1d36f1<>+24(SB)/8, $0xa54ff53a5f1d36f1
+GLOBL halfa54ff53a5f1d36f1<>(SB), RODATA|NOPTR, $32
+
+DATA half510e527fade682d1<>+0(SB)/8, $0x510e527fade682d1
+DATA half510e527fade682d1<>+8(SB)/8, $0x510e527fade682d1
+DATA half510e527fade682d1<>+16(SB)/8, $0x510e527fade682d1
+DATA half510e527fade682d1<>+24(SB)/8, $0x510e527fade682d1
+GLOBL half510e527fade682d1<>(SB), RODATA|NOPTR, $32
+
+DATA half9b05688c2b3e6c1f<>+0(SB)/8, $0x9b05688c2b3e6c1f
+DATA half9b05688c2b3e6c1f<>+8(SB)/8, $0x9b05688c2b3e6c1f
+DATA half9b05688c2b3e6c1f<>+16(SB)/8, $0x9b05688c2b3e6c1f
+DATA half9b05688c2b3e6c1f<>+24(SB)/8, $0x9b05688c2b3e6c1f
+GLOBL half9b05688c2b3e6c1f<>(SB), RODATA|NOPTR, $32
+
+DATA half1f83d9abfb41bd6b<>+0(SB)/8, $0x1f83d9abfb41bd6b
+DATA half1f83d9abfb41bd6b<>+8(SB)/8, $0x1f83d9abfb41bd6b
+DATA half1f83d9abfb41bd6b<>+16(SB)/8, $0x1f83d9abfb41bd6b
+DATA half1f83d9abfb41bd6b<>+24(SB)/8, $0x1f83d9abfb41bd6b
+GLOBL half1f83d9abfb41bd6b<>(SB), RODATA|NOPTR, $32
+
+DATA half5be0cd19137e2179<>+0(SB)/8, $0x5be0cd19137e2179
+DATA half5be0cd19137e2179<>+8(SB)/8, $0x5be0cd19137e2179
+DATA half5be0cd19137e2179<>+16(SB)/8, $0x5be0cd19137e2179
+DATA half5be0cd19137e2179<>+24(SB)/8, $0x5be0cd19137e2179
+GLOBL half5be0cd19137e2179<>(SB), RODATA|NOPTR, $32
+
+DATA half8000000000000000<>+0(SB)/8, $0x8000000000000000
+DATA half8000000000000000<>+8(SB)/8, $0x8000000000000000
+DATA half8000000000000000<>+16(SB)/8, $0x8000000000000000
+DATA half8000000000000000<>+24(SB)/8, $0x8000000000000000
+GLOBL half8000000000000000<>(SB), RODATA|NOPTR, $32
+
+DATA half0<>+0(SB)/8, $0x0000000000000000
+DATA half0<>+8(SB)/8, $0x0000000000000000
+DATA half0<>+16(SB)/8, $0x0000000000000000
+DATA half0<>+24(SB)/8, $0x0000000000000000
+GLOBL half0<>(SB), RODATA|NOPTR, $32
 
 // func addElementsAVX2(result uintptr, a uintptr, b uintptr)
 // Requires: AVX, AVX2

@@ -129,11 +129,9 @@ func hashChallenges(digests *[2]wordVectors, items []Item) {
 			messages[2].setLane(lane, decodeUint256(item.Message))
 		}
 	}
-	if usesIFMA {
-		hashMessages(digests, &messages)
-	}
+	hashMessages(digests, &messages)
 	for lane, item := range items {
-		if !usesIFMA || len(item.Message) != digestSize {
+		if len(item.Message) != digestSize {
 			digest := hashParts(item.Signature[:32], item.PublicKey[:], item.Message)
 			digests[0].setLane(lane, decodeUint256(digest[:32]))
 			digests[1].setLane(lane, decodeUint256(digest[32:]))

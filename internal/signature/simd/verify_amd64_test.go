@@ -40,7 +40,7 @@ func TestKernelsForEveryProcessorUseNoAVX512Register(t *testing.T) {
 	register := regexp.MustCompile(`\b([XY](1[6-9]|[23]\d)|[ZK]\d+)\b`)
 	for _, kernel := range strings.Split(string(source), "\nTEXT ·")[1:] {
 		name, _, _ := strings.Cut(kernel, "(")
-		if needsAVX512 := strings.HasSuffix(name, "IFMA") || name == "hashMessages"; register.MatchString(kernel) != needsAVX512 {
+		if needsAVX512 := strings.HasSuffix(name, "IFMA"); register.MatchString(kernel) != needsAVX512 {
 			t.Errorf("kernel %s has AVX-512 register %q, expected one: %t", name, register.FindString(kernel), needsAVX512)
 		}
 	}

@@ -29,7 +29,7 @@ func main() {
 	generateFieldKernels()
 	generatePointKernels()
 	generateCombKernels()
-	generateHashKernel()
+	generateHashKernels()
 	generateAVX2Kernels()
 	Generate()
 }

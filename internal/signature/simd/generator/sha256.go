@@ -10,7 +10,7 @@ import (
 const sha256LaneCount = 16
 
 var sha256Variant = hashVariant{
-	wordSize: 4, roundCount: 64, add: VPADDD, addBroadcast: VPADDD_BCST, rotate: VPRORD, shift: VPSRLD,
+	wordSize: 4, roundCount: 64, hashOperations: newAVX512Operations(VPADDD, VPADDD_BCST, VPRORD, VPSRLD),
 	scheduleSigma0: [3]U8{7, 18, 3}, scheduleSigma1: [3]U8{17, 19, 10}, roundSigma0: [3]U8{2, 13, 22}, roundSigma1: [3]U8{6, 11, 25},
 }
 
@@ -56,7 +56,7 @@ func generateSHA256Kernel() {
 		for i := range 8 {
 			state = append(state, loadVector(states, i))
 		}
-		sha256Variant.emitAllRounds(state, w, table)
+		sha256Variant.emitAllRounds(state, schedule{registers: w}, table)
 		for i := range state {
 			VMOVDQU64(applyInstruction(VPADDD, states.Offset(i*vectorSize), state[i]), states.Offset(i*vectorSize))
 		}
