@@ -26,9 +26,9 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 		if pollError := connection.PollFrames(transport.FrameAppendResponse, handlePayload); pollError != nil {
 			err = pollError
 		} else if err == nil {
-			var response api.AppendResponse
-			if err = connection.ReadMessage(transport.FrameAppendResponse, &response); err == nil {
-				err = w.handleResponse(connection, &response)
+			var payload []byte
+			if payload, err = connection.ReadExpectedFrame(transport.FrameAppendResponse); err == nil {
+				handlePayload(payload)
 			}
 		}
 	}

@@ -11,7 +11,8 @@ const (
 	queueingShare = 4
 	// congestionDelay of queueing makes a Writer with entries in flight hold the next ones until it
 	// has congestedBatchEntries. Each request costs both sides more than several entries in it do.
-	congestionDelay       = 25 * time.Millisecond
+	// Holding doubles the latency of the held entries, so it starts only far past the usual one.
+	congestionDelay       = 100 * time.Millisecond
 	congestedBatchEntries = 16
 )
 

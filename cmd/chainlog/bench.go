@@ -47,7 +47,7 @@ func (app *application) completeWorkload(flags *pflag.FlagSet, options *bench.Lo
 
 func newBenchCommand(app *application) *cobra.Command {
 	var options bench.LocalOptions
-	var serverCPUs, leaderSignal string
+	var serverCPUs, leaderSignal, followerSignal string
 	var hasTimeline bool
 	command := &cobra.Command{
 		Use:   "bench",
@@ -71,10 +71,11 @@ with each other. A violation gives exit code 5.`,
 			if options.ServerCPUs, err = parseCPUList(serverCPUs); err != nil {
 				return err
 			}
-			signals := map[string]syscall.Signal{"": 0, "STOP": syscall.SIGSTOP, "KILL": syscall.SIGKILL}
-			var isKnown bool
-			if options.LeaderSignal, isKnown = signals[strings.ToUpper(leaderSignal)]; !isKnown {
-				return newUsageError("--leader-signal is %q; expected STOP or KILL", leaderSignal)
+			if options.LeaderSignal, err = parseSignal("--leader-signal", leaderSignal); err != nil {
+				return err
+			}
+			if options.FollowerSignal, err = parseSignal("--follower-signal", followerSignal); err != nil {
+				return err
 			}
 			launcher, err := app.newBenchLauncher()
 			if err != nil {
@@ -92,6 +93,7 @@ with each other. A violation gives exit code 5.`,
 	flags.IntVar(&options.CountryCount, "country-count", 1, "`N` countries, each with its own nodes")
 	flags.StringVar(&serverCPUs, "server-cpus", "", "pin the nodes to these `CPUS`, such as 0-11")
 	flags.StringVar(&leaderSignal, "leader-signal", "", "send `SIGNAL` STOP (for 2 s) or KILL to the busiest shard's leader, halfway through")
+	flags.StringVar(&followerSignal, "follower-signal", "", "send that `SIGNAL` to one of its followers instead")
 	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write each process's CPU profile to `DIRECTORY`")
 	flags.BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
 	command.AddCommand(newBenchPlanCommand(app), newBenchHostCommand(app), newBenchReportCommand(app), newBenchWorkerCommand(app))
@@ -101,6 +103,15 @@ with each other. A violation gives exit code 5.`,
 func (app *application) newBenchLauncher() (bench.Launcher, error) {
 	executable, err := os.Executable()
 	return bench.Launcher{WorkerCommand: []string{executable, "bench", "worker"}, Stderr: app.stderr}, err
+}
+
+// parseSignal returns the signal that the value of a flag names, or 0 for an empty value.
+func parseSignal(flag, value string) (syscall.Signal, error) {
+	signal, isKnown := map[string]syscall.Signal{"": 0, "STOP": syscall.SIGSTOP, "KILL": syscall.SIGKILL}[strings.ToUpper(value)]
+	if !isKnown {
+		return 0, newUsageError("%s is %q; expected STOP or KILL", flag, value)
+	}
+	return signal, nil
 }
 
 // parseCPUList parses a list of numbers and ranges, such as "0-3,8".
@@ -161,7 +172,8 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 		app.printText("erasure: tombstones in %.2f s, compaction in %.2f s; %s", erasure.ErasureSeconds, erasure.CompactionSeconds, formatLatencies(erasure.Latencies))
 	}
 	if report.ServerCores != nil {
-		app.printText("cores: nodes %.2f, views %.2f, writers %.2f", *report.ServerCores, report.ViewCores, report.WriterCores)
+		app.printText("cores: nodes %.2f, views %.2f, writers %.2f, stolen by the hypervisor %.2f",
+			*report.ServerCores, report.ViewCores, report.WriterCores, *report.StolenCores)
 	}
 	app.printText("checked: %d receipts against the log, %d view digests against each other", report.CheckedReceiptCount, report.ComparedDigestCount)
 	app.printResult(report, "%s; %d violations", formatSummary(report.Summary), report.ViolationCount)

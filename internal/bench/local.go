@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -26,8 +22,6 @@ import (
 const (
 	// startDelay lets every worker read the start time before it comes.
 	startDelay = 100 * time.Millisecond
-	// pauseDuration is how long a stopped leader stays stopped.
-	pauseDuration = 2 * time.Second
 	// maxWorkerConnections keeps a process well below common limits on open files.
 	maxWorkerConnections = 4000
 	maxWorkerRate        = 100000
@@ -44,8 +38,9 @@ type LocalOptions struct {
 	// The rest applies only to a temporary cluster.
 	CountryCount, ReplicaCount int
 	ServerCPUs                 []int
-	// LeaderSignal, SIGSTOP or SIGKILL, hits the busiest shard's leader halfway through the measurement.
-	LeaderSignal syscall.Signal
+	// LeaderSignal and FollowerSignal, SIGSTOP or SIGKILL, hit that replica of the busiest shard halfway
+	// through the measurement.
+	LeaderSignal, FollowerSignal syscall.Signal
 	// ProfileDirectory, if set, receives each process's CPU profile of the measurement.
 	ProfileDirectory string
 }
@@ -85,14 +80,14 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 		return nil, err
 	}
 
-	var serverCores *float64
+	var usage coreUsage
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return launcher.runWorkers(ctx, listIndexes(len(plan.Workers)), func() time.Time {
 			startTime := time.Now().Add(startDelay)
 			if cluster != nil {
 				group.Go(func() (err error) {
-					serverCores, err = options.superviseNodes(ctx, cluster, newRunClock(startTime.Add(plan.Warmup)))
+					usage, err = options.superviseNodes(ctx, cluster, newRunClock(startTime.Add(plan.Warmup)))
 					return err
 				})
 			}
@@ -104,7 +99,7 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	}
 	report, err := BuildReport(plan, directory)
 	if err == nil {
-		report.ServerCores = serverCores
+		report.ServerCores, report.StolenCores = usage.serverCores, usage.stolenCores
 	}
 	return report, err
 }
@@ -115,8 +110,10 @@ func (o *LocalOptions) validate() error {
 		return entry.Errorf(entry.CodeInvalidArgument, "shard count is %d; expected 1 to %d", o.ShardCount, maxShardCount)
 	case o.CountryCount < 1 || o.CountryCount > min(o.ShardCount, len(countryCodes)):
 		return entry.Errorf(entry.CodeInvalidArgument, "country count is %d; expected 1 to %d, and at most one for each shard", o.CountryCount, len(countryCodes))
-	case o.ConfigPath != "" && (o.LeaderSignal != 0 || o.ServerCPUs != nil || o.ProfileDirectory != ""):
-		return entry.Errorf(entry.CodeInvalidArgument, "a leader signal, server CPUs and profiles need the temporary cluster; leave out the configuration file")
+	case o.ConfigPath != "" && (o.LeaderSignal != 0 || o.FollowerSignal != 0 || o.ServerCPUs != nil || o.ProfileDirectory != ""):
+		return entry.Errorf(entry.CodeInvalidArgument, "signals, server CPUs and profiles need the temporary cluster; leave out the configuration file")
+	case o.FollowerSignal != 0 && (o.LeaderSignal != 0 || o.ReplicaCount < 3):
+		return entry.Errorf(entry.CodeInvalidArgument, "a follower signal needs at least 3 replicas and no leader signal, so that a majority remains")
 	}
 	return o.Validate()
 }
@@ -179,82 +176,6 @@ func listIndexes(count int) []int {
 		indexes[index] = index
 	}
 	return indexes
-}
-
-// superviseNodes sends the leader signal, takes the profiles, and returns the nodes' mean busy cores.
-func (o *LocalOptions) superviseNodes(ctx context.Context, cluster *devcluster.Cluster, clock runClock) (*float64, error) {
-	if err := clock.waitUntil(ctx, 0); err != nil {
-		return nil, err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, process := range cluster.Nodes {
-		if o.ProfileDirectory != "" {
-			group.Go(func() error { return saveProfile(ctx, process, o.Duration, o.ProfileDirectory) })
-		}
-	}
-	if o.LeaderSignal != 0 {
-		group.Go(func() error { return o.signalLeader(ctx, cluster, clock) })
-	}
-	// A node that is killed counts up to its last reading.
-	first, last := map[int]float64{}, map[int]float64{}
-	for at := time.Duration(0); at < o.Duration+pollInterval && clock.waitUntil(ctx, min(at, o.Duration)) == nil; at += pollInterval {
-		for _, process := range cluster.Nodes {
-			if pid := process.GetPID(); at == 0 {
-				readCPUSeconds(pid, first)
-			} else {
-				readCPUSeconds(pid, last)
-			}
-		}
-	}
-	if len(last) == 0 {
-		return nil, group.Wait()
-	}
-	var seconds float64
-	for pid := range last {
-		seconds += last[pid] - first[pid]
-	}
-	return new(roundToHundredths(seconds / o.Duration.Seconds())), group.Wait()
-}
-
-// readCPUSeconds sets seconds[pid], unless the process has ended or the system has no procfs.
-func readCPUSeconds(pid int, seconds map[int]float64) {
-	if process, err := procfs.NewProc(pid); err == nil {
-		if stat, err := process.Stat(); err == nil {
-			seconds[pid] = stat.CPUTime()
-		}
-	}
-}
-
-func (o *LocalOptions) signalLeader(ctx context.Context, cluster *devcluster.Cluster, clock runClock) error {
-	if err := clock.waitUntil(ctx, o.Duration/2); err != nil {
-		return err
-	}
-	leader, err := cluster.FindLeader(ctx, cluster.Shards[0])
-	if err == nil {
-		err = leader.Signal(o.LeaderSignal)
-	}
-	if err != nil || o.LeaderSignal != syscall.SIGSTOP {
-		return err
-	}
-	return errors.Join(clock.waitUntil(ctx, clock.getElapsed()+pauseDuration), leader.Resume())
-}
-
-func saveProfile(ctx context.Context, process *devcluster.Process, duration time.Duration, directory string) error {
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", process.MonitoringAddress, max(1, int(duration.Seconds())))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	return writeProfile(directory, process.Name, profile)
 }
 
 func writeProfile(directory, name string, profile []byte) error {

@@ -76,6 +76,8 @@ type Report struct {
 	ServerCores *float64 `json:"server_cores"`
 	ViewCores   float64  `json:"view_cores"`
 	WriterCores float64  `json:"writer_cores"`
+	// StolenCores waited for the machine's hypervisor, which delays every process. It is nil if ServerCores is.
+	StolenCores *float64 `json:"stolen_cores"`
 	// ViolationCount counts wrong answers. CheckedReceiptCount receipts were compared with
 	// the log, and ComparedDigestCount views' digests with another's at the same position.
 	ViolationCount      int                   `json:"violation_count"`

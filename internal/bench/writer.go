@@ -165,11 +165,11 @@ func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
 			continue
 		}
 		events, scheduledAt := source.generateEntry(), time.Duration(seconds*float64(time.Second))
-		for wait := scheduledAt - r.clock.getElapsed(); wait > 0 && ctx.Err() == nil; wait = scheduledAt - r.clock.getElapsed() {
+		for remaining := scheduledAt - r.clock.getElapsed(); remaining > 0 && ctx.Err() == nil; remaining = scheduledAt - r.clock.getElapsed() {
 			// A precise sleep keeps its processor until the runtime takes it away, which delays receipts
 			// if there are many sleepers. A process that has many is busy, and its timers are then precise.
-			if duration := min(max(wait, minSleep), maxSleep); r.schedulerCount.Load() <= maxPreciseCount {
-				sleepPrecisely(duration)
+			if duration := min(max(remaining, minSleep), maxSleep); r.schedulerCount.Load() <= maxPreciseCount {
+				wait.SleepPrecisely(duration)
 			} else {
 				time.Sleep(duration)
 			}

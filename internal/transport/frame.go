@@ -284,14 +284,28 @@ func DecodeFrame(payload []byte, message proto.Message) error {
 
 // ReadMessage reads one frame, which must have the expected type, into message.
 func (c *Conn) ReadMessage(expected FrameType, message proto.Message) error {
-	frameType, payload, err := c.ReadFrame()
+	payload, err := c.ReadExpectedFrame(expected)
 	if err != nil {
 		return err
 	}
-	if frameType != expected {
-		return entry.Errorf(entry.CodeMalformedFrame, "received a frame of type %d, expected type %d", frameType, expected)
-	}
 	return DecodeFrame(payload, message)
+}
+
+// ReadExpectedFrame is ReadFrame for a frame that must have the expected type.
+func (c *Conn) ReadExpectedFrame(expected FrameType) ([]byte, error) {
+	frameType, payload, err := c.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	return payload, CheckFrameType(frameType, expected)
+}
+
+// CheckFrameType fails unless a received frame has the expected type.
+func CheckFrameType(actual, expected FrameType) error {
+	if actual != expected {
+		return entry.Errorf(entry.CodeMalformedFrame, "received a frame of type %d, expected type %d", actual, expected)
+	}
+	return nil
 }
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -106,8 +106,7 @@ func runPoller(descriptor int) {
 		// A blocking system call keeps this thread's runnable goroutines waiting until the runtime notices.
 		runtime.Gosched()
 		if remaining := pollInterval - time.Since(roundStart); busyCount >= busyRoundCount && remaining > 0 {
-			// The Go timers round up to a millisecond. An interrupted sleep only starts the round early.
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(remaining.Nanoseconds())), nil)
+			wait.SleepPrecisely(remaining)
 		}
 	}
 }

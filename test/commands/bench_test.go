@@ -29,10 +29,12 @@ func runBench(t *testing.T, arguments ...string) harness.Result {
 	return harness.Run(t, "", append([]string{"bench", "--json", "--timeout", harness.Timeout.String(), "--rate", "200", "--writers", "4", "--duration", "2s", "--warmup", "0.2s"}, arguments...)...)
 }
 
-func TestBenchLosesNothingWhenItKillsTheLeader(t *testing.T) {
+func TestBenchLosesNothingWhenItKillsAReplica(t *testing.T) {
 	t.Parallel()
-	if report := decodeCheckedReport(t, runBench(t, "--leader-signal", "KILL"), 2); report.VisibleP99 == nil || *report.VisibleP50 <= 0 {
-		t.Fatalf("expected a finite, positive visible latency, got %+v", report.Latencies)
+	for _, flag := range []string{"--leader-signal", "--follower-signal"} {
+		if report := decodeCheckedReport(t, runBench(t, flag, "KILL"), 2); report.VisibleP99 == nil || *report.VisibleP50 <= 0 {
+			t.Errorf("expected a finite, positive visible latency with %s, got %+v", flag, report.Latencies)
+		}
 	}
 }
 

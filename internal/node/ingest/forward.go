@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
@@ -48,12 +47,8 @@ type forwarder struct {
 	pending map[uint64]*attempt
 }
 
-// forwardSubmissions sends a checked batch to the leader. It blocks only while that is slow to read.
-func (q *Queue) forwardSubmissions(ctx context.Context, submissions []replica.Submission) {
-	attempts := make([]*attempt, len(submissions))
-	for i, submission := range submissions {
-		attempts[i] = submission.Tag.(*attempt)
-	}
+// forwardAttempts sends a checked batch to the leader. It blocks only while that is slow to read.
+func (q *Queue) forwardAttempts(ctx context.Context, attempts []*attempt) {
 	if q.forwarder != nil && q.forwarder.sendAttempts(attempts) {
 		return
 	}
@@ -62,20 +57,13 @@ func (q *Queue) forwardSubmissions(ctx context.Context, submissions []replica.Su
 	conn, err := q.shard.DialLeader(ctx)
 	if err != nil {
 		cancel()
-		q.failSubmitted(attempts, api.Outcome_OUTCOME_REFUSED,
-			entry.Errorf(entry.CodeNotLeader, "this node cannot forward to the leader of shard %s: %v; send the entry there", q.name, err))
+		q.finishSubmitted(markFailed(attempts, api.Outcome_OUTCOME_REFUSED,
+			entry.Errorf(entry.CodeNotLeader, "this node cannot forward to the leader of shard %s: %v; send the entry there", q.name, err)))
 		return
 	}
 	q.forwarder = &forwarder{queue: q, conn: conn, closeStream: cancel, pending: map[uint64]*attempt{}, timeout: time.AfterFunc(forwardTimeout, cancel)}
 	q.forwarder.sendAttempts(attempts)
 	go q.forwarder.receiveResults()
-}
-
-func (q *Queue) failSubmitted(attempts []*attempt, outcome api.Outcome, err *entry.Error) {
-	for _, failed := range attempts {
-		failed.outcome, failed.result.Err = outcome, err
-	}
-	q.finishSubmitted(attempts)
 }
 
 // sendAttempts takes over attempts, or returns false if the stream has ended.
@@ -112,8 +100,8 @@ func (f *forwarder) receiveResults() {
 	f.pending = nil
 	f.timeout.Stop()
 	f.mutex.Unlock()
-	f.queue.failSubmitted(unanswered, api.Outcome_OUTCOME_UNKNOWN, entry.Errorf(entry.CodeOutcomeUnknown,
-		"this node forwarded the entry to the leader of shard %s, and that connection ended: %v; send the same entry again", f.queue.name, err))
+	f.queue.finishSubmitted(markFailed(unanswered, api.Outcome_OUTCOME_UNKNOWN, entry.Errorf(entry.CodeOutcomeUnknown,
+		"this node forwarded the entry to the leader of shard %s, and that connection ended: %v; send the same entry again", f.queue.name, err)))
 }
 
 func (f *forwarder) takeAnswered(results []*api.AppendResult) []*attempt {

@@ -87,11 +87,8 @@ func (s *appendStream) handleRequest(payload []byte) (shouldContinue bool) {
 // readRequest returns the payload of the next request, in a buffer that nothing reuses.
 func readRequest(ctx context.Context, conn *transport.Conn, budget *Budget) ([]byte, error) {
 	frameType, length, err := conn.ReadHeader()
-	if err != nil {
+	if err = cmp.Or(err, transport.CheckFrameType(frameType, transport.FrameAppendRequest)); err != nil {
 		return nil, err
-	}
-	if frameType != transport.FrameAppendRequest {
-		return nil, entry.Errorf(entry.CodeMalformedFrame, "received a frame of type %d, expected type %d", frameType, transport.FrameAppendRequest)
 	}
 	isLarge := length > maxUnreservedBytes
 	if isLarge {

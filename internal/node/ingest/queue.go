@@ -227,6 +227,7 @@ func (q *Queue) submitBatch(ctx context.Context, batch []*attempt) {
 	prepared := verifier.Prepare(q.shardID, data)
 	submissions := make([]replica.Submission, 0, len(live))
 	var invalid []*attempt
+	valid := live[:0]
 	var submittedBytes int64
 	for i, pending := range live {
 		if err := prepared[i].CheckSubmission(); err != nil {
@@ -234,18 +235,18 @@ func (q *Queue) submitBatch(ctx context.Context, batch []*attempt) {
 			invalid = append(invalid, pending)
 			continue
 		}
-		submissions = append(submissions, replica.Submission{Prepared: &prepared[i], Tag: pending})
+		valid, submissions = append(valid, pending), append(submissions, replica.Submission{Prepared: &prepared[i], Tag: pending})
 		submittedBytes += pending.chargedBytes
 	}
 	finishAttempts(invalid)
-	if len(submissions) == 0 {
+	if len(valid) == 0 {
 		return
 	}
-	submissions[len(submissions)-1].Tag.(*attempt).endsBatch = true
+	valid[len(valid)-1].endsBatch = true
 	if q.countSubmitted(submittedBytes, 1); refusal == nil {
 		q.shard.Submit(submissions)
 	} else {
-		q.forwardSubmissions(ctx, submissions)
+		q.forwardAttempts(ctx, valid)
 	}
 }
 

@@ -138,10 +138,15 @@ func (q *Queue) charge(byteCount int64) {
 
 // refuseAll finishes attempts that were never proposed.
 func refuseAll(attempts []*attempt, reason *entry.Error) {
-	for _, refused := range attempts {
-		refused.outcome, refused.result.Err = api.Outcome_OUTCOME_REFUSED, reason
+	finishAttempts(markFailed(attempts, api.Outcome_OUTCOME_REFUSED, reason))
+}
+
+// markFailed sets the outcome of attempts, and returns them.
+func markFailed(attempts []*attempt, outcome api.Outcome, reason *entry.Error) []*attempt {
+	for _, failed := range attempts {
+		failed.outcome, failed.result.Err = outcome, reason
 	}
-	finishAttempts(attempts)
+	return attempts
 }
 
 // finishAttempts hands attempts, which have their outcomes, to their writers. It does not block.
