@@ -15,7 +15,7 @@ const (
 	// maxUnstoredBytes of entries that are not stored stop proposals and appends.
 	maxUnstoredBytes     = 256 << 20
 	defaultRetainedBytes = 16 << 20
-	// maxUnloggedBytes bounds the entries that a leader applies before they are in its own WAL.
+	// maxUnloggedBytes bounds the entries that a replica applies before they are in its own WAL.
 	maxUnloggedBytes = 64 << 20
 	// laggingRetentionFactor multiplies Config.RetainedBytes on a leader whose follower needs the entries.
 	laggingRetentionFactor = 16
@@ -77,17 +77,17 @@ func (r *Replica) queueCommitted(entries []*raftpb.Entry) {
 	}
 }
 
-// queueAheadOfDisk queues the entries that a majority of followers has committed without the leader's
-// own disk, so that receipts do not wait for it. A leader's first entry and membership changes wait
-// for the library, whose checks of further changes depend on having delivered them.
+// queueAheadOfDisk queues the entries that a majority has committed without this replica's disk, so
+// that neither receipts nor readers wait for it. The first entry of a term and membership changes
+// wait for the library, whose checks of further changes depend on having delivered them.
 func (r *Replica) queueAheadOfDisk() {
-	p := &r.pipeline
-	if !r.isLeader() || !r.hasCommittedInTerm() {
+	if r.raft == nil {
 		return
 	}
-	entries := r.log.getRange(p.queuedIndex, r.state.commit)
+	p := &r.pipeline
+	entries, loggedTerm := r.log.getRange(p.queuedIndex, r.state.commit), r.log.getTerm(p.loggedIndex)
 	if end := slices.IndexFunc(entries, func(e *raftpb.Entry) bool {
-		return e.GetType() != raftpb.EntryNormal || r.log.countBytes(p.loggedIndex, e.GetIndex()) > maxUnloggedBytes
+		return e.GetTerm() != loggedTerm || e.GetType() != raftpb.EntryNormal || r.log.countBytes(p.loggedIndex, e.GetIndex()) > maxUnloggedBytes
 	}); end >= 0 {
 		entries = entries[:end]
 	}

@@ -167,6 +167,7 @@ func TestBacklogOfOneDiskAtATimeCausesNoElectionAndNoDelay(t *testing.T) {
 					latency := s.measureReceiptGap(func() {})
 					s.require(latency < 10*time.Millisecond, "an append took %s while the disk of node %d trailed", latency, n.id)
 					s.runFor(100 * time.Millisecond)
+					s.require(n.process.publishedSize == s.checker.getSize(), "node %d serves %d of %d positions", n.id, n.process.publishedSize, s.checker.getSize())
 				}
 			}
 		}
