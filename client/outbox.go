@@ -80,7 +80,9 @@ type outboxRecord struct {
 }
 
 func (r *outboxRecord) encode() []byte {
-	buffer := codec.AppendBytes(codec.AppendBytes(nil, r.outcome), r.data)
+	const maxOverheadBytes = 80
+	buffer := make([]byte, 0, len(r.data)+len(r.refusal.Code)+len(r.refusal.Message)+maxOverheadBytes)
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.outcome), r.data)
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(r.finishTime)), r.position)
 	buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, r.chainHash[:]...), r.refusal.Code), r.refusal.Message)
 	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer))

@@ -14,8 +14,8 @@ import (
 
 const (
 	// An upload batch costs two syncs and at least one round trip.
-	maxUploadEntries = 2048
-	maxUploadBytes   = 4 << 20
+	maxUploadEntries = 8192
+	maxUploadBytes   = 8 << 20
 )
 
 // queuedEntry is an entry at the front of an outbox's queue.

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"math"
 	"os"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// An outbox batch costs a few syncs, and bounds the memory that append uses.
 	maxOutboxBatchEntries = 8192
 	maxOutboxBatchBytes   = 16 << 20
+	// outboxReadAheadEntries spares the reader of the input a goroutine switch for each entry.
+	outboxReadAheadEntries = 64
 	// outboxBatchDelay is how long a batch waits for more input.
 	outboxBatchDelay = 5 * time.Millisecond
 	// uploadRetryInterval is how long append only queues after a failed upload.
@@ -127,7 +130,7 @@ func batchInputs(ctx context.Context, inputs iter.Seq[inputEntry]) iter.Seq[[]in
 	return func(yield func([]inputEntry) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		arrivals := make(chan inputEntry)
+		arrivals := make(chan inputEntry, outboxReadAheadEntries)
 		// This goroutine can block on its input for ever, so nothing waits for it.
 		go func() {
 			defer close(arrivals)
@@ -148,8 +151,9 @@ func batchInputs(ctx context.Context, inputs iter.Seq[inputEntry]) iter.Seq[[]in
 }
 
 func receiveBatch(ctx context.Context, arrivals <-chan inputEntry) (batch []inputEntry) {
-	var pause <-chan time.Time
-	for sizeBytes := 0; len(batch) < maxOutboxBatchEntries && sizeBytes < maxOutboxBatchBytes; pause = time.After(outboxBatchDelay) {
+	pause := time.NewTimer(math.MaxInt64) // Only the first input may take longer than outboxBatchDelay.
+	defer pause.Stop()
+	for sizeBytes := 0; len(batch) < maxOutboxBatchEntries && sizeBytes < maxOutboxBatchBytes; pause.Reset(outboxBatchDelay) {
 		select {
 		case input, isOpen := <-arrivals:
 			if !isOpen {
@@ -159,7 +163,7 @@ func receiveBatch(ctx context.Context, arrivals <-chan inputEntry) (batch []inpu
 			for _, event := range input.events {
 				sizeBytes += len(event.Payload)
 			}
-		case <-pause:
+		case <-pause.C:
 			return batch
 		case <-ctx.Done():
 			return nil
@@ -180,18 +184,19 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 	if err := r.outbox.Enqueue(entries...); err != nil {
 		return err
 	}
-	uploadedIDs := r.uploadEntries(ctx, entries)
-	for index, queued := range entries {
-		state, err := r.outbox.GetResult(queued.ID)
-		if err != nil {
-			return err
+	for index, result := range r.uploadEntries(ctx, entries) {
+		if result.Outcome == "" {
+			state, err := r.outbox.GetResult(entries[index].ID)
+			if err != nil {
+				return err
+			}
+			if result = state.Result; result.Outcome == client.Unknown && r.uploadErr != nil {
+				result.Err = newQueuedError(r.uploadErr)
+			} else if result.Outcome == client.Saved {
+				r.repeatedCount++
+			}
 		}
-		if state.Outcome == client.Unknown && r.uploadErr != nil {
-			state.Err = newQueuedError(r.uploadErr)
-		} else if state.Outcome == client.Saved && !uploadedIDs[string(queued.ID)] {
-			r.repeatedCount++
-		}
-		r.report.printResult(batch[index].number, state.Result)
+		r.report.printResult(batch[index].number, result)
 	}
 	if invalidErr != nil {
 		r.report.printResult(batch[len(entries)].number, client.Result{Outcome: client.Refused, Err: invalidErr})
@@ -200,24 +205,26 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 	return r.report.app.flushOutput()
 }
 
-// uploadEntries uploads the queue, unless that failed recently, and reports which of entries it finished.
-func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEntry) map[string]bool {
-	isUploaded := make(map[string]bool, len(entries))
+// uploadEntries uploads the queue, unless that failed recently. It returns a result for each of
+// entries, which is zero if this upload did not finish the entry.
+func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEntry) []client.Result {
+	results := make([]client.Result, len(entries))
 	if r.uploadErr != nil && time.Since(r.uploadTime) < uploadRetryInterval {
-		return isUploaded
+		return results
 	}
-	for _, queued := range entries {
-		isUploaded[string(queued.ID)] = false
+	indexes := make(map[string]int, len(entries))
+	for index, queued := range entries {
+		indexes[string(queued.ID)] = index
 	}
 	r.uploadErr = r.outbox.Upload(ctx, r.logClient, func(result client.OutboxResult) {
-		if _, isInBatch := isUploaded[string(result.ID)]; isInBatch {
-			isUploaded[string(result.ID)] = true
+		if index, isInBatch := indexes[string(result.ID)]; isInBatch {
+			results[index] = result.Result
 		} else if result.Err != nil {
 			r.report.app.printNotice("warning: an entry with key %q, queued earlier, was refused: %v", result.Events[0].Key, result.Err)
 		}
 	})
 	r.uploadTime = time.Now()
-	return isUploaded
+	return results
 }
 
 // uploadQueue handles a run without input, whose results are those of the entries queued earlier.
