@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -135,6 +136,27 @@ func TestAuditNamesThePositionOfEveryRecordMutationByAReplica(t *testing.T) {
 	})
 }
 
+// shortCopySource first offers a copy of each page that lacks its last record, and so does not verify.
+type shortCopySource struct{ *audittest.Source }
+
+func (s shortCopySource) ReadPage(ctx context.Context, from, to uint64, accept func(audit.Page) error) error {
+	return s.Source.ReadPage(ctx, from, to, func(page audit.Page) error {
+		short, records := page, testutil.Must(entry.DecodeRecords(from, page.Records))
+		short.Records = audittest.EncodeRecords(records[:len(records)-1])
+		if err := accept(short); err == nil {
+			return fmt.Errorf("the short copy of the page from position %d was accepted", from)
+		}
+		return accept(page)
+	})
+}
+
+func TestPagesReadAheadOfARefusedCopyAreDiscarded(t *testing.T) {
+	source := shortCopySource{audittest.NewSource(buildLog(t))}
+	if report := runAudit(t, source, audit.Options{MinRangeEntries: 100}); report.GetError() != nil || report.Counts != expectedCounts {
+		t.Fatalf("report is %+v, expected the counts %+v", report, expectedCounts)
+	}
+}
+
 func TestWithheldContentIsNotCountedAsErased(t *testing.T) {
 	log := buildLog(t)
 	// Beyond the log, an event, a tombstone for another key, and the entry itself.
@@ -157,12 +179,14 @@ func TestAuditExtendsToATombstoneAppendedWhileItRuns(t *testing.T) {
 	log := buildLog(t)
 	var once sync.Once
 	source := audittest.NewSource(log)
-	report := runAudit(t, source, audit.Options{WorkerCount: 1, OnProgress: func(uint64, uint64) {
+	source.AlterRecords = func(records []entry.Record) ([]entry.Record, error) {
 		once.Do(func() {
-			log.Admin.EraseKey("key-0") // Positions 5, 10, 15 and 20.
+			log.Admin.EraseKey("key-0") // Positions 5, 10, 15 and 20, which all follow the first page.
 			log.Compact()
 		})
-	}})
+		return records, nil
+	}
+	report := runAudit(t, source, audit.Options{WorkerCount: 1})
 	if report.GetError() != nil || report.LastPosition != 21 || report.Head.Size != 21 || report.ErasedCount != 6 {
 		t.Fatalf("report is %+v, expected 6 erased entries up to position 21", report)
 	}

@@ -1,17 +1,24 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// matchQueueLength bounds the matches that a range holds until the ranges before it are merged.
-const matchQueueLength = 256
+const (
+	// matchQueueLength bounds the matches that a range holds until the ranges before it are merged.
+	matchQueueLength = 256
+	// maxPageWrites is the number of a range's pages that an export syncs at once.
+	maxPageWrites = 8
+)
 
 // rangeTask verifies the positions from first to last on its own goroutine.
 type rangeTask struct {
@@ -32,13 +39,6 @@ type rangeTask struct {
 	state    *verifier.Verifier
 	findings Findings
 	err      error
-}
-
-// checkedPage is a page that matches its signed head.
-type checkedPage struct {
-	Page
-	records  []entry.Record
-	prepared []verifier.Prepared
 }
 
 func (a *auditor) startRange(ctx context.Context, first, last uint64, state *verifier.Verifier) *rangeTask {
@@ -67,20 +67,25 @@ func (t *rangeTask) verifyRange(ctx context.Context) {
 		t.abandonRange(t.first, err)
 		return
 	}
+	reader := pageReader{source: t.source, shardID: t.shardID, last: t.last}
+	defer reader.stopReads()
+	writes, writeCtx := errgroup.WithContext(ctx)
+	writes.SetLimit(maxPageWrites)
+	defer func() { t.err = cmp.Or(writes.Wait(), ctx.Err()) }()
 	matcher := newMatcher(t.options.Filter, t.shardID)
-	for from := t.first; from <= t.last && t.err == nil; from = t.state.GetPosition() + 1 {
-		var checked *checkedPage
-		err := t.source.ReadPage(ctx, from, t.last, func(page Page) (err error) {
-			checked, err = t.checkPage(ctx, page)
-			return err
+	for from := t.first; from <= t.last && writeCtx.Err() == nil; from = t.state.GetPosition() + 1 {
+		var checked *preparedPage
+		err := reader.readPage(ctx, from, func(page *preparedPage) error {
+			checked = page
+			return t.checkPage(ctx, page)
 		})
 		if err != nil {
 			t.abandonRange(from, err)
 			return
 		}
 		t.applyPage(ctx, checked, matcher)
-		if t.err = ctx.Err(); t.err == nil && t.export != nil {
-			t.err = t.export.writePage(checked.Page)
+		if t.export != nil {
+			writes.Go(func() error { return t.export.writePage(checked.Page) })
 		}
 		t.reportProgress(uint64(len(checked.records)))
 	}
@@ -116,39 +121,39 @@ func (t *rangeTask) abandonRange(position uint64, cause error) {
 	t.reportProgress(remainingCount)
 }
 
-// checkPage matches a page to its head and checks its stubs, without changing the task.
-func (t *rangeTask) checkPage(ctx context.Context, page Page) (*checkedPage, error) {
+// checkPage matches a page to its head and checks its stubs, without changing the task. It sets the
+// page's ChainHashes to the computed ones.
+func (t *rangeTask) checkPage(ctx context.Context, page *preparedPage) error {
 	chain := t.state.GetChain()
 	first := chain.GetPosition() + 1
-	records, err := entry.DecodeRecords(first, page.Records)
-	if err != nil || page.FirstPosition != first || len(records) == 0 {
-		return nil, entry.Errorf(entry.CodeChainMismatch, "page is empty, does not decode, or does not start at position %d", first)
+	if len(page.records) == 0 {
+		return entry.Errorf(entry.CodeChainMismatch, "page is empty, does not decode, or does not start at position %d", first)
 	}
-	checked := &checkedPage{Page: page, records: records, prepared: verifier.PrepareRecords(t.shardID, records)}
-	checked.ChainHashes = chain.AppendRecords(checked.prepared, records)
+	listedHashes := page.ChainHashes
+	page.ChainHashes = chain.AppendRecords(page.prepared, page.records)
 	if err := t.source.VerifyHead(ctx, page.Head); err != nil {
-		return nil, err
+		return err
 	}
 	isSigned := chain.CheckHead(page.Head, page.ConsistencyPath) == nil
 	// The listed hashes locate a mismatch only if they, or the computed ones, are the signed history.
-	if page.ChainHashes != nil && !slices.Equal(page.ChainHashes, checked.ChainHashes) && (isSigned || t.isInHead(page.ChainHashes, page.Head, page.ConsistencyPath)) {
-		return nil, newMismatchFailure(first + uint64(countEqualPrefix(page.ChainHashes, checked.ChainHashes)))
+	if listedHashes != nil && !slices.Equal(listedHashes, page.ChainHashes) && (isSigned || t.isInHead(listedHashes, page.Head, page.ConsistencyPath)) {
+		return newMismatchFailure(first + uint64(countEqualPrefix(listedHashes, page.ChainHashes)))
 	}
 	if !isSigned {
-		return nil, t.locateMismatch(ctx, checked)
+		return t.locateMismatch(ctx, page)
 	}
 	if chain.GetPosition() > t.last {
-		return nil, entry.Errorf(entry.CodeChainMismatch, "page ends at position %d, beyond the expected %d", chain.GetPosition(), t.last)
+		return entry.Errorf(entry.CodeChainMismatch, "page ends at position %d, beyond the expected %d", chain.GetPosition(), t.last)
 	}
-	if first == t.first && !t.isContinuation && checked.prepared[0].Entry.Kind != entry.KindCheckpoint {
-		return nil, entry.Errorf(entry.CodeInvalidState, "a verifier state is stored for position %d, which is not a checkpoint", first)
+	if first == t.first && !t.isContinuation && page.prepared[0].Entry.Kind != entry.KindCheckpoint {
+		return entry.Errorf(entry.CodeInvalidState, "a verifier state is stored for position %d, which is not a checkpoint", first)
 	}
-	for i := range records {
-		if err := t.checkStubs(ctx, &checked.prepared[i].Entry, records[i].Position); err != nil {
-			return nil, newFailure(records[i].Position, err)
+	for i, record := range page.records {
+		if err := t.checkStubs(ctx, &page.prepared[i].Entry, record.Position); err != nil {
+			return newFailure(record.Position, err)
 		}
 	}
-	return checked, nil
+	return nil
 }
 
 // isInHead reports whether path proves that the verified records, followed by chainHashes, are a prefix of head.
@@ -176,7 +181,7 @@ func newMismatchFailure(position uint64) *Failure {
 // locateMismatch finds the first record of a page that is not in the page's head, by a binary
 // search over consistency proofs. If the source has none, it names the first record with an invalid
 // encoding or signature, or else the whole page.
-func (t *rangeTask) locateMismatch(ctx context.Context, page *checkedPage) *Failure {
+func (t *rangeTask) locateMismatch(ctx context.Context, page *preparedPage) *Failure {
 	var proofErr error
 	index := sort.Search(len(page.records), func(index int) bool {
 		size := page.records[index].Position
@@ -197,7 +202,7 @@ func (t *rangeTask) locateMismatch(ctx context.Context, page *checkedPage) *Fail
 		"records at positions %d to %d do not match their signed head", page.FirstPosition, page.records[len(page.records)-1].Position))
 }
 
-func (t *rangeTask) applyPage(ctx context.Context, page *checkedPage, matcher *matcher) {
+func (t *rangeTask) applyPage(ctx context.Context, page *preparedPage, matcher *matcher) {
 	heads := t.listHeads(page.FirstPosition, page.records[len(page.records)-1].Position)
 	for i, record := range page.records {
 		prepared := &page.prepared[i]
