@@ -22,6 +22,16 @@ type Frontier struct {
 	subtrees [62]entry.Hash // by level; zero where the size's bit is clear
 }
 
+// ReadFrontier returns the frontier of the tree of the given size, which is at most MaxSize.
+func ReadFrontier(size uint64, read SubtreeReader) (frontier Frontier, err error) {
+	frontier.size = size
+	for remaining := size; remaining != 0 && err == nil; remaining &= remaining - 1 {
+		level := bits.TrailingZeros64(remaining)
+		frontier.subtrees[level], err = read(level, size>>level-1)
+	}
+	return frontier, err
+}
+
 // GetSize returns the number of leaves.
 func (f *Frontier) GetSize() uint64 { return f.size }
 

@@ -73,27 +73,21 @@ func (b *Backup) RestoreShard(ctx context.Context, state *registry.State, name e
 		if err := state.VerifyHead(name, head); err != nil {
 			return fmt.Errorf("the head of the backup of %s: %w", name, err)
 		}
-		claimed, err := source.RestoreVerifier(ctx, head.Size)
+		start, err := source.GetStart(head.Size)
 		if err != nil {
 			return err
 		}
-		chain := claimed.GetChain()
-		if err := chain.CheckHead(head, nil); err != nil {
+		if root := start.Frontier.ComputeRoot(); root != head.Root {
+			return entry.Errorf(entry.CodeChainMismatch, "the backup of %s has root %s at position %d, but its signed head has %s", name, root, head.Size, head.Root)
+		}
+		if err := target.StartAt(start, nil); err != nil {
 			return err
 		}
-		if err := target.StartAt(storage.Start{Position: head.Size, ChainHash: chain.GetChainHash(), Frontier: chain.GetFrontier()}, nil); err != nil {
-			return err
-		}
-		err = target.Backfill(ctx, func(_ context.Context, from, to uint64) ([]entry.Record, error) {
+		restored, err = target.BackfillAndRestoreVerifier(ctx, func(_ context.Context, from, to uint64) ([]entry.Record, error) {
 			records, err := readPage(source, head, from, to)
 			onProgress(len(records))
 			return records, err
-		})
-		if err != nil {
-			return err
-		}
-		// claimed started from a checkpoint state in the backup; this one starts from a recomputed state.
-		restored, err = target.RestoreVerifier(ctx, head.Size)
+		}, head.Size)
 		return err
 	})
 	return restored, err

@@ -44,6 +44,10 @@ func TestRestoreAcceptsOnlyWhatTheGenesisJustifies(t *testing.T) {
 		altered[kept-1].Data = data
 		return altered
 	}
+	fork := log.Fork(erased)
+	for fork.GetPosition() < head.Size {
+		fork.Admin.AppendEvent("scan", "other", "other payload")
+	}
 	withheld, _ := entry.EraseEvents(log.ID, records[kept-1].Data, func(int, entry.KeyHash) uint64 { return tombstone })
 
 	for name, test := range map[string]struct {
@@ -53,6 +57,7 @@ func TestRestoreAcceptsOnlyWhatTheGenesisJustifies(t *testing.T) {
 	}{
 		"interrupted run":  {records, head, ""},
 		"minority head":    {records, log.SignHead(head.Size, log.Country.NodeSigners[0]), entry.CodeInvalidHead},
+		"another history":  {records, fork.GetHead(), entry.CodeChainMismatch},
 		"altered payload":  {replaceData(bytes.Replace(records[kept-1].Data, []byte("kept payload"), []byte("fake payload"), 1)), head, entry.CodeChainMismatch},
 		"withheld payload": {replaceData(withheld), head, entry.CodeInvalidStub},
 	} {

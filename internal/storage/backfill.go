@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 const (
@@ -69,13 +72,30 @@ func (s *Shard) StartAt(start Start, applyPoint []byte) error {
 // that the shard already had, and erases what tombstones cover before it serves any.
 // It is throttled, and continues after an error or a restart when it is called again.
 func (s *Shard) Backfill(ctx context.Context, fetch Fetch) error {
+	return (&backfill{shard: s, fetch: fetch}).run(ctx)
+}
+
+// BackfillAndRestoreVerifier is Backfill followed by RestoreVerifier, without verifying a record twice.
+func (s *Shard) BackfillAndRestoreVerifier(ctx context.Context, fetch Fetch, position uint64) (*verifier.Verifier, error) {
+	b := backfill{shard: s, fetch: fetch}
+	if err := b.run(ctx); err != nil {
+		return nil, err
+	}
+	if b.state != nil && b.state.GetPosition() == position {
+		return b.state, nil
+	}
+	return s.RestoreVerifier(ctx, position)
+}
+
+func (b *backfill) run(ctx context.Context) error {
+	s := b.shard
 	s.backfillMutex.Lock()
 	defer s.backfillMutex.Unlock()
 	log, prefix, err := s.openPrefix()
 	if prefix == nil {
 		return err
 	}
-	b := backfill{s, log, prefix, fetch}
+	b.log, b.prefix = log, prefix
 	if err := b.fetchRecords(ctx); err != nil {
 		return err
 	}
@@ -121,6 +141,8 @@ type backfill struct {
 	shard       *Shard
 	log, prefix *recordLog
 	fetch       Fetch
+	// state is the verifier after the fetched records, or nil if there were none to fetch.
+	state *verifier.Verifier
 }
 
 // updateState calls update with the syncMutex held and a copy of the state, unless StartAt or Close replaced the logs.
@@ -190,12 +212,12 @@ func (b *backfill) fetchRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for unsyncedBytes := 0; state.GetPosition() < b.log.base; {
-		fetched, err := b.fetch.fetchPage(ctx, state.GetPosition()+1, b.log.base)
+	unsyncedBytes := 0
+	for page, err := range b.preparePages(ctx, state.GetChain()) {
 		if err != nil {
 			return err
 		}
-		records, err := b.shard.applyRecords(state, fetched)
+		records, err := b.shard.applyPage(state, page)
 		if err != nil {
 			return err
 		}
@@ -216,7 +238,35 @@ func (b *backfill) fetchRecords(ctx context.Context) error {
 			unsyncedBytes = 0
 		}
 	}
+	b.state = state
 	return b.syncPrefix(ctx)
+}
+
+// fetchPages yields the records from position from to the start of log.
+func (b *backfill) fetchPages(ctx context.Context, from uint64) iter.Seq2[[]entry.Record, error] {
+	return wait.ReadAhead(ctx, func(ctx context.Context, emit func([]entry.Record) bool) error {
+		for from <= b.log.base {
+			records, err := b.fetch.fetchPage(ctx, from, b.log.base)
+			if err != nil || !emit(records) {
+				return err
+			}
+			from += uint64(len(records))
+		}
+		return nil
+	})
+}
+
+// preparePages yields the pages from the end of chain to the start of log. Fetching, preparing and
+// the caller's work run concurrently.
+func (b *backfill) preparePages(ctx context.Context, chain verifier.Chain) iter.Seq2[preparedPage, error] {
+	return wait.ReadAhead(ctx, func(ctx context.Context, emit func(preparedPage) bool) error {
+		for records, err := range b.fetchPages(ctx, chain.GetPosition()+1) {
+			if err != nil || !emit(b.shard.preparePage(&chain, records)) {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // appendToPrefix refuses on a full disk, where append would wait regardless of ctx.

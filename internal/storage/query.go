@@ -62,6 +62,20 @@ func (s *Shard) GetRoot(size uint64) (entry.Hash, error) {
 	return useTree(s, size, func(read proof.SubtreeReader) (entry.Hash, error) { return proof.ComputeRoot(size, read) })
 }
 
+// GetStart returns the stored Start at position, which must not be 0. Its frontier is extended by
+// its chain hash, so a root that matches a signed head vouches for both.
+func (s *Shard) GetStart(position uint64) (Start, error) {
+	chainHash, err := s.GetChainHash(position)
+	if err != nil {
+		return Start{}, err
+	}
+	return useTree(s, position, func(read proof.SubtreeReader) (Start, error) {
+		frontier, err := proof.ReadFrontier(position-1, read)
+		frontier.Append(chainHash)
+		return Start{Position: position, ChainHash: chainHash, Frontier: frontier}, err
+	})
+}
+
 // ProveConsistency returns the path for proof.CheckConsistency.
 func (s *Shard) ProveConsistency(oldSize, newSize uint64) ([]entry.Hash, error) {
 	return useTree(s, newSize, func(read proof.SubtreeReader) ([]entry.Hash, error) {

@@ -11,6 +11,8 @@ import (
 const (
 	maxBatchRecordCount = 2048
 	maxBatchBytes       = 1 << 20
+	// maxPreallocatedPageBytes is the largest page that a replica serves.
+	maxPreallocatedPageBytes = 4 << 20
 )
 
 // readBatch holds consecutive records of one segment, and the buffers that they alias.
@@ -235,7 +237,13 @@ func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page
 		if err := l.readVisible(batch, lastTombstone, next, to, min(max(maxBytes-len(page), 1), maxBatchBytes)); err != nil {
 			return nil, 0, err
 		}
-		page = slices.Grow(page, len(batch.slots)+len(batch.records)*signerBytes)
+		batchBytes := len(batch.slots) + len(batch.records)*signerBytes
+		if count == 0 {
+			// Later batches are assumed to be like the first, so that the page is allocated once.
+			batchCount := min((to-from)/uint64(len(batch.records))+1, uint64(min(maxBytes, maxPreallocatedPageBytes)/max(batchBytes, 1)+1))
+			batchBytes *= int(batchCount)
+		}
+		page = slices.Grow(page, batchBytes)
 		for i := range batch.records {
 			stored := &batch.records[i]
 			if !stored.isIntact() && count == 0 {

@@ -259,10 +259,23 @@ func (s *Shard) restoreCheckpoint(log *recordLog, maxPosition uint64) (*verifier
 	}
 }
 
-// applyRecords gives records to state, and writes the checkpoint states among them.
-func (s *Shard) applyRecords(state *verifier.Verifier, records []entry.Record) ([]Record, error) {
-	prepared, applied := verifier.PrepareRecords(s.id, records), make([]Record, len(records))
-	for i, record := range records {
+// preparedPage is consecutive records after the checks that need no verdicts.
+type preparedPage struct {
+	records  []entry.Record
+	prepared []verifier.Prepared
+}
+
+// preparePage also extends chain, which ends before records.
+func (s *Shard) preparePage(chain *verifier.Chain, records []entry.Record) preparedPage {
+	prepared := verifier.PrepareRecords(s.id, records)
+	chain.AppendRecords(prepared, records)
+	return preparedPage{records, prepared}
+}
+
+// applyPage gives page to state, and writes the checkpoint states in it.
+func (s *Shard) applyPage(state *verifier.Verifier, page preparedPage) ([]Record, error) {
+	prepared, applied := page.prepared, make([]Record, len(page.records))
+	for i, record := range page.records {
 		verdict := state.Apply(&prepared[i], record.Timestamp)
 		applied[i] = Record{Record: record, ChainHash: verdict.ChainHash, Rejected: verdict.Err != nil}
 		if prepared[i].Entry.Kind != 0 {
@@ -292,7 +305,7 @@ func (s *Shard) replayLog(ctx context.Context, log *recordLog, maxCheckpoint, po
 			}
 			records = append(records, batch.records[i].Record)
 		}
-		if _, err := s.applyRecords(state, records); err != nil {
+		if _, err := s.applyPage(state, s.preparePage(new(state.GetChain()), records)); err != nil {
 			return err
 		}
 		if last := &batch.records[len(records)-1]; last.chainHash != state.GetChainHash() {

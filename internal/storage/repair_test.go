@@ -81,6 +81,35 @@ func TestDamageToAnyFileIsFoundAndRepaired(t *testing.T) {
 	}
 }
 
+func TestScrubChecksTheChainAcrossTheSharesOfABatch(t *testing.T) {
+	h := newHistory(t, 11).extend(2*recordsPerHashTask + 1)
+	for _, alteredIndex := range []int{0, recordsPerHashTask - 1, recordsPerHashTask, 2 * recordsPerHashTask} {
+		var records []storedRecord
+		for _, record := range h.ListRecords(1, h.GetPosition()) {
+			records = append(records, storedRecord{Record: record, row: row{chainHash: h.GetChainHash(record.Position)}, frameBytes: len(record.Data)})
+		}
+		records[alteredIndex].Timestamp++
+		checker := scrubber{logFiles: &logFiles{codec: segmentCodec{shardID: h.ID}}}
+		checker.hashRecords(h.ID, records)
+		for index := range records {
+			if isValid := checker.hashed[index].isValid; isValid == (index == alteredIndex) {
+				t.Fatalf("isValid is %t at index %d, with index %d altered", isValid, index, alteredIndex)
+			}
+		}
+	}
+}
+
+func TestStoredStartIsThatOfTheHistory(t *testing.T) {
+	h := newHistory(t, 12).extend(TileWidth + 2)
+	shard := h.openShard(t, openTestStore(t, newTestOptions(vfs.NewMem())))
+	testutil.RequireNoError(t, h.syncTo(shard, h.GetPosition()))
+	for position := uint64(1); position <= h.GetPosition(); position++ {
+		if start := testutil.Must(shard.GetStart(position)); start != h.getStart(position) {
+			t.Fatalf("GetStart(%d) differs from the history", position)
+		}
+	}
+}
+
 // alterFetch returns a Fetch of h in which alter has changed each entry with events.
 func alterFetch(h *history, alter func(*entry.Event)) Fetch {
 	return func(ctx context.Context, from, to uint64) ([]entry.Record, error) {

@@ -10,8 +10,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/storage/index"
 )
 
-// maxCachedTargetCount bounds the memory of a scrub's tombstone cache.
-const maxCachedTargetCount = 1 << 21
+const (
+	// maxCachedTargetCount bounds the memory of a scrub's tombstone cache.
+	maxCachedTargetCount = 1 << 21
+	// recordsPerHashTask is the share of a batch that one goroutine of a scrub hashes.
+	recordsPerHashTask = 256
+)
 
 // Damage lists what a scrub found wrong.
 type Damage struct {
@@ -60,19 +64,30 @@ type scrubber struct {
 	targets     map[uint64]map[entry.Target]bool
 	targetCount int
 	damage      Damage
+	// hashed has an element for each record of the current batch.
+	hashed []hashedRecord
+}
+
+// hashedRecord is a stored record after the checks that need no other record's content.
+type hashedRecord struct {
+	hasher chainHasher
+	// isValid reports that the record is intact and continues the chain. decoded may still be nil.
+	isValid bool
+	decoded *entry.Entry
 }
 
 // scrubRange checks the written positions from to to. previous is the chain hash before them, or zero if it is unknown.
 func (s *scrubber) scrubRange(from, to uint64, previous entry.Hash) (Damage, error) {
-	hasher, batch := chainHasher{shardID: s.codec.shardID}, readBatchPool.Get().(*readBatch)
+	batch := readBatchPool.Get().(*readBatch)
 	defer readBatchPool.Put(batch)
 	for ; from <= to; from += uint64(len(batch.records)) {
 		if err := s.readBatch(batch, from, to); err != nil {
 			return Damage{}, err
 		}
+		s.hashRecords(previous, batch.records)
 		for i := range batch.records {
 			stored := &batch.records[i]
-			if isValid, err := s.checkRecord(&hasher, previous, stored); err != nil {
+			if isValid, err := s.checkRecord(stored, &s.hashed[i]); err != nil {
 				return Damage{}, err
 			} else if !isValid {
 				s.damage.addPosition(stored.Position)
@@ -104,16 +119,37 @@ func (s *scrubber) readBatch(batch *readBatch, from, to uint64) error {
 	return s.readFiles(batch, from, to, maxBatchBytes)
 }
 
-func (s *scrubber) checkRecord(hasher *chainHasher, previous entry.Hash, stored *storedRecord) (bool, error) {
-	if !stored.isIntact() {
-		return false, nil
+// hashRecords fills s.hashed. Each record is checked against the stored chain hash before it, or
+// against firstPrevious, so the records are independent.
+func (s *scrubber) hashRecords(firstPrevious entry.Hash, records []storedRecord) {
+	for len(s.hashed) < len(records) {
+		s.hashed = append(s.hashed, hashedRecord{hasher: chainHasher{shardID: s.codec.shardID}})
 	}
-	chainHash, decoded := hasher.hashRecord(previous, &stored.Record)
-	if previous != (entry.Hash{}) && chainHash != stored.chainHash {
-		return false, nil
+	var tasks sync.WaitGroup
+	for start := 0; start < len(records); start += recordsPerHashTask {
+		previous := firstPrevious
+		if start > 0 {
+			previous = records[start-1].chainHash
+		}
+		tasks.Go(func() {
+			for i := start; i < min(start+recordsPerHashTask, len(records)); i++ {
+				stored, hashed := &records[i], &s.hashed[i]
+				if hashed.isValid = stored.isIntact(); hashed.isValid {
+					var chainHash entry.Hash
+					chainHash, hashed.decoded = hashed.hasher.hashRecord(previous, &stored.Record)
+					hashed.isValid = previous == (entry.Hash{}) || chainHash == stored.chainHash
+				}
+				previous = stored.chainHash
+			}
+		})
 	}
-	if decoded == nil {
-		return true, nil
+	tasks.Wait()
+}
+
+func (s *scrubber) checkRecord(stored *storedRecord, hashed *hashedRecord) (bool, error) {
+	decoded := hashed.decoded
+	if !hashed.isValid || decoded == nil {
+		return hashed.isValid, nil
 	}
 	if decoded.Checkpoint != nil && !stored.isRejected {
 		state, err := s.checkpoints.read(stored.Position)

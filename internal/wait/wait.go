@@ -1,4 +1,5 @@
-// Package wait holds the waits that end with a context, and a signal that wakes a worker.
+// Package wait holds the waits that end with a context, a signal that wakes a worker, and a
+// read-ahead for loops.
 package wait
 
 import (
