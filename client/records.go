@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -32,17 +31,6 @@ type Record struct {
 	// State is the encoded verifier state before a checkpoint entry. Only a Consumer and
 	// GetCheckpoint set it.
 	State []byte
-}
-
-// Query selects records by key or by kind.
-type Query struct {
-	// Key selects the entries with an event of this key, and the tombstones that name it.
-	Key []byte
-	// Kind selects the entries of a kind other than entry.KindEvents, if Key is empty.
-	Kind entry.Kind
-	// From and To are inclusive bounds on the position. If To is 0, the search ends at the head
-	// that GetHead returns; otherwise it waits for a head that covers To.
-	From, To uint64
 }
 
 // GetRecord returns the record at position, proved into a signed head. It waits for the position.
@@ -89,99 +77,6 @@ func (c *Client) getRecords(ctx context.Context, shard entry.ShardName, position
 		records = append(records, part...)
 	}
 	return records, nil
-}
-
-// FindRecords yields the accepted records that match query in order of position, each proved into
-// a signed head. An error ends the sequence. Proofs cannot show that a replica omitted nothing:
-// only a Consumer, which reads every entry, can.
-func (c *Client) FindRecords(ctx context.Context, shard entry.ShardName, query Query) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		shardID, err := c.GetShardID(ctx, shard)
-		if query := query; err == nil {
-			if query.From = max(query.From, 1); query.To == 0 {
-				var head proof.Head
-				head, _, err = c.GetHead(ctx, shard, 0)
-				query.To = head.Size
-			}
-			for err == nil && query.From != 0 && query.From <= query.To {
-				var found foundRecords
-				found, err = c.findNextRecords(ctx, shard, shardID, query)
-				for _, record := range found.records {
-					if !yield(record, nil) {
-						return
-					}
-				}
-				query.From = found.nextPosition
-			}
-		}
-		if err != nil {
-			yield(Record{}, err)
-		}
-	}
-}
-
-// GetHistory returns all records that FindRecords yields for key.
-func (c *Client) GetHistory(ctx context.Context, shard entry.ShardName, key []byte) ([]Record, error) {
-	return collectRecords(c.FindRecords(ctx, shard, Query{Key: key}))
-}
-
-// ListCheckpoints returns the shard's checkpoint entries in order of position, without their states.
-func (c *Client) ListCheckpoints(ctx context.Context, shard entry.ShardName) ([]Record, error) {
-	return collectRecords(c.FindRecords(ctx, shard, Query{Kind: entry.KindCheckpoint}))
-}
-
-func collectRecords(sequence iter.Seq2[Record, error]) ([]Record, error) {
-	var records []Record
-	for record, err := range sequence {
-		if err != nil {
-			return nil, err
-		}
-		records = append(records, record)
-	}
-	return records, nil
-}
-
-type foundRecords struct {
-	records      []Record
-	nextPosition uint64
-}
-
-func (c *Client) findNextRecords(ctx context.Context, shard entry.ShardName, shardID entry.Hash, query Query) (foundRecords, error) {
-	request := &api.FindRecordsRequest{Shard: string(shard), FromPosition: query.From, ToPosition: query.To}
-	request.Selector = &api.FindRecordsRequest_Kind{Kind: uint32(query.Kind)}
-	isMatch := func(e *entry.Entry) bool { return e.Kind == query.Kind }
-	if len(query.Key) > 0 {
-		keyHash := entry.HashKey(shardID, query.Key)
-		request.Selector = &api.FindRecordsRequest_KeyHash{KeyHash: keyHash[:]}
-		isMatch = func(e *entry.Entry) bool {
-			return slices.ContainsFunc(e.Events, func(event entry.Event) bool { return event.KeyHash == keyHash }) ||
-				(e.Tombstone != nil && slices.ContainsFunc(e.Tombstone.Targets, func(target entry.Target) bool { return target.KeyHash == keyHash }))
-		}
-	}
-	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (foundRecords, error) {
-		response, err := endpoint.newReadService().FindRecords(ctx, connect.NewRequest(request))
-		if err != nil {
-			return foundRecords{}, err
-		}
-		records, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
-		if err == nil {
-			err = checkHeadSize(head, query.To)
-		}
-		if err != nil {
-			return foundRecords{}, err
-		}
-		minPosition := query.From
-		for _, record := range records {
-			if record.Position < minPosition || record.Position > query.To || record.Rejected != nil || !isMatch(record.Entry) {
-				return foundRecords{}, entry.Errorf(entry.CodeInvalidProof, "the record at position %d is out of order, invalid or not a match", record.Position)
-			}
-			minPosition = record.Position + 1
-		}
-		if next := response.Msg.GetNextPosition(); next != 0 && next < max(minPosition, query.From+1) {
-			return foundRecords{}, entry.Errorf(entry.CodeInvalidProof, "next_position %d does not advance the search", next)
-		}
-		return foundRecords{records, response.Msg.GetNextPosition()}, c.newStubChecker(shard).checkRecords(ctx, records, head.Size)
-	})
 }
 
 // Checkpoint is a verified starting point.

@@ -47,6 +47,22 @@ func TestHistoryHasTheKeysEventsAndTombstones(t *testing.T) {
 	requireEqual(t, "chain hash", history[2].ChainHash, f.Log.GetChainHash(expected[2]))
 }
 
+func TestHistoryIsCompleteAndInOrderAsItsDensityChanges(t *testing.T) {
+	f := newFixture(t, 3)
+	var expected []uint64
+	for _, gap := range []int{0, 9, 0, 2, 30, 1} {
+		for range 10 {
+			expected = append(expected, f.scanner.AppendEvent("scan", "container", "payload"))
+			for range gap {
+				f.scanner.AppendEvent("scan", "other", "payload")
+			}
+		}
+	}
+	history, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "positions", listPositions(history), fmt.Sprint(expected))
+}
+
 func TestEveryCorruptedElementOfAProvedRecordIsRejected(t *testing.T) {
 	f := newFixture(t, 3)
 	appendEvents(f.scanner, 20)

@@ -7,10 +7,13 @@ package proof
 
 import (
 	"crypto/sha256"
+	"math/bits"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
 )
 
 // MaxSize is the largest tree size. It keeps the int64 arithmetic of the tlog package in range.
@@ -134,6 +137,29 @@ func (t *Tree) AppendLeaf(content []byte) {
 			return
 		}
 		hash = HashChildren(t.levels[level][count-2], hash)
+	}
+}
+
+// SetLeaves replaces the tree by that of chainHashes, and reuses its memory. It hashes each level in
+// one batch.
+func (t *Tree) SetLeaves(chainHashes []entry.Hash) {
+	batch, prefix := batchhash.Acquire(), make([]byte, 0, 1+len(entry.Hash{}))
+	defer batch.Release()
+	levelCount := bits.Len(uint(len(chainHashes)))
+	t.levels = slices.Grow(t.levels[:0], levelCount)[:levelCount]
+	for level := range t.levels {
+		count := len(chainHashes) >> level
+		hashes := slices.Grow(t.levels[level][:0], count)[:count]
+		for i := range hashes {
+			if level == 0 {
+				batch.AddMessage(hashes[i][:], append(prefix, leafPrefix), chainHashes[i][:])
+			} else {
+				children := t.levels[level-1][2*i:]
+				batch.AddMessage(hashes[i][:], append(append(prefix, nodePrefix), children[0][:]...), children[1][:])
+			}
+		}
+		batch.Flush()
+		t.levels[level] = hashes
 	}
 }
 

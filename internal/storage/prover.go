@@ -17,8 +17,7 @@ type Prover struct {
 	// chainHashes are those of the current tile, which follows position tileBase.
 	tileBase    uint64
 	chainHashes []entry.Hash
-	// tileLevels holds that tile's complete subtrees by height.
-	tileLevels [TileHeight][]entry.Hash
+	tile        proof.Tree // of chainHashes
 }
 
 // NewProver returns a Prover for the tree of the given size.
@@ -64,23 +63,13 @@ func (p *Prover) loadTile(log *recordLog, position uint64) error {
 		return err
 	}
 	p.tileBase, p.chainHashes = tileBase, chainHashes
-	for height := range p.tileLevels {
-		level := p.tileLevels[height][:0]
-		for i := range len(chainHashes) >> height {
-			if height == 0 {
-				level = append(level, proof.HashLeaf(chainHashes[i][:]))
-			} else {
-				level = append(level, proof.HashChildren(p.tileLevels[height-1][2*i], p.tileLevels[height-1][2*i+1]))
-			}
-		}
-		p.tileLevels[height] = level
-	}
+	p.tile.SetLeaves(chainHashes)
 	return nil
 }
 
 func (p *Prover) readSubtree(log *recordLog, height int, offset uint64) (entry.Hash, error) {
-	if height < TileHeight && p.isInTile((offset+1)<<height) {
-		return p.tileLevels[height][offset-p.tileBase>>height], nil
+	if height <= TileHeight && p.isInTile((offset+1)<<height) {
+		return p.tile.ReadSubtree(height, offset-p.tileBase>>height)
 	}
 	node := index.Node{Height: uint8(height), Offset: offset}
 	if hash, isFound := p.subtrees[node]; isFound {
