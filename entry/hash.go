@@ -75,19 +75,29 @@ func (e *Entry) ComputeDigest(shardID Hash) Hash {
 func ComputeDigests(shardID Hash, entries []*Entry, digests []*Hash) {
 	batch, buffer := batchhash.Acquire(), make([]byte, 0, 256)
 	defer batch.Release()
-	for _, e := range entries {
-		for i := range e.Events {
-			if event := &e.Events[i]; !event.IsStub() {
-				batch.AddMessage(event.Commitment[:], appendCommitmentPrefix(buffer, event.Salt, event.Key), event.Payload)
-				batch.AddMessage(event.KeyHash[:], appendKeyInput(buffer, shardID, event.Key), nil)
-			}
-		}
-	}
+	// Messages of similar length are adjacent, so that lanes finish together.
+	visitBodies(entries, func(event *Event) {
+		batch.AddMessage(event.Commitment[:], appendCommitmentPrefix(buffer, event.Salt, event.Key), event.Payload)
+	})
+	visitBodies(entries, func(event *Event) {
+		batch.AddMessage(event.KeyHash[:], appendKeyInput(buffer, shardID, event.Key), nil)
+	})
 	batch.Flush()
 	for i, e := range entries {
 		batch.AddMessage(digests[i][:], e.appendDigestInput(buffer, shardID), nil)
 	}
 	batch.Flush()
+}
+
+// visitBodies calls visit with each event that is not a stub.
+func visitBodies(entries []*Entry, visit func(*Event)) {
+	for _, e := range entries {
+		for i := range e.Events {
+			if event := &e.Events[i]; !event.IsStub() {
+				visit(event)
+			}
+		}
+	}
 }
 
 // appendDigestInput requires the events' key hashes and commitments.

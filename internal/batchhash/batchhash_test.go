@@ -31,12 +31,26 @@ func checkLengths(t *testing.T, source *rand.ChaCha8, lengths []int) {
 	}
 }
 
+// runWithEachKernel calls run with each supported kernel as the widest, and with none.
+func runWithEachKernel(run func(name string)) {
+	supported := kernels
+	defer func() { kernels = supported }()
+	for index, k := range supported {
+		kernels = supported[index:]
+		run(fmt.Sprint("lanes=", k.laneCount))
+	}
+	kernels = nil
+	run("library")
+}
+
 func TestSumsEqualLibraryAtEveryLength(t *testing.T) {
 	lengths := make([]int, maxMessageBytes+2*sha256.BlockSize)
 	for i := range lengths {
 		lengths[i] = i
 	}
-	checkLengths(t, rand.NewChaCha8([32]byte{}), lengths)
+	runWithEachKernel(func(name string) {
+		t.Run(name, func(t *testing.T) { checkLengths(t, rand.NewChaCha8([32]byte{}), lengths) })
+	})
 }
 
 func TestSumsEqualLibraryInMixedBatches(t *testing.T) {
@@ -47,16 +61,15 @@ func TestSumsEqualLibraryInMixedBatches(t *testing.T) {
 		for i := range lengths {
 			lengths[i] = random.IntN(1 << random.IntN(maxShift))
 		}
-		checkLengths(t, source, lengths)
+		runWithEachKernel(func(string) { checkLengths(t, source, lengths) })
 	}
 }
 
 func BenchmarkBatch(b *testing.B) {
-	defer func(original bool) { isAccelerated = original }(isAccelerated)
-	for _, isAccelerated = range []bool{isAccelerated, false} {
+	runWithEachKernel(func(name string) {
 		for _, length := range []int{65, 730} {
 			for _, messageCount := range []int{1, 4, 16, 64} {
-				b.Run(fmt.Sprintf("lanes=%t/bytes=%d/messages=%d", isAccelerated, length, messageCount), func(b *testing.B) {
+				b.Run(fmt.Sprintf("%s/bytes=%d/messages=%d", name, length, messageCount), func(b *testing.B) {
 					batch, sum, content := Acquire(), make([]byte, sha256.Size), make([]byte, length)
 					for b.Loop() {
 						for range messageCount {
@@ -68,5 +81,5 @@ func BenchmarkBatch(b *testing.B) {
 				})
 			}
 		}
-	}
+	})
 }

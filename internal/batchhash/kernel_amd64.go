@@ -1,6 +1,9 @@
 package batchhash
 
-// compressBlocks updates each lane's state with the 64 bytes at blocks[offsets[lane]].
-//
+// The kernels update each lane's state with blockCount blocks, at least one, from blocks[offsets[lane]].
+
 //go:noescape
-func compressBlocks(states *[8][laneCount]uint32, blocks *[bufferBytes]byte, offsets *[laneCount]uint32)
+func compressBlocksAVX512(states *laneStates, blocks *[bufferBytes]byte, offsets *[maxLaneCount]uint32, blockCount int)
+
+//go:noescape
+func compressBlocksSHANI(states *laneStates, blocks *[bufferBytes]byte, offsets *[maxLaneCount]uint32, blockCount int)

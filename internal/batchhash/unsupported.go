@@ -2,6 +2,10 @@
 
 package batchhash
 
-func compressBlocks(*[8][laneCount]uint32, *[bufferBytes]byte, *[laneCount]uint32) {
-	panic("batchhash: compressBlocks called on an unsupported processor")
+func compressBlocksAVX512(*laneStates, *[bufferBytes]byte, *[maxLaneCount]uint32, int) {
+	panic("batchhash: compressBlocksAVX512 called on an unsupported processor")
+}
+
+func compressBlocksSHANI(*laneStates, *[bufferBytes]byte, *[maxLaneCount]uint32, int) {
+	panic("batchhash: compressBlocksSHANI called on an unsupported processor")
 }

@@ -20,9 +20,9 @@ const (
 )
 
 func main() {
-	isSHA256 := flag.Bool("sha256", false, "write the kernel of package batchhash instead")
+	isSHA256 := flag.Bool("sha256", false, "write the kernels of package batchhash instead")
 	if flag.Parse(); *isSHA256 {
-		generateSHA256Kernel()
+		generateSHA256Kernels()
 		Generate()
 		return
 	}

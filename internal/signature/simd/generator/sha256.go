@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/sha256"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -39,13 +41,12 @@ func transposeWords(rows []VecVirtual, interleaving Mem) []VecVirtual {
 	return rows
 }
 
-func generateSHA256Kernel() {
+func generateSHA256Kernels() {
 	fractions := computeRootFractions(3, sha256Variant.roundCount)
 	table := defineWords("roundConstants", len(fractions), func(i int) int { return int(fractions[i] >> 32) })
 	byteReversal := defineWords("byteReversal", sha256LaneCount, func(i int) int { return 0x00010203 + 0x04040404*(i%4) })
 	interleaving := defineWords("interleaving", 2*sha256LaneCount, func(i int) int { return i/2 + i%2*sha256LaneCount })
-	generateKernel("compressBlocks", "states, blocks, offsets", func(arguments ...Mem) {
-		states, blocks, offsets := arguments[0], arguments[1], arguments[2]
+	generateCompressionKernel("compressBlocksAVX512", func(states, blocks, offsets Mem) {
 		var state, w []VecVirtual
 		for lane := range sha256LaneCount {
 			offset := GP64()
@@ -61,4 +62,67 @@ func generateSHA256Kernel() {
 			VMOVDQU64(applyInstruction(VPADDD, states.Offset(i*vectorSize), state[i]), states.Offset(i*vectorSize))
 		}
 	})
+	generateCompressionKernel("compressBlocksSHANI", func(states, blocks, offsets Mem) {
+		compressInterleaved(states, blocks, offsets, table, byteReversal)
+	})
+}
+
+// generateCompressionKernel emits a loop around compress, which handles one block of each lane.
+func generateCompressionKernel(name string, compress func(states, blocks, offsets Mem)) {
+	generateKernel(name, "states, blocks, offsets, blockCount", func(arguments ...Mem) {
+		Label("block")
+		compress(arguments[0], arguments[1], arguments[2])
+		ADDQ(U8(sha256.BlockSize), arguments[1].Base)
+		DECQ(arguments[3].Base)
+		JNZ(LabelRef("block"))
+	})
+}
+
+// compressInterleaved runs two streams of the SHA extensions, each of which fills the other's
+// latency. A lane's state is the words F, E, B, A, H, G, D and C, as the instructions order them.
+func compressInterleaved(states, blocks, offsets, table, byteReversal Mem) {
+	const quarterSize = 16
+	load := func(source Mem) VecVirtual {
+		result := XMM()
+		VMOVDQU(source, result)
+		return result
+	}
+	var streams [2]struct {
+		state [2]VecVirtual
+		w     [4]VecVirtual
+	}
+	for lane := range streams {
+		s, offset := &streams[lane], GP64()
+		MOVL(offsets.Offset(4*lane), offset.As32())
+		for i := range s.w {
+			s.w[i] = load(blocks.Idx(offset, 1).Offset(i * quarterSize))
+			VPSHUFB(byteReversal, s.w[i], s.w[i])
+		}
+		for i := range s.state {
+			s.state[i] = load(states.Offset((2*lane + i) * quarterSize))
+		}
+	}
+	for quarter := range sha256Variant.roundCount / 4 {
+		for _, s := range streams {
+			words := s.w[quarter%4]
+			VPADDD(table.Offset(quarter*quarterSize), words, X0)
+			SHA256RNDS2(X0, s.state[0], s.state[1])
+			VPSHUFD(U8(0x0e), X0, X0)
+			SHA256RNDS2(X0, s.state[1], s.state[0])
+			if quarter+4 < sha256Variant.roundCount/4 {
+				last, shifted := s.w[(quarter+3)%4], XMM()
+				SHA256MSG1(s.w[(quarter+1)%4], words)
+				VPALIGNR(U8(4), s.w[(quarter+2)%4], last, shifted)
+				VPADDD(shifted, words, words)
+				SHA256MSG2(last, words)
+			}
+		}
+	}
+	for lane, s := range streams {
+		for i, half := range s.state {
+			target := states.Offset((2*lane + i) * quarterSize)
+			VPADDD(target, half, half)
+			VMOVDQU(half, target)
+		}
+	}
 }
