@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 	"github.com/ridgeway-exchange/chainlog/internal/signature"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -21,6 +22,8 @@ const (
 	maxEntriesPerBatch = 1024
 	// entriesPerHashBatch fills the hash lanes while the decoded entries are still in the cache.
 	entriesPerHashBatch = 64
+	// prefetchDistance is how many entries ahead of the decoder their bytes are requested from memory.
+	prefetchDistance = 4
 )
 
 // Prepared is an entry after the checks that need no state: decoding, hashing and signatures.
@@ -142,6 +145,7 @@ func decodeAll(shardID entry.Hash, prepared []Prepared) {
 	entries, digests := make([]*entry.Entry, 0, entriesPerHashBatch), make([]*entry.Hash, 0, entriesPerHashBatch)
 	for i := range prepared {
 		p := &prepared[i]
+		prefetch.RequestBytes(prepared[min(i+prefetchDistance, len(prepared)-1)].Data)
 		if cap(p.Entry.Signatures) == 0 {
 			if events == nil {
 				events, signatures = make([]entry.Event, len(prepared)), make([]entry.Signature, len(prepared))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
@@ -166,6 +167,8 @@ func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stre
 		if index == prefetchedCount {
 			prefetchedCount += s.table.prefetchRows(records[index:])
 		}
+		// Verifying a long batch has evicted its payloads from the cache.
+		prefetch.RequestBytes(records[min(index+2, len(records)-1)].Data)
 		record := &records[index]
 		if err := s.table.applyRecord(ctx, record); err != nil {
 			return err

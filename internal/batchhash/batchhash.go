@@ -4,7 +4,7 @@
 // journal/view-cost.md has the measurements.
 package batchhash
 
-//go:generate go run -C ../signature/simd/generator . -sha256 -out ../../../batchhash/kernel_amd64.s
+//go:generate go run -C ../signature/simd/generator . -kernels batchhash -out ../../../batchhash/kernel_amd64.s
 
 import (
 	"crypto/sha256"

@@ -4,6 +4,7 @@ import (
 	"runtime"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -152,27 +153,17 @@ func (s *Store) Prefetch(keyHashes []entry.KeyHash) {
 	s.prefetchRecords(fingerprints[:len(keyHashes)])
 }
 
-// prefetchRecords takes at most MaxPrefetchCount fingerprints.
 func (s *Store) prefetchRecords(fingerprints []fingerprint) {
-	var records [MaxPrefetchCount]record
 	var sum uint64
 	for _, f := range fingerprints {
 		if t := s.getTable(f); t.capacity != 0 {
 			sum += t.getSlot(t.getHomeIndex(f.getTag()))
 		}
 	}
-	for index, f := range fingerprints {
-		if found, _, ok := s.getTable(f).findLocation(f, func(location) bool { return true }); ok {
-			records[index] = s.getRecord(found)
-		}
-	}
-	const cacheLineSize, maxPrefetchBytes = 64, 2048
-	for offset := 0; offset < maxPrefetchBytes; offset += cacheLineSize {
-		for _, r := range records[:len(fingerprints)] {
-			if offset < len(r) {
-				sum += uint64(r[offset])
-			}
-		}
-	}
 	runtime.KeepAlive(sum) // or the compiler drops the loads
+	for _, f := range fingerprints {
+		if found, _, ok := s.getTable(f).findLocation(f, func(location) bool { return true }); ok {
+			prefetch.RequestBytes(s.getRecord(found))
+		}
+	}
 }

@@ -1,4 +1,4 @@
-// Command generator writes the vector kernels of packages simd and batchhash. It is a separate
+// Command generator writes the kernels of packages simd, batchhash and prefetch. It is a separate
 // module so that the product does not depend on avo. Run it with "go generate" in those packages,
 // which declare and document each kernel.
 package main
@@ -6,6 +6,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"log"
 	"strings"
 
 	. "github.com/mmcloughlin/avo/build"
@@ -20,17 +21,21 @@ const (
 )
 
 func main() {
-	isSHA256 := flag.Bool("sha256", false, "write the kernels of package batchhash instead")
-	if flag.Parse(); *isSHA256 {
+	packageName := flag.String("kernels", "simd", "the package whose kernels to write: simd, batchhash or prefetch")
+	switch flag.Parse(); *packageName {
+	case "simd":
+		generateFieldKernels()
+		generatePointKernels()
+		generateCombKernels()
+		generateHashKernels()
+		generateAVX2Kernels()
+	case "batchhash":
 		generateSHA256Kernels()
-		Generate()
-		return
+	case "prefetch":
+		generatePrefetchKernel()
+	default:
+		log.Fatalf("-kernels is %q, expected simd, batchhash or prefetch", *packageName)
 	}
-	generateFieldKernels()
-	generatePointKernels()
-	generateCombKernels()
-	generateHashKernels()
-	generateAVX2Kernels()
 	Generate()
 }
 
