@@ -54,8 +54,7 @@ func (r *Replica) persist(m *raftpb.Message) {
 	r.log.appendEntries(entries)
 	if len(entries) > 0 {
 		r.writeEntries(entries[0].GetIndex()-1, false)
-		if r.state.floor != (entryID{}) && !r.log.getLastID().isBefore(r.state.floor) {
-			r.state.floor = entryID{}
+		if r.clearReachedFloor() {
 			r.writeState()
 		}
 	} else if hasNewVote {

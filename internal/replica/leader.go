@@ -140,12 +140,13 @@ func (r *Replica) tickLeader() {
 }
 
 // isDiskTooSlow reports whether, for slowDiskTimeout, this disk has trailed the majority's while
-// committed entries piled up. Trailing alone delays nobody, and on a saturated machine some disk
-// always does.
+// committed entries waited for it or piled up. Trailing alone delays nobody, and on a saturated machine
+// some disk always does. Nothing piles up behind a membership change or the first entry of a term,
+// since those stop proposals.
 func (r *Replica) isDiskTooSlow() bool {
 	l := &r.leadership
-	if r.state.commit <= r.pipeline.loggedIndex || r.getDiskDelay() < heartbeatInterval ||
-		r.log.countBytes(r.applied.id.index, r.state.commit) <= maxLagBytes {
+	isDelaying := r.pipeline.queuedIndex < r.state.commit || r.log.countBytes(r.applied.id.index, r.state.commit) > maxLagBytes
+	if !isDelaying || r.state.commit <= r.pipeline.loggedIndex || r.getDiskDelay() < heartbeatInterval {
 		l.throttledAt = 0
 		return false
 	}

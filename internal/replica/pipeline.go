@@ -81,9 +81,6 @@ func (r *Replica) queueCommitted(entries []*raftpb.Entry) {
 // that neither receipts nor readers wait for it. The first entry of a term and membership changes
 // wait for the library, whose checks of further changes depend on having delivered them.
 func (r *Replica) queueAheadOfDisk() {
-	if r.raft == nil {
-		return
-	}
 	p := &r.pipeline
 	entries, loggedTerm := r.log.getRange(p.queuedIndex, r.state.commit), r.log.getTerm(p.loggedIndex)
 	if end := slices.IndexFunc(entries, func(e *raftpb.Entry) bool {

@@ -179,6 +179,7 @@ func (r *Replica) drainReady() {
 			r.receiveReadState(readState)
 		}
 	}
+	r.queueAheadOfDisk()
 }
 
 // deliverResponses sends messages whose precondition holds. The caller drains the RawNode.

@@ -195,7 +195,6 @@ func (r *Replica) Receive(from NodeID, data []byte) error {
 func (r *Replica) TakeEffects() Effects {
 	if !r.isClosed {
 		r.now = r.config.Clock()
-		r.queueAheadOfDisk()
 		r.reconcileMembership()
 		r.proposeQueued()
 		r.advanceReads()

@@ -24,6 +24,7 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 		return
 	}
 	r.resetLog(recovered.log, members)
+	r.clearReachedFloor() // the store may be ahead of the last record
 	r.disk.retained = []retainedWrite{{sequence: 0, lastIndex: r.log.getLastIndex()}}
 	r.queueCommitted(r.log.getRange(r.log.base.index, r.state.commit))
 	r.pipeline.recoveredIndex = r.state.commit
@@ -215,6 +216,15 @@ func (r *Replica) confirmSoleVoter() {
 	if !hasLost {
 		r.startGeneration()
 	}
+}
+
+// clearReachedFloor removes the floor once the log is as recent, and reports whether it did.
+func (r *Replica) clearReachedFloor() bool {
+	isReached := r.state.floor != entryID{} && !r.log.getLastID().isBefore(r.state.floor)
+	if isReached {
+		r.state.floor = entryID{}
+	}
+	return isReached
 }
 
 // lowerFloor replaces the floor by that of newer answers. The entries that set it may never have

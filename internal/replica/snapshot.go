@@ -85,9 +85,7 @@ func (r *Replica) ReportSnapshot(isInstalled bool) {
 	r.stopRaft()
 	r.resetLog(memoryLog{base: point.id}, point.membership)
 	r.state.commit, r.state.isNew = point.id.index, false
-	if !point.id.isBefore(r.state.floor) {
-		r.state.floor = entryID{}
-	}
+	r.clearReachedFloor()
 	r.rewriteAndHold()
 	if !r.isUnconfirmed() {
 		r.startRaft()

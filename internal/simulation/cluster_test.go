@@ -28,6 +28,8 @@ type options struct {
 	skipsFsync bool
 	// delaysJoiners selects the faults that keep nodes of the replica set from voting.
 	delaysJoiners bool
+	// delaysLogs selects the faults that end a process whose store is synced ahead of its WAL.
+	delaysLogs bool
 	// trace receives the replicas' logs and the faults.
 	trace io.Writer
 }
@@ -52,6 +54,20 @@ type cluster struct {
 	placement replica.Placement
 	checker   checker
 	writers   []*writer
+	// crashesAhead counts the processes that ended with a stored record that their WAL lacks.
+	crashesAhead crashCounts
+}
+
+type crashCounts struct {
+	leaderCount, followerCount uint64
+}
+
+func (k *crashCounts) add(isLeader bool) {
+	if isLeader {
+		k.leaderCount++
+	} else {
+		k.followerCount++
+	}
 }
 
 type event struct {

@@ -177,14 +177,12 @@ func TestBacklogOfOneDiskAtATimeCausesNoElectionAndNoDelay(t *testing.T) {
 
 func TestReceiptsAheadOfTheLeadersDiskSurviveTheLossOfAllPower(t *testing.T) {
 	runWithLeader(t, threeLedByB, func(s *transcript) {
-		s.b.stallDisk(time.Hour)
+		s.b.stallLog(time.Hour)
 		for range 5 {
 			s.appendEntry()
 		}
 		s.require(s.findLeader() == s.b && len(s.b.process.unsynced) >= 5, "B must have issued the receipts without its disk")
-		// The store is synced although the log is not.
-		p := s.b.process
-		s.b.disk.stored, s.b.disk.applyState, p.unsynced = slices.Clip(p.records), p.applier.EncodeState(), nil
+		s.killAheadOfLog(s.b)
 		s.rebootAll()
 		s.requireRecovery()
 	})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type node struct {
 	syncDelay                 time.Duration
 	stalledUntil, pausedUntil time.Duration
 	clockError                time.Duration
+	// logStalledUntil delays only the WAL, as a backlog of other shards' writes does.
+	logStalledUntil time.Duration
 	// isRegistryFrozen keeps the node from learning new replica sets.
 	isRegistryFrozen bool
 }
@@ -98,7 +101,14 @@ func (n *node) flushPageCache(count int) {
 // stopProcess ends the process. Any prefix of the writes that it had queued reaches the page cache.
 func (n *node) stopProcess() {
 	if p := n.process; p != nil {
-		n.pageCache = append(n.pageCache, p.unsynced[:n.cluster.random.IntN(len(p.unsynced)+1)]...)
+		count := n.cluster.random.IntN(len(p.unsynced) + 1)
+		if n.isLogStalled() && n.cluster.drawChance(0.7) {
+			count = 0
+		}
+		n.pageCache, p.unsynced = append(n.pageCache, p.unsynced[:count]...), p.unsynced[count:]
+		if n.isStoreAheadOfLog() {
+			n.cluster.crashesAhead.add(n.getStatus().IsLeader)
+		}
 		n.process, n.pausedUntil = nil, 0
 	}
 }
@@ -152,5 +162,22 @@ func (n *node) stallDisk(duration time.Duration) {
 	n.stalledUntil = n.cluster.now + duration
 }
 
-// resume ends a pause and a disk stall.
-func (n *node) resume() { n.pausedUntil, n.stalledUntil = 0, 0 }
+func (n *node) stallLog(duration time.Duration) {
+	n.cluster.tracef("node %d's WAL stalls for %s", n.id, duration)
+	n.logStalledUntil = n.cluster.now + duration
+}
+
+func (n *node) isLogStalled() bool { return n.cluster.now < n.logStalledUntil }
+
+// isStoreAheadOfLog reports whether the last record that storage has synced is in a queued Write and
+// in no record of the WAL.
+func (n *node) isStoreAheadOfLog() bool {
+	if n.process == nil || len(n.disk.stored) == 0 {
+		return false
+	}
+	hasLastStored := func(record []byte) bool { return bytes.Contains(record, n.disk.stored[len(n.disk.stored)-1].Data) }
+	return slices.ContainsFunc(n.process.unsynced, hasLastStored) && !slices.ContainsFunc(slices.Concat(n.disk.records, n.pageCache), hasLastStored)
+}
+
+// resume ends a pause and a stall of the disk or the WAL.
+func (n *node) resume() { n.pausedUntil, n.stalledUntil, n.logStalledUntil = 0, 0, 0 }

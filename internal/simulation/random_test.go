@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and TestRandomFaultsWhileReplicasJoin")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and of the tests TestRandomFaultsWhile...")
 	seedCount = flag.Uint64("seed-count", 60, "number of seeds that each of those tests runs")
 	isTracing = flag.Bool("print-trace", false, "print faults and replica logs")
 )
@@ -26,6 +26,7 @@ var (
 // summary counts what a run exercised.
 type summary struct {
 	positionCount, termCount, damageCount, setCount, recoveryCount uint64
+	crashesAhead                                                   crashCounts
 	fingerprint                                                    string
 }
 
@@ -57,9 +58,12 @@ func runSeed(seed uint64, configure func(*options)) (result summary, failure str
 	}
 	c := newCluster(o)
 	injector := newFaultInjector(c)
-	if o.delaysJoiners {
+	switch {
+	case o.delaysJoiners:
 		injector.selectJoinFaults()
-	} else {
+	case o.delaysLogs:
+		injector.selectLogFaults()
+	default:
 		injector.selectGeneralFaults()
 	}
 	for range 1 + c.random.IntN(2) {
@@ -76,6 +80,7 @@ func runSeed(seed uint64, configure func(*options)) (result summary, failure str
 		damageCount:   injector.damageCount,
 		setCount:      uint64(len(c.placement.Sets)),
 		recoveryCount: injector.recoveryCount,
+		crashesAhead:  c.crashesAhead,
 		fingerprint:   fmt.Sprint(c.eventCount, c.now, c.checker.roots[c.checker.getSize()-1]),
 	}, ""
 }
@@ -111,10 +116,16 @@ func TestRandomFaultsWhileReplicasJoin(t *testing.T) {
 	})
 }
 
-// requireNoViolation runs the seeds that the flags select.
-func requireNoViolation(t *testing.T, configure func(*options)) {
+func TestRandomFaultsWhileLogsTrail(t *testing.T) {
+	total := requireNoViolation(t, func(o *options) { o.replicaCount, o.delaysLogs = max(o.replicaCount, 3), true })
+	if crashes := total.crashesAhead; *seedCount >= 20 && min(crashes.leaderCount, crashes.followerCount) < *seedCount/2 {
+		t.Errorf("%d seeds had the crashes %+v with the store ahead of the WAL, expected at least %d of each kind", *seedCount, crashes, *seedCount/2)
+	}
+}
+
+// requireNoViolation runs the seeds that the flags select, and returns the sum of their counts.
+func requireNoViolation(t *testing.T, configure func(*options)) (total summary) {
 	t.Helper()
-	var total summary
 	var failureCount, runCount int
 	runSeeds(*firstSeed, *seedCount, configure, func(seed uint64, result summary, failure string) bool {
 		if runCount++; failure != "" {
@@ -126,10 +137,14 @@ func requireNoViolation(t *testing.T, configure func(*options)) {
 		total.damageCount += result.damageCount
 		total.setCount += result.setCount
 		total.recoveryCount += result.recoveryCount
+		total.crashesAhead.leaderCount += result.crashesAhead.leaderCount
+		total.crashesAhead.followerCount += result.crashesAhead.followerCount
 		return failureCount < 20
 	})
 	t.Logf("%d seeds: %d positions, %d leaders, %d lost or old disks, %d replica sets, %d recoveries",
 		runCount, total.positionCount, total.termCount, total.damageCount, total.setCount, total.recoveryCount)
+	t.Logf("%d leaders and %d followers crashed with the store ahead of the WAL", total.crashesAhead.leaderCount, total.crashesAhead.followerCount)
+	return total
 }
 
 func TestSeedDeterminesTheRun(t *testing.T) {

@@ -31,6 +31,10 @@ func (p *process) syncWAL() {
 	}
 	p.isSyncing = true
 	p.runAfterFsync(func() {
+		if n.isLogStalled() {
+			p.runAfter(10*time.Millisecond, func() { p.isSyncing = false })
+			return
+		}
 		n.pageCache, p.unsynced = append(n.pageCache, p.unsynced[:count]...), p.unsynced[count:]
 		if !n.cluster.options.skipsFsync {
 			n.flushPageCache(len(n.pageCache))
