@@ -17,7 +17,7 @@ is the number of objects and threads that it touches. Other work ran beside most
 | One epoll instance reads all append streams, and handles short frames on its own goroutine | It saves a wakeup and an empty read for each request. The sockets leave the runtime's poller, which would otherwise wake for each arrival too. | With the next two rows, at 40,000/s: nodes 8.9 to 5.5 cores, writers 6.7 to 4.2. At 120,000/s from 20,000 connections: 10.8 to 7.6, and 13.0 to 7.4. They were not timed apart. |
 | A busy poller sleeps 0.2 ms between rounds | Waking it costs the sender an interprocessor interrupt. | A lone append never meets the sleep. |
 | An idle Writer sends on the caller's goroutine, and has no sender goroutine otherwise | The hand-off, its channel and its cold stack were 20 µs of a profile. | |
-| A Writer holds entries while queues add more than 25 ms | Under overload, more events then share each system call and packet. | It acts only past capacity. |
+| A Writer holds entries while queues add more than 25 ms, now 100 (`batching.md`) | Under overload, more events then share each system call and packet. | It acts only past capacity. |
 | Load generators sign with batched random nonces (`signatures.md`) | They share the machine with the cluster. | 11 to 2.3 µs a signature |
 
 On an idle machine without AVX-512, three alternating runs of `--rate 40000 --writers 2000 --payload-bytes 512 --server-cpus 0-11`
@@ -40,7 +40,7 @@ ran on time, so nodes also suspected live peers. Three changes break the loop:
 A limit on concurrent dials in the client was considered and not built. It would improve the benchmark, whose writers share a process,
 and do nothing for 20,000 devices.
 
-A fourth damps handovers: a leader's write must take five times as long as the majority's, since under overload all disks are slow by turns.
+A fourth damped handovers, and was not enough (`leader-disk.md`).
 
 ## 250,000 events/s on one machine
 

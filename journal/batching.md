@@ -1,0 +1,43 @@
+# The size of a batch
+
+## Problem
+
+At 40,000 events/s the median receipt took 8.7 ms, against 3 ms for a lone append. A leader allowed two batches in flight, and a
+third only at 256 KiB, so a batch held about 95 entries. Every stage takes time in proportion to that number, and a longer round trip
+makes the next batch larger. The loop multiplied each slowdown of the host.
+
+Medians in the leader, in ms, one run each:
+
+| Rule | Batches a second | Wait for a batch | Signatures | Replication and apply | Delivery | Receipt, at the writer |
+|---|---|---|---|---|---|---|
+| Two in flight | 425 | 0.96 | 0.60 | 3.5 | 0.61 | 8.7 |
+| Each further batch 16 KiB larger | 1,400 | 0.26 | 0.20 | 2.0 | 0.27 | 4.8 |
+
+## Options
+
+`chainlog bench --rate 40000 --writers 2000 --warmup 2s --duration 4s`, alternating, while other work used 3 to 18 cores:
+
+| Rule | Visible p50, each run | p99 | Nodes' cores |
+|---|---|---|---|
+| Two in flight | 6.5, 11.0, 10.7 | 12.8, 25.5, 23.2 | 5.6 to 6.6 |
+| Steps of 16 KiB | 3.8, 4.1, 6.8 | 12.1, 10.1, 20.1 | 8.3 to 8.8 |
+| Steps of 8 KiB | 3.6, 5.9, 8.6 | 9.6, 13.8, 24.2 | 8.2 to 8.6 |
+| Steps of 4 KiB | 2.7, 7.4, 11.7 | 11.6, 22.4, 45.3 | 7.5 to 9.2 |
+| Three in flight, in an earlier series | 7.5, 12.0 | 14.1, 20.8 | 6.3, 6.8 |
+| Five in flight, in that series | 3.9, 10.2 | 15.2, 19.7 | 7.1 |
+
+Steps make the size grow with the square root of the entries in flight. A quiet shard is unchanged, and a saturated one reaches 512 KiB.
+A fixed depth would have to suit one round trip. 16 KiB costs a third more CPU at this rate for half the latency, and smaller steps
+gained nothing that the noise did not hide. The replica had a second rule of the same kind, which is gone.
+
+## The tail
+
+The worst runs are the host's. The benchmark now reports the cores' wait for the hypervisor. On an otherwise idle machine, one binary gave a
+visible p99 of 13.6 and 15.7 ms with at most 0.1 core stolen, and 658 ms with 17. On a quiet host, what remains are syncs of 5 ms behind
+other writes to the shared disk, and the leader's garbage collections, which delay about 15 ms of each second.
+`GOGC=2000` in every process gained nothing beyond the noise.
+
+## A Writer's hold
+
+A Writer held further entries while one was in flight and queues added over 25 ms. That doubles the latency of the held entries, and at
+12 events/s a connection saves few requests. The threshold is now 100 ms. Its effect at full scale was not measured.
