@@ -64,6 +64,11 @@ func PrepareRecords(shardID entry.Hash, records []entry.Record) []Prepared {
 	return prepareRecords(shardID, records, nil, nil)
 }
 
+// PrepareRecordsInto is PrepareRecords whose result reuses the memory of buffer.
+func PrepareRecordsInto(buffer []Prepared, shardID entry.Hash, records []entry.Record) []Prepared {
+	return prepareRecords(shardID, records, nil, buffer)
+}
+
 // PrepareRecordsAndHeads is PrepareRecords for a registered shard, and state.VerifyHead for each
 // of heads. The heads' signatures join the records' batch, which halves the cost of a short page.
 // The result reuses the memory of buffer, which may be nil.

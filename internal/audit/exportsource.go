@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,6 +17,8 @@ import (
 
 // maxExportFileBytes is above the size of any page or verifier state that a replica serves.
 const maxExportFileBytes = 1 << 30
+
+var pageFiles = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // ExportSource is the Source for an export directory.
 type ExportSource struct {
@@ -44,7 +47,7 @@ func OpenExport(directory string, trust verifier.Trust) (*ExportSource, error) {
 		return nil, entry.Errorf(entry.CodeInvalidProof, "export's first position %d is not between 1 and its head's size %d", first, head.Size)
 	}
 	if first := source.manifest.FirstPosition; first != entry.GenesisPosition {
-		if _, err := readExportFile(source.getStatePath(first)); err != nil {
+		if _, err := readExportFile(source.getStatePath(first), new(bytes.Buffer)); err != nil {
 			return nil, err
 		}
 	}
@@ -121,7 +124,7 @@ func (s *ExportSource) ListCheckpoints(_ context.Context, from, to uint64) ([]ui
 
 // GetCheckpointState implements Source.
 func (s *ExportSource) GetCheckpointState(_ context.Context, position uint64) ([]byte, error) {
-	return readExportFile(s.getStatePath(position))
+	return readExportFile(s.getStatePath(position), new(bytes.Buffer))
 }
 
 // ProveConsistency implements Source. An export holds no such proofs.
@@ -143,14 +146,18 @@ func (s *ExportSource) listBucket(directory string) ([]uint64, error) {
 }
 
 func (s *ExportSource) readPageFile(first uint64) (Page, error) {
-	data, err := readExportFile(s.getPagePath(first))
+	file := pageFiles.Get().(*bytes.Buffer)
+	data, err := readExportFile(s.getPagePath(first), file)
 	if err != nil {
 		return Page{}, err
 	}
-	return decodePageFile(data)
+	page, err := decodePageFile(data)
+	page.file = file
+	return page, err
 }
 
-func readExportFile(path string) ([]byte, error) {
+// readExportFile returns the content of a file, in the memory of buffer.
+func readExportFile(path string, buffer *bytes.Buffer) ([]byte, error) {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -160,5 +167,13 @@ func readExportFile(path string) ([]byte, error) {
 	case !info.Mode().IsRegular() || info.Size() > maxExportFileBytes:
 		return nil, entry.Errorf(entry.CodeCorruptData, "%s is not a regular file of at most %d bytes", path, maxExportFileBytes)
 	}
-	return os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	buffer.Reset()
+	buffer.Grow(int(info.Size()) + bytes.MinRead)
+	_, err = buffer.ReadFrom(file)
+	return buffer.Bytes(), err
 }

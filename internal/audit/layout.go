@@ -119,8 +119,11 @@ func decodePageFile(data []byte) (Page, error) {
 		reader.Fail("%v", err)
 	}
 	page.ConsistencyPath = codec.ReadList(&reader, 64, readHash)
-	if page.ChainHashes = codec.ReadList(&reader, bucketPositions, readHash); page.ChainHashes == nil {
+	if page.ChainHashes = make([]entry.Hash, reader.ReadCount(bucketPositions)); len(page.ChainHashes) == 0 {
 		reader.Fail("page has no chain hashes")
+	}
+	for i := range page.ChainHashes {
+		reader.ReadInto(page.ChainHashes[i][:])
 	}
 	page.Records = reader.ReadBytes()
 	if err := reader.Finish(); err != nil {

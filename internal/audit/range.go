@@ -85,9 +85,12 @@ func (t *rangeTask) verifyRange(ctx context.Context) {
 		}
 		t.applyPage(ctx, checked, matcher)
 		if t.export != nil {
-			writes.Go(func() error { return t.export.writePage(checked.Page) })
+			page := checked.Page
+			checked.file = nil // The write outlasts this iteration.
+			writes.Go(func() error { return t.export.writePage(page) })
 		}
 		t.reportProgress(uint64(len(checked.records)))
+		checked.recycle()
 	}
 }
 

@@ -21,6 +21,26 @@ type preparedPage struct {
 	prepared []verifier.Prepared
 }
 
+var preparedPages = sync.Pool{New: func() any { return new(preparedPage) }}
+
+func (r *pageReader) preparePage(page Page, records []entry.Record) *preparedPage {
+	p := preparedPages.Get().(*preparedPage)
+	p.Page, p.records, p.prepared = page, records, verifier.PrepareRecordsInto(p.prepared, r.shardID, records)
+	return p
+}
+
+// recycle lets later pages reuse the memory of p, and of its Records if they are from an export.
+func (p *preparedPage) recycle() {
+	if p.file != nil {
+		pageFiles.Put(p.file)
+	}
+	for i := range p.prepared {
+		p.prepared[i].Reset()
+	}
+	*p = preparedPage{prepared: p.prepared}
+	preparedPages.Put(p)
+}
+
 // pageRead is one call of Source.ReadPage on its own goroutine.
 type pageRead struct {
 	from   uint64
@@ -81,7 +101,7 @@ func (r *pageReader) startRead(ctx context.Context, from uint64) {
 				}
 				close(read.decoded)
 			})
-			read.copies <- &preparedPage{Page: page, records: records, prepared: verifier.PrepareRecords(r.shardID, records)}
+			read.copies <- r.preparePage(page, records)
 			return <-read.verdicts
 		})
 	}()

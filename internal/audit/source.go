@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -20,6 +21,9 @@ type Page struct {
 	ConsistencyPath []entry.Hash
 	// ChainHashes has one hash for each record in an export, and is nil from a replica.
 	ChainHashes []entry.Hash
+
+	// file, if set, holds Records, and may go back to pageFiles once they are no longer used.
+	file *bytes.Buffer
 }
 
 // Source is the input of an audit: one shard, served by its replicas or by an export. Its methods
