@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -54,5 +57,35 @@ func TestLeaderWhoseDiskDelaysReceiptsHandsOver(t *testing.T) {
 	}
 	if leader.isLeader() || !g.replicas[2].isLeader() && !g.replicas[3].isLeader() {
 		t.Errorf("node 1 has status %+v, expected it to follow a successor", leader.GetStatus())
+	}
+}
+
+// A store ahead of a WAL that holds another leader's entry would make a restart forget that entry's
+// acknowledgement under the same Raft ID.
+func TestFollowerAppliesNothingAheadOfADiskThatHoldsAConflictingEntry(t *testing.T) {
+	g := newInstantGroup(t)
+	follower := g.replicas[2]
+	last := follower.log.getLastID()
+	receiveAppend := func(from NodeID, term, commit uint64, entryTerms ...uint64) {
+		m := &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: &g.replicas[from].state.id, To: &follower.state.id,
+			Term: &term, LogTerm: &last.term, Index: &last.index, Commit: &commit,
+		}
+		for _, entryTerm := range entryTerms {
+			m.Entries = append(m.Entries, &raftpb.Entry{Term: &entryTerm})
+		}
+		if err := follower.Receive(from, bytes.Join(encodeRaftMessage(follower.state.generation, m), nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	receiveAppend(3, last.term+1, last.index, last.term+1)
+	follower.ReportDurable(follower.disk.lastSequence)
+	receiveAppend(1, last.term+2, last.index+2, last.term, last.term+2)
+	if count := len(follower.TakeEffects().Batches); count != 0 {
+		t.Errorf("%d batches were emitted before the conflicting entry was replaced on disk, expected 0", count)
+	}
+	follower.ReportDurable(follower.disk.lastSequence)
+	if count := len(follower.TakeEffects().Batches); count != 2 {
+		t.Errorf("%d batches were emitted after the sync, expected 2", count)
 	}
 }

@@ -78,13 +78,17 @@ func (r *Replica) queueCommitted(entries []*raftpb.Entry) {
 }
 
 // queueAheadOfDisk queues the entries that a majority has committed without this replica's disk, so
-// that neither receipts nor readers wait for it. The first entry of a term and membership changes
-// wait for the library, whose checks of further changes depend on having delivered them.
+// that neither receipts nor readers wait for it. It needs an entry of the current term in the WAL,
+// which therefore holds none that conflicts with them. Membership changes wait for the library, whose
+// checks of further changes depend on having delivered them.
 func (r *Replica) queueAheadOfDisk() {
 	p := &r.pipeline
-	entries, loggedTerm := r.log.getRange(p.queuedIndex, r.state.commit), r.log.getTerm(p.loggedIndex)
+	if r.log.getTerm(p.loggedIndex) != r.state.term {
+		return
+	}
+	entries := r.log.getRange(p.queuedIndex, r.state.commit)
 	if end := slices.IndexFunc(entries, func(e *raftpb.Entry) bool {
-		return e.GetTerm() != loggedTerm || e.GetType() != raftpb.EntryNormal || r.log.countBytes(p.loggedIndex, e.GetIndex()) > maxUnloggedBytes
+		return e.GetType() != raftpb.EntryNormal || r.log.countBytes(p.loggedIndex, e.GetIndex()) > maxUnloggedBytes
 	}); end >= 0 {
 		entries = entries[:end]
 	}

@@ -64,7 +64,7 @@ func TestConfirmedReplicaDoesNotCampaignOrVoteBelowItsFloor(t *testing.T) {
 	runWithLeader(t, threeLedByB, func(s *transcript) {
 		s.commitWithoutC(func(image disk) { s.a.cutPower(); s.a.replaceDisk(image) })
 		s.network.connectPair(s.a, s.b)
-		s.waitUntilState(s.a, replica.StateCurrent)
+		s.waitUntilCurrent(s.a)
 		s.b.kill()
 		s.network.isolateNode(s.b)
 		s.requireNoElection(s.a, s.c)

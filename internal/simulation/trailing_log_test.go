@@ -3,8 +3,6 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"github.com/ridgeway-exchange/chainlog/internal/replica"
 )
 
 // killAheadOfLog syncs the store of n, whose WAL is stalled, and kills it before a queued Write leaves it.
@@ -22,7 +20,7 @@ func TestReplicaWhoseStoreReachedItsFloorServesAfterARestart(t *testing.T) {
 		s.a.cutPower()
 		s.appendEntry()
 		s.a.start()
-		s.waitUntilState(s.a, replica.StateCurrent)
+		s.waitUntilCurrent(s.a)
 		s.waitUntil("the floor is durable", func() bool { return len(s.a.process.unsynced) == 0 })
 		s.a.stallLog(time.Hour)
 		s.killAheadOfLog(s.a)

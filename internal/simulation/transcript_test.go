@@ -79,8 +79,8 @@ func (s *transcript) waitUntilLeads(n *node) {
 	s.waitUntil("the expected node leads", func() bool { return s.findLeader() == n })
 }
 
-func (s *transcript) waitUntilState(n *node, state replica.State) {
-	s.waitUntil("the replica is "+state.String(), func() bool { return n.process.replica != nil && n.getStatus().State == state })
+func (s *transcript) waitUntilCurrent(n *node) {
+	s.waitUntil("the replica is current", func() bool { return n.getStatus().State == replica.StateCurrent })
 }
 
 func (s *transcript) waitForResponse(r *request) response {
