@@ -62,10 +62,11 @@ func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResu
 		if err != nil || len(batch) == 0 {
 			return err
 		}
-		if batch[0].isSigned() {
+		if !batch[0].isSigned() {
+			batch, err = u.signBatch(ctx, batch)
+		}
+		if err == nil && len(batch) > 0 {
 			err = u.submitBatch(ctx, batch)
-		} else {
-			err = u.signBatch(ctx, batch)
 		}
 		if err != nil {
 			return err
@@ -117,18 +118,18 @@ func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 	return batch, u.convertError(err)
 }
 
-// signBatch signs and stores the leading entries that one grant allows, or refuses those that none
-// allows.
-func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (err error) {
+// signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
+// that none allows.
+func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, err error) {
 	if u.session == nil || u.session.grant.checkContent(batch[0].content) != nil {
 		if u.state, err = u.client.getWriterState(ctx, u.shard, u.client.signer.GetPublicKey()); err != nil {
-			return err
+			return nil, err
 		}
 		grant, refusal := u.state.selectGrant(batch[0].content, 0, u.endedGrants)
 		if refusal != nil && refusal.Code == entry.CodeTypeNotAllowed {
-			return u.refuseLeadingEntries(batch)
+			return nil, u.refuseLeadingEntries(batch)
 		} else if refusal != nil {
-			return refusal
+			return nil, refusal
 		}
 		u.session = newSession(u.state.shardID, grant)
 		u.nextSequence = u.session.firstSequence
@@ -143,9 +144,10 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (err error)
 	}
 	signEntries(u.session.shardID, u.client.signer, entries)
 	for i := range entries {
-		batch[i].record.data = entries[i].Encode()
+		batch[i].content, batch[i].record.data = &entries[i], entries[i].Encode()
 	}
-	return u.storeBatch(batch[:len(entries)])
+	signed = batch[:len(entries)]
+	return signed, u.storeBatch(signed)
 }
 
 func (u *upload) refuseLeadingEntries(batch []queuedEntry) error {
