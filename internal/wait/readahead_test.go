@@ -13,7 +13,8 @@ func TestReadAheadYieldsEveryValueBeforeTheError(t *testing.T) {
 	var values []int
 	var lastErr error
 	for value, err := range ReadAhead(t.Context(), func(_ context.Context, emit func(int) bool) error {
-		for value := 1; value <= 3 && emit(value); value++ {
+		for value := range 3 {
+			emit(value + 1)
 		}
 		return io.ErrUnexpectedEOF
 	}) {
@@ -27,7 +28,7 @@ func TestReadAheadYieldsEveryValueBeforeTheError(t *testing.T) {
 func TestReadAheadIsBoundedAndEndsItsProducer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		producedCount, hasReturned := 0, false
-		for range ReadAhead(t.Context(), func(ctx context.Context, emit func(int) bool) error {
+		for _, err := range ReadAhead(t.Context(), func(ctx context.Context, emit func(int) bool) error {
 			for producedCount++; emit(producedCount); {
 				producedCount++
 			}
@@ -35,6 +36,9 @@ func TestReadAheadIsBoundedAndEndsItsProducer(t *testing.T) {
 			hasReturned = true
 			return ctx.Err()
 		}) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			synctest.Wait()
 			break
 		}
