@@ -1,5 +1,6 @@
 import { type Decoder, KEY_SIZE } from "./encoding.js";
 import { ChainlogError } from "./errors.js";
+import { decodeShardName } from "./names.js";
 
 /** A registered node. */
 export interface RegisteredNode {
@@ -28,22 +29,6 @@ export type Change =
   | { type: "createShard"; genesis: Buffer; nodes: number[] }
   | { type: "addReplicaSet"; shard: string; nodes: number[]; start: bigint }
   | { type: "endReplicaSet"; shard: string; index: number; end: bigint };
-
-/** Matches canonical shard names. */
-export const SHARD_NAME_PATTERN = /^[a-z]{2}(\/([a-z0-9][a-z0-9-]{0,31}|_registry))?$/;
-
-/** Returns the country of a shard. */
-export const getCountry = (shard: string): string => shard.slice(0, 2);
-
-/** Returns the name of the registry of a shard or a country. */
-export const getRegistryName = (shard: string): string => `${getCountry(shard)}/_registry`;
-
-/** Decodes a `text` that must be a shard name. */
-export function decodeShardName(decoder: Decoder): string {
-  const name = decoder.readText();
-  decoder.ensure(SHARD_NAME_PATTERN.test(name), "invalid shard name");
-  return name;
-}
 
 function decodeName(decoder: Decoder): string {
   const name = decoder.readText(1, 256);

@@ -1,8 +1,8 @@
-import { getCountry, SHARD_NAME_PATTERN } from "./changes.js";
 import { Country } from "./country.js";
 import { ensure } from "./errors.js";
 import { type Head, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
+import { getCountry, SHARD_NAME_PATTERN } from "./names.js";
 import { decodePage, type HashedRecord } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Replay } from "./replay.js";

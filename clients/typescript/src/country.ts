@@ -1,9 +1,10 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
-import { getRegistryName, type RegisteredNode } from "./changes.js";
+import type { RegisteredNode } from "./changes.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { type Head, parseHead, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
+import { getRegistryName } from "./names.js";
 import { decodePage, type LogRecord } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Endpoint } from "./transport.js";

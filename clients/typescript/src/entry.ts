@@ -6,9 +6,10 @@ import {
   isAscending,
   type KeySet,
 } from "./authority.js";
-import { type Change, decodeChange, decodeShardName, getRegistryName } from "./changes.js";
+import { type Change, decodeChange } from "./changes.js";
 import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { ChainlogError } from "./errors.js";
+import { decodeShardName, getRegistryName } from "./names.js";
 import { SIGNATURE_SIZE } from "./signature.js";
 
 /** The size in bytes of an event's salt. */

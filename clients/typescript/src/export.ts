@@ -5,13 +5,13 @@ import { z } from "zod";
 import { Decoder, HASH_SIZE } from "./encoding.js";
 import { getErasureClaims } from "./erasure.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
-import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { type Head, verifyHead, type WitnessPolicy } from "./head.js";
 import { decodePage, type HashedRecord } from "./record.js";
 import type { Shard } from "./registry.js";
 import { Replay } from "./replay.js";
 import { fileSchema, parseJson, positionSchema } from "./schemas.js";
 import { createInitialState, decodeState, encodeState } from "./state.js";
-import { type Trust, verifyRegistry } from "./trust.js";
+import { type Trust, verifyFileHead } from "./trust.js";
 
 const BUCKET_SIZE = 1n << 20n;
 const PAGE_FILE_VERSION = 1;
@@ -144,10 +144,7 @@ async function auditRecord(directory: string, replay: Replay, record: HashedReco
  */
 export async function auditExport(directory: string, trust: Trust, options: AuditOptions = {}): Promise<AuditReport> {
   const manifest = parseJson(await readFile(join(directory, "export.json"), "utf8"), manifestSchema, "invalid_proof");
-  const registry = verifyRegistry(trust, manifest.shard, manifest.registry);
-  const shard = registry.getShard(manifest.shard);
-  const head = verifyHead(manifest.head, shard);
-  checkCosignatures(head, registry, options);
+  const { shard, head } = verifyFileHead(trust, manifest, options);
   const firstPosition = manifest.first_position;
   ensure(firstPosition >= 1n && firstPosition <= head.size, "invalid_proof", `first_position is ${firstPosition}`);
   const replay = await startReplay(directory, shard, firstPosition);

@@ -2,13 +2,13 @@ import { z } from "zod";
 import type { Entry } from "./entry.js";
 import { checkErasureClaims, getErasureClaims } from "./erasure.js";
 import { ensure } from "./errors.js";
-import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { type Head, verifyHead, type WitnessPolicy } from "./head.js";
 import { type Tree, verifyConsistency, verifyInclusion } from "./merkle.js";
 import { type HashedRecord, hashRecord } from "./record.js";
 import type { Shard } from "./registry.js";
 import { bytesSchema, fileSchema, hashSchema, parseJson, positionSchema, recordSchema } from "./schemas.js";
 import { createInitialState, decodeGrantState, encodeGrantState, getGrantPath, type Grant } from "./state.js";
-import { type Trust, verifyRegistry } from "./trust.js";
+import { type Trust, verifyFileHead, verifyRegistry } from "./trust.js";
 import { type JudgedRecord, Verifier } from "./verifier.js";
 
 const pathSchema = z.array(hashSchema);
@@ -134,10 +134,7 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
 /** Verifies the text of a file from `chainlog prove`, with no network. */
 export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = {}): VerifiedProof {
   const file = parseJson(text, proofSchema, "invalid_proof");
-  const registry = verifyRegistry(trust, file.shard, file.registry);
-  const shard = registry.getShard(file.shard);
-  const head = verifyHead(file.head, shard);
-  checkCosignatures(head, registry, policy);
+  const { shard, head } = verifyFileHead(trust, file, policy);
   const proved = verifyEntryProof(shard, head, file.entry);
   const { position } = proved.record;
 

@@ -1,6 +1,7 @@
-import { type Change, getCountry, type RegisteredNode, type Witness } from "./changes.js";
+import type { Change, RegisteredNode, Witness } from "./changes.js";
 import { decodeEntry, type Entry, type Genesis } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
+import { getCountry } from "./names.js";
 import { computeDigest, computeShardId, hasValidSignatures } from "./record.js";
 import { isValidKey } from "./signature.js";
 

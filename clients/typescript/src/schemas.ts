@@ -1,7 +1,7 @@
 import { z } from "zod";
-import { SHARD_NAME_PATTERN } from "./changes.js";
 import { decodeBase64 } from "./encoding.js";
 import { ChainlogError } from "./errors.js";
+import { SHARD_NAME_PATTERN } from "./names.js";
 
 /** A hash in lowercase hex. */
 export const hashSchema = z

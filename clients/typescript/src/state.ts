@@ -6,7 +6,6 @@ import {
   encodeRoots,
   type GrantFields,
 } from "./authority.js";
-import { decodeShardName } from "./changes.js";
 import {
   Decoder,
   encodeBytes,
@@ -18,6 +17,7 @@ import {
   HASH_SIZE,
 } from "./encoding.js";
 import { Frontier } from "./merkle.js";
+import { decodeShardName } from "./names.js";
 
 const STATE_VERSION = 1;
 

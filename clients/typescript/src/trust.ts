@@ -1,11 +1,11 @@
 import { readFile } from "node:fs/promises";
 import { z } from "zod";
-import { getCountry, getRegistryName } from "./changes.js";
 import { ensure } from "./errors.js";
-import { verifyHead } from "./head.js";
+import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { getCountry, getRegistryName } from "./names.js";
 import type { LogRecord } from "./record.js";
-import type { Registry } from "./registry.js";
-import { hashSchema, parseJson } from "./schemas.js";
+import type { Registry, Shard } from "./registry.js";
+import { type fileSchema, hashSchema, parseJson } from "./schemas.js";
 import { createInitialState } from "./state.js";
 import { Verifier } from "./verifier.js";
 
@@ -45,4 +45,17 @@ export function verifyRegistry(
   const isSigned = head.size === verifier.position && head.root.equals(state.frontier.root);
   ensure(isSigned, "chain_mismatch", `the ${records.length} records of ${name} do not hash to its head`);
   return registry;
+}
+
+/** Verifies the registry and the head of a proof file or an export manifest, and the head's cosignatures. */
+export function verifyFileHead(
+  trust: Trust,
+  file: z.infer<typeof fileSchema> & { head: string },
+  policy: WitnessPolicy,
+): { shard: Shard; head: Head } {
+  const registry = verifyRegistry(trust, file.shard, file.registry);
+  const shard = registry.getShard(file.shard);
+  const head = verifyHead(file.head, shard);
+  checkCosignatures(head, registry, policy);
+  return { shard, head };
 }

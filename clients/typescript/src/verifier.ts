@@ -8,11 +8,12 @@ import {
   type KeySet,
   Permission,
 } from "./authority.js";
-import { type Change, getRegistryName } from "./changes.js";
+import type { Change } from "./changes.js";
 import { computeHash } from "./encoding.js";
 import { decodeEntry, type Entry, type Fields } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { Frontier } from "./merkle.js";
+import { getRegistryName } from "./names.js";
 import { computeShardId, type HashedRecord, hashRecord, hasValidSignatures, type LogRecord } from "./record.js";
 import { checkGenesisKeys, Registry } from "./registry.js";
 import { isValidKey } from "./signature.js";
