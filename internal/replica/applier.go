@@ -73,8 +73,6 @@ type Result struct {
 	Position  uint64
 	Timestamp int64
 	ChainHash entry.Hash
-	// IsDuplicate is true if an earlier submission saved the entry.
-	IsDuplicate bool
 	// Err is why this submission got no position. [ResolveDuplicate] must see it before a client does.
 	Err *entry.Error
 }

@@ -85,20 +85,19 @@ func TestOnlyValidEntriesGetPositions(t *testing.T) {
 	forged[len(forged)-2] ^= 1
 	results := p.applyEntries(log.GetClock(), second, first, first, signEvent(writer, 1, "other"), second, forged, []byte("not an entry"))
 	for i, expected := range []struct {
-		position    uint64
-		isDuplicate bool
-		code        entry.Code
+		position uint64
+		code     entry.Code
 	}{
 		{code: entry.CodeSequenceGap},
 		{position: 3},
-		{position: 3, isDuplicate: true},
+		{position: 3},
 		{code: entry.CodeSequenceConflict},
 		{position: 4},
 		{code: entry.CodeInvalidSignature},
 		{code: entry.CodeMalformedEntry},
 	} {
 		result := results[i]
-		if result.Tag != i || result.Position != expected.position || result.IsDuplicate != expected.isDuplicate ||
+		if result.Tag != i || result.Position != expected.position ||
 			(result.Err == nil) != (expected.code == "") || result.Err != nil && result.Err.Code != expected.code {
 			t.Errorf("result %d is %+v, expected %+v", i, result, expected)
 		}

@@ -46,7 +46,7 @@ func ResolveDuplicate(history History, shardID entry.Hash, result Result) (Resul
 		return result, fmt.Errorf("decode position %d: %w", position, err)
 	}
 	if saved.ComputeDigest(shardID) == result.Prepared.Digest && haveCommonSigner(saved, submitted) {
-		return Result{Tag: result.Tag, Prepared: result.Prepared, Position: position, Timestamp: record.Timestamp, ChainHash: chainHash, IsDuplicate: true}, nil
+		return Result{Tag: result.Tag, Prepared: result.Prepared, Position: position, Timestamp: record.Timestamp, ChainHash: chainHash}, nil
 	}
 	if result.Err.Code == entry.CodeSequenceUsed || haveCommonSigner(saved, submitted) {
 		result.Err = entry.Errorf(entry.CodeSequenceConflict, "sequence number %d of grant %d, stream %d belongs to another entry, at position %d",
@@ -59,25 +59,4 @@ func haveCommonSigner(a, b *entry.Entry) bool {
 	return slices.ContainsFunc(a.Signatures, func(first entry.Signature) bool {
 		return slices.ContainsFunc(b.Signatures, func(second entry.Signature) bool { return first.PublicKey == second.PublicKey })
 	})
-}
-
-// Reconciliation shows that restored records include the newest known head.
-type Reconciliation struct {
-	chainHash entry.Hash
-}
-
-// Reconcile checks that the applied records extend the head with headSize and headRoot, whose
-// signatures the caller has verified. Continuing from records that do not would fork the shard.
-func (a *Applier) Reconcile(headSize uint64, headRoot entry.Hash, history History) (*Reconciliation, error) {
-	if headSize > a.point.Position {
-		return nil, entry.Errorf(entry.CodeTruncated, "the records end at position %d, before the known head of size %d; restore a newer backup", a.point.Position, headSize)
-	}
-	root, err := history.GetRoot(headSize)
-	if err != nil {
-		return nil, fmt.Errorf("compute the root at size %d: %w", headSize, err)
-	}
-	if root != headRoot {
-		return nil, entry.Errorf(entry.CodeForkDetected, "the records have root %s at size %d, but the known head has %s", root, headSize, headRoot)
-	}
-	return &Reconciliation{chainHash: a.point.ChainHash}, nil
 }

@@ -99,14 +99,6 @@ func checkAppend(m *raftpb.Message) error {
 	return nil
 }
 
-// checkReport rejects what no replica reports.
-func checkReport(from NodeID, p *report) error {
-	if err := checkSender(from, p.id); err != nil {
-		return err
-	}
-	return checkCounters(p.term, p.last.term, p.last.index, p.committed.term, p.committed.index)
-}
-
 func checkSender(from NodeID, id uint64) error {
 	if getNode(id) != from || isInvalidRaftID(id) {
 		return fmt.Errorf("sender's Raft ID %x does not belong to node %d", id, from)
@@ -119,63 +111,4 @@ func checkCounters(counters ...uint64) error {
 		return fmt.Errorf("a term or index is %d, expected at most %d", counter, uint64(maxCounter))
 	}
 	return nil
-}
-
-// reportPurpose says why a report is sent.
-type reportPurpose uint64
-
-const (
-	// purposeQuery asks for the recipient's report.
-	purposeQuery reportPurpose = iota
-	// purposeFreeze is a query that first makes the recipient durably unconfirmed.
-	purposeFreeze
-	// purposeAnswer answers the query with the same nonce.
-	purposeAnswer
-)
-
-// report describes a replica to another one, outside Raft. It serves the restart rule, founding,
-// joining and recovery.
-type report struct {
-	purpose reportPurpose
-	nonce   uint64
-
-	id, generation, term uint64
-	// last ends the log.
-	last, committed entryID
-	// position counts the sender's records, and applied is the log that produced them.
-	position   uint64
-	applied    logVersion
-	membership membership
-	// pending lists the memberships in the sender's log that it has not applied.
-	pending []membership
-
-	hasLog, isNew, isUnconfirmed, isRecovering, isLeader bool
-	// isResigning asks the leader to remove the sender, which cannot confirm its disk.
-	isResigning bool
-}
-
-func (p *report) listFlags() []*bool {
-	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning}
-}
-
-func encodeReport(p *report) [][]byte {
-	var flags []bool
-	for _, flag := range p.listFlags() {
-		flags = append(flags, *flag)
-	}
-	buffer := appendFlags([]byte{formatVersion, kindReport}, flags...)
-	buffer = appendNumbers(buffer, uint64(p.purpose), p.nonce, p.id, p.generation, p.term, p.committed.term, p.committed.index)
-	buffer = appendLogVersion(appendNumbers(buffer, p.last.term, p.last.index, p.position), p.applied)
-	return [][]byte{codec.AppendList(appendMembership(buffer, p.membership), p.pending, appendMembership)}
-}
-
-func (d *decoder) readReport() *report {
-	p := &report{}
-	d.readFlags(p.listFlags()...)
-	p.purpose, p.nonce = reportPurpose(d.ReadUvarint()), d.ReadUvarint()
-	p.id, p.generation, p.term, p.committed = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.readEntryID()
-	p.last, p.position, p.applied = d.readEntryID(), d.ReadUvarint(), d.readLogVersion()
-	p.membership = d.readMembership()
-	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })
-	return p
 }

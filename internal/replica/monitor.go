@@ -137,7 +137,7 @@ func (m *Monitor) SetDeclinesLeadership(declines bool) {
 	defer m.mutex.Unlock()
 	if m.declinesLeadership != declines {
 		m.declinesLeadership = declines
-		m.signalChange()
+		m.changes.Notify()
 	}
 }
 
@@ -175,10 +175,6 @@ func (m *Monitor) publishPeer(peer *peerRecord, before Peer) {
 		peer.Session++
 	}
 	if peer.Session != before.Session || peer.DeclinesLeadership != before.DeclinesLeadership {
-		m.signalChange()
+		m.changes.Notify()
 	}
-}
-
-func (m *Monitor) signalChange() {
-	m.changes.Notify()
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,27 @@ type recoveryAttempt struct {
 	isReconciled bool
 	isFreezing   bool
 	deadline     time.Duration
+}
+
+// Reconciliation shows that restored records include the newest known head.
+type Reconciliation struct {
+	chainHash entry.Hash
+}
+
+// Reconcile checks that the applied records extend the head with headSize and headRoot, whose
+// signatures the caller has verified. Continuing from records that do not would fork the shard.
+func (a *Applier) Reconcile(headSize uint64, headRoot entry.Hash, history History) (*Reconciliation, error) {
+	if headSize > a.point.Position {
+		return nil, entry.Errorf(entry.CodeTruncated, "the records end at position %d, before the known head of size %d; restore a newer backup", a.point.Position, headSize)
+	}
+	root, err := history.GetRoot(headSize)
+	if err != nil {
+		return nil, fmt.Errorf("compute the root at size %d: %w", headSize, err)
+	}
+	if root != headRoot {
+		return nil, entry.Errorf(entry.CodeForkDetected, "the records have root %s at size %d, but the known head has %s", root, headSize, headRoot)
+	}
+	return &Reconciliation{chainHash: a.point.ChainHash}, nil
 }
 
 // Recover restarts a shard that cannot elect a leader, from the most recent log on the live nodes.

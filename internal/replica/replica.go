@@ -49,7 +49,8 @@ type Config struct {
 	IsNew bool
 
 	// RetainedBytes is how much of the stored log stays in memory for lagging followers; the others
-	// catch up from records. A leader keeps up to four times as much while one needs it. 0 selects 64 MiB.
+	// catch up from records. A leader keeps up to laggingRetentionFactor times as much while one needs it.
+	// 0 selects defaultRetainedBytes.
 	RetainedBytes uint64
 }
 

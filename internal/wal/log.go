@@ -45,7 +45,7 @@ type Status struct {
 	// LastSequence is the newest appended record, and SyncedSequence the newest durable one.
 	LastSequence, SyncedSequence uint64
 	// PendingBytes counts what is appended but not yet durable. Append never refuses, so the caller
-	// bounds memory by admitting no new work while this is high.
+	// must bound what it appends ahead of its callbacks.
 	PendingBytes int64
 	// StallDuration is how long a request has waited for a sync while none completed, or 0. A backlog
 	// alone is no stall.
@@ -94,8 +94,8 @@ type batch struct {
 }
 
 // Append adds records to the end of the log and returns the sequence number of the last one. It
-// retains their bytes, which must not change. Sequence numbers are consecutive from 1. After a crash the log holds a prefix of the Append
-// calls, each with all its records or none.
+// retains their bytes, which must not change. Sequence numbers are consecutive from 1. After a crash
+// the log holds a prefix of the Append calls, each with all its records or none.
 //
 // The callbacks of all Append calls run in order. With needsSync, done(nil) means that these and
 // all earlier records are durable. Without, it means only that all earlier callbacks have run: the
