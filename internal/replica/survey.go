@@ -13,6 +13,10 @@ const (
 	maxQueryInterval = time.Second
 )
 
+// minQuerySpacing separates any two rounds of queries. A lost message asks for a round at once, so
+// on a lossy network the rounds would otherwise multiply.
+const minQuerySpacing = busyTickInterval
+
 // survey collects the other replicas' reports while this one is not part of a working group.
 type survey struct {
 	nonce uint64
@@ -21,16 +25,19 @@ type survey struct {
 	// latest holds each node's last report of any kind. It only guides membership changes.
 	latest                 map[NodeID]*report
 	startedAt, nextQueryAt time.Duration
+	// earliestQueryAt is minQuerySpacing after the last round, even if that was of an earlier survey.
+	earliestQueryAt time.Duration
 }
 
 // restartSurvey discards the answers, and ignores those that are still in flight.
 func (r *Replica) restartSurvey() {
 	r.survey = survey{
-		nonce:       r.random.Uint64(),
-		answers:     make(map[NodeID]*report),
-		latest:      make(map[NodeID]*report),
-		startedAt:   r.now.Monotonic,
-		nextQueryAt: r.now.Monotonic,
+		nonce:           r.random.Uint64(),
+		answers:         make(map[NodeID]*report),
+		latest:          make(map[NodeID]*report),
+		startedAt:       r.now.Monotonic,
+		nextQueryAt:     r.now.Monotonic,
+		earliestQueryAt: r.survey.earliestQueryAt,
 	}
 }
 
@@ -40,7 +47,8 @@ func (r *Replica) needsSurvey() bool {
 
 func (r *Replica) tickSurvey() {
 	s := &r.survey
-	if r.needsSurvey() && r.now.Monotonic >= s.nextQueryAt {
+	if r.needsSurvey() && r.now.Monotonic >= max(s.nextQueryAt, s.earliestQueryAt) {
+		s.earliestQueryAt = r.now.Monotonic + minQuerySpacing
 		s.nextQueryAt = r.now.Monotonic + min(max((r.now.Monotonic-s.startedAt)/4, minQueryInterval), maxQueryInterval)
 		purpose := purposeQuery
 		if r.recovery != nil && r.recovery.isFreezing {

@@ -262,3 +262,18 @@ func TestFullQueueRefusesWithARetryHint(t *testing.T) {
 		s.failf("the leader queued 100 MiB")
 	})
 }
+
+func TestLostQueriesOfAShardWithoutALeaderCauseNoMessageStorm(t *testing.T) {
+	runTranscript(t, options{replicaCount: 7}, func(s *transcript) {
+		// Every node queries every other, since the founder cannot make its term durable.
+		s.a.stallDisk(time.Hour)
+		s.network.faultProbability = 0.15
+		s.runFor(10 * time.Second)
+		before := s.network.replicaFrameCount
+		s.runFor(time.Second)
+		count := s.network.replicaFrameCount - before
+		s.require(count <= 10_000, "%d messages in a second, expected at most one round of queries and answers every 10 ms", count)
+		s.network.faultProbability = 0
+		s.requireRecovery()
+	})
+}

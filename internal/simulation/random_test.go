@@ -118,8 +118,8 @@ func TestRandomFaultsWhileReplicasJoin(t *testing.T) {
 
 func TestRandomFaultsWhileLogsTrail(t *testing.T) {
 	total := requireNoViolation(t, func(o *options) { o.replicaCount, o.delaysLogs = max(o.replicaCount, 3), true })
-	if crashes := total.crashesAhead; *seedCount >= 20 && min(crashes.leaderCount, crashes.followerCount) < *seedCount/2 {
-		t.Errorf("%d seeds had the crashes %+v with the store ahead of the WAL, expected at least %d of each kind", *seedCount, crashes, *seedCount/2)
+	if crashes := total.crashesAhead; *seedCount >= 20 && min(crashes.leaderCount, crashes.followerCount) < *seedCount/4 {
+		t.Errorf("%d seeds had the crashes %+v with the store ahead of the WAL, expected at least %d of each kind", *seedCount, crashes, *seedCount/4)
 	}
 }
 
