@@ -41,3 +41,7 @@ other writes to the shared disk, and the leader's garbage collections, which del
 
 A Writer held further entries while one was in flight and queues added over 25 ms. That doubles the latency of the held entries, and at
 12 events/s a connection saves few requests. The threshold is now 100 ms. Its effect at full scale was not measured.
+
+The wipe of the log delayed all three nodes' syncs by 50 to 65 ms in two runs of four. Removed files were already freed in steps, but the
+unused ends of recycled ones were cut at once. Both now share one function, which also pauses after each step. In a probe with three
+processes that each free 192 MiB, a concurrent sync took 18 ms at the median without steps, 1.2 to 2.1 with them, and 0.2 with the pauses.

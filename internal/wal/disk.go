@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
@@ -63,15 +64,30 @@ func (d systemDisk) syncDirectory() error { return fileutil.SyncDirectory(string
 
 func (d systemDisk) getFreeBytes() (int64, error) { return fileutil.GetFreeBytes(string(d)) }
 
-// truncateFile durably cuts the named file to size bytes.
-func truncateFile(d disk, name fileName, size int64) error {
-	file, err := d.openFile(name.String())
+// truncateFile durably cuts file at its endOffset.
+func truncateFile(d disk, file logFile) error {
+	handle, err := d.openFile(file.name.String())
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }()
-	if err := file.Truncate(size); err != nil {
+	defer func() { _ = handle.Close() }()
+	if err := shrinkFile(handle, file.size, file.endOffset); err != nil {
 		return err
 	}
-	return file.syncData()
+	return handle.syncData()
+}
+
+// shrinkFile frees the blocks from size down to newSize in steps, and leaves the device idle for as
+// long as each step took. A file system that discards freed blocks keeps the device from syncing
+// meanwhile: 17 ms for 64 MiB at once.
+func shrinkFile(handle diskFile, size, newSize int64) error {
+	const stepBytes = 2 << 20
+	for {
+		startTime := time.Now()
+		size = max(size-stepBytes, newSize)
+		if err := handle.Truncate(size); err != nil || size == newSize {
+			return err
+		}
+		time.Sleep(time.Since(startTime))
+	}
 }

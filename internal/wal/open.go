@@ -75,7 +75,7 @@ func removeUnusedSpace(d disk, scan *scanner) error {
 	}
 	for _, file := range scan.files {
 		if file.size > file.endOffset {
-			if err := truncateFile(d, file.name, file.endOffset); err != nil {
+			if err := truncateFile(d, *file); err != nil {
 				return err
 			}
 			file.size = file.endOffset

@@ -18,9 +18,6 @@ const (
 	maxZeroedFileSize = 8 << 20
 	// zeroWriteSize bounds how long one preallocating write can delay a sync.
 	zeroWriteSize = 256 << 10
-	// freeStepCount is the number of steps in which the largest file is freed. A file system that
-	// discards freed blocks keeps the device from syncing meanwhile: 17 ms for 64 MiB at once.
-	freeStepCount = 32
 )
 
 var getZeroBlocks = sync.OnceValue(func() []byte { return allocateAligned(zeroWriteSize) })
@@ -202,7 +199,7 @@ func (p *filePool) dropFiles(request *dropRequest, fileSize int64) error {
 		}
 	}
 	for _, file := range request.filesToTruncate {
-		if err := truncateFile(p.log.disk, file.name, file.endOffset); err != nil {
+		if err := truncateFile(p.log.disk, file); err != nil {
 			return err
 		}
 	}
@@ -226,10 +223,7 @@ func (p *filePool) removeFile(file *logFile) error {
 	if err := p.log.disk.syncDirectory(); err != nil {
 		return err
 	}
-	stepSize := roundUpToBlock(p.log.options.MaxFileSize / freeStepCount)
-	for size := file.size - stepSize; size > 0; size -= stepSize {
-		_ = handle.Truncate(size) // Close frees what is left.
-	}
+	_ = shrinkFile(handle, file.size, 0) // Close frees what is left.
 	return nil
 }
 

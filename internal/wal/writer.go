@@ -226,12 +226,12 @@ func (w *writer) eraseRecycledSpace(request *dropRequest) error {
 		if !file.isRecycled {
 			continue
 		}
-		file.isRecycled, file.size = false, file.endOffset
 		if file != w.getActiveFile() {
 			request.filesToTruncate = append(request.filesToTruncate, *file)
-		} else if err := truncateFile(w.log.disk, file.name, file.endOffset); err != nil {
+		} else if err := truncateFile(w.log.disk, *file); err != nil {
 			return err
 		}
+		file.isRecycled, file.size = false, file.endOffset
 	}
 	return nil
 }
