@@ -53,3 +53,21 @@ One run each, with both changes, which were not timed apart:
 
 A disk that is too slow for the load, but whose log keeps up while its segments do not, limits its shard without a handover. The old
 rule had the same limit.
+
+## Review
+
+The random faults almost never reached the new state, because one stall delayed the log and the store alike: in 4,000 seeds, two
+followers and no leader crashed with a stored record that their log lacked. `TestRandomFaultsWhileLogsTrail` stalls the log alone,
+syncs the store and ends the process, up to three times in a row and among all the other faults. It finds the library's panic
+within 4 seeds if `discardLog` ignores `loggedIndex`.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A leader whose log held back a membership change, or the first entry of its term, never handed over. Both stop proposals, so 4 MiB never piled up. | Reading | Any committed entry that waits for the log counts as harm. |
+| A replica whose store passed its floor, and that crashed before its log did, served nothing until the next append. | Reading | A restart clears a floor that the log has reached. |
+| A follower could store an old term's entry while its log held a conflicting one. A restart forgot that acknowledgement, so the deposed leader could make it give up its Raft ID. | Reading | A replica applies ahead only once its log holds an entry of the current term. |
+| With seven replicas, no leader and a tenth of the frames lost, each loss caused more than one further loss through an immediate round of queries. No log was stalled. | Seed 6,127 | Rounds are at least 10 ms apart. |
+
+With these fixes, `go test ./internal/simulation -run LogsTrail -seed-count 10000 -timeout 0` passes: 1.16 million positions, and
+9,184 leaders and 11,159 followers that crashed with the store ahead of the log. So do seeds 900001 to 903000 of `TestRandomFaults`
+and 8001 to 9000 of `TestRandomFaultsWhileReplicasJoin`.
