@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -16,22 +16,13 @@ import (
 // writeHistory appends HistoryFactor events to each key of the shard, one to an
 // entry, and waits until the attesters have snapshotted a checkpoint after them.
 func (r *writerRunner) writeHistory(ctx context.Context) error {
-	writer := r.client.NewWriter(r.shard.Name, client.WriterOptions{Timeout: setupTimeout})
-	defer writer.Close()
 	source := newEventSource(&r.plan.Workload, r.shard.Keys)
-	var failure error
-	recordFailure := func(result client.Result) { failure = cmp.Or(failure, result.Err) }
-	for index := range r.plan.HistoryFactor * r.shard.Keys {
+	err := r.appendSetupEntries(ctx, r.shard.Name, r.plan.HistoryFactor*r.shard.Keys, func(index int) entry.Entry {
 		source.fillEvent(&source.events[0], uint64(index%r.shard.Keys))
-		if err := writer.AppendAsync(ctx, source.events[:1], recordFailure); err != nil {
-			return err
-		}
-	}
-	if err := writer.Flush(ctx); err != nil {
-		return err
-	}
-	if failure != nil {
-		return fmt.Errorf("write the history of %s: %w", r.shard.Name, failure)
+		return entry.Entry{Kind: entry.KindEvents, Events: source.events[:1]}
+	})
+	if err != nil {
+		return fmt.Errorf("write the history of %s: %w", r.shard.Name, err)
 	}
 	checkpoint, err := r.client.CreateCheckpoint(ctx, r.shard.Name)
 	if err != nil || r.shard.Views < attesterCount {
@@ -77,7 +68,7 @@ func (w *worker) countReplicaBytes(ctx context.Context) (total uint64, err error
 	counts := make([]uint64, len(countries))
 	err = visitConcurrently(ctx, len(countries), len(countries), func(ctx context.Context, index int) error {
 		// A node that is too busy to answer in time is asked again; leaving it out would understate the total.
-		ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 		defer cancel()
 		return wait.RetryUntilSuccess(ctx, pollInterval, func() error {
 			statuses, err := operator.ListNodeStatuses(ctx, w.client, countries[index])

@@ -109,6 +109,9 @@ func saveProfile(ctx context.Context, process *devcluster.Process, duration time
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("get %s: the status is %s", url, response.Status)
+	}
 	profile, err := io.ReadAll(response.Body)
 	if err != nil {
 		return err

@@ -208,26 +208,33 @@ func getOwnCPUTime() time.Duration {
 // grantKeys gives each of the task's keys a leaf grant, once the shard accepts appends.
 func (w *worker) grantKeys(ctx context.Context, role Role, task Task, getPermissions func(index int) entry.Permissions) error {
 	shard := w.plan.Shards[task.ShardIndex].Name
+	err := w.appendSetupEntries(ctx, shard, task.Count, func(offset int) entry.Entry {
+		index := task.First + offset
+		return entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{
+			PublicKey: w.plan.deriveSigner(role, task.ShardIndex, index).GetPublicKey(), Subject: fmt.Sprintf("bench-%s-%d", role, index),
+			Permissions: getPermissions(index), ExpiresAt: time.Now().Add(grantLifetime).UnixMicro(),
+		}}
+	})
+	if err != nil {
+		return fmt.Errorf("grant the %s keys in %s: %w", role, shard, err)
+	}
+	return nil
+}
+
+// appendSetupEntries saves entryCount entries under the administrator's key, or returns the first failure.
+func (w *worker) appendSetupEntries(ctx context.Context, shard entry.ShardName, entryCount int, buildEntry func(index int) entry.Entry) error {
 	writer := w.client.NewWriter(shard, client.WriterOptions{Timeout: setupTimeout})
 	defer writer.Close()
 	var failure error
-	for index := task.First; index < task.First+task.Count; index++ {
-		grant := &entry.Grant{
-			PublicKey: w.plan.deriveSigner(role, task.ShardIndex, index).GetPublicKey(), Subject: fmt.Sprintf("bench-%s-%d", role, index),
-			Permissions: getPermissions(index), ExpiresAt: time.Now().Add(grantLifetime).UnixMicro(),
-		}
-		err := writer.AppendEntryAsync(ctx, entry.Entry{Kind: entry.KindGrant, NewGrant: grant}, func(result client.Result) { failure = cmp.Or(failure, result.Err) })
-		if err != nil {
+	for index := range entryCount {
+		if err := writer.AppendEntryAsync(ctx, buildEntry(index), func(result client.Result) { failure = cmp.Or(failure, result.Err) }); err != nil {
 			return err
 		}
 	}
 	if err := writer.Flush(ctx); err != nil {
 		return err
 	}
-	if failure != nil {
-		return fmt.Errorf("grant the %s keys in %s: %w", role, shard, failure)
-	}
-	return nil
+	return failure
 }
 
 // getConfirmedPosition waits until a majority confirms the shard's head, and returns its size.

@@ -97,6 +97,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	out.emitGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(n.credentials.certificate.Load().Leaf.NotAfter.Unix()))
 	out.emitGauge("append_pending_bytes", "Memory of the appends that have no result yet.", float64(n.env.Budget.GetUsedBytes()))
 	out.emitGauge("wal_bytes", "Size of the write-ahead log.", float64(log.Bytes))
+	out.emitGauge("wal_pending_bytes", "Bytes of the write-ahead log that wait for a sync.", float64(log.PendingBytes))
 	out.emitGauge("wal_stall_seconds", "Time for which writes have waited while no sync completed.", log.StallDuration.Seconds())
 	out.emitCounter("wal_syncs_total", "Syncs of the write-ahead log.", float64(log.SyncCount))
 	out.emitCounter("wal_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", log.SyncDuration.Seconds())

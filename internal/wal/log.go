@@ -42,8 +42,8 @@ func (r Record) countBytes() int64 {
 
 // Status is a snapshot of a log's progress.
 type Status struct {
-	// LastSequence is the newest appended record, and SyncedSequence the newest durable one.
-	LastSequence, SyncedSequence uint64
+	// LastSequence is the newest appended record.
+	LastSequence uint64
 	// PendingBytes counts what is appended but not yet durable. Append never refuses, so the caller
 	// must bound what it appends ahead of its callbacks.
 	PendingBytes int64

@@ -151,7 +151,7 @@ func TestAppendsDuringStalledSyncShareTheNextSync(t *testing.T) {
 		for _, result := range results {
 			testutil.RequireNoError(t, <-result)
 		}
-		if status := l.GetStatus(); status.SyncCount != 3 || status.SyncedSequence != 103 || status.PendingBytes != 0 || status.StallDuration != 0 {
+		if status := l.GetStatus(); status.SyncCount != 3 || status.LastSequence != 103 || status.PendingBytes != 0 || status.StallDuration != 0 {
 			t.Fatalf("final status = %+v", status)
 		}
 	})

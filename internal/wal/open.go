@@ -51,7 +51,7 @@ func openLog(d disk, options Options, replay ReplayFunc) (*Log, Report, error) {
 	}
 	l := &Log{options: options, disk: d, stopped: make(chan struct{})}
 	l.hasWork.L = &l.mutex
-	l.status = Status{LastSequence: scan.report.LastSequence, SyncedSequence: scan.report.LastSequence, Bytes: scan.report.Bytes}
+	l.status = Status{LastSequence: scan.report.LastSequence, Bytes: scan.report.Bytes}
 	w := &writer{log: l, files: scan.files, last: scan.last, nextSequence: scan.report.LastSequence + 1, fileStartTime: time.Now()}
 	lastName := fileName{logID: generateToken()}
 	if len(w.files) > 0 {

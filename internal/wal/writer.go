@@ -115,7 +115,6 @@ func (w *writer) writeBatch(b *batch) error {
 		return err
 	}
 	w.log.mutex.Lock()
-	w.log.status.SyncedSequence = w.nextSequence - 1
 	w.log.status.Bytes += size
 	w.log.status.SyncCount++
 	w.log.status.SyncDuration += time.Since(startTime)
