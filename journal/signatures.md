@@ -37,6 +37,8 @@ close enough to the uncached verifiers that a second code path for misses is not
 
 ## Table size
 
+This is the table that every key gets. "Fewer and cheaper products" adds a larger one.
+
 µs a signature in batches of 64, best, from the middle of three runs:
 
 | Teeth | Bytes a key | 2,000 keys | 20,000 keys | New key |
@@ -138,6 +140,68 @@ One or two signatures therefore go to the library. A product of eight lanes take
 second factor to aligned memory changed nothing that the noise let through. Scalar combs on a library's field arithmetic were
 estimated at 13 µs and not built. The differential test found no differing verdict in 30 million cases with these kernels
 (`CHAINLOG_DISABLE_AVX512=1`, `-seed 5000`).
+
+## Fewer and cheaper products
+
+A view without AVX-512 caught up at 54,000 events/s where 70,000 are required, and the AVX2 verifier took 58% of its time.
+The 26-bit limbs of the last section, the single table of a key and the base point's table were therefore replaced.
+
+The figures below are CPU time in µs a signature, from *paired* runs, in which the variants share one core. Each is the median
+of three intervals. Only figures of one run can be compared. M is a field product, and a square counts as 0.7 M.
+
+| Method | M a signature | Built |
+|---|---|---|
+| Before: 65 additions and 42 doublings | 700 | |
+| The batch equation: decoding R takes 190, and Pippenger's buckets about 130 for R and 250 for A | 570 | No. The signers of a page are mostly distinct, so no terms merge, and one bad signature voids the batch |
+| Two blocks of 8 teeth for a key, and of 12 for the base point: 54 additions and 15 doublings | 465 | Yes |
+
+| Change, with 2,000 keys in batches of 1,024 | AVX2 | IFMA | Kept |
+|---|---|---|---|
+| Products in double precision, with the 51-bit limbs and the fused point formulas of IFMA: 145 vector operations, not 260 | 9.0 to 7.7 | | yes |
+| A second table of 24 KiB for a key that recurs, and two blocks for the base point | 7.7 to 5.9 | 2.96 to 2.77 | yes |
+| Pooled buffers instead of 12 KB of cleared stack, cache sets loaded ahead, entries 4 columns ahead, not 2 | 2%, with one key | 3.39 to 3.02 | yes |
+| SHA-512 in four AVX2 lanes | 7.16 to 6.96 | | yes |
+| 16 teeth for the base point | 5.08 to 4.86 | 2.29 to 2.22 | no: 3 MiB and eight times the work for each process to build |
+| Three blocks for a key, 36 KiB | 5.08 to 4.82 | 2.29 to 2.43 | no |
+| Four blocks for a key and two of 16 teeth for the base point: 48 KiB and 6 MiB | 5.08 to 4.41 | 2.29 to 2.40 | no: twice the memory, for 7% of a view |
+| Large tables in huge pages | 9.58 to 8.77 | 3.30 to 3.03 | no: outside the Go heap, a slot could be reused while another core reads it |
+| Non-temporal prefetches | 9.58 to 9.77 | 3.30 to 3.57 | no |
+| Another operand order for the FMA, or software pipelining of the partial products | Under 3%, with one key | | no |
+
+- The count of operations promised 40% from double precision. It gave 15% in these runs and 27% in two alternating ones, with the
+  same kernels. The cause of the gap was not found, since this machine has no cycle counters.
+- With one key, large tables take IFMA from 1.36 to 1.06. With 2,000 keys, cache and TLB misses take most of that back, and
+  batches of 8 went from 2.45 to 2.80. So IFMA uses large tables only from 128 signatures on, and a live replica builds none.
+- A large table costs about ten verifications. A key is nominated at random after 16 uses, on average at its 48th, and eight
+  nominations share a build. A fixed threshold would have made 2,000 keys that sign in turn build their tables all at once.
+- At most 4,096 keys have one, which adds up to 96 MiB to a process: 47 MiB for 2,000 keys. A table is replaced only if it was
+  unused during a whole turn of a clock hand, so 20,000 active keys do not keep rebuilding them.
+- All eight lanes used to compute the same base table, which took about 12 ms of every short command. Each now computes an
+  eighth, and twice the entries take 0.3 ms with IFMA and 1.2 ms with AVX2 (`BenchmarkKernel/buildBaseTables`).
+
+All kept changes together, before and after:
+
+| Keys, batch | AVX2 | IFMA |
+|---|---|---|
+| 2,000, 8 | 12.2 to 7.8 | 2.55 to 2.43 |
+| 2,000, 64 | 9.9 to 5.8 | 2.05 to 1.90 |
+| 2,000, 1,024 | 9.6 to 5.9 | 2.15 to 1.88 |
+| 20,000, 64 | 14.0 to 10.3 | 3.32 to 3.44 |
+| 20,000, 1,024 | 9.7 to 7.7 | 3.50 to 3.44 |
+| 2,000 new keys that sign once, 400 | 29.7 to 23.7 | 6.8 to 6.6 |
+| The same, 40 times each | 10.3 to 9.2 | 2.50 to 2.82 |
+| The same, 100 times each | 10.1 to 7.9 | 1.98 to 2.07 |
+
+With IFMA, a key's large table has not yet paid for itself after 100 signatures. With AVX2, a batch of 64 with 0, 1, 4 and 64 bad
+signatures takes 6.2, 6.5, 8.4 and 51 µs a signature (`BenchmarkVerifyBatch`, one run).
+
+The differential test now replaces some of its keys rarely, so that about half of its groups use large tables.
+At commit 0dc6b6d, `go test ./internal/signature -run TestVerdictsEqual -cases 100000000 -timeout 0` found no differing verdict:
+
+| Kernels | Honest | Unusual but valid | Invalid |
+|---|---|---|---|
+| AVX2 (`CHAINLOG_DISABLE_AVX512=1`, `-seed 7000`) | 43,206,109 | 27,847,907 | 28,945,984 |
+| IFMA (`-seed 8000`) | 43,275,881 | 27,477,708 | 29,246,411 |
 
 ## Signing
 

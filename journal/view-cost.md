@@ -47,14 +47,46 @@ in waking threads.
 The lanes hash a 730-byte message in 230 ns and a 65-byte one in 62, against 500 and 132 with SHA-NI
 (`go test ./internal/batchhash -bench Batch`). A step of all lanes takes about 220 ns, where 130 was
 expected; over half of that is the Go code that fills and empties them. With four messages they lose, so a
-batch needs a mean of six busy lanes. Two interleaved SHA-NI streams were not built. `CHAINLOG_DISABLE_AVX512`
-turns the lanes off too.
+batch needs a mean of six busy lanes. `CHAINLOG_DISABLE_AVX512` turns the lanes off too.
 
 **The goal of 250,000/s for a view is still missed.** Its best replay took 5.1 µs an entry (196,000/s), and the
 worst 11.0. An offline audit, which has no rows and no TLS, gains more. In three alternating pairs it went
 from 213,000, 201,000 and 168,000 events/s to 239,000, 249,000 and 191,000:
 
     go test ./internal/audit -run '^$' -bench AuditExport -benchtime 3x -cpu 1 -audit.events 262144 -audit.directory DIRECTORY
+
+## Replay without AVX-512
+
+A core without AVX-512 replayed 54,000 events/s, and 70,000 are required. Signatures took 58% of the time and SHA-256 12%.
+Each row is from paired replays at load averages of 20 to 190, and gives the saving in CPU time in three intervals.
+
+| Change | Without AVX-512 | With it | Kept |
+|---|---|---|---|
+| Field products in double precision (signatures.md) | 12, 4 and 11% | | yes |
+| Large tables for recurring keys (signatures.md) | 15, 11 and 16% | 3, 1 and 8% | yes |
+| Two interleaved SHA-NI streams; kernels that run until a lane finishes; commitments apart from key hashes | 6, -2 and 6% | 6, 6 and 2% | yes |
+| Prefetch instructions for entries before decoding and for payloads before `Reduce` | | 5, 1 and 1% | yes |
+| Prefetch instructions for rows, in place of loads | With the row above, 6, -3 and 3% | 1, 2 and 1% | yes |
+
+Two streams hash a 65-byte message in 105 ns against the library's 205, and a 730-byte one in 470 to 690 against 690 to 780
+(`go test ./internal/batchhash -bench Batch`, one run). They also serve batches too short for 16 lanes. Choosing them needs
+`klauspost/cpuid`, which adds 0.7 ms to a process's start, because `x/sys/cpu` does not report the x86 SHA extensions.
+
+These are five alternating runs of `go test ./client -run '^$' -bench ViewCatchUp -cpu 1 -benchtime 3x`, in µs an entry, before the
+changes and at commit 3b57aff. The benchmark's untimed first replay builds the signers' tables, now including most large ones.
+
+| Version | Runs | Events/s, median (worst) |
+|---|---|---|
+| `CHAINLOG_DISABLE_AVX512=1`, before | 13.9, 11.7, 16.2, 13.2, 16.6 | 72,000 (60,000) |
+| The same, after | 8.1, 7.4, 9.9, 9.5, 11.4 | 105,000 (88,000) |
+| AVX-512, before | 6.3, 5.9, 6.2, 6.2, 6.6 | 162,000 (152,000) |
+| The same, after | 5.5, 4.9, 8.3, 6.8, 5.2 | 181,000 (121,000) |
+
+The host was faster in these runs than when it gave 54,000/s, so the ratio, 1.4 to 1.7, is the result. With AVX-512 the new code
+lost two of the five pairs, and the drift between runs exceeds its gain.
+
+**The goal of 250,000/s with AVX-512 is still missed.** It allows 4 µs, and the profile is flat: signatures take about a quarter,
+TLS and sockets at both ends 19%, rows and index 13%, SHA-256 about 15%, `Reduce` 6%, decoding 5% and the verdict 4%.
 
 ## Attesters
 
