@@ -21,6 +21,8 @@ then accept a revoked key.
 
 ## Figures
 
+These precede the read-ahead and the recycled pages of [width.md](width.md), which has the later scaling.
+
 ```sh
 go test ./internal/audit -run '^$' -bench AuditExport -benchtime 1x -cpu N -audit.events 20971520 -audit.directory DIRECTORY
 ```
