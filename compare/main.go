@@ -19,6 +19,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -39,6 +41,7 @@ type scenario struct {
 var scenarios = []scenario{
 	{name: "1 shard, maximum", shardCount: 1, connectionCount: 12},
 	{name: "16 shards, maximum", shardCount: 16, connectionCount: 16},
+	{name: "40,000/s, 12 connections, 2 consumers", shardCount: 1, connectionCount: 12, viewCount: 2, rate: 40000},
 	{name: "40,000/s, 2,000 connections, 2 consumers", shardCount: 1, connectionCount: 2000, viewCount: 2, rate: 40000},
 }
 
@@ -47,6 +50,8 @@ type result struct {
 	Rate       float64  `json:"acknowledged_per_second"`
 	AckP99     *float64 `json:"ack_p99_ms"`
 	VisibleP99 *float64 `json:"visible_p99_ms"`
+	// stolenCores is the cores' mean wait for the hypervisor during the run, setup included.
+	stolenCores float64
 }
 
 type system struct {
@@ -83,7 +88,7 @@ func compareSystems() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("| Scenario | System | Acknowledged/s | Ack p99, ms | Visible p99, ms |\n|---|---|---|---|---|")
+	fmt.Println("| Scenario | System | Acknowledged/s | Ack p99, ms | Visible p99, ms | Stolen cores |\n|---|---|---|---|---|---|")
 	for _, scenario := range scenarios {
 		if !pattern.MatchString(scenario.name) {
 			continue
@@ -91,7 +96,7 @@ func compareSystems() error {
 		results := make([][]result, len(systems))
 		for range *roundCount {
 			for index, system := range systems {
-				measured, err := system.run(scenario)
+				measured, err := measureSystem(system, scenario)
 				if err != nil {
 					return fmt.Errorf("%s, %s: %w", scenario.name, system.name, err)
 				}
@@ -103,6 +108,22 @@ func compareSystems() error {
 		}
 	}
 	return nil
+}
+
+// measureSystem runs scenario once, and logs the result.
+func measureSystem(system system, scenario scenario) (result, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return result{}, err
+	}
+	startTime := time.Now()
+	before, beforeErr := files.Stat()
+	measured, err := system.run(scenario)
+	after, afterErr := files.Stat()
+	measured.stolenCores = (after.CPUTotal.Steal - before.CPUTotal.Steal) / time.Since(startTime).Seconds()
+	log.Printf("%s, %s: %.0f/s, ack p99 %.1f ms, visible p99 %.1f ms, %.1f stolen cores", scenario.name, system.name,
+		measured.Rate, getLatencyOrInfinity(measured.AckP99), getLatencyOrInfinity(measured.VisibleP99), measured.stolenCores)
+	return measured, errors.Join(err, beforeErr, afterErr)
 }
 
 func buildSystems(directory string) ([]system, error) {
@@ -141,17 +162,18 @@ func newChainlogSystem(name, executable string, environment ...string) system {
 
 // printRow prints each measure's median, and its worst value in parentheses.
 func printRow(scenario scenario, systemName string, results []result) {
-	var rates, ackLatencies, visibleLatencies []float64
+	var rates, ackLatencies, visibleLatencies, stolenCores []float64
 	for _, measured := range results {
-		rates = append(rates, measured.Rate)
+		rates, stolenCores = append(rates, measured.Rate), append(stolenCores, measured.stolenCores)
 		ackLatencies, visibleLatencies = append(ackLatencies, getLatencyOrInfinity(measured.AckP99)), append(visibleLatencies, getLatencyOrInfinity(measured.VisibleP99))
 	}
 	visible := ""
 	if scenario.viewCount > 0 {
 		visible = fmt.Sprintf("%.1f (%.1f)", getMedian(visibleLatencies), slices.Max(visibleLatencies))
 	}
-	fmt.Printf("| %s | %s | %.0f (%.0f) | %.1f (%.1f) | %s |\n",
-		scenario.name, systemName, getMedian(rates), slices.Min(rates), getMedian(ackLatencies), slices.Max(ackLatencies), visible)
+	fmt.Printf("| %s | %s | %.0f (%.0f) | %.1f (%.1f) | %s | %.1f (%.1f) |\n",
+		scenario.name, systemName, getMedian(rates), slices.Min(rates), getMedian(ackLatencies), slices.Max(ackLatencies), visible,
+		getMedian(stolenCores), slices.Max(stolenCores))
 }
 
 func getLatencyOrInfinity(latency *float64) float64 {

@@ -18,8 +18,13 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// drainTimeout bounds the wait for acknowledgements and deliveries after the load.
-const drainTimeout = 10 * time.Second
+const (
+	// drainTimeout bounds the wait for acknowledgements and deliveries after the load.
+	drainTimeout = 10 * time.Second
+	// maxSchedulerRate is the events per second of one goroutine, as in `chainlog bench`. A goroutine
+	// that fell behind would count as the server's latency.
+	maxSchedulerRate = 8000
+)
 
 // recorder collects latencies. A payload starts with its scheduled time, relative to origin.
 type recorder struct {
@@ -169,8 +174,8 @@ func startConsumers(cluster *natsCluster, stream string, count int, origin *time
 
 // runLoad is the closed loop, or the Poisson arrivals, of `chainlog bench`.
 func runLoad(publishers []*publisher, rate int, origin time.Time) error {
+	var group errgroup.Group
 	if rate == 0 {
-		var group errgroup.Group
 		for _, p := range publishers {
 			group.Go(func() (err error) {
 				for source := newRandomSource(); err == nil && time.Since(origin) < *duration; {
@@ -181,8 +186,15 @@ func runLoad(publishers []*publisher, rate int, origin time.Time) error {
 		}
 		return group.Wait()
 	}
+	for share := range slices.Chunk(publishers, max(1, len(publishers)*maxSchedulerRate/rate)) {
+		group.Go(func() error { return runOpenLoop(share, float64(rate*len(share))/float64(len(publishers)), origin) })
+	}
+	return group.Wait()
+}
+
+func runOpenLoop(publishers []*publisher, rate float64, origin time.Time) error {
 	source := newRandomSource()
-	for seconds := -warmup.Seconds(); seconds < duration.Seconds(); seconds += rand.ExpFloat64() / float64(rate) {
+	for seconds := -warmup.Seconds(); seconds < duration.Seconds(); seconds += rand.ExpFloat64() / rate {
 		scheduledAt := time.Duration(seconds * float64(time.Second))
 		for wait := scheduledAt - time.Since(origin); wait > 0; wait = scheduledAt - time.Since(origin) {
 			// Go's timers round up to a millisecond. An early return only repeats the loop.
