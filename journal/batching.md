@@ -45,3 +45,7 @@ A Writer held further entries while one was in flight and queues added over 25 m
 The wipe of the log delayed all three nodes' syncs by 50 to 65 ms in two runs of four. Removed files were already freed in steps, but the
 unused ends of recycled ones were cut at once. Both now share one function, which also pauses after each step. In a probe with three
 processes that each free 192 MiB, a concurrent sync took 18 ms at the median without steps, 1.2 to 2.1 with them, and 0.2 with the pauses.
+
+A wipe also stopped a node's log for 134 to 158 ms in three runs of four. It removes the recycled spare files and then starts a new file,
+and a routine drop that was queued meanwhile came before the creation of a spare. The spare is now created first. The next five runs, with
+no core stolen, had a visible p99 of 5.8 to 8.9 ms and a longest receipt gap of 11 ms; the four before had 7.4 to 85 ms and 138 ms.

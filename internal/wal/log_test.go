@@ -295,6 +295,40 @@ func TestPrepareEraseStopsRecyclingUntilErase(t *testing.T) {
 	})
 }
 
+func TestRotateAfterPrepareEraseDoesNotWaitForAQueuedDrop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newMemoryDisk()
+		l, _, _ := openTestLog(t, d, newTestOptions(t))
+		// After the second round, every spare is a recycled file.
+		for range 2 {
+			for range 3 {
+				l.Rotate()
+				appendEach(t, l, "dropped")
+			}
+			testutil.RequireNoError(t, waitForDrop(l.Drop, l.Rotate()))
+		}
+		firstKept := l.Rotate()
+		appendEach(t, l, "kept")
+		d.setHook(func(operation string) error {
+			if operation == "remove" {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		prepared := make(chan error, 1)
+		l.PrepareErase(func(err error) { prepared <- err })
+		l.Drop(firstKept, nil)
+		testutil.RequireNoError(t, <-prepared)
+		startTime := time.Now()
+		l.Rotate()
+		appendEach(t, l, "after")
+		if elapsed := time.Since(startTime); elapsed > 0 {
+			t.Errorf("the append waited %s for the removal of a file", elapsed)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestMarkerIsUnchangedUntilEnabled(t *testing.T) {
 	d, options := newMemoryDisk(), newTestOptions(t)
 	restart := func(d *memoryDisk, expected MarkerState, shouldEnable bool) {

@@ -187,11 +187,8 @@ func (p *filePool) dropFiles(request *dropRequest, fileSize int64) error {
 	p.isRecyclingStopped = request.stopsRecycling || p.isRecyclingStopped && !request.isErasure
 	canRecycle := !request.isErasure && !p.isRecyclingStopped && p.log.CheckSpace() == nil
 	for _, file := range request.files {
-		p.mutex.Lock()
-		hasRoom := len(p.spares) < maxSpareCount
-		p.mutex.Unlock()
 		dispose := p.removeFile
-		if canRecycle && hasRoom && file.size >= fileSize/2 {
+		if canRecycle && p.countSpares() < maxSpareCount && file.size >= fileSize/2 {
 			dispose = p.recycleFile
 		}
 		if err := dispose(file); err != nil {
@@ -206,7 +203,17 @@ func (p *filePool) dropFiles(request *dropRequest, fileSize int64) error {
 	if canRecycle {
 		return nil
 	}
-	return p.removeRecycledSpares()
+	if err := p.removeRecycledSpares(); err != nil || !request.stopsRecycling || p.countSpares() > 0 {
+		return err
+	}
+	// The Rotate that follows stops the log until it has a spare, and further drops would delay that.
+	return p.createSpare(fileSize)
+}
+
+func (p *filePool) countSpares() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.spares)
 }
 
 // removeFile frees the file's blocks only once its name is durably gone, since a shortened file
