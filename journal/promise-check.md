@@ -168,3 +168,96 @@ forged entries. For 40 s, one shard also took 500 appends/s of 10 kB. Append tim
 
 `TestPromisesHoldWithFiveReplicasAndGateways` keeps those cases on one machine: `max_leader_streams` is 1, and its 12 faults include two
 wiped disks and two old images at once. Seeds 1 to 4 passed with one round, 5 to 8 with three, and seed 1 with the race detector.
+
+## The check after replicas stopped waiting for their own disk
+
+A checker that wrote none of the code listed the promises again. The guarantees still name the same 13, and these
+claims are new or rest on new code ([leader-disk.md](leader-disk.md)):
+
+| Claim | What the runs below did |
+|---|---|
+| A receipt survives the power loss of the leader, or of all nodes, although the leader's own disk lacks the entry | Power losses with 0.9 to 3.4 MB waiting for the leader's log |
+| A reader that was served by a replica which then loses those records sees no fork or gap | Consumers tailed every replica. One follower had applied position 128,029 before a power loss, and only 119,350 just after its start. |
+| A replica restarts with its store synced ahead of its log | Possible in every crash with a slow disk, but nothing outside the node shows that state. Only the simulation is known to reach it. |
+| A node whose log completes no write for 1 s gives up its leaderships | Every handover from a slow disk came from this rule. |
+| A leader whose disk trails and delays receipts for 1 s hands over | Never triggered: at 40 operations a second, the leader kept its shard and no receipt gap reached 150 ms. |
+| A dead or slow follower delays no receipt or head | Measured in the second run |
+| With 4 replicas, a malicious leader forks nothing unless an honest replica also crashes | Not checked |
+
+Both runs used commit `c597bac` on four virtual machines of 4 cores: three nodes, and one for all clients and views. The round trip
+was at least 2 ms, through tunnels that use the machines' own cores. A disk limit of 10 operations a second makes a sync take about 1 s.
+
+### Recorded faults
+
+Three shards took 1,000 appends/s each for 344 s, with erasure, compaction, checkpoints, forged entries and two attesting views. Two
+recorders had append timeouts of 2 and 10 s. Each node was the preferred leader of one shard, so a fault on a leader also hit a follower of the
+others. A start after a power loss had no restart marker. Gaps are times between two receipts of one recorder and shard, and include the outage.
+
+| Second | Fault | Longest receipt gap |
+|---|---|---|
+| 13 | Power loss on a leader, for 3 s | 0.44 s |
+| 24 | Power loss on all nodes, for 3 s | 3.8 s |
+| 36 | A leader cut off from its peers, for 5 s | 0.42 s |
+| 47 | A leader and the clients cut off from the majority, for 5 s | 6.3 s |
+| 58, 69 | One-way partitions of 5 s: a leader is not heard, then hears nothing | 0.44 s, 0.62 s |
+| 80 | All nodes apart, for 5 s | 5.4 s |
+| 94, 101 | Leaders paused for 0.7 and 3 s | 0.43 s |
+| 110 | A leader's disk at 10 operations a second, for 10 s. It handed over after 1.8 s. | Under 0.15 s |
+| 123 | The same on a node that led nothing, and its power loss 8 s later | Under 0.15 s |
+| 155 | A leader's disk at 10, and its power loss 1 s later, while it still led | 0.41 s |
+| 166 | A leader's disk at 40, and its power loss 10 s later, while it still led | 0.45 s |
+| 187 | A leader's disk at 10, and 1 s later a power loss on all nodes, for 3 s | 4.2 s |
+| 200 | A leader's disk at 40, and 8 s later the same | 4.1 s |
+| 220 | A leader's disk at 10, a handover, and 8 s later the same | 4.1 s |
+| 240 | A leader's disk at 40; its process killed 8 s later, and restarted on the slow disk | 0.36 s |
+| 262 | One disk at 10; 4 s later a power loss on another node, which stopped the receipts; 4 s later on all, for 3 s | 8.0 s |
+| 286 | A leader's machine destroyed, and replaced with an empty disk 37 s later. It voted in every shard 3.9 s after its start. | 0.36 s |
+| 334 | Power loss on another leader, for 4 s, so that the majority needed the new machine | 0.42 s |
+
+| Checked | Count |
+|---|---|
+| Appends saved, refused, unknown | 1,000,437; 22,901; 9,615 |
+| Deliveries | 9,708,424 |
+| Heads, view reads, key reads, compared digests | 27,872; 29,087; 13,498; 205 |
+| Forged entries, erased events, checkpoints | 3,382; 75,326; 127 |
+| **Violations** | **0** |
+
+- The cluster recovered from every fault by itself. No node discarded its log or logged an error.
+- Only the recorder with the 2 s timeout had `refused` or `unknown` outcomes, and only around the times without a reachable, working majority.
+- Five more gaps, of 0.16 to 0.22 s, came between the faults.
+- At second 262, the shards had a live majority for 4 s, but one of its two disks was slow, and they issued no receipt in that time.
+- Not checked: `residency`, erasure in the nodes' files, and `majority-only` beyond these gaps.
+
+### Does a faulty follower move p99?
+
+```sh
+chainlog bench plan hosts.json run --shard-count 1 --rate 10000 --writers 200 --views 2 --warmup 5s --duration 115s --sample-rate 10000
+```
+
+From second 10, every 10 s, a follower had one fault for 5 s. Each kind ran three times, twice on one follower and once on the other.
+From second 102, the leader's disk was limited for 8 s. The table has the median and the worst of the per-second p99, in ms.
+
+| Fault | Seconds | Ack, median | Ack, worst | Visible, median | Visible, worst |
+|---|---|---|---|---|---|
+| None, before second 102 | 57 | 14.4 | 64.8 | 18.9 | 148 |
+| A follower sends 100 ms late | 15 | 17.3 | 55.1 | 21.2 | 274 |
+| A follower's disk at 10 operations a second | 15 | 15.7 | 55.1 | 20.8 | 326 |
+| A follower is killed | 15 | 13.6 | 39.0 | 21.7 | 159 |
+| The leader's disk at 10 operations a second | 8 | 65.5 | 113 | 124 | 1,499 |
+
+The run had no error and no violation in 1,188,200 checked receipts, and its longest receipt gap was 58 ms. Over all 115 s, ack p99
+was 54.5 ms and visible p99 750 ms. It is one run, and the clients' and the leader's machines were over 80% busy.
+
+- A faulty follower moved the median ack p99 by 3 ms at most. The first 10 s, before any fault, had a median of 18.2 ms, so that is within
+  the run's drift. The worst seconds without a fault were those in which a killed follower restarted.
+- Twice the delayed follower was the views' source. Visible p99 was 235 and 274 ms in the first second, and then they changed source.
+  No follower was the source when its disk was limited or it was killed, so those cases are not measured. The 326 ms are unexplained.
+- A follower with a slow disk stopped applying after about 2.5 s, with 16 to 17 MB waiting for its log. That matches the leader's
+  16 MiB of unacknowledged messages, so a follower does not get the 64 MiB ahead that a leader can.
+- The leader handed over 2.0 s after the limit began, because its log had completed no write for 1.2 s. The election took 10 ms. It was
+  the views' source, and they stayed for about 1.5 s after it had stopped applying, which explains the 1,499 ms.
+- **Open:** once its disk was fast again, the former leader caught up at only about 6,700 entries a second, less than the load. Its lag
+  was about 73,000 when the load ended 5 s later, and it needed 11 s more, at the same rate. Its log made about 6 syncs a second, of
+  about 1 MiB each, with nothing waiting, so its disk was not the limit. Killed followers had caught up within 2 s of their start, from the
+  first leader. From the handover to the end, the per-second ack p50 was 18 to 42 ms, against about 8 ms before. The cause of both is
+  unknown: it may be the new leader's sending, or its machine and links, which carried a leader's traffic only in this period.
