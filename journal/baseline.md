@@ -56,7 +56,7 @@ Buffered writes followed by `sync_file_range`, as in the baseline, are the next 
 ## After the work on connections and the disk
 
 The comparison ran twice. The first series, at `1377e30` with 4-second runs, missed twice NATS with fsync on 16 shards, and lost to
-the baseline there. Earlier syncs (`disk.md`) followed, and the second series, with 6-second runs, is in `docs/performance.md`. NATS's
+the baseline there. Earlier syncs (`disk.md`) followed, and a second series, with 6-second runs, gave 319,515 against 133,117. NATS's
 own rate fell by a quarter between the two, so the better ratio is only partly a gain.
 
 | First series | 1 shard, events/s | 16 shards, events/s | Visible p99 at 40,000/s, ms |
@@ -66,3 +66,18 @@ own rate fell by a quarter between the two, so the better ratio is only partly a
 | Baseline | 259,986 (232,135) | 328,859 (231,582) | 25.5 (34.6) |
 | NATS, no fsync | 88,114 (82,761) | 269,585 (260,723) | 29.4 (3,578) |
 | NATS, fsync | 40,357 (35,174) | 173,211 (150,227) | 417 (4,001) |
+
+## The comparison at `9abb26d`
+
+The host took cores away during most of the first series, so all but its first scenario were repeated once, 25 minutes later. The repeat is in
+`docs/performance.md`. This is the first series, with the median of each cell's stolen cores in brackets:
+
+| | 16 shards, events/s | Visible p99, 12 connections, ms | Visible p99, 2,000 connections, ms |
+|---|---|---|---|
+| chainlog | 260,260 (200,896) [2.2] | 26.1 (42.5) [4.3] | 243 (446) [5.6] |
+| Without AVX-512 | 204,579 (191,313) [2.3] | 22.4 (31.4) [4.1] | 95.7 (251) [5.3] |
+| Baseline | 186,710 (124,678) [3.5] | 29.4 (61.4) [2.3] | 246 (387) [6.0] |
+| NATS, no fsync | 233,477 (219,983) [0.8] | 32.7 (32.8) [1.9] | 5,520 (8,513) [4.4] |
+| NATS, fsync | 123,675 (123,280) [2.3] | 5,088 (5,130) [1.6] | 741 (8,448) [4.0] |
+
+I suspected that NATS's queue at 2,000 connections was the load generator's, which had one goroutine. It now has five, and the queue remains.

@@ -49,3 +49,9 @@ processes that each free 192 MiB, a concurrent sync took 18 ms at the median wit
 A wipe also stopped a node's log for 134 to 158 ms in three runs of four. It removes the recycled spare files and then starts a new file,
 and a routine drop that was queued meanwhile came before the creation of a spare. The spare is now created first. The next five runs, with
 no core stolen, had a visible p99 of 5.8 to 8.9 ms and a longest receipt gap of 11 ms; the four before had 7.4 to 85 ms and 138 ms.
+
+**Open: stalls during a garbage collection.** In about one run of four, one process stands still for 50 to 200 ms, with no steal to speak of.
+Each of the four stalls that were logged ended with a collection of that process, whose own pauses were about 1 ms. An execution trace of
+a fifth, of 62 ms, showed some 20 goroutines that the runtime counted as running for 12 to 60 ms without progress, right after the
+collection had woken all processors. I infer that the guest's kernel queued those threads on a few cores, but did not confirm it. A node and
+a view each collect about once in 1.3 s at this rate. No fix was built.

@@ -71,3 +71,11 @@ within 4 seeds if `discardLog` ignores `loggedIndex`.
 With these fixes, `go test ./internal/simulation -run LogsTrail -seed-count 10000 -timeout 0` passes: 1.16 million positions, and
 9,184 leaders and 11,159 followers that crashed with the store ahead of the log. So do seeds 900001 to 903000 of `TestRandomFaults`
 and 8001 to 9000 of `TestRandomFaultsWhileReplicasJoin`.
+
+## On the final code
+
+At `9abb26d`, six runs at 250,000 events/s, three each with 8 and 16 views, had no change of leader between the start and the shutdown, and no error.
+
+On separate machines, a former leader with a slow disk caught up at only 6,700 entries a second (`promise-check.md`). That did not recur on one
+machine: with each of the leader's syncs delayed by 1.3 s for 6 s, at 10,000 events/s, it handed over, and later applied its 58,000 missing entries
+within 0.4 s. No second had an ack p99 above 13 ms. The machine or its link is the likelier cause, but that is not proven.

@@ -261,3 +261,12 @@ was 54.5 ms and visible p99 750 ms. It is one run, and the clients' and the lead
   about 1 MiB each, with nothing waiting, so its disk was not the limit. Killed followers had caught up within 2 s of their start, from the
   first leader. From the handover to the end, the per-second ack p50 was 18 to 42 ms, against about 8 ms before. The cause of both is
   unknown: it may be the new leader's sending, or its machine and links, which carried a leader's traffic only in this period.
+
+## The repeat at `9abb26d`
+
+One change to the log's spare files followed that check, so the authors repeated a shorter one: 3 nodes of 2 cores, 3,000 appends/s on 3 shards for
+170 s, without views. It had power loss on one node and on all, a partition and a one-way one, power loss on a node with a slow disk, and a replaced
+machine. 510,315 receipts and 4,184,771 deliveries had no violation. The longest receipt gap was 4.0 s, with 3 s of outage.
+
+The paused leader, 20 times at 40,133 appends/s, gave 888,947 receipts on one chain and a longest gap of 761 ms. `TestRandomFaults` passed seeds 900001
+to 1000000 at `c597bac`, whose replica code is the same.
