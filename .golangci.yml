@@ -21,7 +21,7 @@ linters:
         - (*os.File).Close
         - (net.Conn).Close
         - (net.Listener).Close
-        - (*github.com/ridgeway-exchange/chainlog/internal/transport.Conn).Close
+        - (*github.com/ridgeway-exchange/chainlog/internal/rpc/transport.Conn).Close
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln

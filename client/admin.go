@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 const (
@@ -24,8 +25,14 @@ const (
 func (c *Client) AppendEntries(ctx context.Context, shard entry.ShardName, entries ...entry.Entry) []Result {
 	writer := c.NewWriter(shard, WriterOptions{})
 	results := make([]Result, len(entries))
+	var pacer erasurePacer
 	for i := range entries {
-		if err := writer.AppendEntryAsync(ctx, entries[i], func(result Result) { results[i] = result }); err != nil {
+		pacer.waitToSend(ctx, &entries[i])
+		onResult := func(result Result) {
+			results[i] = result
+			pacer.addResult(result)
+		}
+		if err := writer.AppendEntryAsync(ctx, entries[i], onResult); err != nil {
 			results[i] = newFailedResult(entry.AsError(err), false)
 		}
 	}
@@ -41,20 +48,36 @@ func (c *Client) appendEntry(ctx context.Context, shard entry.ShardName, content
 	return result.Receipt, result.Err
 }
 
-// ListGrants returns the live grants that key holds in shard. For another key than the Client's,
-// it needs the read permission.
-func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
-	state, err := c.getWriterState(ctx, shard, key)
+// getAgreedGrants returns a state of key whose grants a majority confirms, so that one replica can
+// neither hide a grant from a revocation nor substitute another key's.
+func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) (*writerState, error) {
+	states, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
+		return c.fetchWriterState(ctx, endpoint, shard, key)
+	}, func(a, b *writerState) bool {
+		return a.revokedAt == b.revokedAt && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
+			return a.Position == b.Position && reflect.DeepEqual(a.Grant, b.Grant)
+		})
+	})
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(state.grants, func(grant HeldGrant) bool { return grant.Position == entry.RootGrant }), nil
+	return states[0], nil
+}
+
+// ListGrants returns the live grants that key holds in shard, as a majority of the replicas report
+// them. For another key than the Client's, it needs the read permission.
+func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
+	state, err := c.getAgreedGrants(ctx, shard, key)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(state.grants), func(grant HeldGrant) bool { return grant.Position == entry.RootGrant }), nil
 }
 
 // FindRevocation returns the position of the entry that revoked key's newest ended grant, or 0 if
 // there is none or a checkpoint has pruned that grant. It needs the permission of ListGrants.
 func (c *Client) FindRevocation(ctx context.Context, shard entry.ShardName, key entry.PublicKey) (uint64, error) {
-	state, err := c.getWriterState(ctx, shard, key)
+	state, err := c.getAgreedGrants(ctx, shard, key)
 	if err != nil {
 		return 0, err
 	}
@@ -218,15 +241,24 @@ func (c *Client) Configure(ctx context.Context, country string, changes ...entry
 
 // CreateCheckpoint has the shard's leader append a checkpoint now.
 func (c *Client) CreateCheckpoint(ctx context.Context, shard entry.ShardName) (Receipt, error) {
-	return callLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (Receipt, error) {
+	return c.EnsureCheckpoint(ctx, shard, 0)
+}
+
+// EnsureCheckpoint is CreateCheckpoint that returns an existing checkpoint if one follows afterPosition, which is not 0.
+func (c *Client) EnsureCheckpoint(ctx context.Context, shard entry.ShardName, afterPosition uint64) (Receipt, error) {
+	receipt, err := callOneReplica(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (Receipt, error) {
 		service := transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL)
-		response, err := service.CreateCheckpoint(ctx, connect.NewRequest(&api.CreateCheckpointRequest{Shard: string(shard)}))
+		response, err := service.CreateCheckpoint(ctx, connect.NewRequest(&api.CreateCheckpointRequest{Shard: string(shard), AfterPosition: afterPosition}))
 		if err != nil {
 			return Receipt{}, err
 		}
 		chainHash, err := transport.DecodeHash("chain_hash", response.Msg.GetChainHash())
 		return Receipt{Shard: shard, Position: response.Msg.GetPosition(), ChainHash: chainHash}, err
 	})
+	if err == nil {
+		err = c.CheckReceipt(ctx, receipt)
+	}
+	return receipt, err
 }
 
 // MapShards runs call for several shards at once, and returns its results in the order of shards.

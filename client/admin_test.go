@@ -7,9 +7,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func newGrant(subject string) entry.Grant {
@@ -132,6 +132,7 @@ func TestProposalNeedsTheThresholdOfRootKeys(t *testing.T) {
 }
 
 func TestSubmitRetriesAnUnknownOutcomeAtTheNewLeader(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 3)
 	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
 		handle(data)

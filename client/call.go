@@ -3,25 +3,15 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
-)
-
-const (
-	// hedgeDelay is how long a call waits for one replica before it also asks the next.
-	hedgeDelay = 300 * time.Millisecond
-	minBackoff = 10 * time.Millisecond
-	maxBackoff = 500 * time.Millisecond
-	// maxRetryHint keeps one faulty answer from stopping a Writer for good.
-	maxRetryHint = 30 * time.Second
 )
 
 // node is a server and how to authenticate it.
@@ -148,12 +138,6 @@ func CallReplicas[T any](ctx context.Context, c *Client, shard entry.ShardName, 
 	return callNodes(ctx, c, shard, shuffleNodes(route.listReplicas()), call)
 }
 
-type nodeAnswer[T any] struct {
-	node  string
-	value T
-	err   *entry.Error
-}
-
 func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, call func(context.Context, Endpoint) (T, error)) (result T, err error) {
 	err = collectAnswers(ctx, c, shard, nodes, 1, call, func(_ string, value T) bool {
 		result = value
@@ -162,84 +146,50 @@ func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nod
 	return result, err
 }
 
-// collectAnswers starts call on initialCount nodes, and on one more after each failure or hedgeDelay.
+// collectAnswers starts call on initialCount nodes, and on one more after each failure or retry.HedgeDelay.
 // It passes each node's successful result to accept, until that returns true.
 func collectAnswers[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, initialCount int,
 	call func(context.Context, Endpoint) (T, error), accept func(nodeName string, value T) (isDone bool),
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	nodes = c.endpoints.sortByPreference(shard, nodes)
-	answers := make(chan nodeAnswer[T])
-	hedgeTimer := time.NewTimer(hedgeDelay)
-	defer hedgeTimer.Stop()
+	// The calls may outlast this function, and the caller may then reorder its slice.
+	nodes = slices.Clone(c.endpoints.sortByPreference(shard, nodes))
+	callUntilFinal := func(ctx context.Context, index int, send func(T, error)) {
+		endpoint := c.endpoints.getEndpoint(nodes[index])
+		for delays := (retry.Backoff{}); ; {
+			value, err := call(ctx, endpoint)
+			if send(value, err); err == nil {
+				return
+			}
+			if failure := retry.ConvertError(err); !retry.IsRetriable(failure.Code) || !wait.Sleep(ctx, delays.GetNextDelay(failure)) {
+				return
+			}
+		}
+	}
 	var failure *entry.Error
-	for startedCount, targetCount, finishedCount, refusalCount := 0, initialCount, 0, 0; finishedCount < len(nodes) && refusalCount <= len(nodes)/2; {
-		for ; startedCount < min(targetCount, len(nodes)); startedCount++ {
-			go retryCall(ctx, c.endpoints.getEndpoint(nodes[startedCount]), call, answers)
-			hedgeTimer.Reset(hedgeDelay)
+	refusalCount := 0
+	for answer := range retry.Hedge(ctx, len(nodes), initialCount, callUntilFinal) {
+		nodeName := nodes[answer.ServerIndex].Name
+		if answer.Err == nil {
+			if accept(nodeName, answer.Value) {
+				c.endpoints.setPreferredNode(shard, nodeName)
+				return nil
+			}
+			continue
 		}
-		select {
-		case answer := <-answers:
-			if answer.err == nil {
-				if accept(answer.node, answer.value) {
-					c.endpoints.setPreferredNode(shard, answer.node)
-					return nil
-				}
-				finishedCount++
-				continue
+		latest := retry.ConvertError(answer.Err)
+		failure = retry.SelectFailure(failure, latest)
+		if latest.Code.IsIntegrityFailure() {
+			c.cluster.logger.Warn("a node's answer does not verify", "shard", shard, "node", nodeName, "error", latest)
+		} else if !retry.IsRetriable(latest.Code) {
+			if refusalCount++; refusalCount > len(nodes)/2 {
+				return failure
 			}
-			if failure == nil || rankFailure(answer.err) >= rankFailure(failure) {
-				failure = answer.err
-			}
-			if answer.err.Code.IsIntegrityFailure() {
-				c.cluster.logger.Warn("a node's answer does not verify", "shard", shard, "node", answer.node, "error", answer.err)
-				finishedCount++
-			} else if !isRetriable(answer.err.Code) {
-				finishedCount++
-				refusalCount++
-			}
-		case <-hedgeTimer.C:
-		case <-ctx.Done():
-			return explainContextError(ctx, shard, failure)
 		}
-		targetCount++
+	}
+	if ctx.Err() != nil {
+		return explainContextError(ctx, shard, failure)
 	}
 	return failure
-}
-
-// retryCall sends every result of call to answers, until one is a success or a permanent error.
-func retryCall[T any](ctx context.Context, endpoint Endpoint, call func(context.Context, Endpoint) (T, error), answers chan<- nodeAnswer[T]) {
-	for delays := (backoff{}); ; {
-		answer := nodeAnswer[T]{node: endpoint.Node.Name}
-		var err error
-		if answer.value, err = call(ctx, endpoint); err != nil {
-			answer.err = convertError(err)
-		}
-		select {
-		case answers <- answer:
-		case <-ctx.Done():
-			return
-		}
-		if err == nil || !isRetriable(answer.err.Code) || !wait.Sleep(ctx, delays.getNextDelay(answer.err)) {
-			return
-		}
-	}
-}
-
-// rankFailure orders errors by how much they tell the caller.
-func rankFailure(err *entry.Error) int {
-	switch {
-	case err.Code.IsIntegrityFailure():
-		return 4
-	case !isRetriable(err.Code):
-		return 3
-	case err.Code == entry.CodeTimeout || err.Code == entry.CodeCanceled:
-		return 0
-	case err.Code == entry.CodeUnavailable:
-		return 1
-	}
-	return 2
 }
 
 // explainContextError returns the error of a call whose ctx ended after failure, which may be nil.
@@ -248,7 +198,7 @@ func explainContextError(ctx context.Context, shard entry.ShardName, failure *en
 	switch {
 	case cause.Code != entry.CodeTimeout:
 		return cause
-	case failure != nil && rankFailure(failure) > 0:
+	case failure != nil && retry.RankFailure(failure) > 0:
 		return failure
 	}
 	return newTimeoutError(shard)
@@ -256,16 +206,4 @@ func explainContextError(ctx context.Context, shard entry.ShardName, failure *en
 
 func newTimeoutError(shard entry.ShardName) *entry.Error {
 	return entry.Errorf(entry.CodeTimeout, "shard %s did not answer before the deadline; check it with 'chainlog status'", shard)
-}
-
-// backoff yields exponentially growing delays with jitter. The zero value is ready to use.
-type backoff struct{ delay time.Duration }
-
-func (b *backoff) reset() { b.delay = 0 }
-
-// getNextDelay returns the delay before retrying after failure. A server's hint is a minimum.
-func (b *backoff) getNextDelay(failure *entry.Error) time.Duration {
-	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
-	delay := max(b.delay, min(failure.RetryAfter, maxRetryHint))
-	return delay + rand.N(delay/2)
 }

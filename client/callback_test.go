@@ -7,8 +7,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // blockCallbacks returns once a callback of writer is running. That returns when unblock is called.
@@ -29,6 +29,7 @@ func TestBlockedCallbackDelaysNoOtherWriter(t *testing.T) {
 }
 
 func TestEntryQueuedBehindABlockedCallbackStillExpires(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 1)
 	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
 		if hasPayload(decoded, "unanswered") {

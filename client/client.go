@@ -17,10 +17,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 // DefaultTimeout is the default of Options.Timeout.
@@ -60,6 +61,8 @@ type cluster struct {
 	timeout   time.Duration
 	logger    *slog.Logger
 	countries map[string]*country
+	// leaderLookupTimeout bounds the call that lets a new Consumer prefer followers.
+	leaderLookupTimeout time.Duration
 
 	mutex  sync.Mutex // guards shards
 	shards map[entry.ShardName]*sharedShard
@@ -67,7 +70,10 @@ type cluster struct {
 
 // sharedShard is what all Writers and Consumers of a cluster know about one shard.
 type sharedShard struct {
-	leaders leaderTracker
+	name entry.ShardName
+	// hasWriter is set once a Writer has chosen a replica.
+	hasWriter     atomic.Bool
+	verifiedHeads headCache
 	// rejectedTombstones holds the positions of the tombstones that a Consumer found invalid.
 	rejectedTombstones sync.Map
 }
@@ -101,7 +107,7 @@ func New(options Options) (*Client, error) {
 	}
 	shared := &cluster{
 		timeout: cmp.Or(options.Timeout, DefaultTimeout), logger: cmp.Or(options.Logger, slog.Default()),
-		countries: map[string]*country{}, shards: map[entry.ShardName]*sharedShard{},
+		countries: map[string]*country{}, shards: map[entry.ShardName]*sharedShard{}, leaderLookupTimeout: defaultLeaderLookupTimeout,
 	}
 	for code, registryID := range options.Trust.Countries {
 		if seeds := options.Seeds[code]; len(seeds) > 0 {
@@ -128,7 +134,7 @@ func newClient(ctx context.Context, shared *cluster, signer *entry.Signer, certi
 	return c, nil
 }
 
-// WithKey returns a Client for another key. It shares c's registries and knowledge of leaders, so
+// WithKey returns a Client for another key. It shares c's registries and verified heads, so
 // one process can hold thousands. Closing c also ends the result's Writers and Consumers.
 func (c *Client) WithKey(signer *entry.Signer) (*Client, error) {
 	return newClient(c.ctx, c.cluster, signer, nil)
@@ -210,7 +216,7 @@ func (c *cluster) getShard(name entry.ShardName) *sharedShard {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.shards[name] == nil {
-		c.shards[name] = &sharedShard{leaders: leaderTracker{cluster: c, shard: name, found: make(chan struct{})}}
+		c.shards[name] = &sharedShard{name: name}
 	}
 	return c.shards[name]
 }

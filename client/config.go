@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"path/filepath"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
@@ -18,9 +19,25 @@ type Config struct {
 	KeyFile   string `json:"key_file,omitempty"`
 	// Countries is keyed by lowercase country code.
 	Countries map[string]CountryConfig `json:"countries"`
+	// MaxStaleness is how long the commands view and relay serve content that no majority has
+	// confirmed; 0 selects one minute. They reload it while they run.
+	MaxStaleness Duration `json:"max_staleness,omitempty"`
 
 	// originalPaths maps each path that LoadConfig resolved to its text in the file.
 	originalPaths map[string]string
+}
+
+// Duration is a time.Duration that JSON encodes as a string such as "1h30m".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
 }
 
 // CountryConfig holds the addresses (host:port) of one country.

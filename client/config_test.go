@@ -8,8 +8,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // saveClientFiles writes the administrator's configuration to directory, and returns its path.

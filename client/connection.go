@@ -2,106 +2,278 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 const (
-	// silenceTimeout is the time without a response after which a Writer reconnects to a leader
-	// that has no successor.
-	silenceTimeout = 4 * time.Second
-	// gatewayTimeout is the least time without an answer of the leader after which a Writer leaves a gateway.
-	gatewayTimeout = 500 * time.Millisecond
-	// maxHandoverSilence is below the time in which replicas replace a silent leader. A former leader
-	// that has responded since is therefore still running.
-	maxHandoverSilence = 250 * time.Millisecond
+	// A Writer looks for another replica if a ping has no answer within pingTimeout. The ping waits behind
+	// the entries, which adds up to maxTransferDelay at transferBytesPerSecond.
+	pingTimeout            = 200 * time.Millisecond
+	maxTransferDelay       = 500 * time.Millisecond
+	transferBytesPerSecond = 1 << 20
+	// failureTimeout is how long a Writer stays with a replica that fails every attempt.
+	failureTimeout = 200 * time.Millisecond
+	// resultTimeout is how long a Writer stays with a replica that answers only pings.
+	resultTimeout = 3 * time.Second
 )
 
-// appendConnection is an append stream to the leader, or to a gateway: a follower that forwards to it.
+// appendConnection is an append stream to any replica. It outlasts changes of the leader.
 type appendConnection struct {
 	*transport.Conn
-	// node is the other end.
-	node node
+	nodeName string
+	// verifier counts the goroutine that has set isVerifying.
+	verifier sync.WaitGroup
+	// proofs belongs to that goroutine.
+	proofs transport.ProofHistory
 
 	// The Writer's mutex guards the fields below.
-	leader *leader
-	// stopWatching cancels the reaction to the replacement of leader. It is nil once the stream has ended.
-	stopWatching func() bool
-	// activityTime is responseTime, or the time of the first send since all attempts were answered.
-	responseTime, activityTime time.Time
-	// failureTime is when the node began to answer that it reaches no leader, or zero.
-	failureTime time.Time
+	// responses, of responseBytes in total, wait to be verified. None is after a responseError.
+	responses     [][]byte
+	responseBytes int
+	responseError error
+	isVerifying   bool
+	// activityTime is the time of the last result, or of the first send since all attempts were answered.
+	activityTime time.Time
+	// pingTime is the time of the unanswered ping, and failureTime that of the first failed attempt
+	// since the last saved one. Each is zero if there is none.
+	pingTime, failureTime time.Time
+	// pongTime is the time of the last answer to a ping.
+	pongTime time.Time
+	// isMoving is set while a successor is being opened or waits to take over.
+	isMoving  bool
+	successor *appendConnection
+	stall     stallKind
+	// cancelDial, if not nil, ends the search for the successor of a stalled connection.
+	cancelDial context.CancelFunc
 }
 
-func (c *appendConnection) isForwarded() bool { return c.node.target != c.leader.node.target }
+// stallKind is what a connection has failed to deliver in time.
+type stallKind int
+
+const (
+	stallNone stallKind = iota
+	stallPing
+	stallResult
+)
 
 // waitUntilSent closes the connection if the write fails.
 func (c *appendConnection) waitUntilSent() { _, _ = c.Write(nil) }
 
-func (s *sender) connect() (err error) {
-	if s.leader, err = s.leaders.getLeader(s.ctx); err != nil {
-		return err
-	}
-	connection, timeout := &appendConnection{leader: s.leader, node: s.leader.node}, s.options.Timeout
-	s.mutex.Lock()
-	// A named node gets one connection, so any failure leads back to the leader.
-	if named, found := s.leaders.findNode(s.pipeline.nextNodeName); found && named.target != connection.node.target {
-		connection.node, timeout = named, min(timeout, gatewayTimeout)
-	}
-	s.pipeline.nextNodeName = ""
-	s.mutex.Unlock()
-	ctx, cancel := joinContexts(s.ctx, s.leader.ctx, time.Now().Add(timeout))
-	defer cancel()
-	if connection.Conn, err = transport.Dial(ctx, s.client.certificate, connection.node.target, transport.ProtocolAppend); err != nil {
-		if connection.isForwarded() {
-			return nil
-		}
-		return err
+// selectReplica returns the replica to use, and the time allowed for connecting to it.
+func (s *sender) selectReplica() (node, time.Duration, error) {
+	route, err := s.resolveRoute()
+	if s.hasRoute = err == nil; err != nil {
+		return node{}, 0, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.connection = connection
-	s.watchLeader(connection)
-	s.goroutines.Go(func() { s.receiveResponses(connection) })
+	// Further Writers spread over the replicas.
+	if !s.shared.hasWriter.Swap(true) {
+		s.selector.nodeName = s.client.findResponsiveNode(s.shard)
+	}
+	return s.selector.selectNode(route.listReplicas()), s.selector.scaleTimeout(connectTimeout, time.Now()), nil
+}
+
+// resolveRoute checks the registry after each round of failures on all replicas, because the shard may have moved.
+func (s *sender) resolveRoute() (route, error) {
+	cluster := s.client.cluster
+	known, err := cluster.resolveForAppends(s.ctx, s.shard)
+	s.mutex.Lock()
+	failureCount := s.selector.failureCount
+	s.mutex.Unlock()
+	if err != nil || failureCount < s.checkedFailureCount+len(known.listReplicas()) {
+		// The selector forgets old failures.
+		s.checkedFailureCount = min(s.checkedFailureCount, failureCount)
+		return known, err
+	}
+	s.checkedFailureCount = failureCount
+	cluster.checkRegistry(s.ctx, s.shard.GetCountry())
+	return cluster.resolveForAppends(s.ctx, s.shard)
+}
+
+// connect replaces the connection by a new one, after prepare, if set, has succeeded on it.
+func (s *sender) connect(prepare func(context.Context, *appendConnection) error) error {
+	replica, timeout, err := s.selectReplica()
+	if err != nil {
+		return err
+	}
+	connection, err := s.dialReplica(s.ctx, replica, timeout)
+	if err != nil {
+		return err
+	}
+	if prepare != nil {
+		ctx, cancel := context.WithTimeout(s.ctx, resultTimeout+timeout)
+		defer cancel()
+		if err := prepare(ctx, connection); err != nil {
+			connection.Close()
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.useConnection(connection)
 	return nil
 }
 
-// watchLeader closes connection when the leader is replaced, unless its node can serve as a gateway.
-// If thousands of Writers reconnected at once, their handshakes would overload the new leader; the
-// node moves them gradually instead. The caller holds the mutex.
-func (w *Writer) watchLeader(connection *appendConnection) {
-	connection.stopWatching = context.AfterFunc(connection.leader.ctx, func() {
-		successor, now := w.leaders.getCurrentLeader(), time.Now()
+// replaceStalledConnection changes to another replica, unless the stalled connection answers first. An
+// overloaded node is slow with both, so it loses no writer, and skips the handshakes that were cancelled.
+func (s *sender) replaceStalledConnection() error {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	s.mutex.Lock()
+	stalled := s.connection
+	if !s.pipeline.isStalled {
+		s.mutex.Unlock()
+		return nil
+	}
+	stalled.cancelDial = cancel
+	s.mutex.Unlock()
+	var successor *appendConnection
+	replica, timeout, err := s.selectReplica()
+	if err == nil {
+		successor, err = s.dialReplica(ctx, replica, timeout)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case ctx.Err() != nil:
+		if err == nil {
+			successor.Close()
+		}
+	case err != nil:
+		return err
+	case s.connection == nil:
+		s.useConnection(successor)
+	default:
+		s.setSuccessor(stalled, successor)
+	}
+	return nil
+}
+
+// endStall follows an answer on a stalled connection. The caller holds the mutex.
+func (w *Writer) endStall(connection *appendConnection) {
+	if connection.stall = stallNone; connection.cancelDial != nil {
+		connection.cancelDial()
+	}
+	if w.connection == connection {
+		w.pipeline.isStalled = false
+		w.startSender()
+	}
+}
+
+// reportConnectionFailure makes the selector avoid the replica of connection. The caller holds the mutex.
+func (w *Writer) reportConnectionFailure(connection *appendConnection, now time.Time) {
+	w.selector.nodeName = connection.nodeName
+	w.selector.reportFailure(now)
+}
+
+func (w *Writer) dialReplica(ctx context.Context, replica node, timeout time.Duration) (*appendConnection, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := transport.Dial(ctx, w.client.certificate, replica.target, transport.ProtocolAppend)
+	return &appendConnection{Conn: conn, nodeName: replica.Name}, err
+}
+
+// useConnection requires the mutex, and that no attempt is in flight.
+func (w *Writer) useConnection(connection *appendConnection) {
+	if w.connection != nil {
+		w.connection.Close()
+	}
+	w.connection, w.selector.nodeName = connection, connection.nodeName
+	w.goroutines.Go(func() { w.receiveResponses(connection) })
+}
+
+// startMove opens a successor of connection to the replica that its node has proposed. The Writer
+// appends through connection meanwhile, and stays if it cannot reach that replica. The caller holds the mutex.
+func (w *Writer) startMove(connection *appendConnection, nodeName string) {
+	connection.isMoving = true
+	w.goroutines.Go(func() {
+		successor, err := w.dialNamedReplica(nodeName)
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		isRunning := now.Sub(connection.responseTime) < maxHandoverSilence &&
-			(w.pipeline.inFlightCount == 0 || now.Sub(connection.activityTime) < stallTimeout) &&
-			(w.pipeline.lastFailure == nil || w.pipeline.lastFailure.Code != entry.CodeNoQuorum)
-		if connection.stopWatching == nil || successor == connection.leader || !isRunning && !connection.isForwarded() {
-			connection.Close()
-			return
+		if err != nil {
+			connection.isMoving = false
+		} else {
+			w.setSuccessor(connection, successor)
 		}
-		connection.leader = successor
-		w.watchLeader(connection)
 	})
 }
 
-// closeStalledConnection closes a connection through which no entry reaches a leader. The caller
-// holds the mutex.
-func (w *Writer) closeStalledConnection(now time.Time) {
-	connection := w.connection
-	if connection == nil {
+// setSuccessor makes successor take over once the attempts in flight have ended. The caller holds the mutex.
+func (w *Writer) setSuccessor(connection, successor *appendConnection) {
+	if w.connection != connection || connection.successor != nil {
+		successor.Close()
 		return
 	}
-	timeout := silenceTimeout
-	if connection.isForwarded() {
-		timeout = min(max(gatewayTimeout, 2*w.pipeline.window.latency), silenceTimeout)
-	}
-	isSilent := w.pipeline.inFlightCount > 0 && now.Sub(connection.activityTime) >= timeout
-	isFailing := connection.isForwarded() && !connection.failureTime.IsZero() && now.Sub(connection.failureTime) >= gatewayTimeout/2
-	if isSilent || isFailing {
+	connection.successor, w.pipeline.isDraining = successor, true
+	if w.pipeline.isStalled {
+		w.pipeline.isStalled = false
 		connection.Close()
+	}
+	w.finishMove()
+}
+
+func (w *Writer) dialNamedReplica(nodeName string) (*appendConnection, error) {
+	route, err := w.client.cluster.resolveForAppends(w.ctx, w.shard)
+	if err != nil {
+		return nil, err
+	}
+	for _, replica := range route.listReplicas() {
+		if replica.Name == nodeName {
+			return w.dialReplica(w.ctx, replica, maxScaledTimeout)
+		}
+	}
+	return nil, entry.Errorf(entry.CodeNotFound, "node %.80q is not a replica of shard %s", nodeName, w.shard)
+}
+
+// finishMove changes to the successor, if there is one and no attempt is in flight. The caller holds the mutex.
+func (w *Writer) finishMove() {
+	if w.pipeline.isDraining && w.pipeline.inFlightCount == 0 {
+		w.pipeline.isDraining = false
+		w.useConnection(w.connection.successor)
+		w.startSender()
+	}
+}
+
+// markStalled makes the sender look for another replica. The caller holds the mutex.
+func (w *Writer) markStalled(connection *appendConnection, kind stallKind, now time.Time) {
+	// A sender that is blocked in a write cannot dial.
+	if w.isSending || connection.successor != nil {
+		connection.Close()
+		return
+	}
+	connection.stall, w.pipeline.isStalled = kind, true
+	w.pipeline.lastFailure = entry.Errorf(entry.CodeUnavailable, "node %s has sent no result for %s", connection.nodeName, now.Sub(connection.activityTime).Round(time.Millisecond))
+	w.reportConnectionFailure(connection, now)
+}
+
+// checkConnection pings a silent replica, and leaves one that has failed. One that answers pings is
+// kept while its shard elects a leader. The caller holds the mutex.
+func (w *Writer) checkConnection(now time.Time) {
+	connection := w.connection
+	if connection == nil || connection.stall != stallNone {
+		return
+	}
+	hasExpired := func(startTime time.Time, timeout time.Duration) bool {
+		return !startTime.IsZero() && now.Sub(startTime) >= w.selector.scaleTimeout(max(timeout, 2*w.pipeline.window.latency), now)
+	}
+	transferDelay := min(time.Duration(w.pendingBytes)*time.Second/transferBytesPerSecond, maxTransferDelay).Truncate(stallTimeout)
+	isWaiting := w.pipeline.inFlightCount > 0 && !connection.isVerifying
+	switch silence := now.Sub(connection.activityTime); {
+	case hasExpired(connection.failureTime, failureTimeout) && w.pipeline.inFlightCount == 0:
+		connection.Close()
+	case isWaiting && hasExpired(connection.activityTime, resultTimeout):
+		w.markStalled(connection, stallResult, now)
+	case isWaiting && hasExpired(connection.pingTime, pingTimeout+transferDelay):
+		w.markStalled(connection, stallPing, now)
+	case isWaiting && connection.pingTime.IsZero() && silence >= stallTimeout/2 && now.Sub(connection.pongTime) >= silence/2:
+		connection.pingTime = now
+		// A failed write closes the connection.
+		go func() { _ = connection.WriteMessage(transport.FrameAppendRequest, &api.AppendRequest{}) }()
 	}
 }

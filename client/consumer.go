@@ -3,12 +3,15 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -25,39 +28,16 @@ type ConsumerOptions struct {
 	// Consumer modifies it in each call of Next.
 	Start *verifier.Verifier
 	// Node is the name of the only replica to read from. By default the Consumer prefers followers,
-	// accepts redirects to relays, and changes source when one fails, stalls, lags or sends
+	// uses stripes and relays as they advise, and changes source when one fails, stalls, lags or sends
 	// data that does not verify.
 	Node string
 	// Relays are addresses of relays to try before the replicas.
 	Relays []string
-	// RelayOffer, if set, asks sources to redirect other subscribers to the caller.
-	RelayOffer *RelayOffer
 	// HeadFile is where the latest head is kept between runs, so that a fork or rollback during a
 	// restart is detected. Evidence of one is written to the same directory.
 	HeadFile string
 	// OnAlarm is called, possibly from several goroutines, for each alarm after it is logged.
 	OnAlarm func(Alarm)
-}
-
-// RelayOffer describes a relay that serves what its Consumer receives.
-type RelayOffer struct {
-	// Port is where the relay listens, on the IP address that it connects from.
-	Port uint16
-	// RetentionBytes is the size of the recent pages that it keeps.
-	RetentionBytes uint64
-	// ID is a random value that identifies the relay in upstream paths.
-	ID uint64
-	// OnUpstreamPath is called when the Consumer connects, and when the IDs of the relays between
-	// it and a replica change. isLocal tells that the source is a relay on this machine, which
-	// other machines reach by the same address.
-	OnUpstreamPath func(path []uint64, isLocal bool)
-	// OnBatch receives each batch, in order, as soon as its Pages may be passed on. Most batches need
-	// no verdicts for that, and do not wait for Next. One with an entry that can change a permission,
-	// and those behind it, wait until Next has judged them, so consumer.CanRead reflects every
-	// revocation that OnBatch has received. OnBatch must not block, and must not keep batch.Records.
-	OnBatch func(consumer *Consumer, batch *Batch)
-	// CountDescendants returns the number of subscribers that the relay feeds, directly or not.
-	CountDescendants func() int
 }
 
 // Alarm reports data that failed verification.
@@ -75,28 +55,21 @@ type Batch struct {
 	Records []Record
 	// Head is a majority-signed head that covers the records.
 	Head proof.Head
-	// Pages are the verified pages as received, if ConsumerOptions.RelayOffer is set.
-	Pages []*api.Page
 
-	// allRecords also has the records before ConsumerOptions.From.
-	allRecords []Record
-	prepared   []verifier.Prepared
-	// isDeferred reports that RelayOffer.OnBatch receives the batch after its verdicts.
+	// candidate also has the records before ConsumerOptions.From.
+	candidate *batch.Candidate
+	// pages are set if the Consumer feeds a relay.
+	pages []*api.Page
+	// isDeferred reports that the relay receives the batch after its verdicts.
 	isDeferred bool
 }
-
-var recycledBatches = sync.Pool{New: func() any { return new(Batch) }}
 
 // Recycle lets a later batch reuse the memory of b, its Records and their Entry structs, none of
 // which may be used again. The keys, payloads and Data stay valid. Calling it is optional, and
 // halves a Consumer's allocation.
 func (b *Batch) Recycle() {
-	clear(b.allRecords)
-	for i := range b.prepared {
-		b.prepared[i].Reset()
-	}
-	*b = Batch{allRecords: b.allRecords[:0], prepared: b.prepared[:0]}
-	recycledBatches.Put(b)
+	b.candidate.Recycle()
+	*b = Batch{}
 }
 
 // Consumer returns a shard's entries in order. It verifies hashes, signatures and authority, and
@@ -114,16 +87,17 @@ type Consumer struct {
 	goroutines sync.WaitGroup
 	// batches holds records that match a head and await their verdicts.
 	batches chan *Batch
-	// deferredCount is the number of deferred batches that RelayOffer.OnBatch has yet to return from.
+	// deferredCount is the number of deferred batches that the relay has yet to receive.
 	deferredCount atomic.Int64
 	heads         headTracker
 	conflictOnce  sync.Once
-	// stream is the current connection, or nil.
-	stream atomic.Pointer[tailStream]
+	// registryCheckTime is when detectLostShard last reached a conclusion. The monitor goroutine owns it.
+	registryCheckTime time.Time
+	subscriber        *subscriber.Subscriber
+	// relay is nil unless the Consumer feeds one.
+	relay subscriber.Relay
 	// lastTimestamp is that of the last record that matched a head.
 	lastTimestamp atomic.Int64
-	// lastFailure is the error of the latest source, until a source delivers again.
-	lastFailure atomic.Pointer[entry.Error]
 
 	verifierMutex sync.Mutex
 	verifier      *verifier.Verifier
@@ -135,27 +109,28 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 	if err != nil {
 		return nil, err
 	}
-	if options.Node != "" && !containsNode(route.listReplicas(), options.Node) {
+	if options.Node != "" && !slices.ContainsFunc(route.listReplicas(), func(replica node) bool { return replica.Name == options.Node }) {
 		return nil, entry.Errorf(entry.CodeNotFound, "node %q is not a replica of shard %s; 'chainlog status' lists the replicas", options.Node, shard)
 	}
 	state, err := c.getStartState(ctx, route, options)
 	if err != nil {
 		return nil, err
 	}
-	queueLength := 1
-	if options.RelayOffer != nil {
+	relay, queueLength := subscriber.GetRelay(ctx), 1
+	if relay != nil {
 		queueLength = relayQueueLength
 	}
 	consumer := &Consumer{
-		client: c, shard: shard, options: options,
+		client: c, shard: shard, options: options, relay: relay,
 		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, queueLength), verifier: state,
 	}
 	if err := consumer.heads.loadHead(options.HeadFile, route); err != nil {
 		return nil, err
 	}
 	consumer.ctx, consumer.cancel = context.WithCancelCause(c.ctx)
-	tail := &tailer{Consumer: consumer, chain: state.GetChain(), stubs: c.newStubChecker(shard)}
-	consumer.goroutines.Go(tail.run)
+	pages := &pageVerifier{Consumer: consumer, chain: state.GetChain(), stubs: c.newStubChecker(shard)}
+	consumer.subscriber = subscriber.Start(consumer.ctx, consumer.newSubscriberOptions(state.GetPosition()))
+	consumer.goroutines.Go(pages.verifyUntilStopped)
 	consumer.goroutines.Go(consumer.monitorHeads)
 	return consumer, nil
 }
@@ -197,7 +172,7 @@ func (c *Consumer) Next(ctx context.Context) (*Batch, error) {
 		case <-c.ctx.Done():
 			return nil, context.Cause(c.ctx)
 		case <-ctx.Done():
-			return nil, explainContextError(ctx, c.shard, c.lastFailure.Load())
+			return nil, explainContextError(ctx, c.shard, c.subscriber.GetLastFailure())
 		}
 	}
 }
@@ -223,34 +198,29 @@ func (c *Consumer) ReadRecords(ctx context.Context) iter.Seq2[Record, error] {
 
 // applyBatch sets the verdicts, and removes the records before options.From.
 func (c *Consumer) applyBatch(batch *Batch) {
-	var rejected []*Record
 	c.verifierMutex.Lock()
+	batch.Records = batch.candidate.Verify(c.verifier).GetRecords()
+	c.verifierMutex.Unlock()
 	for i := range batch.Records {
 		record := &batch.Records[i]
-		verdict := c.verifier.Apply(&batch.prepared[i], record.Timestamp)
-		record.Subject, record.Rejected, record.State = verdict.Subject, verdict.Err, verdict.State
-		if verdict.Err != nil {
-			rejected = append(rejected, record)
+		if record.Rejected == nil {
+			continue
 		}
-	}
-	c.verifierMutex.Unlock()
-	for _, record := range rejected {
 		if record.Entry.Kind == entry.KindTombstone {
 			c.client.cluster.getShard(c.shard).rejectedTombstones.Store(record.Position, true)
 		}
 		c.raiseAlarm("", entry.Errorf(entry.CodeRejectedEntry, "a majority of the replicas signed the invalid entry at position %d: %v", record.Position, record.Rejected))
 	}
 	if batch.isDeferred {
-		c.options.RelayOffer.OnBatch(c, batch)
+		c.relay.PublishPages(c, batch.pages, batch.Records)
 		c.deferredCount.Add(-1)
 	}
 	batch.Records = c.skipRecords(batch.Records)
 }
 
-// relayBatch passes a verified batch to RelayOffer.OnBatch, or defers that to applyBatch.
+// relayBatch passes a verified batch to the relay, or defers that to applyBatch.
 func (c *Consumer) relayBatch(batch *Batch) {
-	offer := c.options.RelayOffer
-	if offer == nil || offer.OnBatch == nil {
+	if c.relay == nil {
 		return
 	}
 	batch.isDeferred = c.deferredCount.Load() > 0
@@ -262,7 +232,7 @@ func (c *Consumer) relayBatch(batch *Batch) {
 	if batch.isDeferred {
 		c.deferredCount.Add(1)
 	} else {
-		offer.OnBatch(c, batch)
+		c.relay.PublishPages(c, batch.pages, batch.Records)
 	}
 }
 
@@ -291,17 +261,13 @@ func (c *Consumer) CanRead(key entry.PublicKey) bool {
 
 // GetSource returns the name of the node, or the address of the relay, that the Consumer reads
 // from. It is empty while there is no connection.
-func (c *Consumer) GetSource() string {
-	if stream := c.stream.Load(); stream != nil {
-		return stream.source.Name
-	}
-	return ""
-}
+func (c *Consumer) GetSource() string { return c.subscriber.GetSource() }
 
 // Close stops the Consumer and saves its latest head.
 func (c *Consumer) Close() {
 	c.cancel(entry.Errorf(entry.CodeClosed, "the consumer of shard %s is closed", c.shard))
 	c.goroutines.Wait()
+	c.subscriber.Wait()
 	c.saveHead()
 }
 

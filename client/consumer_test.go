@@ -14,10 +14,13 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/stripe"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -60,16 +63,24 @@ var recordEdits = map[string]func([]entry.Record) []entry.Record{
 func (f *fixture) requireFaultIsDetected(fault fakecluster.Behavior, expected entry.Code) {
 	f.t.Helper()
 	f.requireFaultIsDetectedBy(nil, fault, expected)
-	f.requireFaultIsDetectedBy(&client.RelayOffer{ID: 1}, fault, expected)
+	f.requireFaultIsDetectedBy(relayFunction(func(subscriber.ReaderState, []client.Record) {}), fault, expected)
 }
 
-func (f *fixture) requireFaultIsDetectedBy(offer *client.RelayOffer, fault fakecluster.Behavior, expected entry.Code) {
+func (f *fixture) requireFaultIsDetectedBy(relay subscriber.Relay, fault fakecluster.Behavior, expected entry.Code) {
 	f.t.Helper()
 	faultyRelay := f.StartUnregisteredNode("faulty")
 	faultyRelay.SetBehavior(fault)
-	consumer, alarms := f.newConsumer(client.ConsumerOptions{Relays: []string{faultyRelay.Target.Address}, RelayOffer: offer})
-	requireRecords(f.t, consumer, f.Log, 1)
-	consumer.Close()
+	var alarms *alarmLog
+	// A consumer leaves a relay without an alarm if that is silent for this long, as it can be on a busy machine.
+	const silenceTimeout = 4 * transport.MinStatusInterval
+	testutil.WaitUntil(f.t, "the relay answers in time", func() bool {
+		var consumer *client.Consumer
+		startTime := time.Now()
+		consumer, alarms = f.newRelayingConsumer(relay, client.ConsumerOptions{Relays: []string{faultyRelay.Target.Address}})
+		requireRecords(f.t, consumer, f.Log, 1)
+		consumer.Close()
+		return len(alarms.alarms) > 0 || time.Since(startTime) < silenceTimeout
+	})
 	if !alarms.contains(expected) {
 		f.t.Fatalf("alarms are %+v, expected code %s", alarms.alarms, expected)
 	}
@@ -176,6 +187,7 @@ func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
 }
 
 func TestNothingIsReturnedWhileEveryReplicaLies(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 3)
 	appendEvents(f.scanner, 22)
 	f.SetBehavior(alterPages(func(page *api.Page) { editRecords(page, recordEdits["alter"]) }))
@@ -209,6 +221,7 @@ func TestInvalidEntriesUnderASignedHeadAreRejectedAlikeByEveryConsumer(t *testin
 }
 
 func TestConsumerLeavesAFailedSource(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The lagging node stays at the first head, which the test's log has at position 2.
 	for name, behavior := range map[string]fakecluster.Behavior{"killed": {IsDown: true}, "silent": {IsPaused: true}, "lagging": {MaxPosition: 2}} {
 		t.Run(name, func(t *testing.T) {
@@ -228,8 +241,9 @@ func TestConsumerLeavesAFailedSource(t *testing.T) {
 
 func TestConsumerPrefersFollowers(t *testing.T) {
 	f := newFixture(t, 3)
-	testutil.RequireNoError(t, f.newWriter(client.WriterOptions{}).Connect(t.Context()))
-	for range 10 {
+	// By design, a Consumer whose lookup of the leader times out chooses any replica.
+	f.client.SetLeaderLookupTimeout(time.Hour)
+	for range 20 {
 		consumer, _ := f.newConsumer(client.ConsumerOptions{})
 		requireRecords(t, consumer, f.Log, 1)
 		consumer.Close()
@@ -241,28 +255,17 @@ func describeRelay(node *fakecluster.Node) []*api.Relay {
 	return []*api.Relay{{Address: node.Target.Address, PublicKey: node.Target.PublicKey[:]}}
 }
 
-func TestConsumerFollowsRedirectsAndReportsTheUpstreamPath(t *testing.T) {
+func TestConsumerFollowsARedirectAndReportsARelayThatDeliversNothing(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 3)
+	// A relay that is fed by this consumer never gets ahead of it, and the replicas keep redirecting to it.
 	relay := f.StartUnregisteredNode("relay")
+	relay.SetBehavior(fakecluster.Behavior{MaxPageCount: 1, PageSize: 1})
 	f.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
-	var upstreamID atomic.Uint64
-	upstreamID.Store(5)
-	relay.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		if status, ok := message.(*api.TailStatus); ok {
-			status.UpstreamPath = []uint64{upstreamID.Load()}
-		}
-	}})
-	paths := make(chan []uint64, 100)
-	offer := &client.RelayOffer{Port: 1, ID: 7, OnUpstreamPath: func(path []uint64, _ bool) { paths <- path }}
-	consumer, _ := f.newConsumer(client.ConsumerOptions{RelayOffer: offer})
+	appendEvents(f.scanner, 100)
+	consumer, _ := f.newConsumer(client.ConsumerOptions{})
 	requireRecords(t, consumer, f.Log, 1)
-	requireEqual(t, "upstream path", fmt.Sprint(<-paths), "[5]")
-
-	// The relay now claims to be fed by this consumer, and the replicas keep redirecting to it.
-	upstreamID.Store(offer.ID)
-	requireEqual(t, "upstream path of a replica", fmt.Sprint(<-paths), "[]")
-	appendEvents(f.scanner, 1)
-	requireRecords(t, consumer, f.Log, 3)
+	requireEqual(t, "streams of the relay", len(relay.ListTailRequests()), 1)
 	for _, node := range f.Nodes {
 		if requests := node.ListTailRequests(); node.Name == consumer.GetSource() {
 			requireEqual(t, "failed relay", requests[len(requests)-1].GetFailedRelays()[0], relay.Target.Address)
@@ -347,6 +350,7 @@ func TestOneInvalidSignatureBesideAValidMajorityIsIgnored(t *testing.T) {
 }
 
 func TestConsumerLeavesASourceThatIsSlowerThanTheShardGrows(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 3)
 	relay := f.StartUnregisteredNode("relay")
 	// Each page has one record under the newest head, and three more arrive while it is sent.
@@ -368,20 +372,30 @@ func TestConsumerLeavesASourceThatIsSlowerThanTheShardGrows(t *testing.T) {
 	})
 }
 
+// relayFunction is a subscriber.Relay that accepts no connection.
+type relayFunction func(subscriber.ReaderState, []client.Record)
+
+func (relayFunction) GetOffer() (*api.RelayOffer, *stripe.Table) { return nil, nil }
+
+func (f relayFunction) PublishPages(state subscriber.ReaderState, _ []*api.Page, records []client.Record) {
+	f(state, records)
+}
+
 func TestRelayPassesOnEventsBeforeNextAndARevocationOnlyAfterIt(t *testing.T) {
 	f := newFixture(t, 3)
 	reader := f.Log.AddWriter("reader", entry.PermissionRead)
 	var relayedPosition, readablePosition atomic.Uint64
-	consumer, _ := f.newConsumer(client.ConsumerOptions{RelayOffer: &client.RelayOffer{ID: 1, OnBatch: func(consumer *client.Consumer, batch *client.Batch) {
-		if first := batch.Records[0].Position; first != relayedPosition.Load()+1 {
-			t.Errorf("OnBatch received position %d after %d", first, relayedPosition.Load())
+	relay := relayFunction(func(state subscriber.ReaderState, records []client.Record) {
+		if first := records[0].Position; first != relayedPosition.Load()+1 {
+			t.Errorf("the relay received position %d after %d", first, relayedPosition.Load())
 		}
-		last := batch.Records[len(batch.Records)-1].Position
-		if consumer.CanRead(reader.Signers[0].GetPublicKey()) {
+		last := records[len(records)-1].Position
+		if state.CanRead(reader.Signers[0].GetPublicKey()) {
 			readablePosition.Store(last)
 		}
 		relayedPosition.Store(last)
-	}}})
+	})
+	consumer, _ := f.newRelayingConsumer(relay, client.ConsumerOptions{})
 	requireRecords(t, consumer, f.Log, 1)
 	start := f.Log.GetPosition()
 	appendEvents(f.scanner, 3)

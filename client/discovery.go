@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -14,14 +15,17 @@ const (
 	// discoveryInterval is how often WatchNewShards inspects the Client's copies of the registries.
 	discoveryInterval = 200 * time.Millisecond
 	// maxPermissionCheckDelay bounds the back-off between two requests about one shard.
-	maxPermissionCheckDelay = 5 * time.Second
+	maxPermissionCheckDelay = 3 * time.Second
+	// warningFailureCount is the number of failed requests about one shard that is logged.
+	warningFailureCount = 6
 	// permissionCheckTimeout bounds how long an unreachable shard delays the discovery of others.
 	permissionCheckTimeout = 2 * time.Second
 )
 
 // pendingShard is a registered shard in which the Client's key is not known to have the read permission.
 type pendingShard struct {
-	checkDelay    time.Duration
+	backoff       retry.Backoff
+	failureCount  int
 	nextCheckTime time.Time
 }
 
@@ -47,11 +51,12 @@ func (c *Client) WatchNewShards(ctx context.Context, countries []string, knownSh
 					}
 					continue
 				}
-				delay := min(max(2*pending.checkDelay, discoveryInterval), maxPermissionCheckDelay)
-				if delay == maxPermissionCheckDelay && pending.checkDelay != delay {
+				if pending.failureCount++; pending.failureCount == warningFailureCount {
 					c.cluster.logger.Warn("a new shard cannot be followed yet", "shard", name, "error", err)
 				}
-				pendingShards[name] = pendingShard{checkDelay: delay, nextCheckTime: time.Now().Add(delay)}
+				pending.backoff.MinDelay, pending.backoff.MaxDelay = discoveryInterval, maxPermissionCheckDelay
+				pending.nextCheckTime = time.Now().Add(pending.backoff.GetNextDelay(nil))
+				pendingShards[name] = pending
 			}
 		}
 	}

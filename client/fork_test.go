@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -49,6 +53,7 @@ func (f *fixture) requireConflict(consumer *client.Consumer, expected entry.Code
 func newHeadFile(t *testing.T) string { return filepath.Join(t.TempDir(), "heads", "rtm.head") }
 
 func TestMaliciousLeaderOfThreeYieldsForkEvidence(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The sizes include powers of two, whose consistency proofs omit the root.
 	for _, sizes := range [][2]uint64{{6, 6}, {6, 11}, {11, 6}, {8, 9}, {8, 13}, {4, 37}, {37, 16}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
@@ -68,6 +73,7 @@ func TestMaliciousLeaderOfThreeYieldsForkEvidence(t *testing.T) {
 }
 
 func TestMaliciousLeaderOfFourGetsNoForkAccepted(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 4)
 	appendEvents(f.scanner, 8)
 	signers := f.Country.NodeSigners
@@ -85,6 +91,7 @@ func TestMaliciousLeaderOfFourGetsNoForkAccepted(t *testing.T) {
 }
 
 func TestRestoredClusterStopsConsumersThatKnowANewerHead(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, test := range []struct {
 		name         string
 		restoredSize uint64
@@ -115,6 +122,7 @@ func TestRestoredClusterStopsConsumersThatKnowANewerHead(t *testing.T) {
 }
 
 func TestOneReplicaWithAnOldHeadIsNoRollback(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 3)
 	appendEvents(f.scanner, 8)
 	options := client.ConsumerOptions{HeadFile: newHeadFile(t)}
@@ -129,6 +137,34 @@ func TestOneReplicaWithAnOldHeadIsNoRollback(t *testing.T) {
 	requireRecords(t, consumer, f.Log, 1)
 	_, err := consumer.Next(withTimeout(t, 2*shortTimeout))
 	testutil.RequireCode(t, err, entry.CodeTimeout)
+}
+
+func TestIdleConsumerHoldsItsPollsAndStillSeesAFork(t *testing.T) {
+	testutil.SkipIfShort(t)
+	f := newFixture(t, 3)
+	appendEvents(f.scanner, 8)
+	headFile := newHeadFile(t)
+	consumer, _ := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[0].Name, HeadFile: headFile})
+	requireRecords(t, consumer, f.Log, 1)
+	time.Sleep(2 * time.Second)
+	var answerCount atomic.Int32
+	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		if _, isHead := message.(*api.GetHeadResponse); isHead {
+			answerCount.Add(1)
+		}
+	}})
+	time.Sleep(7 * time.Second)
+	requireEqual(t, "heads sent to an idle consumer", answerCount.Load(), 0)
+
+	// A replica that answers at once with an old head must not hide the other's fork of equal size.
+	f.Nodes[1].SetBehavior(fakecluster.Behavior{MaxPosition: 5})
+	testutil.WaitUntil(t, "the head file is saved", func() bool { _, err := os.Stat(headFile); return err == nil })
+	time.Sleep(time.Second)
+	f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: f.forkLog(3, f.Log.GetPosition())})
+	startTime := time.Now()
+	if f.requireConflict(consumer, entry.CodeForkDetected); time.Since(startTime) > 20*time.Second {
+		t.Fatalf("the fork was detected after %s, expected well before the poll's timeout", time.Since(startTime))
+	}
 }
 
 func TestHeadFileOfAnotherShardIsRefused(t *testing.T) {

@@ -12,9 +12,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -43,14 +44,14 @@ func (c *Client) GetHead(ctx context.Context, shard entry.ShardName, minPosition
 	if isConfirmed && head.Size >= minPosition {
 		return head, true, nil
 	}
-	if err != nil && !isRetriable(entry.GetCode(err)) {
+	if err != nil && !retry.IsRetriable(entry.GetCode(err)) {
 		return proof.Head{}, false, err
 	}
 	head, err = CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (proof.Head, error) {
 		head, _, err := c.fetchHead(ctx, endpoint, shard, max(minPosition, latestSize), false)
 		return head, err
 	})
-	if minPosition > 0 && isRetriable(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeCanceled {
+	if minPosition > 0 && retry.IsRetriable(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeCanceled {
 		cause := entry.AsError(err).Message
 		if isConfirmed {
 			cause = fmt.Sprintf("it was at position %d", confirmedSize)
@@ -130,13 +131,17 @@ func (c *Client) GetConfirmedHead(ctx context.Context, shard entry.ShardName, mi
 }
 
 func (c *Client) fetchHead(ctx context.Context, endpoint Endpoint, shard entry.ShardName, minPosition uint64, confirm bool) (proof.Head, bool, error) {
-	response, err := endpoint.newReadService().GetHead(ctx, connect.NewRequest(&api.GetHeadRequest{Shard: string(shard), MinPosition: minPosition, Confirm: confirm}))
+	return c.requestHead(ctx, endpoint, &api.GetHeadRequest{Shard: string(shard), MinPosition: minPosition, Confirm: confirm})
+}
+
+func (c *Client) requestHead(ctx context.Context, endpoint Endpoint, request *api.GetHeadRequest) (proof.Head, bool, error) {
+	response, err := endpoint.newReadService().GetHead(ctx, connect.NewRequest(request))
 	if err != nil {
 		return proof.Head{}, false, err
 	}
-	head, err := c.VerifyHead(ctx, shard, response.Msg.GetHead(), response.Msg.GetRegistryPosition())
+	head, err := c.VerifyHead(ctx, entry.ShardName(request.Shard), response.Msg.GetHead(), response.Msg.GetRegistryPosition())
 	if err == nil {
-		err = checkHeadSize(head, minPosition)
+		err = checkHeadSize(head, request.MinPosition)
 	}
 	return head, response.Msg.GetConfirmed(), err
 }
@@ -168,13 +173,19 @@ func (c *Client) VerifyHead(ctx context.Context, shard entry.ShardName, note []b
 
 // getRegistryForHead returns the registry by which to judge a head whose source has registryPosition.
 func (c *cluster) getRegistryForHead(ctx context.Context, shard entry.ShardName, registryPosition uint64) (*registrySnapshot, error) {
-	snapshot, err := c.getRegistry(ctx, shard.GetCountry(), 0)
+	c.followRegistry(ctx, shard.GetCountry())
+	return c.loadRegistryForHead(ctx, shard, registryPosition)
+}
+
+// loadRegistryForHead is getRegistryForHead without the start of long polls.
+func (c *cluster) loadRegistryForHead(ctx context.Context, shard entry.ShardName, registryPosition uint64) (*registrySnapshot, error) {
+	snapshot, err := c.loadRegistry(ctx, shard.GetCountry(), 0)
 	if err != nil || snapshot.reaches(registryPosition) {
 		return snapshot, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, registryCatchUpTimeout)
 	defer cancel()
-	return c.getRegistry(ctx, shard.GetCountry(), registryPosition)
+	return c.loadRegistry(ctx, shard.GetCountry(), registryPosition)
 }
 
 // CompareHeads checks that two verified heads of shard belong to one history. It returns evidence

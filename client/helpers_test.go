@@ -10,9 +10,10 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const (
@@ -119,9 +120,14 @@ func (l *alarmLog) contains(code entry.Code) bool {
 
 func (f *fixture) newConsumer(options client.ConsumerOptions) (*client.Consumer, *alarmLog) {
 	f.t.Helper()
+	return f.newRelayingConsumer(nil, options)
+}
+
+func (f *fixture) newRelayingConsumer(relay subscriber.Relay, options client.ConsumerOptions) (*client.Consumer, *alarmLog) {
+	f.t.Helper()
 	alarms := &alarmLog{}
 	options.OnAlarm = alarms.add
-	consumer, err := f.client.NewConsumer(f.t.Context(), shard, options)
+	consumer, err := f.client.NewConsumer(subscriber.WithRelay(f.t.Context(), relay), shard, options)
 	testutil.RequireNoError(f.t, err)
 	f.t.Cleanup(consumer.Close)
 	return consumer, alarms

@@ -17,7 +17,7 @@ const keyBlockType = "PRIVATE KEY"
 
 // LoadKey reads an Ed25519 private key in PKCS #8 PEM.
 func LoadKey(path string) (*entry.Signer, error) {
-	data, err := os.ReadFile(path)
+	data, err := fileutil.ReadFile(path, fileutil.MaxSettingsBytes)
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidConfiguration, "read the key file: %v", err)
 	}

@@ -14,21 +14,22 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 const (
-	// lagTimeout is how long a source may take to deliver a head that another replica already has.
+	// lagTimeout is how long a replica may take to show a head that another one already has.
 	lagTimeout = 500 * time.Millisecond
 	// monitorInterval is the pause between two comparisons with a second source.
 	monitorInterval = 500 * time.Millisecond
 	// forkCheckInterval is that pause while the source delivers recent records.
 	forkCheckInterval = 5 * time.Second
-	// headPollTimeout bounds one long poll for a newer head, so an idle shard costs one call in
-	// this period.
-	headPollTimeout = 5 * time.Second
+	// headPollTimeout bounds one long poll for another head, so an idle shard costs one call to each
+	// other replica in this period.
+	headPollTimeout = 55 * time.Second
 	// compareTimeout bounds the search for a proof that relates two heads.
 	compareTimeout = 2 * time.Second
 	// headSaveInterval is the least time between two writes of the head file.
@@ -71,8 +72,11 @@ type headTracker struct {
 	receivedSize uint64
 	// isUnchecked reports that latest is from the file and not yet related to any page.
 	isUnchecked bool
+	// received holds the latest heads that came with pages, and advanced fires for each.
+	received headCache
+	advanced wait.Event
 
-	fileMutex sync.Mutex
+	// savedSize belongs to the caller of saveHead.
 	savedSize uint64
 }
 
@@ -80,7 +84,7 @@ func (t *headTracker) loadHead(path string, route route) error {
 	if path == "" {
 		return nil
 	}
-	note, err := os.ReadFile(path)
+	note, err := fileutil.ReadFile(path, fileutil.MaxSettingsBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = fileutil.CreateDirectory(filepath.Dir(path)); err == nil {
 			return nil
@@ -101,12 +105,22 @@ func (t *headTracker) loadHead(path string, route route) error {
 }
 
 func (t *headTracker) advance(head proof.Head) {
+	t.received.add(head.Size, head.Root)
+	defer t.advanced.Fire()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.receivedSize = max(t.receivedSize, head.Size)
 	if head.Size > t.latest.Size {
 		t.latest = head
 	}
+}
+
+// waitUntilReceived reports whether head has come with a recent page, or does so within lagTimeout.
+func (t *headTracker) waitUntilReceived(ctx context.Context, head proof.Head) bool {
+	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
+	defer cancel()
+	t.advanced.WaitUntil(ctx, func() bool { return t.getReceivedSize() >= head.Size })
+	return t.received.contains(head.Size, head.Root)
 }
 
 func (t *headTracker) getLatestHead() proof.Head {
@@ -135,8 +149,6 @@ func (t *headTracker) getReceivedSize() uint64 {
 // saveHead writes the head file if the head has grown. The file only adds a check, so a failure is
 // logged and reading continues.
 func (c *Consumer) saveHead() {
-	c.heads.fileMutex.Lock()
-	defer c.heads.fileMutex.Unlock()
 	head := c.heads.getLatestHead()
 	if c.options.HeadFile == "" || head.Size <= c.heads.savedSize {
 		return
@@ -148,88 +160,103 @@ func (c *Consumer) saveHead() {
 	c.heads.savedSize = head.Size
 }
 
+// saveHeads keeps the head file current until the Consumer stops.
+func (c *Consumer) saveHeads() {
+	isUnsaved := func() bool { return c.heads.getLatestHead().Size > c.heads.savedSize }
+	for c.heads.advanced.WaitUntil(c.ctx, isUnsaved) && wait.Sleep(c.ctx, monitorInterval) {
+		c.saveHead()
+		wait.Sleep(c.ctx, headSaveInterval-monitorInterval)
+	}
+}
+
 // monitorHeads compares the Consumer's history with the replicas other than its source.
 func (c *Consumer) monitorHeads() {
-	var saveTime, compareTime time.Time
+	if c.options.HeadFile != "" {
+		c.goroutines.Go(c.saveHeads)
+	}
+	var compareTime time.Time
 	for turn := rand.N(entry.MaxReplicas * entry.MaxReplicas); wait.Sleep(c.ctx, monitorInterval); {
-		if time.Since(saveTime) >= headSaveInterval {
-			c.saveHead()
-			saveTime = time.Now()
-		}
 		// A source that delivers recent records does not lag, so only the slower fork check is due.
-		if time.Since(time.UnixMicro(c.lastTimestamp.Load())).Abs() < monitorInterval && time.Since(compareTime) < forkCheckInterval {
+		isDelivering := time.Since(time.UnixMicro(c.lastTimestamp.Load())).Abs() < monitorInterval
+		if isDelivering && time.Since(compareTime) < forkCheckInterval {
 			continue
 		}
 		if route, err := c.client.cluster.resolveShard(c.ctx, c.shard); err == nil {
 			compareTime = time.Now()
 			turn++
-			c.compareWithReplicas(route.listReplicas(), turn)
+			c.compareWithReplicas(route.listReplicas(), turn, !isDelivering)
 		}
 	}
 }
 
-// observedHead is a verified head and the node that has it.
-type observedHead struct {
-	proof.Head
-	nodeName string
-}
-
-// compareWithReplicas checks the head of the replica whose turn it is. If that is the Consumer's
-// own, it waits until any of them has the next one, to see whether the source delivers it too.
-func (c *Consumer) compareWithReplicas(replicas []node, turn int) {
+// compareWithReplicas checks the head of the replica whose turn it is. A Consumer that isIdle at its
+// latest head instead waits until any of them has another one.
+func (c *Consumer) compareWithReplicas(replicas []node, turn int, isIdle bool) {
 	sourceName := c.GetSource()
 	others := slices.DeleteFunc(slices.Clone(replicas), func(replica node) bool { return replica.Name == sourceName && len(replicas) > 1 })
-	observeHead := func(nodes []node, minPosition uint64, timeout time.Duration) (observedHead, error) {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	observeHead := func(nodes []node, minPosition uint64) (proof.Head, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, lagTimeout)
 		defer cancel()
-		return callNodes(ctx, c.client, c.shard, nodes, func(ctx context.Context, endpoint Endpoint) (observedHead, error) {
+		return callNodes(ctx, c.client, c.shard, nodes, func(ctx context.Context, endpoint Endpoint) (proof.Head, error) {
 			head, _, err := c.client.fetchHead(ctx, endpoint, c.shard, minPosition, false)
-			return observedHead{head, endpoint.Node.Name}, err
+			return head, err
 		})
 	}
-	known := c.heads.getLatestHead()
-	observed, err := observeHead([]node{others[turn%len(others)]}, 0, lagTimeout)
-	if err == nil && observed.Size == c.heads.getReceivedSize() && (known.Size == 0 || observed.Root == known.Root) {
-		c.saveHead()
-		observed, err = observeHead(others, observed.Size+1, headPollTimeout)
+	known, receivedSize := c.heads.getLatestHead(), c.heads.getReceivedSize()
+	var observed proof.Head
+	var err error
+	if isIdle && known.Size > 0 && known.Size == receivedSize {
+		observed, err = c.waitForOtherHead(others, known, turn)
+	} else if observed, err = observeHead([]node{others[turn%len(others)]}, 0); err == nil && known.Size == 0 && observed.Size == receivedSize {
+		// The Consumer started at the end of the shard, and has received no head yet.
+		observed, err = c.waitForOtherHead(others, observed, turn)
 	}
 	if err != nil {
+		c.detectLostShard(err)
 		return
 	}
 	// On a busy shard the replica is usually just behind, and has passed known by the next call.
 	if observed.Size < known.Size {
-		if _, err := observeHead(others, known.Size, lagTimeout); err != nil {
+		if _, err := observeHead(others, known.Size); err != nil {
 			c.detectRollback(known, replicas)
 		}
 	}
-	if known.Size == 0 || c.compareHeads(known, observed.Head) == nil {
-		c.checkLag(observed)
+	c.subscriber.ObserveHead(observed.Size)
+	// The source usually delivers the same head in a moment, which saves the call for a proof.
+	if known.Size > 0 && !c.heads.waitUntilReceived(c.ctx, observed) {
+		_ = c.compareHeads(c.heads.getLatestHead(), observed) // Without a proof, the next comparison repeats the check.
 	}
 }
 
-// lagError ends a stream whose source trails the named replica.
-type lagError struct {
-	error
-	nodeName string
-}
-
-// checkLag ends the stream if its source, and not the Consumer's own backlog, keeps it from
-// receiving a head as large as observed.
-func (c *Consumer) checkLag(observed observedHead) {
-	stream := c.stream.Load()
-	if stream == nil || c.options.Node != "" || c.heads.getReceivedSize() >= observed.Size {
-		return
+// waitForOtherHead holds a long poll on each of replicas until one has a head that differs from known.
+// A smaller head or an error leaves the other polls open for forkCheckInterval, so that one lagging or
+// faulty replica hides no newer head. Which of several it returns depends on turn.
+func (c *Consumer) waitForOtherHead(replicas []node, known proof.Head, turn int) (proof.Head, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, headPollTimeout)
+	defer cancel()
+	type answer struct {
+		head proof.Head
+		err  error
 	}
-	startCount, _ := stream.getBackpressure()
-	timeout := stream.getLagTimeout()
-	if !wait.Sleep(c.ctx, timeout) {
-		return
+	var answers []answer
+	err := collectAnswers(ctx, c.client, c.shard, replicas, 1, func(ctx context.Context, endpoint Endpoint) (answer, error) {
+		head, _, err := c.client.requestHead(ctx, endpoint, &api.GetHeadRequest{Shard: string(c.shard), KnownRoot: known.Root[:]})
+		return answer{head, err}, nil
+	}, func(_ string, received answer) bool {
+		if received.err == nil && received.head.Size >= known.Size && received.head.Root != known.Root {
+			answers = []answer{received}
+			return true
+		}
+		if answers = append(answers, received); len(answers) == 1 {
+			time.AfterFunc(forkCheckInterval, cancel)
+		}
+		return len(answers) == len(replicas)
+	})
+	if len(answers) == 0 {
+		return proof.Head{}, err
 	}
-	endCount, isBusy := stream.getBackpressure()
-	if size := c.heads.getReceivedSize(); size < observed.Size && endCount == startCount && !isBusy {
-		stream.fail(lagError{nodeName: observed.nodeName, error: fmt.Errorf("source %s is at position %d, %s after node %s had position %d",
-			stream.source.Name, size, timeout, observed.nodeName, observed.Size)})
-	}
+	result := answers[turn%len(answers)]
+	return result.head, result.err
 }
 
 // compareHeads returns nil if the heads are consistent. If they fork, it stops the Consumer.

@@ -9,8 +9,10 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -44,11 +46,13 @@ type OutboxEntry struct {
 	// order of their use are the cheapest to store.
 	ID     []byte
 	Events []entry.Event
+	// IfLastPosition, if not nil, is the condition of Writer.AppendIf, which is evaluated at the upload.
+	IfLastPosition *uint64
 }
 
 // OutboxResult is the state of an entry in an Outbox.
 type OutboxResult struct {
-	// OutboxEntry has no Events once the entry is saved.
+	// OutboxEntry has no Events once the entry has been saved, even if the shard loses it later.
 	OutboxEntry
 	// Result has the outcome Unknown while the entry is queued.
 	Result
@@ -58,11 +62,18 @@ type OutboxResult struct {
 // and Upload appends each of them exactly once and in order, whenever the process crashes and even
 // if the key's grant is replaced in between. It is safe for concurrent use by one process.
 type Outbox struct {
+	// ReceiptDirectory, if set before Upload, receives each receipt through SaveReceipt before the
+	// outbox forgets the entry's events.
+	ReceiptDirectory string
+
 	shard       entry.ShardName
-	database    *bbolt.DB
+	database    outboxDatabase
 	uploadMutex sync.Mutex
 	// closeMutex is held for reading by read transactions, which may use the pages that Close overwrites.
 	closeMutex sync.RWMutex
+	// shardMismatch is set while the latest Upload has met another shard of the same name.
+	shardMismatch        atomic.Pointer[entry.Error]
+	areReceiptsConfirmed atomic.Bool
 }
 
 // outboxRecord is the stored state of one entry.
@@ -77,6 +88,8 @@ type outboxRecord struct {
 	position   uint64
 	chainHash  entry.Hash
 	refusal    entry.Error
+	// condition is nil unless data has one. Its fallback is signed whenever data is.
+	condition *signedCondition
 }
 
 func (r *outboxRecord) encode() []byte {
@@ -85,6 +98,11 @@ func (r *outboxRecord) encode() []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.outcome), r.data)
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(r.finishTime)), r.position)
 	buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, r.chainHash[:]...), r.refusal.Code), r.refusal.Message)
+	// The earlier version ends every record here, and refuses a longer one.
+	if c := r.condition; c != nil {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, c.lastPosition), r.refusal.LastPosition)
+		buffer = slices.Concat(buffer, c.fallbackSignature.PublicKey[:], c.fallbackSignature.Value[:], c.fallbackDigest[:])
+	}
 	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer))
 }
 
@@ -95,6 +113,13 @@ func decodeOutboxRecord(id, encoded []byte) (outboxRecord, error) {
 	}
 	reader.ReadInto(record.chainHash[:])
 	record.refusal = entry.Error{Code: entry.Code(reader.ReadString()), Message: reader.ReadString()}
+	if len(encoded)-reader.GetOffset() > crc32.Size {
+		record.condition = &signedCondition{lastPosition: reader.ReadUvarint()}
+		record.refusal.LastPosition = reader.ReadUvarint()
+		reader.ReadInto(record.condition.fallbackSignature.PublicKey[:])
+		reader.ReadInto(record.condition.fallbackSignature.Value[:])
+		reader.ReadInto(record.condition.fallbackDigest[:])
+	}
 	if checksum := crc32.ChecksumIEEE(encoded[:reader.GetOffset()]); reader.ReadUint32() != checksum || reader.Finish() != nil {
 		return outboxRecord{}, entry.Errorf(entry.CodeCorruptData, "the outbox record with ID %x fails its checksum", id)
 	}
@@ -122,12 +147,12 @@ func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 	if err := fileutil.CreateDirectory(directory); err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "create the outbox directory: %v", err)
 	}
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, FreelistType: bbolt.FreelistMapType})
+	database, err := openOutboxDatabase(path)
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, entry.Errorf(entry.CodeAlreadyExists, "outbox %s is open in another process; wait for it or use another directory", path)
 	}
 	if err != nil {
-		return nil, entry.Errorf(entry.CodeInternal, "open outbox %s: %v", path, err)
+		return nil, entry.AsError(fmt.Errorf("open outbox %s: %w", path, err))
 	}
 	outbox := &Outbox{shard: shard, database: database}
 	if err := cmp.Or(outbox.convertError(database.Update(createBuckets)), outbox.convertError(fileutil.SyncDirectory(directory))); err != nil {
@@ -219,11 +244,17 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 					continue
 				}
 			}
-			salted := newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: queued.Events})
+			var salted *pendingEntry
+			var condition *signedCondition
+			if queued.IfLastPosition == nil {
+				salted = newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: queued.Events})
+			} else {
+				salted, condition = newConditionalEntry(*queued.IfLastPosition, queued.Events), &signedCondition{lastPosition: *queued.IfLastPosition}
+			}
 			if salted.hasResult() {
 				return salted.result.Err
 			}
-			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events)}
+			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition}
 			counter, err := queue.NextSequence()
 			if err := cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(nil, counter), queued.ID), records.Put(queued.ID, record.encode())); err != nil {
 				return err
@@ -254,16 +285,25 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 	result := OutboxResult{OutboxEntry: OutboxEntry{ID: id}, Result: Result{Outcome: record.outcome}}
 	switch record.outcome {
 	case Saved:
-		result.Receipt = Receipt{Shard: o.shard, Position: record.position, ChainHash: record.chainHash}
+		if mismatch := o.shardMismatch.Load(); mismatch != nil {
+			result.Result = Result{Outcome: Refused, Err: mismatch}
+		} else {
+			result.Receipt = record.getReceipt(o.shard)
+		}
 		return result, nil
 	case Refused:
-		result.Err = &record.refusal
+		if result.Err = &record.refusal; len(record.data) == 0 {
+			return result, nil
+		}
 	default:
 		result.Err = entry.Errorf(entry.CodeOutcomeUnknown, "the entry is queued in outbox %s, and the next upload finishes it", o.database.Path())
 	}
 	decoded, err := entry.Decode(record.data)
 	if err == nil {
 		result.Events = decoded.Events
+	}
+	if record.condition != nil {
+		result.IfLastPosition = &record.condition.lastPosition
 	}
 	return result, err
 }

@@ -11,10 +11,10 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func openOutbox(t *testing.T, directory string) *client.Outbox {
@@ -171,6 +171,7 @@ func TestRefusedOutboxEntryKeepsItsEventsAndCanBeQueuedAgain(t *testing.T) {
 }
 
 func TestOutboxRefusesBadInputASecondProcessAndDamage(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 1)
 	directory := t.TempDir()
 	outbox := openOutbox(t, directory)

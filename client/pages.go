@@ -1,65 +1,104 @@
 package client
 
 import (
-	"slices"
+	"context"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
+// pageVerifier is the goroutine of a Consumer that checks pages against their heads.
+type pageVerifier struct {
+	*Consumer
+	// chain ends with the last record that was sent to batches.
+	chain verifier.Chain
+	stubs *stubChecker
+}
+
+func (v *pageVerifier) verifyUntilStopped() {
+	for {
+		pages, err := v.subscriber.TakePages()
+		if err != nil {
+			v.cancel(err)
+			return
+		}
+		v.deliverPages(pages)
+	}
+}
+
+// deliverPages passes pages on as far as they verify, and reports whether all did.
+func (v *pageVerifier) deliverPages(pages []subscriber.Page) bool {
+	messages := make([]*api.Page, len(pages))
+	for index, page := range pages {
+		messages[index] = page.Page
+	}
+	verified, err := v.verifyPages(messages)
+	if err != nil {
+		// Pages come from several senders, so the first bad one is searched for.
+		failure := retry.ConvertError(err)
+		if half := len(pages) / 2; half > 0 && failure.Code.IsIntegrityFailure() {
+			return v.deliverPages(pages[:half]) && v.deliverPages(pages[half:])
+		}
+		if v.ctx.Err() == nil {
+			v.subscriber.RejectPage(v.chain.GetPosition(), pages[0], failure)
+		}
+		return false
+	}
+	v.subscriber.ObserveHead(verified.Head.Size)
+	v.relayBatch(verified)
+	select {
+	case v.batches <- verified:
+	case <-v.ctx.Done():
+	}
+	return v.ctx.Err() == nil
+}
+
 // verifyPages checks that pages continue the chain, match majority-signed heads and have only
 // justified stubs. Only then does it advance the chain.
-func (t *tailer) verifyPages(pages []*api.Page) (*Batch, error) {
-	records, err := decodePages(t.chain.GetPosition()+1, pages)
+func (v *pageVerifier) verifyPages(pages []*api.Page) (*Batch, error) {
+	records, err := decodePages(v.chain.GetPosition()+1, pages)
 	if err != nil {
 		return nil, err
 	}
 	// The last head covers all the records. A relay passes each page on, so it checks every head.
-	checkedPages := pages[len(pages)-1:]
-	batch := recycledBatches.Get().(*Batch)
-	batch.allRecords = slices.Grow(batch.allRecords, len(records))[:len(records)]
-	batch.Records = batch.allRecords
-	if t.options.RelayOffer != nil {
-		checkedPages, batch.Pages = pages, pages
+	checkedPages, result := pages[len(pages)-1:], new(Batch)
+	if v.relay != nil {
+		checkedPages, result.pages = pages, pages
 	}
-	heads, registryPosition := make([]proof.Head, len(checkedPages)), uint64(0)
+	heads, anchors, registryPosition := make([]proof.Head, len(checkedPages)), make([]batch.Anchor, len(checkedPages)), uint64(0)
 	for i, page := range checkedPages {
-		if heads[i], err = proof.ParseHead(page.GetHead()); err != nil {
+		if anchors[i], err = transport.DecodeAnchor(page); err != nil {
 			return nil, err
 		}
-		batch.Head, registryPosition = heads[i], max(registryPosition, page.GetRegistryPosition())
+		heads[i], result.Head, registryPosition = anchors[i].Head, anchors[i].Head, max(registryPosition, page.GetRegistryPosition())
 	}
-	snapshot, err := t.client.cluster.getRegistryForHead(t.ctx, t.shard, registryPosition)
+	snapshot, err := v.client.cluster.getRegistryForHead(v.ctx, v.shard, registryPosition)
 	if err != nil {
 		return nil, err
 	}
-	if batch.prepared, err = verifier.PrepareRecordsAndHeads(snapshot.state, t.shard, records, heads, batch.prepared); err != nil {
+	if result.candidate, err = batch.PrepareWithHeads(snapshot.state, v.shard, records, heads); err != nil {
 		return nil, err
 	}
-	chain, index := t.chain, 0
-	for i, page := range checkedPages {
-		end := int(page.GetFirstPosition()-records[0].Position) + int(page.GetRecordCount())
-		for _, chainHash := range chain.AppendRecords(batch.prepared[index:end], records[index:end]) {
-			batch.Records[index] = Record{Record: records[index], Entry: &batch.prepared[index].Entry, ChainHash: chainHash}
-			index++
-		}
-		if err := t.checkPageHead(&chain, page, heads[i]); err != nil {
-			return nil, err
-		}
-	}
-	if err := t.checkSavedHead(batch.Head); err != nil {
+	chain := v.chain
+	err = result.candidate.Check(v.ctx, &chain, anchors, batch.Checks{Diagnose: v.detectFork, CheckStubs: func(ctx context.Context, records []Record) error {
+		return v.stubs.checkRecords(ctx, v.skipRecords(records), result.Head.Size)
+	}})
+	if err != nil {
 		return nil, err
 	}
-	if err := t.stubs.checkRecords(t.ctx, t.skipRecords(batch.Records), batch.Head.Size); err != nil {
+	if err := v.checkSavedHead(result.Head); err != nil {
 		return nil, err
 	}
-	t.chain = chain
-	t.heads.advance(batch.Head)
-	t.lastTimestamp.Store(records[len(records)-1].Timestamp)
-	return batch, nil
+	v.chain, result.Records = chain, result.candidate.GetRecords()
+	v.heads.advance(result.Head)
+	v.lastTimestamp.Store(records[len(records)-1].Timestamp)
+	return result, nil
 }
 
 // decodePages returns the records of pages, which must be consecutive from position on.
@@ -81,32 +120,29 @@ func decodePages(position uint64, pages []*api.Page) ([]entry.Record, error) {
 	return all, nil
 }
 
-// checkPageHead checks that chain, which ends with page, is a prefix of head. If it is not, either
-// the source altered the page, or head forks from the records that were already returned.
-func (t *tailer) checkPageHead(chain *verifier.Chain, page *api.Page, head proof.Head) error {
-	path, err := transport.DecodeProofPath("consistency_proof", page.GetConsistencyProof())
-	if err != nil {
-		return err
+// detectFork is a batch.Checks.Diagnose. If a page does not match its head, either the source altered
+// the page, or the head forks from the records that were already returned.
+func (v *pageVerifier) detectFork(_ context.Context, _ *batch.Candidate, anchor batch.Anchor, mismatch error) error {
+	if mismatch == nil {
+		return nil
 	}
-	if err = chain.CheckHead(head, path); err != nil {
-		if known := t.heads.getLatestHead(); known.Size > 0 {
-			// Without a proof of a fork, the mismatch counts against the source.
-			_ = t.compareHeads(known, head)
-		}
+	if known := v.heads.getLatestHead(); known.Size > 0 {
+		// Without a proof of a fork, the mismatch counts against the source.
+		_ = v.compareHeads(known, anchor.Head)
 	}
-	return err
+	return mismatch
 }
 
 // checkSavedHead checks, once, that the history being read contains the head from the head file.
-func (t *tailer) checkSavedHead(head proof.Head) error {
-	saved, isUnchecked := t.heads.getUncheckedHead()
+func (v *pageVerifier) checkSavedHead(head proof.Head) error {
+	saved, isUnchecked := v.heads.getUncheckedHead()
 	if !isUnchecked {
 		return nil
 	}
-	if err := t.compareHeads(saved, head); err != nil {
+	if err := v.compareHeads(saved, head); err != nil {
 		return entry.Errorf(entry.CodeUnavailable, "no replica proves that the head of size %d is consistent with the head of size %d in %s: %v",
-			head.Size, saved.Size, t.options.HeadFile, err)
+			head.Size, saved.Size, v.options.HeadFile, err)
 	}
-	t.heads.markChecked()
+	v.heads.markChecked()
 	return nil
 }

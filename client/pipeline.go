@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
 
 var errQueuedTooLong = entry.Errorf(entry.CodeOverloaded,
@@ -13,8 +14,10 @@ var errQueuedTooLong = entry.Errorf(entry.CodeOverloaded,
 // pendingEntry is an entry between AppendAsync and its callback.
 type pendingEntry struct {
 	// content has no header and no signature. Only the sender accesses it.
-	content   entry.Entry
-	sizeBytes int
+	content entry.Entry
+	// ifLastPosition is nil unless content has a condition.
+	ifLastPosition *uint64
+	sizeBytes      int
 	// queueTime is the time of the call, and sendTime that of the latest attempt.
 	queueTime, sendTime, deadline time.Time
 	callback                      func(Result)
@@ -25,6 +28,8 @@ type pendingEntry struct {
 	// unused sequence number is sent as a filler: an empty entry that keeps its successors valid.
 	result Result
 
+	// sent is the entry of the latest attempt.
+	sent       sentEntry
 	isInFlight bool
 	// isAmbiguous reports that an attempt went unanswered or had an unknown outcome.
 	isAmbiguous bool
@@ -58,9 +63,10 @@ type pipeline struct {
 	inFlightCount int
 	window        window
 	hasFailed     bool
-	// nextNodeName is the node to which the connection's node has asked the Writer to move, or "".
-	// Nothing is sent until the attempts in flight have ended.
-	nextNodeName string
+	// isDraining is set while the Writer waits for the attempts in flight, to change its connection.
+	isDraining bool
+	// isStalled is set while those attempts are overdue, and no other connection is open.
+	isStalled bool
 	// lastFailure is the latest transient error since the last saved entry. It explains a timeout.
 	lastFailure *entry.Error
 }
@@ -70,6 +76,7 @@ type action int
 
 const (
 	actionWait action = iota
+	actionReplaceConnection
 	actionRecover
 	actionOpenSession
 	actionSend
@@ -85,7 +92,9 @@ func (p *pipeline) push(pending *pendingEntry) {
 func (p *pipeline) getNextAction() action {
 	p.waiting = dropWhile(p.waiting, (*pendingEntry).hasResult)
 	switch {
-	case len(p.undelivered) == 0 || ((p.hasFailed || p.nextNodeName != "") && p.inFlightCount > 0):
+	case p.isStalled && len(p.undelivered) > 0:
+		return actionReplaceConnection
+	case len(p.undelivered) == 0 || ((p.hasFailed || p.isDraining) && p.inFlightCount > 0):
 		return actionWait
 	case p.hasFailed:
 		return actionRecover
@@ -115,16 +124,16 @@ func (p *pipeline) startSession(next *session) {
 
 // takeBatch marks the next entries as in flight, and appends them to batch with their headers.
 // Their sequence numbers are consecutive.
-func (p *pipeline) takeBatch(now time.Time, batch []entry.Entry, maxCount, maxBytes int) []entry.Entry {
+func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, maxBytes int) []outgoingEntry {
 	for !p.hasFailed && len(batch) < maxCount && maxBytes > 0 && !p.isWindowFull() {
 		if p.sendIndex == len(p.numbered) && !p.numberNextEntry(now) {
 			break
 		}
 		pending := p.numbered[p.sendIndex]
 		if pending.hasResult() && !pending.isSequenceUsed {
-			pending.content = entry.Entry{Kind: entry.KindEvents}
+			pending.content, pending.ifLastPosition = entry.Entry{Kind: entry.KindEvents}, nil
 		}
-		batch = append(batch, p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)))
+		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition})
 		pending.isInFlight, pending.sendTime = true, now
 		maxBytes -= pending.sizeBytes
 		p.sendIndex++
@@ -157,19 +166,26 @@ func (p *pipeline) numberNextEntry(now time.Time) bool {
 	return false
 }
 
+// findInFlight returns the entry whose attempt with the given sequence number is in flight, or nil.
+func (p *pipeline) findInFlight(sequence uint64) *pendingEntry {
+	if index := sequence - p.firstSequence; index < uint64(len(p.numbered)) && p.numbered[index].isInFlight {
+		return p.numbered[index]
+	}
+	return nil
+}
+
 // handleResult records the answer to the attempt with the given sequence number. It returns false
 // if no such attempt is in flight.
 func (p *pipeline) handleResult(now time.Time, sequence uint64, result Result) bool {
-	index := sequence - p.firstSequence
-	if index >= uint64(len(p.numbered)) || !p.numbered[index].isInFlight {
+	pending := p.findInFlight(sequence)
+	if pending == nil {
 		return false
 	}
-	pending := p.numbered[index]
 	pending.isInFlight = false
 	p.inFlightCount--
 	failure := entry.AsError(result.Err)
 	switch {
-	case result.Outcome == Saved:
+	case result.hasUsedSequence():
 		if !pending.hasResult() {
 			pending.result = result
 		}
@@ -181,7 +197,7 @@ func (p *pipeline) handleResult(now time.Time, sequence uint64, result Result) b
 	default:
 		pending.failure, p.hasFailed = failure, true
 		pending.isAmbiguous = pending.isAmbiguous || result.Outcome == Unknown
-		if isRetriable(failure.Code) {
+		if retry.IsRetriable(failure.Code) {
 			p.lastFailure = failure
 		}
 		return true
@@ -207,8 +223,27 @@ func (p *pipeline) handleDisconnect(cause *entry.Error) {
 			p.hasFailed, p.lastFailure = true, cause
 		}
 	}
-	p.inFlightCount = 0
+	p.inFlightCount, p.isStalled = 0, false
 	p.dropUsedSequences()
+}
+
+// getFirstFailure returns the failure on which recoverFromFailure would act, or nil.
+func (p *pipeline) getFirstFailure() *entry.Error {
+	if len(p.numbered) == 0 {
+		return nil
+	}
+	return p.numbered[0].failure
+}
+
+// replaceFirstFailure records the result of a further attempt with the first numbered entry. The
+// failures of its successors, which may have followed from the replaced one, no longer count.
+func (p *pipeline) replaceFirstFailure(now time.Time, result Result) {
+	for _, pending := range p.numbered {
+		pending.failure = nil
+	}
+	p.numbered[0].isInFlight, p.numbered[0].sendTime = true, now.Add(-p.window.latency)
+	p.inFlightCount++
+	p.handleResult(now, p.firstSequence, result)
 }
 
 // recoverFromFailure acts on the failure of the first numbered entry, the only one that the shard
@@ -218,7 +253,7 @@ func (p *pipeline) recoverFromFailure() *entry.Error {
 	unsavedCount := p.sendIndex
 	p.hasFailed, p.sendIndex = false, 0
 	p.window.restart()
-	if len(p.numbered) == 0 || p.numbered[0].failure == nil {
+	if p.getFirstFailure() == nil {
 		return nil
 	}
 	first := p.numbered[0]

@@ -82,7 +82,7 @@ func (m *pipelineModel) runSender(stream uint8, maxCount int) bool {
 		})
 	case actionSend:
 		for _, sent := range m.pipeline.takeBatch(time.Unix(0, 0), nil, maxCount, 1) {
-			m.network = append(m.network, modelAttempt{entry: sent})
+			m.network = append(m.network, modelAttempt{entry: sent.Entry})
 		}
 	}
 	return true
@@ -198,7 +198,7 @@ func TestStandingQueueKeepsTheShardBusyWithEntriesThatMeetTheirDeadlines(t *test
 	const stepCount, step, timeout = 3000, 10 * time.Millisecond, time.Second
 	p := pipeline{window: window{size: DefaultMaxPendingEntries}}
 	p.startSession(&session{firstSequence: 1})
-	var received []entry.Entry
+	var received []outgoingEntry
 	counts := map[Outcome]int{}
 	for i := range stepCount {
 		now := time.Unix(0, 0).Add(time.Duration(i) * step)

@@ -100,11 +100,11 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 		}
 	}
 	MapShards(slices.Collect(maps.Keys(indexes)), func(shard entry.ShardName) struct{} {
-		var encoded [][]byte
+		var entries []*entry.Entry
 		for _, index := range indexes[shard] {
-			encoded = append(encoded, proposal.Entries[index].Entry.Encode())
+			entries = append(entries, &proposal.Entries[index].Entry)
 		}
-		for i, result := range c.Submit(ctx, shard, encoded...) {
+		for i, result := range c.submitPaced(ctx, shard, entries) {
 			results[indexes[shard][i]] = result
 		}
 		return struct{}{}

@@ -1,25 +1,26 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"net"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
+
+// maxQueuedResponseBytes bounds the responses that wait to be verified.
+const maxQueuedResponseBytes = 4 * transport.MaxMessageBytes
 
 // receiveResponses serves connection until it fails or is closed.
 func (w *Writer) receiveResponses(connection *appendConnection) {
 	defer context.AfterFunc(w.ctx, func() { connection.Close() })()
 	var err error
 	handlePayload := func(payload []byte) bool {
-		var response api.AppendResponse
-		if err = transport.DecodeFrame(payload, &response); err == nil {
-			err = w.handleResponse(connection, &response)
-		}
+		err = w.queueResponse(connection, payload)
 		return err == nil
 	}
 	for err == nil {
@@ -28,69 +29,109 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 		} else if err == nil {
 			var payload []byte
 			if payload, err = connection.ReadExpectedFrame(transport.FrameAppendResponse); err == nil {
-				handlePayload(payload)
+				handlePayload(bytes.Clone(payload))
 			}
 		}
 	}
 	connection.Close()
+	connection.verifier.Wait()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	connection.stopWatching()
-	if connection.stopWatching = nil; w.connection == connection {
+	if w.connection != connection {
+		return
+	}
+	w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.nodeName, cmp.Or(connection.responseError, err)))
+	if connection.stall == stallNone {
+		w.reportConnectionFailure(connection, time.Now())
+	}
+	if w.finishMove(); w.connection == connection {
 		w.connection = nil
-		w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.node.Name, err))
 		w.startSender()
 	}
 }
 
-// handleResponse does not block, so it leaves the callbacks to another goroutine.
-func (w *Writer) handleResponse(connection *appendConnection, response *api.AppendResponse) (err error) {
+// queueResponse does not block, so it leaves the encoded response to another goroutine.
+func (w *Writer) queueResponse(connection *appendConnection, payload []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.progressTime = time.Now()
-	connection.responseTime, connection.activityTime = w.progressTime, w.progressTime
-	var hint *api.LeaderHint
-	for _, message := range response.GetResults() {
-		hint = cmp.Or(message.GetLeader(), hint)
-		if !w.pipeline.handleResult(w.progressTime, message.GetId(), decodeResult(w.shard, message)) {
-			err = entry.Errorf(entry.CodeMalformedFrame, "the result for id %d answers no attempt in flight", message.GetId())
-			break
-		}
+	if connection.stall == stallPing || connection.stall == stallResult && len(payload) > 0 {
+		w.endStall(connection)
 	}
-	if hint == nil {
-		connection.failureTime = time.Time{}
-	} else if connection.failureTime.IsZero() {
-		connection.failureTime = w.progressTime
+	if connection.pingTime = (time.Time{}); len(payload) == 0 {
+		connection.pongTime = time.Now()
+		return nil
 	}
-	if name := response.GetMoveTo(); name != "" {
-		// The name may be that of a leader that this process has not heard of.
-		w.pipeline.nextNodeName = name
-		w.leaders.startWatching()
+	if connection.responseBytes += len(payload); len(connection.responses) >= w.pipeline.inFlightCount || connection.responseBytes > maxQueuedResponseBytes {
+		return entry.Errorf(entry.CodeMalformedFrame, "%d bytes of responses answer %d attempts in flight", connection.responseBytes, w.pipeline.inFlightCount)
 	}
-	// Leaving the connection waits for the answers to all attempts in flight.
-	if w.pipeline.inFlightCount == 0 {
-		if hint != nil {
-			w.leaders.observeHint(hint)
-		}
-		if w.pipeline.nextNodeName != "" {
-			w.connection = nil
-			err = cmp.Or(err, net.ErrClosed)
-		}
+	if connection.responses = append(connection.responses, payload); !connection.isVerifying {
+		connection.isVerifying = true
+		connection.verifier.Add(1)
+		go w.verifyResponses(connection)
 	}
-	w.startSender()
-	w.startDelivery()
-	return err
+	return nil
 }
 
-// decodeResult returns the result of one attempt. An answer that it cannot decode is Unknown.
-func decodeResult(shard entry.ShardName, message *api.AppendResult) Result {
-	switch {
-	case message.GetOutcome() == api.Outcome_OUTCOME_SAVED && len(message.GetChainHash()) == len(entry.Hash{}):
-		return Result{Outcome: Saved, Receipt: Receipt{Shard: shard, Position: message.GetPosition(), ChainHash: entry.Hash(message.GetChainHash())}}
-	case message.GetError().GetCode() == "":
-		return Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeMalformedFrame, "the result for id %d has neither a receipt nor an error code", message.GetId())}
-	case message.GetOutcome() == api.Outcome_OUTCOME_REFUSED:
-		return Result{Outcome: Refused, Err: transport.DecodeError(message.GetError())}
+// verifyResponses handles the queued responses, and then runs the callbacks.
+func (w *Writer) verifyResponses(connection *appendConnection) {
+	w.mutex.Lock()
+	for len(connection.responses) > 0 && connection.responseError == nil && w.connection == connection {
+		w.startDelivery()
+		payload := connection.responses[0]
+		connection.responses, connection.responseBytes = slices.Delete(connection.responses, 0, 1), connection.responseBytes-len(payload)
+		w.mutex.Unlock()
+		var response api.AppendResponse
+		results, err := w.decodeResponse(connection, payload, &response)
+		if entry.GetCode(err).IsIntegrityFailure() {
+			w.client.cluster.logger.Warn("a node's receipt does not verify", "shard", w.shard, "node", connection.nodeName, "error", err)
+		}
+		w.mutex.Lock()
+		if err == nil && w.connection == connection {
+			err = w.handleResponse(connection, &response, results)
+		}
+		if connection.responseError = err; err != nil {
+			connection.Close()
+		}
 	}
-	return Result{Outcome: Unknown, Err: transport.DecodeError(message.GetError())}
+	connection.isVerifying = false
+	connection.verifier.Done()
+	w.deliverAndUnlock()
+}
+
+// decodeResponse fills response, and returns its verified results.
+func (w *Writer) decodeResponse(connection *appendConnection, payload []byte, response *api.AppendResponse) ([]Result, error) {
+	if err := transport.DecodeFrame(payload, response); err != nil {
+		return nil, err
+	}
+	connection.proofs.RestoreRepeated(response.GetProof())
+	sent := make([]sentEntry, len(response.GetResults()))
+	w.mutex.Lock()
+	for i, message := range response.GetResults() {
+		if pending := w.pipeline.findInFlight(message.GetId()); pending != nil {
+			sent[i] = pending.sent
+		}
+	}
+	w.mutex.Unlock()
+	return w.client.verifyResponse(w.ctx, w.shared, response, sent)
+}
+
+// handleResponse records the verified results of response. The caller holds the mutex.
+func (w *Writer) handleResponse(connection *appendConnection, response *api.AppendResponse, results []Result) error {
+	defer w.startSender()
+	now := time.Now()
+	for i, message := range response.GetResults() {
+		if !w.pipeline.handleResult(now, message.GetId(), results[i]) {
+			return entry.Errorf(entry.CodeMalformedFrame, "the result for id %d answers no attempt in flight", message.GetId())
+		}
+		if connection.activityTime = now; results[i].hasUsedSequence() {
+			connection.failureTime = time.Time{}
+		} else if connection.failureTime.IsZero() && classifyRefusal(entry.GetCode(results[i].Err)) == refusalTransient {
+			connection.failureTime = now
+		}
+	}
+	if name := response.GetMoveTo(); name != "" && !connection.isMoving {
+		w.startMove(connection, name)
+	}
+	w.finishMove()
+	return nil
 }

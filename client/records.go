@@ -7,8 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -16,22 +16,9 @@ import (
 // maxRequestPositions is the server's limit on one GetRecords call.
 const maxRequestPositions = 1000
 
-// Record is an entry that a majority-signed head covers.
-type Record struct {
-	entry.Record
-	ChainHash entry.Hash
-	// Entry is the decoded Data, with its events' key hashes and commitments. Its Kind is 0 if Data
-	// does not decode. Each stub in it has been checked against its tombstone.
-	Entry *entry.Entry
-	// Subject is that of the authorizing grant. Only a Consumer sets it.
-	Subject string
-	// Rejected is the reason why the entry is invalid and must not be applied, or nil. Outside a
-	// Consumer it covers the encoding and the signatures, but not the signer's authority.
-	Rejected *entry.Error
-	// State is the encoded verifier state before a checkpoint entry. Only a Consumer and
-	// GetCheckpoint set it.
-	State []byte
-}
+// Record is an entry that a majority-signed head covers. Only a Consumer sets its Subject and Issuers
+// and judges the signer's authority, and only a Consumer and GetCheckpoint set its State.
+type Record = verifier.Record
 
 // GetRecord returns the record at position, proved into a signed head. It waits for the position.
 func (c *Client) GetRecord(ctx context.Context, shard entry.ShardName, position uint64) (Record, error) {
@@ -49,34 +36,46 @@ func (c *Client) GetRecords(ctx context.Context, shard entry.ShardName, position
 
 // getRecords checks the records' stubs only if checkStubs is set.
 func (c *Client) getRecords(ctx context.Context, shard entry.ShardName, positions []uint64, checkStubs bool) ([]Record, error) {
-	records := make([]Record, 0, len(positions))
+	records, minPosition := make([]Record, 0, len(positions)), findMaxPosition(positions)
 	for len(records) < len(positions) {
-		remaining := positions[len(records):]
-		request := &api.GetRecordsRequest{Shard: string(shard), Positions: remaining[:min(len(remaining), maxRequestPositions)]}
-		part, err := CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) ([]Record, error) {
-			response, err := endpoint.newReadService().GetRecords(ctx, connect.NewRequest(request))
-			if err != nil {
-				return nil, err
-			}
-			part, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
-			if err != nil {
-				return nil, err
-			}
-			if len(part) == 0 || !slices.EqualFunc(part, request.Positions[:min(len(part), len(request.Positions))],
-				func(record Record, position uint64) bool { return record.Position == position }) {
-				return nil, entry.Errorf(entry.CodeInvalidProof, "node %s answered with other positions than those requested", endpoint.Node.Name)
-			}
-			if checkStubs {
-				err = c.newStubChecker(shard).checkRecords(ctx, part, head.Size)
-			}
-			return part, err
-		})
+		part, err := c.fetchRecords(ctx, shard, positions[len(records):], minPosition, checkStubs)
 		if err != nil {
 			return nil, err
 		}
 		records = append(records, part...)
 	}
 	return records, nil
+}
+
+// findMaxPosition returns 0 if positions is empty.
+func findMaxPosition(positions []uint64) uint64 {
+	if len(positions) == 0 {
+		return 0
+	}
+	return slices.Max(positions)
+}
+
+// fetchRecords returns the records at a non-empty prefix of positions: those that fit in one response.
+func (c *Client) fetchRecords(ctx context.Context, shard entry.ShardName, positions []uint64, minPosition uint64, checkStubs bool) ([]Record, error) {
+	request := &api.GetRecordsRequest{Shard: string(shard), Positions: positions[:min(len(positions), maxRequestPositions)], MinPosition: minPosition}
+	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) ([]Record, error) {
+		response, err := endpoint.newReadService().GetRecords(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		part, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
+		if err != nil {
+			return nil, err
+		}
+		if len(part) == 0 || !slices.EqualFunc(part, request.Positions[:min(len(part), len(request.Positions))],
+			func(record Record, position uint64) bool { return record.Position == position }) {
+			return nil, entry.Errorf(entry.CodeInvalidProof, "node %s answered with other positions than those requested", endpoint.Node.Name)
+		}
+		if checkStubs {
+			err = c.newStubChecker(shard).checkRecords(ctx, part, head.Size)
+		}
+		return part, err
+	})
 }
 
 // Checkpoint is a verified starting point.
@@ -88,34 +87,24 @@ type Checkpoint struct {
 }
 
 // GetCheckpoint returns the latest checkpoint at or below maxPosition, or the latest of all if
-// maxPosition is 0. If there is none, the error has entry.CodeNotFound.
+// maxPosition is 0. If there is none, the error has entry.CodeNotFound. Unless the checkpoint is at
+// maxPosition, a majority must confirm that there is no later one.
 func (c *Client) GetCheckpoint(ctx context.Context, shard entry.ShardName, maxPosition uint64) (*Checkpoint, error) {
-	shardID, err := c.GetShardID(ctx, shard)
+	checkpoint, err := c.fetchCheckpoint(ctx, shard, 0, maxPosition)
 	if err != nil {
 		return nil, err
 	}
-	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*Checkpoint, error) {
-		response, err := endpoint.newReadService().GetCheckpoint(ctx, connect.NewRequest(&api.GetCheckpointRequest{Shard: string(shard), MaxPosition: maxPosition}))
+	latestPosition := checkpoint.Position
+	for list, err := range c.FindPositions(ctx, shard, Query{Kind: entry.KindCheckpoint, From: latestPosition + 1, To: maxPosition}) {
 		if err != nil {
 			return nil, err
 		}
-		if response.Msg.GetRecord() == nil {
-			return nil, entry.Errorf(entry.CodeNotFound, "shard %s has no such checkpoint; 'chainlog checkpoints' lists them", shard)
-		}
-		records, _, err := c.verifyRecords(ctx, shard, response.Msg, []*api.ProvedRecord{response.Msg.GetRecord()})
-		if err != nil {
-			return nil, err
-		}
-		checkpoint := &Checkpoint{Record: records[0]}
-		checkpoint.State = response.Msg.GetState()
-		if checkpoint.Verifier, err = verifier.RestoreAtCheckpoint(shardID, checkpoint.State, checkpoint.Record.Record); err != nil {
-			return nil, entry.Errorf(entry.CodeInvalidState, "checkpoint from node %s: %v", endpoint.Node.Name, err)
-		}
-		if checkpoint.Verifier.GetChainHash() != checkpoint.ChainHash || (maxPosition != 0 && checkpoint.Position > maxPosition) {
-			return nil, entry.Errorf(entry.CodeInvalidState, "checkpoint at position %d is above position %d, or its state has another chain hash", checkpoint.Position, maxPosition)
-		}
+		latestPosition = slices.Max(append(list.Positions, latestPosition))
+	}
+	if latestPosition == checkpoint.Position {
 		return checkpoint, nil
-	})
+	}
+	return c.fetchCheckpoint(ctx, shard, latestPosition, latestPosition)
 }
 
 // GetVerifier returns the shard's verifier state, with all its grants, at or after the head that
@@ -145,10 +134,10 @@ func (c *Client) GetVerifier(ctx context.Context, shard entry.ShardName) (*verif
 	return state, nil
 }
 
-// restoreVerifier returns the state at the latest checkpoint up to maxPosition, which must not be
+// restoreVerifier returns the state at a checkpoint up to maxPosition, which must not be
 // 0, or the state before the genesis.
 func (c *Client) restoreVerifier(ctx context.Context, shard entry.ShardName, maxPosition uint64) (*verifier.Verifier, error) {
-	checkpoint, err := c.GetCheckpoint(ctx, shard, maxPosition)
+	checkpoint, err := c.fetchCheckpoint(ctx, shard, 0, maxPosition)
 	if err == nil {
 		return checkpoint.Verifier, nil
 	}
@@ -175,11 +164,9 @@ func (c *Client) verifyRecords(ctx context.Context, shard entry.ShardName, respo
 	if err != nil {
 		return nil, head, err
 	}
-	proved := make([]verifier.ProvedRecord, len(messages))
-	for i, message := range messages {
-		if proved[i], err = transport.DecodeProvedRecord(message); err != nil {
-			return nil, head, err
-		}
+	proved, err := transport.DecodeProvedRecords(messages)
+	if err != nil {
+		return nil, head, err
 	}
 	prepared, chainHashes, err := verifier.CheckInclusions(shardID, proved, head)
 	if err != nil {

@@ -6,27 +6,19 @@ import (
 	"crypto/x509"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
-)
-
-const (
-	// registryPollTimeout bounds one long poll for the next registry entry. Each goes to a random
-	// node, so a node that withholds entries delays them by about this long.
-	registryPollTimeout = 10 * time.Second
-	// registryPollInterval is the pause between two long polls.
-	registryPollInterval = 200 * time.Millisecond
-	// maxRegistryBytes bounds what one update accepts before a head is verified.
-	maxRegistryBytes = 256 << 20
 )
 
 // Registry is a country's verified configuration: its nodes, shards and replica sets. It is
@@ -39,9 +31,15 @@ type country struct {
 	name       entry.ShardName
 	registryID entry.Hash
 	seeds      []node
+	locator    *transport.Locator
 	// updateLock is a mutex with a timeout, which lets one goroutine fetch for all.
 	updateLock chan struct{}
 	current    atomic.Pointer[registrySnapshot]
+
+	followOnce sync.Once
+	// followed is closed once the Client does more than append.
+	followed       chan struct{}
+	checkRequested wait.Signal
 }
 
 // registrySnapshot is a registry up to a verified head. It is immutable.
@@ -51,6 +49,7 @@ type registrySnapshot struct {
 	verifierState []byte
 	roots         entry.Roots
 	authorities   *x509.CertPool
+	locator       *transport.Locator
 }
 
 // route is what the registry says about one shard.
@@ -62,8 +61,10 @@ type route struct {
 
 func newCountry(shared *cluster, code string, registryID entry.Hash, seeds []string) *country {
 	c := &country{cluster: shared, name: entry.GetRegistryName(code), registryID: registryID, updateLock: make(chan struct{}, 1)}
+	c.followed, c.checkRequested = make(chan struct{}), wait.NewSignal()
+	c.locator = transport.NewLocator(seeds, func() []entry.Node { return c.current.Load().state.ListNodes() })
 	for _, address := range seeds {
-		c.seeds = append(c.seeds, node{Node: entry.Node{Name: address, Address: address}, target: transport.Target{Address: address, Unauthenticated: true}})
+		c.seeds = append(c.seeds, newRegistrySource(entry.Node{Name: address, Address: address}))
 	}
 	return c
 }
@@ -105,10 +106,16 @@ func (c *Client) GetShardID(ctx context.Context, shard entry.ShardName) (entry.H
 }
 
 func (c *cluster) resolveShard(ctx context.Context, name entry.ShardName) (route, error) {
+	c.followRegistry(ctx, name.GetCountry())
+	return c.resolveForAppends(ctx, name)
+}
+
+// resolveForAppends is resolveShard without the start of long polls, so the route may be registrySourcePeriod old.
+func (c *cluster) resolveForAppends(ctx context.Context, name entry.ShardName) (route, error) {
 	if !name.IsValid() {
 		return route{}, entry.Errorf(entry.CodeInvalidArgument, "shard name %.80q is not canonical; convert it with entry.ParseShardName", name)
 	}
-	snapshot, err := c.getRegistry(ctx, name.GetCountry(), 0)
+	snapshot, err := c.loadRegistry(ctx, name.GetCountry(), 0)
 	if err != nil {
 		return route{}, err
 	}
@@ -128,7 +135,7 @@ func (c *cluster) refreshRegistry(ctx context.Context, code string) (*registrySn
 	head, _, err := c.root.GetHead(ctx, entry.GetRegistryName(code), 0)
 	if err != nil {
 		// The registry's replicas are unreachable, which must not block the other shards.
-		if country := c.countries[code]; country != nil && country.current.Load() != nil && isRetriable(entry.GetCode(err)) {
+		if country := c.countries[code]; country != nil && country.current.Load() != nil && retry.IsRetriable(entry.GetCode(err)) {
 			return country.current.Load(), nil
 		}
 		return nil, err
@@ -136,8 +143,14 @@ func (c *cluster) refreshRegistry(ctx context.Context, code string) (*registrySn
 	return c.getRegistry(ctx, code, head.Size)
 }
 
-// getRegistry returns a copy of a country's registry that reaches minPosition.
+// getRegistry returns a copy of a country's registry that reaches minPosition, and follows it from then on.
 func (c *cluster) getRegistry(ctx context.Context, code string, minPosition uint64) (*registrySnapshot, error) {
+	c.followRegistry(ctx, code)
+	return c.loadRegistry(ctx, code, minPosition)
+}
+
+// loadRegistry is getRegistry without the start of long polls.
+func (c *cluster) loadRegistry(ctx context.Context, code string, minPosition uint64) (*registrySnapshot, error) {
 	country := c.countries[code]
 	if country == nil {
 		return nil, entry.Errorf(entry.CodeUnknownCountry,
@@ -169,11 +182,20 @@ func (s *registrySnapshot) reaches(position uint64) bool {
 	return s != nil && s.log.Head.Size >= position
 }
 
+// newRegistrySource does not authenticate the server. The registry is public and verifies itself,
+// and an old copy may list only CAs and node keys that have since been replaced.
+func newRegistrySource(server entry.Node) node {
+	return node{Node: server, target: transport.Target{Address: server.Address, Unauthenticated: true}}
+}
+
 // listSources returns the registered nodes, which all serve the registry, and then the other seeds.
 func (c *country) listSources() []node {
 	var sources []node
 	if snapshot := c.current.Load(); snapshot != nil {
-		sources = shuffleNodes(snapshot.convertNodes(snapshot.state.ListNodes()))
+		for _, registered := range snapshot.state.ListNodes() {
+			sources = append(sources, newRegistrySource(registered))
+		}
+		shuffleNodes(sources)
 	}
 	for _, seed := range shuffleNodes(slices.Clone(c.seeds)) {
 		if !slices.ContainsFunc(sources, func(source node) bool { return source.Address == seed.Address }) {
@@ -183,22 +205,6 @@ func (c *country) listSources() []node {
 	return sources
 }
 
-// followRegistry applies each new registry entry until the Client is closed.
-func (c *country) followRegistry() {
-	root := c.cluster.root
-	for wait.Sleep(root.ctx, registryPollInterval) {
-		sources := c.listSources()
-		ctx, cancel := context.WithTimeout(root.ctx, registryPollTimeout)
-		source := sources[rand.N(len(sources))]
-		err := c.updateFrom(ctx, root.endpoints.getEndpoint(source), c.current.Load().log.Head.Size+1)
-		cancel()
-		if err != nil && entry.GetCode(err).IsIntegrityFailure() {
-			c.cluster.logger.Warn("a node served a registry that does not verify", "registry", c.name, "node", source.Name, "error", err)
-			wait.Sleep(root.ctx, registryPollTimeout)
-		}
-	}
-}
-
 // updateFrom extends the copy with endpoint's entries, once they reach minPosition.
 func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition uint64) error {
 	base := c.current.Load()
@@ -206,7 +212,21 @@ func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition
 	if base.reaches(minPosition) {
 		return nil
 	}
-	replay, log := verifier.New(c.registryID), verifier.RegistryLog{}
+	from := uint64(entry.GenesisPosition)
+	if base != nil {
+		from = base.log.Head.Size + 1
+	}
+	service := endpoint.newReadService()
+	response, err := service.Read(ctx, connect.NewRequest(&api.ReadRequest{Shard: string(c.name), FromPosition: from, MinPosition: minPosition}))
+	if err != nil {
+		return err
+	}
+	firstPage, err := transport.DecodePage(response.Msg.GetPage())
+	if err != nil {
+		return err
+	}
+	// Restoring verifies every shard's genesis, so a poll without new entries must end before it.
+	replay, log := verifier.New(c.registryID), verifier.RegistryLog{Head: firstPage.Head}
 	if base != nil {
 		var err error
 		if replay, err = verifier.Restore(base.verifierState); err != nil {
@@ -214,50 +234,31 @@ func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition
 		}
 		log.Records = slices.Clip(base.log.Records)
 	}
-	// The head is judged by the replica set that the entries produce, so all of them come first.
-	for receivedBytes := 0; log.Head.Size == 0 || replay.GetPosition() < log.Head.Size; {
-		response, err := endpoint.newReadService().Read(ctx, connect.NewRequest(&api.ReadRequest{
-			Shard: string(c.name), FromPosition: replay.GetPosition() + 1, MinPosition: minPosition,
-		}))
-		if err != nil {
-			return err
-		}
-		page := response.Msg.GetPage()
-		if log.Head, err = proof.ParseHead(page.GetHead()); err != nil {
-			return err
-		}
-		if expected := proof.FormatOrigin(c.name, c.registryID); log.Head.Origin != expected {
-			return entry.Errorf(entry.CodeInvalidHead, "%s serves registry %.200q, but the trust file pins %q; it belongs to another or a recreated cluster",
-				endpoint.Node.Address, log.Head.Origin, expected)
-		}
-		records, err := entry.DecodeRecords(replay.GetPosition()+1, page.GetRecords())
-		if receivedBytes += len(page.GetRecords()); err != nil || len(records) == 0 || receivedBytes > maxRegistryBytes {
-			return entry.Errorf(entry.CodeUnavailable, "%s sent no usable page of %s from position %d", endpoint.Node.Address, c.name, replay.GetPosition()+1)
-		}
-		prepared := verifier.PrepareRecords(c.registryID, records)
-		for i := range records {
-			replay.Apply(&prepared[i], records[i].Timestamp)
-		}
-		log.Records = append(log.Records, records...)
+	if expected := proof.FormatOrigin(c.name, c.registryID); log.Head.Origin != expected {
+		return entry.Errorf(entry.CodeInvalidHead, "%s serves registry %.200q, but the trust file pins %q; it belongs to another or a recreated cluster",
+			endpoint.Node.Address, log.Head.Origin, expected)
 	}
-	snapshot, err := newRegistrySnapshot(base, replay, log)
-	if err == nil {
-		c.publish(snapshot)
+	readPage := func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
+		if from == firstPage.FirstPosition {
+			return accept(firstPage)
+		}
+		return transport.NewPageSource(service, c.name)(ctx, from, to, accept)
 	}
-	return err
+	batches, err := batch.Reader{ShardID: c.registryID, Source: readPage}.ReadRegistry(ctx, replay, log.Head)
+	if err != nil {
+		return err
+	}
+	for _, verified := range batches {
+		for _, record := range verified.GetRecords() {
+			log.Records = append(log.Records, record.Record)
+		}
+	}
+	c.publish(newRegistrySnapshot(base, replay, log), endpoint)
+	return nil
 }
 
-func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, log verifier.RegistryLog) (*registrySnapshot, error) {
-	chain, state := replay.GetChain(), replay.GetRegistry()
-	if state == nil {
-		return nil, entry.Errorf(entry.CodeChainMismatch, "the first record is not the genesis of registry %s", replay.GetShardID())
-	}
-	if err := chain.CheckHead(log.Head, nil); err != nil {
-		return nil, err
-	}
-	if err := state.VerifyHead(state.GetName(), log.Head); err != nil {
-		return nil, err
-	}
+func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, log verifier.RegistryLog) *registrySnapshot {
+	state := replay.GetRegistry()
 	rootGrant, _ := replay.GetGrant(entry.RootGrant)
 	snapshot := &registrySnapshot{state: state, log: log, verifierState: replay.EncodeState(), roots: rootGrant.Roots}
 	if base != nil && slices.EqualFunc(base.state.ListCAs(), state.ListCAs(), bytes.Equal) {
@@ -272,20 +273,21 @@ func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, log 
 			}
 		}
 	}
-	return snapshot, nil
+	return snapshot
 }
 
-// publish installs snapshot unless a concurrent update got further.
-func (c *country) publish(snapshot *registrySnapshot) {
+// publish installs snapshot, which source supplied, unless a concurrent update got further.
+func (c *country) publish(snapshot *registrySnapshot, source Endpoint) {
+	snapshot.locator = c.locator
 	for current := c.current.Load(); !current.reaches(snapshot.log.Head.Size); current = c.current.Load() {
 		if c.current.CompareAndSwap(current, snapshot) && current == nil {
-			go c.followRegistry()
+			go c.keepCurrent(source)
 		}
 	}
 }
 
 func (s *registrySnapshot) convertNode(registered entry.Node) node {
-	return node{Node: registered, target: transport.Target{Address: registered.Address, PublicKey: registered.PublicKey, Authorities: s.authorities}}
+	return node{Node: registered, target: transport.Target{Address: registered.Address, PublicKey: registered.PublicKey, Authorities: s.authorities, Locator: s.locator}}
 }
 
 func (s *registrySnapshot) convertNodes(registered []entry.Node) []node {

@@ -3,14 +3,17 @@ package client_test
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestShardNamesResolveInEverySpelling(t *testing.T) {
@@ -90,4 +93,58 @@ func TestRegistryLongerThanOnePageLoads(t *testing.T) {
 	shards, err := f.client.ResolveShards(t.Context(), "nl/*")
 	testutil.RequireNoError(t, err)
 	requireEqual(t, "shard count", len(shards), 71)
+}
+
+func TestClientThatOnlyAppendsChecksTheRegistryInsteadOfPollingIt(t *testing.T) {
+	f := newFixture(t, 3)
+	writer := f.client.NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	testutil.Must(writer.Append(t.Context(), newEvent("first")))
+	// A long poll requests no head.
+	var isChecked, isRead atomic.Bool
+	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		switch message.(type) {
+		case *api.GetHeadResponse:
+			isChecked.Store(true)
+		case *api.ReadResponse:
+			isRead.Store(isChecked.Load())
+		}
+	}})
+	f.CreateShard("nl/ams")
+	testutil.Must(writer.Append(t.Context(), newEvent("second")))
+	testutil.WaitUntil(t, "the Client has read the registry's new entry after a check", isRead.Load)
+}
+
+func TestFirstUseAfterAppendsHasTheCurrentRegistry(t *testing.T) {
+	f := newFixture(t, 3)
+	writer := f.client.NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	testutil.Must(writer.Append(t.Context(), newEvent("first")))
+	f.CreateShard("nl/ams")
+	if _, found := testutil.Must(f.client.GetCachedRegistry(t.Context(), "nl")).GetShard("nl/ams"); !found {
+		t.Error("GetCachedRegistry lacks shard nl/ams, which was created before its first call")
+	}
+}
+
+// The shard may have moved, while its former replicas still accept connections.
+func TestWriterChecksTheRegistryOnceEveryReplicaHasFailed(t *testing.T) {
+	f := newFixture(t, 3)
+	writer := f.client.NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	testutil.Must(writer.Append(t.Context(), newEvent("first")))
+	var isChecked atomic.Bool
+	var failureCount atomic.Int32
+	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		switch response := message.(type) {
+		case *api.GetHeadResponse:
+			isChecked.Store(true)
+		case *api.AppendResponse:
+			// A result for an unknown id ends the connection. A check can time out, so three rounds may fail.
+			if len(response.Results) != 0 && !isChecked.Load() && failureCount.Add(1) <= 3*3 {
+				response.Results[0].Id = math.MaxUint32
+			}
+		}
+	}})
+	testutil.Must(writer.Append(t.Context(), newEvent("second")))
+	requireEqual(t, "whether the registry was checked", isChecked.Load(), true)
 }

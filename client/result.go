@@ -2,16 +2,18 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // Outcome says whether an entry is in the log.
 type Outcome string
 
 const (
-	// Saved means that a majority of the replicas has synced the entry. Its position is final.
+	// Saved means that a majority of the replicas has synced the entry, and that the client has checked
+	// it into a head that a majority signed. Its position is final.
 	Saved Outcome = "saved"
 	// Refused means that the entry is not in the log and never will be.
 	Refused Outcome = "refused"
@@ -31,6 +33,9 @@ type Result struct {
 	Outcome Outcome
 	// Receipt is set if Outcome is Saved.
 	Receipt Receipt
+	// Proof lets anyone check Receipt offline. It is set for a saved entry by an Outbox's Upload,
+	// and by a Writer with KeepProofs. The caller must not modify it.
+	Proof *verifier.ReceiptFile
 	// Err is an *entry.Error unless Outcome is Saved. Its code is entry.CodeOutcomeUnknown exactly
 	// if Outcome is Unknown.
 	Err error
@@ -83,36 +88,11 @@ func classifyRefusal(code entry.Code) refusalClass {
 	case entry.CodeMalformedEntry, entry.CodeInvalidSignature, entry.CodeInvalidGenesis, entry.CodePermissionDenied,
 		entry.CodeTypeNotAllowed, entry.CodeGrantTooWide, entry.CodeInvalidKey, entry.CodeEntryTooLarge, entry.CodeNotSubmittable:
 		return refusalInvalid
-	case entry.CodeInvalidTarget, entry.CodeLimitExceeded, entry.CodeInvalidConfiguration, entry.CodeNetworkNotAllowed:
+	case entry.CodeInvalidTarget, entry.CodeLimitExceeded, entry.CodeInvalidConfiguration, entry.CodeNetworkNotAllowed, entry.CodeUnsupportedVersion:
 		return refusalInvalidNow
 	}
 	return refusalTransient
 }
 
-// isRetriable reports whether a call that failed with code can succeed later or on another node.
-func isRetriable(code entry.Code) bool {
-	switch code {
-	case entry.CodeUnavailable, entry.CodeTimeout, entry.CodeCanceled, entry.CodeNotLeader, entry.CodeNoQuorum,
-		entry.CodeNotReady, entry.CodeOverloaded, entry.CodePositionNotReached, entry.CodeOutcomeUnknown,
-		entry.CodeUnknownShard, entry.CodeClosed, entry.CodeInternal, entry.CodeMalformedFrame:
-		return true
-	}
-	return false
-}
-
-// convertError gives a code to an error from the network or a context.
-func convertError(err error) *entry.Error {
-	if coded, ok := errors.AsType[*entry.Error](err); ok {
-		return coded
-	}
-	switch {
-	case errors.Is(err, context.DeadlineExceeded):
-		return entry.Errorf(entry.CodeTimeout, "%v", err)
-	case errors.Is(err, context.Canceled):
-		return entry.Errorf(entry.CodeCanceled, "%v", err)
-	}
-	return entry.Errorf(entry.CodeUnavailable, "%v", err)
-}
-
 // getContextError returns the coded cause of ctx, which must be done.
-func getContextError(ctx context.Context) *entry.Error { return convertError(context.Cause(ctx)) }
+func getContextError(ctx context.Context) *entry.Error { return retry.ConvertError(context.Cause(ctx)) }

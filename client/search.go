@@ -6,11 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
 
 // maxSearchRequests bounds the responses that one search awaits or holds.
@@ -20,93 +17,102 @@ const maxSearchRequests = 8
 type Query struct {
 	// Key selects the entries with an event of this key, and the tombstones that name it.
 	Key []byte
-	// Kind selects the entries of a kind other than entry.KindEvents, if Key is empty.
+	// Keys selects the entries of any of up to proof.MaxSelectorKeys keys, if Key is empty.
+	Keys [][]byte
+	// Kind selects the entries of a kind other than entry.KindEvents, if Key and Keys are empty.
 	Kind entry.Kind
-	// From and To are inclusive bounds on the position. If To is 0, the search ends at the head
-	// that GetHead returns; otherwise it waits for a head that covers To.
+	// From and To are inclusive bounds on the position. If To is 0, the search covers every entry
+	// acknowledged before the call; otherwise it waits for a head that covers To.
 	From, To uint64
+	// AllowIncomplete accepts the matches that one replica lists, and an unconfirmed head, so that
+	// the search works while the shard has no majority. That replica can omit any of them.
+	AllowIncomplete bool
 }
 
-// FindRecords yields the accepted records that match query in order of position, each proved into
-// a signed head. An error ends the sequence. Proofs cannot show that a replica omitted nothing:
-// only a Consumer, which reads every entry, can.
+// FindRecords yields all accepted records that match query in order of position: those that
+// FindPositions lists, each proved into a signed head. An error ends the sequence.
 func (c *Client) FindRecords(ctx context.Context, shard entry.ShardName, query Query) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		bounded := query
-		shardID, err := c.GetShardID(ctx, shard)
-		if bounded.From = max(query.From, 1); err == nil && query.To == 0 {
-			var head proof.Head
-			head, _, err = c.GetHead(ctx, shard, 0)
-			bounded.To = head.Size
-		}
-		if err == nil && bounded.From <= bounded.To {
-			err = c.searchRange(ctx, shard, shardID, bounded, func(record Record) bool { return yield(record, nil) })
-		}
-		if err != nil {
-			yield(Record{}, err)
-		}
-	}
-}
-
-// searchRequest is one call of findNextRecords. The fields after done are final once it is closed.
-type searchRequest struct {
-	query    Query
-	done     chan struct{}
-	found    foundRecords
-	err      error
-	duration time.Duration
-}
-
-// searchRange passes the matches of query to visit in order, until that returns false. If they do
-// not fit in one response, it searches consecutive parts of the rest concurrently.
-func (c *Client) searchRange(ctx context.Context, shard entry.ShardName, shardID entry.Hash, query Query, visit func(Record) bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	startRequests := func(queries ...Query) (requests []*searchRequest) {
-		for _, query := range queries {
-			request := &searchRequest{query: query, done: make(chan struct{})}
-			requests = append(requests, request)
-			go func() {
-				defer close(request.done)
-				startTime := time.Now()
-				request.found, request.err = c.findNextRecords(ctx, shard, shardID, query)
-				request.duration = time.Since(startTime)
-			}()
-		}
-		return requests
-	}
-	for requests := startRequests(query); len(requests) > 0; {
-		request := requests[0]
-		if <-request.done; request.err != nil {
-			return request.err
-		}
-		// Even on a link that carries one response at a time, none should be late enough to be hedged.
-		maxCount := min(int(hedgeDelay/max(request.duration, 1)), maxSearchRequests+1-len(requests))
-		requests = slices.Concat(startRequests(splitRemainder(request.query, request.found.nextPosition, maxCount)...), requests[1:])
-		for _, record := range request.found.records {
-			if !visit(record) {
-				return nil
+		for list, err := range c.FindPositions(ctx, shard, query) {
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			for record, err := range c.streamRecords(ctx, shard, list.Positions, list.TreeSize) {
+				if err == nil && (record.Rejected != nil || !list.Selector.MatchesEntry(record.Entry)) {
+					record, err = Record{}, entry.Errorf(entry.CodeInvalidProof, "the listed record at position %d is invalid or not a match", record.Position)
+				}
+				if !yield(record, err) || err != nil {
+					return
+				}
 			}
 		}
 	}
-	return nil
 }
 
-// splitRemainder returns consecutive queries for the positions of query from nextPosition on, which
-// is 0 if no match remains. There are at most max(maxCount, 1). All but the last should fill most of
-// a response, if the matches are as dense as before nextPosition.
-func splitRemainder(query Query, nextPosition uint64, maxCount int) (parts []Query) {
-	if nextPosition == 0 || nextPosition > query.To {
-		return nil
+// recordsRequest is one call of fetchRecords. The fields after done are final once it is closed.
+type recordsRequest struct {
+	positions []uint64
+	done      chan struct{}
+	records   []Record
+	err       error
+	duration  time.Duration
+}
+
+// StreamRecords yields the records at positions in order. If they do not fit in one response, it
+// fetches consecutive parts of the rest concurrently. An error ends the sequence.
+func (c *Client) StreamRecords(ctx context.Context, shard entry.ShardName, positions []uint64) iter.Seq2[Record, error] {
+	return c.streamRecords(ctx, shard, positions, 0)
+}
+
+// streamRecords reads from replicas that have reached minPosition and all of positions, so that each part reflects their tombstones.
+func (c *Client) streamRecords(ctx context.Context, shard entry.ShardName, positions []uint64, minPosition uint64) iter.Seq2[Record, error] {
+	minPosition = max(minPosition, findMaxPosition(positions))
+	return func(yield func(Record, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		startRequests := func(parts [][]uint64) (requests []*recordsRequest) {
+			for _, part := range parts {
+				request := &recordsRequest{positions: part, done: make(chan struct{})}
+				requests = append(requests, request)
+				go func() {
+					defer close(request.done)
+					startTime := time.Now()
+					request.records, request.err = c.fetchRecords(ctx, shard, part, minPosition, true)
+					request.duration = time.Since(startTime)
+				}()
+			}
+			return requests
+		}
+		for requests := startRequests(splitPositions(positions, len(positions), 1)); len(requests) > 0; {
+			request := requests[0]
+			if <-request.done; request.err != nil {
+				yield(Record{}, request.err)
+				return
+			}
+			// Even on a link that carries one response at a time, none should be late enough to be hedged.
+			maxCount := min(int(retry.HedgeDelay/max(request.duration, 1)), maxSearchRequests+1-len(requests))
+			// A part should fit in one response even if its records are somewhat larger than these.
+			recordCount := len(request.records)
+			requests = slices.Concat(startRequests(splitPositions(request.positions[recordCount:], recordCount-recordCount/8, maxCount)), requests[1:])
+			for _, record := range request.records {
+				if !yield(record, nil) {
+					return
+				}
+			}
+		}
 	}
-	width := nextPosition - query.From
-	width -= width / 8
-	for query.From = nextPosition; len(parts)+1 < maxCount && query.To-query.From >= width; query.From += width {
-		part := query
-		part.To = query.From + width - 1
-		parts = append(parts, part)
+}
+
+// splitPositions returns at most max(maxCount, 1) non-empty parts. All but the last have partLength.
+func splitPositions(positions []uint64, partLength, maxCount int) (parts [][]uint64) {
+	for len(positions) > 0 {
+		if len(parts)+1 >= maxCount || len(positions) < partLength {
+			partLength = len(positions)
+		}
+		parts, positions = append(parts, positions[:partLength]), positions[partLength:]
 	}
-	return append(parts, query)
+	return parts
 }
 
 // GetHistory returns all records that FindRecords yields for key.
@@ -128,47 +134,4 @@ func collectRecords(sequence iter.Seq2[Record, error]) ([]Record, error) {
 		records = append(records, record)
 	}
 	return records, nil
-}
-
-type foundRecords struct {
-	records      []Record
-	nextPosition uint64
-}
-
-func (c *Client) findNextRecords(ctx context.Context, shard entry.ShardName, shardID entry.Hash, query Query) (foundRecords, error) {
-	request := &api.FindRecordsRequest{Shard: string(shard), FromPosition: query.From, ToPosition: query.To}
-	request.Selector = &api.FindRecordsRequest_Kind{Kind: uint32(query.Kind)}
-	isMatch := func(e *entry.Entry) bool { return e.Kind == query.Kind }
-	if len(query.Key) > 0 {
-		keyHash := entry.HashKey(shardID, query.Key)
-		request.Selector = &api.FindRecordsRequest_KeyHash{KeyHash: keyHash[:]}
-		isMatch = func(e *entry.Entry) bool {
-			return slices.ContainsFunc(e.Events, func(event entry.Event) bool { return event.KeyHash == keyHash }) ||
-				(e.Tombstone != nil && slices.ContainsFunc(e.Tombstone.Targets, func(target entry.Target) bool { return target.KeyHash == keyHash }))
-		}
-	}
-	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (foundRecords, error) {
-		response, err := endpoint.newReadService().FindRecords(ctx, connect.NewRequest(request))
-		if err != nil {
-			return foundRecords{}, err
-		}
-		records, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
-		if err == nil {
-			err = checkHeadSize(head, query.To)
-		}
-		if err != nil {
-			return foundRecords{}, err
-		}
-		minPosition := query.From
-		for _, record := range records {
-			if record.Position < minPosition || record.Position > query.To || record.Rejected != nil || !isMatch(record.Entry) {
-				return foundRecords{}, entry.Errorf(entry.CodeInvalidProof, "the record at position %d is out of order, invalid or not a match", record.Position)
-			}
-			minPosition = record.Position + 1
-		}
-		if next := response.Msg.GetNextPosition(); next != 0 && next < max(minPosition, query.From+1) {
-			return foundRecords{}, entry.Errorf(entry.CodeInvalidProof, "next_position %d does not advance the search", next)
-		}
-		return foundRecords{records, response.Msg.GetNextPosition()}, c.newStubChecker(shard).checkRecords(ctx, records, head.Size)
-	})
 }

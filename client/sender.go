@@ -1,14 +1,16 @@
 package client
 
 import (
+	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	// minEntriesPerSigner is the signing work, about 0.4 ms, that justifies another goroutine.
 	minEntriesPerSigner = 32
 	// writerStateMaxAge is how long a Writer refuses entries that no grant allows without asking
-	// the leader again.
+	// the shard again.
 	writerStateMaxAge = time.Second
 )
 
@@ -27,15 +29,21 @@ const (
 type sender struct {
 	*Writer
 	// backoff grows while the same sequence number, failedSequence, keeps failing.
-	backoff        backoff
+	backoff        retry.Backoff
 	failedSequence uint64
-	// leader is the target of the latest attempt.
-	leader *leader
-	// wasForwarded reports that the latest batch went to a gateway.
-	wasForwarded bool
-	state        *writerState
-	endedGrants  endedGrants
-	batch        []entry.Entry
+	// checkedFailureCount is the selector's failureCount at the last check of the registry.
+	checkedFailureCount int
+	// hasRoute reports that the registry lists the shard.
+	hasRoute    bool
+	state       *writerState
+	endedGrants endedGrants
+	batch       []outgoingEntry
+}
+
+// outgoingEntry is an entry with its header, and its condition or nil.
+type outgoingEntry struct {
+	entry.Entry
+	ifLastPosition *uint64
 }
 
 func (s *sender) run() {
@@ -51,6 +59,8 @@ func (s *sender) run() {
 		var err error
 		switch next {
 		case actionWait:
+		case actionReplaceConnection:
+			err = s.replaceStalledConnection()
 		case actionRecover:
 			s.recoverFromFailure()
 		case actionOpenSession:
@@ -59,7 +69,7 @@ func (s *sender) run() {
 			err = s.sendBatch()
 		}
 		if err != nil {
-			s.handleSetupError(convertError(err))
+			s.handleSetupError(retry.ConvertError(err))
 		}
 	}
 	// isSending stays set, so this runs once.
@@ -78,42 +88,58 @@ func (s *sender) abandonAllAndUnlock(cause *entry.Error) {
 	s.deliverAndUnlock()
 }
 
-// handleSetupError handles a failure to find, query or connect to the leader.
+// handleSetupError handles a failure to find, query or connect to a replica.
 func (s *sender) handleSetupError(err *entry.Error) {
 	if s.ctx.Err() != nil {
 		return
 	}
+	s.client.cluster.requestRegistryCheck(s.shard.GetCountry())
 	s.mutex.Lock()
-	if !isRetriableAtLeader(s.leader, err) {
+	// An unknown shard is final from the registry, but not from a node that the shard has left.
+	if !retry.IsRetriable(err.Code) || !s.hasRoute && err.Code == entry.CodeUnknownShard {
 		s.abandonAllAndUnlock(err)
 		return
 	}
-	s.pipeline.lastFailure = err
+	s.pipeline.lastFailure = retry.SelectFailure(s.pipeline.lastFailure, err)
+	s.selector.reportFailure(time.Now())
 	s.mutex.Unlock()
-	s.leaders.waitBeforeRetry(s.ctx, s.leader, err, &s.backoff)
+	wait.Sleep(s.ctx, s.backoff.GetNextDelay(err))
+}
+
+// confirmFirstFailure replaces a failure that would end the session by a majority's verdict. It
+// releases the mutex meanwhile.
+func (s *sender) confirmFirstFailure() {
+	if failure := s.pipeline.getFirstFailure(); failure == nil || !endsSession(failure.Code) {
+		return
+	}
+	first := s.pipeline.session.addHeader(s.pipeline.numbered[0].content, s.pipeline.firstSequence)
+	sent := s.pipeline.numbered[0].sent
+	first.Signatures = sent.signatures
+	// Until the refusal is confirmed, any of the entries may be saved.
+	for _, pending := range s.pipeline.numbered {
+		pending.isAmbiguous = true
+	}
+	s.mutex.Unlock()
+	result := s.client.confirmRefusal(s.ctx, s.shard, signedEntry{first.Encode(), sent.condition}, s.options.KeepProofs)
+	s.mutex.Lock()
+	s.pipeline.replaceFirstFailure(time.Now(), result)
 }
 
 func (s *sender) recoverFromFailure() {
 	s.mutex.Lock()
-	if numbered := s.pipeline.numbered; len(numbered) > 0 && numbered[0].failure != nil &&
-		classifyRefusal(numbered[0].failure.Code) == refusalGrantEnded {
-		s.endedGrants.add(s.pipeline.session.grant.Position, numbered[0].failure)
+	s.confirmFirstFailure()
+	if failure := s.pipeline.getFirstFailure(); failure != nil && classifyRefusal(failure.Code) == refusalGrantEnded {
+		s.endedGrants.add(s.pipeline.session.grant.Position, failure)
 	}
 	if s.pipeline.firstSequence != s.failedSequence {
 		s.failedSequence = s.pipeline.firstSequence
-		s.backoff.reset()
+		s.backoff.Reset()
 	}
 	failure := s.pipeline.recoverFromFailure()
 	s.deliverAndUnlock()
-	if failure == nil {
-		return
+	if failure != nil {
+		wait.Sleep(s.ctx, s.backoff.GetNextDelay(failure))
 	}
-	target := s.leader
-	if s.wasForwarded {
-		// A gateway's failure must not discredit the leader.
-		target = &leader{ctx: target.ctx}
-	}
-	s.leaders.waitBeforeRetry(s.ctx, target, failure, &s.backoff)
 }
 
 // openSession chooses a grant and a stream for the first waiting entry, or refuses that entry.
@@ -147,20 +173,15 @@ func (s *sender) openSession() error {
 	return nil
 }
 
-// refreshState uses a connection of its own, so that an idle Writer holds one socket, not two.
-func (s *sender) refreshState() (err error) {
-	if s.leader, err = s.leaders.getLeader(s.ctx); err != nil {
+// refreshState replaces the connection, because only a new stream can ask for the state.
+func (s *sender) refreshState() error {
+	return s.connect(func(ctx context.Context, connection *appendConnection) error {
+		state, err := s.client.callWriterState(ctx, s.shard, s.client.signer.GetPublicKey(), connection.FetchWriterState)
+		if err == nil {
+			s.state = state
+		}
 		return err
-	}
-	ctx, cancel := joinContexts(s.ctx, s.leader.ctx, time.Now().Add(s.options.Timeout))
-	defer cancel()
-	endpoint := newEndpoint(s.client.certificate, s.leader.node)
-	defer endpoint.HTTPClient.CloseIdleConnections()
-	state, err := s.client.fetchWriterState(ctx, endpoint, s.shard, s.client.signer.GetPublicKey())
-	if err == nil {
-		s.state = state
-	}
-	return err
+	})
 }
 
 func (s *sender) sendBatch() error {
@@ -168,7 +189,7 @@ func (s *sender) sendBatch() error {
 	connection := s.connection
 	if connection == nil {
 		s.mutex.Unlock()
-		return s.connect()
+		return s.connect(nil)
 	}
 	shardID := s.takeBatch(time.Now())
 	s.deliverAndUnlock()
@@ -205,7 +226,6 @@ func (s *sender) trySendAndUnlock(now time.Time) bool {
 
 // takeBatch fills s.batch, and returns the shard's ID. The caller holds the mutex.
 func (s *sender) takeBatch(now time.Time) entry.Hash {
-	s.leader, s.wasForwarded = s.connection.leader, s.connection.isForwarded()
 	if s.sendTime = now; s.pipeline.inFlightCount == 0 {
 		s.connection.activityTime = now
 	}
@@ -218,11 +238,11 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 	if len(s.batch) == 0 {
 		return true
 	}
-	signEntries(shardID, s.client.signer, s.batch)
+	sent := s.signBatch(shardID)
 	buffer := requestBuffers.Get().(*requestBuffer)
 	defer requestBuffers.Put(buffer)
-	buffer.setEntries(s.batch)
-	buffer.request.Shard, buffer.request.FirstId, buffer.request.Forward = string(s.shard), s.batch[0].Sequence, true
+	buffer.setEntries(s.batch, sent)
+	buffer.request.Shard, buffer.request.FirstId = string(s.shard), s.batch[0].Sequence
 	clear(s.batch)
 	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &buffer.request)
 	if err != nil {
@@ -232,39 +252,63 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 	return isSent || err != nil
 }
 
+// signBatch signs s.batch, and records and returns what its receipts are checked against.
+func (s *sender) signBatch(shardID entry.Hash) []sentEntry {
+	sent := signEntries(shardID, s.client.signer, s.batch)
+	for i := 0; s.options.KeepProofs && i < len(sent); i++ {
+		sent[i].data = s.batch[i].Encode()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range sent {
+		if pending := s.pipeline.findInFlight(s.batch[i].Sequence); pending != nil {
+			pending.sent = sent[i]
+		}
+	}
+	return sent
+}
+
 // requestBuffer is a request and the memory of its entries. The Writers of a process share a few,
 // which therefore stay in the processor's cache.
 type requestBuffer struct {
 	request   api.AppendRequest
+	entries   []signedEntry
 	encodings []byte
 }
 
 var requestBuffers = sync.Pool{New: func() any { return new(requestBuffer) }}
 
-func (b *requestBuffer) setEntries(entries []entry.Entry) {
-	b.request.Entries, b.encodings = b.request.Entries[:0], b.encodings[:0]
+func (b *requestBuffer) setEntries(entries []outgoingEntry, sent []sentEntry) {
+	b.entries, b.encodings = b.entries[:0], b.encodings[:0]
 	for i := range entries {
 		start := len(b.encodings)
 		b.encodings = entries[i].AppendEncoding(b.encodings)
-		b.request.Entries = append(b.request.Entries, b.encodings[start:])
+		b.entries = append(b.entries, signedEntry{b.encodings[start:], sent[i].condition})
 	}
+	setRequestEntries(&b.request, b.entries)
 }
 
 // signEntries signs entries, on several cores if there are enough.
-func signEntries(shardID entry.Hash, signer *entry.Signer, entries []entry.Entry) {
-	signShare := func(share []entry.Entry) {
-		for i := range share {
-			share[i].Sign(shardID, signer)
+func signEntries(shardID entry.Hash, signer *entry.Signer, entries []outgoingEntry) []sentEntry {
+	signed := make([]sentEntry, len(entries))
+	signRange := func(start, end int) {
+		for i := start; i < end; i++ {
+			digest := entries[i].Sign(shardID, signer)
+			signed[i] = sentEntry{digest: digest, signatures: entries[i].Signatures}
+			if lastPosition := entries[i].ifLastPosition; lastPosition != nil {
+				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, *lastPosition)
+			}
 		}
 	}
 	if len(entries) < 2*minEntriesPerSigner {
-		signShare(entries)
-		return
+		signRange(0, len(entries))
+		return signed
 	}
 	signerCount := min(len(entries)/minEntriesPerSigner, runtime.GOMAXPROCS(0))
 	var signers sync.WaitGroup
-	for share := range slices.Chunk(entries, (len(entries)+signerCount-1)/signerCount) {
-		signers.Go(func() { signShare(share) })
+	for i := range signerCount {
+		signers.Go(func() { signRange(i*len(entries)/signerCount, (i+1)*len(entries)/signerCount) })
 	}
 	signers.Wait()
+	return signed
 }

@@ -10,10 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
-// HeldGrant is a live grant of a key, as the shard's leader reports it.
+// HeldGrant is a live grant of a key, as a replica reports it.
 type HeldGrant struct {
 	// Position identifies the grant. It is entry.RootGrant for a root key that may sign alone.
 	Position uint64
@@ -113,7 +113,7 @@ func (g *HeldGrant) checkTarget(target uint64) *entry.Error {
 	return entry.Errorf(entry.CodePermissionDenied, "grant %d is neither grant %d nor one of its ancestors", g.Position, target)
 }
 
-// endedGrants holds the shard's verdicts on grants that a key can no longer use. The leader can
+// endedGrants holds the shard's verdicts on grants that a key can no longer use. A replica can
 // still list such a grant, because an idle shard's time stands still.
 type endedGrants struct {
 	positions     []uint64
@@ -147,20 +147,26 @@ func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended 
 
 // fetchWriterState asks endpoint for the grants and streams of publicKey.
 func (c *Client) fetchWriterState(ctx context.Context, endpoint Endpoint, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
-	route, err := c.cluster.resolveShard(ctx, shard)
+	return c.callWriterState(ctx, shard, publicKey, endpoint.newAppendService().GetWriterState)
+}
+
+type writerStateCall func(context.Context, *connect.Request[api.GetWriterStateRequest]) (*connect.Response[api.GetWriterStateResponse], error)
+
+func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, publicKey entry.PublicKey, call writerStateCall) (*writerState, error) {
+	route, err := c.cluster.resolveForAppends(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
-	response, err := endpoint.newAppendService().GetWriterState(ctx, connect.NewRequest(&api.GetWriterStateRequest{Shard: string(shard), PublicKey: publicKey[:]}))
+	response, err := fetchWriterStatePages(ctx, call, &api.GetWriterStateRequest{Shard: string(shard), PublicKey: publicKey[:]})
 	if err != nil {
 		return nil, err
 	}
-	state := &writerState{shard: shard, shardID: route.shardID, publicKey: publicKey, rootStreams: response.Msg.GetRootStreams(), fetchTime: time.Now()}
-	if ended := response.Msg.GetEndedGrant(); ended != nil {
+	state := &writerState{shard: shard, shardID: route.shardID, publicKey: publicKey, rootStreams: response.GetRootStreams(), fetchTime: time.Now()}
+	if ended := response.GetEndedGrant(); ended != nil {
 		state.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
-		state.revokedAt = response.Msg.GetRevokedAt()
+		state.revokedAt = response.GetRevokedAt()
 	}
-	for _, grant := range response.Msg.GetGrants() {
+	for _, grant := range response.GetGrants() {
 		state.grants = append(state.grants, HeldGrant{Position: grant.GetPosition(), streams: grant.GetStreams(), Grant: entry.Grant{
 			PublicKey: publicKey, Subject: grant.GetSubject(), Permissions: entry.Permissions(grant.GetPermissions()),
 			TypePrefixes: grant.GetTypePrefixes(), ExpiresAt: grant.GetExpiry(), Depth: uint8(grant.GetDepth()),
@@ -172,13 +178,34 @@ func (c *Client) fetchWriterState(ctx context.Context, endpoint Endpoint, shard 
 	return state, nil
 }
 
+// fetchWriterStatePages returns the first response, with the grants of all pages.
+func fetchWriterStatePages(ctx context.Context, call writerStateCall, request *api.GetWriterStateRequest) (merged *api.GetWriterStateResponse, err error) {
+	// maxPageCount limits what a faulty node can make the client hold.
+	const maxPageCount = 512
+	for range maxPageCount {
+		response, err := call(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = response.Msg
+		} else {
+			merged.Grants = append(merged.Grants, response.Msg.GetGrants()...)
+		}
+		if request.FromGrant = response.Msg.GetNextGrant(); request.FromGrant == 0 {
+			return merged, nil
+		}
+	}
+	return nil, entry.Errorf(entry.CodeLimitExceeded, "a node lists more than %d pages of grants for key %x", maxPageCount, request.PublicKey)
+}
+
 func (s *writerState) getRootGrant() HeldGrant {
 	return HeldGrant{Position: entry.RootGrant, Grant: entry.NewRootState(entry.Roots{}).Grant, streams: s.rootStreams}
 }
 
-// getWriterState fetches the state of publicKey from the shard's leader, with retries.
+// getWriterState fetches the state of publicKey from a replica, with retries.
 func (c *Client) getWriterState(ctx context.Context, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
-	return callLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
+	return callOneReplica(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
 		return c.fetchWriterState(ctx, endpoint, shard, publicKey)
 	})
 }

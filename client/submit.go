@@ -2,19 +2,26 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
+
+// minUploadBytesPerSecond is the slowest link for which an attempt of Submit waits.
+const minUploadBytesPerSecond = 8 << 10
 
 // submission is the state of Submit. It stops at the first entry that cannot be saved, which the
 // later ones usually depend on.
 type submission struct {
-	shard   entry.ShardName
-	entries [][]byte
-	// results has one element for each leading entry that is saved.
+	client     *Client
+	shard      entry.ShardName
+	entries    []signedEntry
+	keepProofs bool
+	// results has one element for each leading entry that is saved, or whose fallback is.
 	results []Result
 	// isAmbiguous[i] reports that entries[i] has been saved, or that a copy may still be.
 	isAmbiguous []bool
@@ -30,10 +37,19 @@ type submission struct {
 //
 // Unlike a Writer's entries, these still exist after a refusal, and can be saved if submitted later.
 func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[]byte) []Result {
-	s := submission{shard: shard, entries: entries, isAmbiguous: make([]bool, len(entries)), receipts: map[int]Result{}}
+	signed := make([]signedEntry, len(entries))
+	for i, data := range entries {
+		signed[i].data = data
+	}
+	return c.submitEntries(ctx, shard, signed, false)
+}
+
+// submitEntries is Submit, and sets Result.Proof if keepProofs.
+func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, keepProofs bool) []Result {
+	s := submission{client: c, keepProofs: keepProofs, shard: shard, entries: entries, isAmbiguous: make([]bool, len(entries)), receipts: map[int]Result{}}
 	var err error
 	for len(s.results) < len(entries) && err == nil && s.refusal == nil {
-		_, err = callLeader(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
+		_, err = callOneReplica(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
 			return struct{}{}, s.sendBatch(ctx, endpoint)
 		})
 	}
@@ -60,32 +76,27 @@ func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[
 // them should be retried.
 func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint) error {
 	start := len(s.results)
-	end := start
-	for sizeBytes := 0; end < len(s.entries) && end-start < maxBatchEntries && sizeBytes < maxBatchBytes; end++ {
-		sizeBytes += len(s.entries[end])
+	end, sizeBytes := start, 0
+	for ; end < len(s.entries) && end-start < maxBatchEntries && sizeBytes < maxBatchBytes; end++ {
+		sizeBytes += len(s.entries[end].data)
 	}
-	// This call shows that the node is reachable, so a failure to connect leaves no outcome unknown.
-	if _, err := endpoint.newAppendService().GetLeader(ctx, connect.NewRequest(&api.GetLeaderRequest{Shard: string(s.shard)})); err != nil {
-		return err
-	}
-	response, err := endpoint.newAppendService().Append(ctx, connect.NewRequest(&api.AppendRequest{Shard: string(s.shard), Entries: s.entries[start:end]}))
-	if err == nil && len(response.Msg.GetResults()) != end-start {
-		err = entry.Errorf(entry.CodeMalformedFrame, "node %s returned %d results for %d entries", endpoint.Node.Name, len(response.Msg.GetResults()), end-start)
-	}
+	ctx, cancel := context.WithTimeout(ctx, resultTimeout+time.Duration(sizeBytes)*time.Second/minUploadBytesPerSecond)
+	defer cancel()
+	results, err := s.appendEntries(ctx, endpoint, s.entries[start:end])
 	if err != nil {
 		for i := start; i < end; i++ {
-			s.isAmbiguous[i] = s.isAmbiguous[i] || isRetriable(convertError(err).Code)
+			s.isAmbiguous[i] = s.isAmbiguous[i] || retry.IsRetriable(retry.ConvertError(err).Code)
 		}
 		return err
 	}
 	var failure *entry.Error
-	for offset, message := range response.Msg.GetResults() {
-		index, result := start+offset, decodeResult(s.shard, message)
+	for offset, result := range results {
+		index := start + offset
 		s.isAmbiguous[index] = s.isAmbiguous[index] || result.Outcome == Unknown
 		switch {
-		case result.Outcome == Saved && failure == nil:
+		case result.hasUsedSequence() && failure == nil:
 			s.results = append(s.results, result)
-		case result.Outcome == Saved:
+		case result.hasUsedSequence():
 			s.receipts[index] = result
 		case failure == nil:
 			failure = entry.AsError(result.Err)
@@ -97,8 +108,44 @@ func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint) error {
 	case classifyRefusal(failure.Code) != refusalTransient || failure.Code == entry.CodeSequenceGap:
 		s.refusal = failure
 		return nil
-	case !isRetriable(failure.Code):
+	case !retry.IsRetriable(failure.Code):
 		return entry.Errorf(entry.CodeUnavailable, "%v", failure)
 	}
 	return failure
+}
+
+// appendEntries makes one call, and returns the verified results of entries.
+func (s *submission) appendEntries(ctx context.Context, endpoint Endpoint, entries []signedEntry) ([]Result, error) {
+	request := &api.AppendRequest{Shard: string(s.shard)}
+	setRequestEntries(request, entries)
+	response, err := endpoint.newAppendService().Append(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	if count := len(response.Msg.GetResults()); count != len(entries) {
+		return nil, entry.Errorf(entry.CodeMalformedFrame, "node %s returned %d results for %d entries", endpoint.Node.Name, count, len(entries))
+	}
+	return s.verifyResponse(ctx, endpoint, response.Msg, entries)
+}
+
+// verifyResponse returns the results of entries. Its error is retriable.
+func (s *submission) verifyResponse(ctx context.Context, endpoint Endpoint, response *api.AppendResponse, entries []signedEntry) (results []Result, _ error) {
+	shardID, err := s.client.GetShardID(ctx, s.shard)
+	if err == nil {
+		sent := make([]sentEntry, len(entries))
+		for i, signed := range entries {
+			// No receipt matches the zero digest of an entry that does not decode.
+			if decoded, err := entry.Decode(signed.data); err == nil {
+				sent[i] = sentEntry{digest: decoded.ComputeDigest(shardID), signatures: decoded.Signatures, condition: signed.condition}
+			}
+			if s.keepProofs {
+				sent[i].data = signed.data
+			}
+		}
+		results, err = s.client.verifyResponse(ctx, s.client.cluster.getShard(s.shard), response, sent)
+	}
+	if err != nil {
+		return nil, entry.Errorf(entry.CodeUnavailable, "the receipts from node %s do not verify: %v", endpoint.Node.Name, err)
+	}
+	return results, nil
 }

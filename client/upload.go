@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 const (
@@ -23,6 +24,7 @@ type queuedEntry struct {
 	queueKey, id []byte
 	record       outboxRecord
 	content      *entry.Entry
+	proof        *verifier.ReceiptFile
 }
 
 func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.Signature{} }
@@ -31,7 +33,7 @@ func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.
 //
 // Invariant: the signed entries are a prefix of the queue, have consecutive sequence numbers in
 // one session, and are synced before they are sent. They are resent unchanged until each has a
-// receipt, or the shard shows that the first unsaved one can never be saved. Then neither can the
+// receipt, or a majority shows that the first unsaved one can never be saved. Then neither can the
 // rest, which continue its session, and only then are they signed again.
 type upload struct {
 	*Outbox
@@ -47,16 +49,18 @@ type upload struct {
 // Upload appends the queued entries in order under c's key, until the queue is empty. It calls
 // onResult, which may be nil, after each final result is synced; GetResult returns it later too.
 //
-// An entry that no live grant of the key allows is refused, and keeps its events. After any other
+// An entry that no live grant of the key allows, or whose condition fails, is refused, and keeps its events. After any other
 // failure, such as a timeout or the expiry of the key's last grant, Upload returns the error and
 // the remaining entries stay queued.
+//
+// Upload begins with CheckReceipts.
 func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResult)) error {
 	o.uploadMutex.Lock()
 	defer o.uploadMutex.Unlock()
-	if err := o.checkShardID(ctx, c); err != nil {
+	u := upload{Outbox: o, client: c, onResult: onResult}
+	if err := u.checkReceipts(ctx); err != nil {
 		return err
 	}
-	u := upload{Outbox: o, client: c, onResult: onResult}
 	for {
 		batch, err := u.readBatch()
 		if err != nil || len(batch) == 0 {
@@ -72,27 +76,6 @@ func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResu
 			return err
 		}
 	}
-}
-
-// checkShardID binds the outbox to one shard, because its receipts and signatures mean nothing in
-// another shard of the same name.
-func (o *Outbox) checkShardID(ctx context.Context, c *Client) error {
-	shardID, err := c.GetShardID(ctx, o.shard)
-	if err != nil {
-		return err
-	}
-	var storedID []byte
-	err = o.runReadTransaction(func(tx *bbolt.Tx) error {
-		storedID = bytes.Clone(tx.Bucket(shardBucket).Get([]byte(o.shard)))
-		return nil
-	})
-	if err == nil && storedID == nil {
-		err = o.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put([]byte(o.shard), shardID[:]) })
-	} else if err == nil && !bytes.Equal(storedID, shardID[:]) {
-		return entry.Errorf(entry.CodeInvalidConfiguration, "outbox %s belongs to the shard with ID %x, but %s has ID %s in this cluster; use another directory",
-			o.database.Path(), storedID, o.shard, shardID)
-	}
-	return o.convertError(err)
 }
 
 // readBatch returns all signed entries if there are any, and otherwise the next unsigned ones.
@@ -134,17 +117,21 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 		u.session = newSession(u.state.shardID, grant)
 		u.nextSequence = u.session.firstSequence
 	}
-	var entries []entry.Entry
+	var entries []outgoingEntry
 	for _, queued := range batch {
 		if u.session.grant.checkContent(queued.content) != nil {
 			break
 		}
-		entries = append(entries, u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: queued.content.Events}, u.nextSequence))
+		outgoing := outgoingEntry{Entry: u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: queued.content.Events}, u.nextSequence)}
+		if condition := queued.record.condition; condition != nil {
+			outgoing.ifLastPosition = &condition.lastPosition
+		}
+		entries = append(entries, outgoing)
 		u.nextSequence++
 	}
-	signEntries(u.session.shardID, u.client.signer, entries)
+	sent := signEntries(u.session.shardID, u.client.signer, entries)
 	for i := range entries {
-		batch[i].content, batch[i].record.data = &entries[i], entries[i].Encode()
+		batch[i].content, batch[i].record.data, batch[i].record.condition = &entries[i].Entry, entries[i].Encode(), sent[i].condition
 	}
 	signed = batch[:len(entries)]
 	return signed, u.storeBatch(signed)
@@ -163,15 +150,37 @@ func (u *upload) refuseLeadingEntries(batch []queuedEntry) error {
 
 // submitBatch submits the signed entries and stores what it learns.
 func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
-	encoded := make([][]byte, len(batch))
+	encoded := make([]signedEntry, len(batch))
 	for i := range batch {
-		encoded[i] = batch[i].record.data
+		encoded[i] = signedEntry{batch[i].record.data, batch[i].record.condition}
 	}
-	results := u.client.Submit(ctx, u.shard, encoded...)
-	failedIndex := slices.IndexFunc(results, func(result Result) bool { return result.Outcome != Saved })
+	results := u.client.submitEntries(ctx, u.shard, encoded, true)
+	failedIndex := slices.IndexFunc(results, func(result Result) bool { return !result.hasUsedSequence() })
+	if failedIndex >= 0 && endsSession(entry.GetCode(results[failedIndex].Err)) {
+		if results[failedIndex] = u.client.confirmRefusal(ctx, u.shard, encoded[failedIndex], true); results[failedIndex].hasUsedSequence() {
+			batch, results, failedIndex = batch[:failedIndex+1], results[:failedIndex+1], -1
+		}
+	}
+	if savedIndex := slices.IndexFunc(results, func(result Result) bool { return result.Outcome == Saved }); savedIndex >= 0 && failedIndex != 0 {
+		// The shard may have been restored since the last check, and all receipts must lie on one chain.
+		if err := u.checkLastReceipt(ctx, func(ctx context.Context, last Receipt) error {
+			return u.client.checkReceiptInHead(ctx, last, results[savedIndex].Proof.Head)
+		}); err != nil {
+			return err
+		}
+	}
 	for i, result := range results {
 		if i == failedIndex {
 			return u.handleFailure(batch, i, entry.AsError(result.Err))
+		}
+		if result.Outcome == Refused {
+			batch[i].record.outcome, batch[i].record.refusal = Refused, *entry.AsError(result.Err)
+			continue
+		}
+		if batch[i].proof = result.Proof; u.ReceiptDirectory != "" {
+			if err := SaveReceipt(u.ReceiptDirectory, result); err != nil {
+				return cmp.Or(u.storeBatch(batch[:i]), err)
+			}
 		}
 		batch[i].record = outboxRecord{outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash}
 	}
@@ -209,12 +218,16 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 				err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(batch[i].id))
 			}
 			err = cmp.Or(err, records.Put(batch[i].id, batch[i].record.encode()))
+			if batch[i].record.outcome == Saved && (i+1 == len(batch) || batch[i+1].record.outcome != Saved) {
+				err = cmp.Or(err, tx.Bucket(shardBucket).Put(lastReceiptKey, batch[i].record.encode()))
+			}
 		}
 		return err
 	})
 	for i := 0; err == nil && u.onResult != nil && i < len(batch) && batch[i].record.outcome != Unknown; i++ {
 		var result OutboxResult
 		if result, err = u.convertRecord(batch[i].id, &batch[i].record); err == nil {
+			result.Proof = batch[i].proof
 			u.onResult(result)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
 
 // Defaults of WriterOptions.
@@ -18,8 +19,7 @@ const (
 )
 
 const (
-	// stallTimeout is the time without a response after which a Writer asks the other replicas
-	// for a new leader. It is below the shortest election timeout.
+	// stallTimeout is the period in which a Writer with pending entries checks its connection.
 	stallTimeout = 100 * time.Millisecond
 	// maxStallTimeout bounds that time on a shard whose receipts take longer than half of it.
 	maxStallTimeout = 400 * time.Millisecond
@@ -42,15 +42,17 @@ type WriterOptions struct {
 	// limit, appends block.
 	MaxPendingEntries int
 	MaxPendingBytes   int
+	// KeepProofs sets Result.Proof for each saved entry.
+	KeepProofs bool
 }
 
 // Writer appends entries to one shard over its own connection, in call order and at most once
-// each. It follows the leader and retries until an entry's deadline. It is safe for concurrent use.
+// each. It uses any replica that it can reach, and retries until an entry's deadline. It is safe for concurrent use.
 type Writer struct {
 	client  *Client
 	shard   entry.ShardName
 	options WriterOptions
-	leaders *leaderTracker
+	shared  *sharedShard
 	// timeoutError is the cause of an expired entry if no failure explains the delay.
 	timeoutError *entry.Error
 
@@ -68,10 +70,9 @@ type Writer struct {
 	sendTime   time.Time
 	pipeline   pipeline
 	connection *appendConnection
+	selector   replicaSelector
 	// timer runs handleTimer while there are undelivered entries.
 	timer *time.Timer
-	// progressTime is the time of the last response, or at which the Writer stopped being idle.
-	progressTime time.Time
 	// acceptedCount-deliveredCount entries of pendingBytes in total occupy the buffer.
 	acceptedCount  uint64
 	deliveredCount uint64
@@ -87,7 +88,7 @@ func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer
 	options.MaxPendingEntries = cmp.Or(max(options.MaxPendingEntries, 0), DefaultMaxPendingEntries)
 	options.MaxPendingBytes = cmp.Or(max(options.MaxPendingBytes, 0), DefaultMaxPendingBytes)
 	w := &Writer{
-		client: c, shard: shard, options: options, leaders: &c.cluster.getShard(shard).leaders,
+		client: c, shard: shard, options: options, shared: c.cluster.getShard(shard),
 		timeoutError: newTimeoutError(shard),
 		pipeline:     pipeline{window: window{size: float64(options.MaxPendingEntries)}},
 	}
@@ -103,7 +104,7 @@ func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer
 	return w
 }
 
-// Connect finds the leader and a live grant and opens the connection, so that the first append
+// Connect finds a live grant and opens the connection, so that the first append
 // does not wait for them. Calling it is optional.
 func (w *Writer) Connect(ctx context.Context) error {
 	return w.appendAndWait(ctx, &pendingEntry{isProbe: true}).Err
@@ -185,7 +186,7 @@ func (w *Writer) appendAndWait(ctx context.Context, pending *pendingEntry) Resul
 	done := make(chan struct{})
 	pending.callback = func(Result) { close(done) }
 	if err := w.enqueue(ctx, pending); err != nil {
-		return newFailedResult(convertError(err), false)
+		return newFailedResult(retry.ConvertError(err), false)
 	}
 	select {
 	case <-done:
@@ -210,7 +211,6 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 		pending.deadline = deadline
 	}
 	if len(w.pipeline.undelivered) == 0 {
-		w.progressTime = now
 		w.armTimer(now, pending.deadline)
 	}
 	w.pipeline.push(pending)
@@ -320,16 +320,13 @@ func (w *Writer) armTimer(now, deadline time.Time) {
 	}
 }
 
-// handleTimer expires entries, and reacts to a leader that does not answer.
+// handleTimer expires entries, and reacts to a replica that does not answer.
 func (w *Writer) handleTimer() {
 	w.mutex.Lock()
 	now := time.Now()
 	if deadline := w.pipeline.abandonExpired(now, w.timeoutError); !deadline.IsZero() {
 		w.armTimer(now, deadline)
-		if now.Sub(w.progressTime) >= stallTimeout {
-			w.leaders.startWatching()
-		}
-		w.closeStalledConnection(now)
+		w.checkConnection(now)
 	} else if len(w.pipeline.undelivered) > 0 {
 		// A slow callback may keep these entries undelivered, and enqueue arms the timer only for a first one.
 		w.armTimer(now, now.Add(stallTimeout))

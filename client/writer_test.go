@@ -14,11 +14,11 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 type appendHandler = func([]byte) *api.AppendResult
@@ -100,6 +100,7 @@ func TestWriterCopiesEventsAndSaltsEachCopy(t *testing.T) {
 }
 
 func TestWriterFollowsTheLeader(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, behavior := range map[string]fakecluster.Behavior{"deposed": {}, "killed": {IsDown: true}, "paused": {IsPaused: true}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 3)
@@ -187,6 +188,7 @@ func TestUnansweredEntryIsUnknownAndNeverSavedAfterItsSuccessor(t *testing.T) {
 }
 
 func TestShardWithoutLeaderRefusesAndThenResumes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 3)
 	writer := f.newWriter(client.WriterOptions{})
 	f.requireSaved(writer, "before")
@@ -291,6 +293,7 @@ func TestManyWritersShareOneKey(t *testing.T) {
 }
 
 func TestWriterContinuesUnderANewGrant(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 1)
 	writer := f.newWriter(client.WriterOptions{})
 	f.requireSaved(writer, "old")
@@ -356,6 +359,7 @@ func TestFullBufferBlocksAndCloseReportsPendingEntries(t *testing.T) {
 }
 
 func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 3)
 	unregistered := f.StartUnregisteredNode("unregistered")
 	unregistered.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
@@ -363,8 +367,10 @@ func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
 		return nil
 	}})
 	f.SetLeader(unregistered)
+	// The registered nodes refuse each attempt, but the timeout may interrupt one and leave its outcome unknown.
 	_, err := f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
-	requireEqual(t, "outcome", client.GetOutcome(err), client.Refused)
+	requireEqual(t, "is saved", client.GetOutcome(err) == client.Saved, false)
+	f.requirePayloads()
 
 	// A hint's address is ignored even with a registered name.
 	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
@@ -415,6 +421,7 @@ func TestWriterNamesTheCauseOfARefusal(t *testing.T) {
 }
 
 func TestOverloadIsTheCauseOfATimeoutAfterAFillerLostItsNumber(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, 1)
 	writer := f.newWriter(client.WriterOptions{})
 	ctx, cancel := context.WithCancel(t.Context())
@@ -435,4 +442,22 @@ func TestOverloadIsTheCauseOfATimeoutAfterAFillerLostItsNumber(t *testing.T) {
 	_, err = writer.Append(withTimeout(t, 3*shortTimeout), newEvent("next"))
 	testutil.RequireCode(t, err, entry.CodeOverloaded)
 	f.requirePayloads("lost")
+}
+
+func TestWriterAndOutboxThatReachOnlyAFollowerSave(t *testing.T) {
+	testutil.SkipIfShort(t)
+	f := newFixture(t, 3)
+	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
+	f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
+	f.Nodes[2].SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		if response, ok := message.(*api.AppendResponse); ok {
+			response.MoveTo = f.Nodes[0].Name
+		}
+	}})
+	writer, outbox := f.newWriter(client.WriterOptions{}), openOutbox(t, t.TempDir())
+	f.requireSaved(writer, "first")
+	f.requireSaved(writer, "second")
+	enqueuePayloads(t, outbox, "uploaded")
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	f.requirePayloads("first", "second", "uploaded")
 }

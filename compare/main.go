@@ -60,11 +60,12 @@ type system struct {
 }
 
 var (
-	baselineDirectory = flag.String("baseline", "", "also measure the chainlog checkout in this `directory`")
+	baselineDirectory = flag.String("baseline", "", "also measure the chainlog checkout in this `directory`, whose bench must have --shared-client")
 	serverCPUs        = flag.String("server-cpus", "0-11", "the servers' `CPUs`")
 	duration          = flag.Duration("duration", 10*time.Second, "measured time of each run")
 	roundCount        = flag.Int("rounds", 3, "runs of each system and scenario")
 	scenarioPattern   = flag.String("scenarios", "", "`regexp` that selects scenarios by name")
+	systemPattern     = flag.String("systems", "", "`regexp` that selects systems by name")
 )
 
 func main() {
@@ -79,6 +80,10 @@ func compareSystems() error {
 	if err != nil || *roundCount < 1 {
 		return fmt.Errorf("-rounds is %d and must be positive; -scenarios must be a regexp: %w", *roundCount, err)
 	}
+	systemFilter, err := regexp.Compile(*systemPattern)
+	if err != nil {
+		return fmt.Errorf("-systems must be a regexp: %w", err)
+	}
 	directory, err := os.MkdirTemp("", "chainlog-compare-")
 	if err != nil {
 		return err
@@ -88,6 +93,7 @@ func compareSystems() error {
 	if err != nil {
 		return err
 	}
+	systems = slices.DeleteFunc(systems, func(system system) bool { return !systemFilter.MatchString(system.name) })
 	fmt.Println("| Scenario | System | Acknowledged/s | Ack p99, ms | Visible p99, ms | Stolen cores |\n|---|---|---|---|---|---|")
 	for _, scenario := range scenarios {
 		if !pattern.MatchString(scenario.name) {
@@ -150,7 +156,8 @@ func newChainlogSystem(name, executable string, environment ...string) system {
 	return system{name, func(scenario scenario) (measured result, err error) {
 		command := exec.Command(executable, "bench", "--json", "--server-cpus", *serverCPUs, "--duration", duration.String(), "--warmup", warmup.String(),
 			"--payload-bytes", strconv.Itoa(payloadBytes), "--shard-count", strconv.Itoa(scenario.shardCount), "--rate", strconv.Itoa(scenario.rate),
-			"--writers", strconv.Itoa(scenario.connectionCount), "--views", strconv.Itoa(scenario.viewCount))
+			"--writers", strconv.Itoa(scenario.connectionCount), "--views", strconv.Itoa(scenario.viewCount),
+			"--writers-per-reader", "0", "--shared-client="+strconv.FormatBool(scenario.rate == 0))
 		command.Env, command.Stderr = append(os.Environ(), environment...), os.Stderr
 		output, err := command.Output()
 		if err == nil {

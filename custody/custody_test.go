@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/view"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
@@ -54,9 +56,16 @@ func (c custodyTester) requireHoldings(party string, keys ...string) {
 // appendEPCIS appends the log events of one EPCIS event with the given members.
 func (c custodyTester) appendEPCIS(members string) {
 	c.t.Helper()
+	c.appendEPCISAt(0, members)
+}
+
+// appendEPCISAt is appendEPCIS with an eventTime on the given day of the year before the log's time.
+func (c custodyTester) appendEPCISAt(dayOfYear int, members string) {
+	c.t.Helper()
+	eventTime := time.Date(2025, time.January, dayOfYear, 0, 0, 0, 0, time.UTC).Format(time.RFC3339)
 	document, err := epcis.ReadDocument(strings.NewReader(`{"@context":["https://ref.gs1.org/standards/epcis/2.0.0/epcis-context.jsonld"],
 		"type":"EPCISDocument","schemaVersion":"2.0","creationDate":"2026-01-01T00:00:00Z","epcisBody":{"eventList":[
-		{"eventTime":"2026-01-01T00:00:00Z","eventTimeZoneOffset":"+00:00",` + members + `}]}}`))
+		{"eventTime":"` + eventTime + `","eventTimeZoneOffset":"+00:00",` + members + `}]}}`))
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -85,7 +94,16 @@ func TestPlainEventsSetHolderAndCustomsHold(t *testing.T) {
 	c.Append("other", "loaded", `{"holder":"carrier"}`)
 	c.Append("box", "customs_hold", `{}`)
 	position := c.Append("box", "anything", "\xff not JSON")
-	expected := Shipment{Holder: "carrier", IsOnCustomsHold: true, EventCount: 3, LastPosition: position, LastType: "anything", LastPayload: []byte("\xff not JSON")}
+	getLogTime := func(position int64) time.Time { return convertTime(logtest.StartTimestamp + 1000*(position-1)) }
+	expected := Shipment{
+		Shard: viewtest.Shard, Rows: []RowAddress{{viewtest.Shard, "box"}},
+		Key: "box", Holder: "carrier", HolderTime: getLogTime(3), IsOnCustomsHold: true,
+		Holds: []Hold{{
+			Key: "box", Shard: viewtest.Shard, Position: 5, Time: getLogTime(5), Grant: 2, Subject: viewtest.DefaultSubject,
+			Issuers: []entry.Issuer{{Grant: 1, Subject: "admin"}, {Grant: 0, Subject: "root"}},
+		}},
+		EventCount: 3, LastPosition: position, LastTime: getLogTime(6), LastType: "anything", LastPayload: []byte("\xff not JSON"),
+	}
 	if shipment := c.getShipment("box"); !reflect.DeepEqual(shipment, expected) {
 		t.Errorf("shipment = %+v, expected %+v", shipment, expected)
 	}
@@ -154,7 +172,7 @@ func TestContainerCycleEnds(t *testing.T) {
 	c.requireHoldings("urn:carrier", pallet, carton)
 }
 
-func TestErrorDeclarationWithdrawsOneOfLastFourEvents(t *testing.T) {
+func TestErrorDeclarationRestoresPreviousHolder(t *testing.T) {
 	c := newTester(t)
 	for number := range 7 {
 		c.appendEPCIS(formatHandOver(carton, fmt.Sprint("urn:party", number)))

@@ -2,24 +2,63 @@ package custody
 
 import (
 	"bytes"
-	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-// The prefixes of the index's two kinds of term.
+// The prefixes of the index's kinds of term.
 const (
-	holderPrefix    = "h"
-	containerPrefix = "c"
+	holderPrefix = "h"
+	parentPrefix = "c"
+	// A former holder can be the holder once the row is merged with another shard's or spelling's.
+	formerHolderPrefix = "f"
+	// An alias is a row whose key is not normalized. Its term is the normalized key.
+	aliasPrefix = "a"
 )
 
-// index lists each row under its own holder and under the last container that it
-// was packed into. A container is also under its earlier holders, who may still
-// hold what was unpacked from it.
+// index lists each row under its own holder and under its past and present parents. A parent is
+// also under its earlier holders, who may still hold what was unpacked from it.
 type index struct {
 	view.TermIndex
 	oldTerms, newTerms termList
+	aliasCount         int
+	// keylessHoldCount is the number of rows that have an open hold and no key, and so may be unlisted aliases.
+	keylessHoldCount int
+	// history is nil until a query needs it.
+	history atomic.Pointer[historyIndex]
+
+	// scanMutex guards scans, which concurrent readers change.
+	scanMutex sync.Mutex
+	scans     []*holdingsScan
+}
+
+func (i *index) addScan(scan *holdingsScan) {
+	i.scanMutex.Lock()
+	defer i.scanMutex.Unlock()
+	i.scans = append(i.scans, scan)
+}
+
+func (i *index) removeScan(scan *holdingsScan) {
+	i.scanMutex.Lock()
+	defer i.scanMutex.Unlock()
+	i.scans = slices.DeleteFunc(i.scans, func(other *holdingsScan) bool { return other == scan })
+}
+
+// notifyScans reports a change of key. isRemoval means that some of its events have left memory.
+func (i *index) notifyScans(key []byte, isRemoval bool) {
+	i.scanMutex.Lock()
+	defer i.scanMutex.Unlock()
+	for _, scan := range i.scans {
+		scan.changedKeys = append(scan.changedKeys, string(key))
+		if isRemoval && scan.history != nil {
+			scan.removedKeys = append(scan.removedKeys, string(key))
+		}
+	}
 }
 
 // termList holds the terms of one state.
@@ -35,37 +74,117 @@ func (l *termList) addTerm(prefix string, value []byte) {
 	}
 }
 
-func (l *termList) hasTerm(term []byte) bool {
-	return slices.ContainsFunc(l.terms, func(other []byte) bool { return bytes.Equal(term, other) })
+// hasTerm searches from just before expectedIndex, since an event shifts a row's terms by about one.
+func (l *termList) hasTerm(term []byte, expectedIndex int) bool {
+	start := min(max(expectedIndex-1, 0), len(l.terms))
+	isEqual := func(other []byte) bool { return bytes.Equal(term, other) }
+	return slices.ContainsFunc(l.terms[start:], isEqual) || slices.ContainsFunc(l.terms[:start], isEqual)
 }
 
-func (l *termList) loadTerms(encoded []byte) {
+func (l *termList) loadTerms(row *state) {
 	l.terms, l.buffer = l.terms[:0], l.buffer[:0]
-	var decoded state
-	// reduceEvent wrote the state, so it decodes.
-	_ = decoded.decodeState(encoded)
-	facts := decoded.sumUpdates(math.MaxUint64)
-	l.addTerm(containerPrefix, facts.container)
-	if !decoded.isContainer {
-		l.addTerm(holderPrefix, facts.holder)
-		return
+	needsHolder := true
+	for f := range row.facts.visitFacts {
+		switch {
+		case f.startsLink():
+			l.addTerm(parentPrefix, f.getValue())
+		case f.getKind() == handOver && needsHolder:
+			l.addTerm(holderPrefix, f.getValue())
+			needsHolder = row.mayBeParent
+		case f.getKind() == handOver:
+			l.addTerm(formerHolderPrefix, f.getValue())
+		}
 	}
-	for _, u := range decoded.updates[:decoded.updateCount] {
-		l.addTerm(holderPrefix, u.holder)
+}
+
+// updateAlias handles a change after which a row has its key for the first time, or no longer.
+func (i *index) updateAlias(change view.Change, normalizedKey string, hasKey bool) {
+	switch {
+	case normalizedKey == string(change.Key):
+	case hasKey:
+		i.AddKey([]byte(aliasPrefix+normalizedKey), change.KeyHash)
+		i.aliasCount++
+	default:
+		i.RemoveKey([]byte(aliasPrefix+normalizedKey), change.KeyHash)
+		i.aliasCount--
 	}
+}
+
+// appendListed appends the key hashes under term in the index, and in history unless it is nil.
+func (i *index) appendListed(keyHashes []entry.KeyHash, history *historyIndex, term string) []entry.KeyHash {
+	if history != nil {
+		keyHashes = slices.AppendSeq(keyHashes, history.terms.ListKeyHashes(term))
+	}
+	return slices.AppendSeq(keyHashes, i.ListKeyHashes(term))
+}
+
+// normalizeKey returns the normalized form of an existing row's key.
+func (i *index) normalizeKey(key string) string {
+	if i.aliasCount == 0 {
+		return key
+	}
+	return epcis.NormalizeIdentifier(key)
 }
 
 func (i *index) OnChange(change view.Change) {
-	i.oldTerms.loadTerms(change.OldState)
-	i.newTerms.loadTerms(change.NewState)
-	for _, term := range i.oldTerms.terms {
-		if !i.newTerms.hasTerm(term) {
-			i.RemoveKey(term, change.KeyHash)
+	// reduceEvent wrote the states, so they decode.
+	oldState, _ := decodeState(change.OldState)
+	newState, _ := decodeState(change.NewState)
+	// A row whose events are all erased has no key.
+	hadKey, hasKey, history := oldState.eventCount != 0, newState.eventCount != 0, i.history.Load()
+	if !hadKey && len(oldState.holds) != 0 {
+		i.keylessHoldCount--
+	}
+	if !hasKey && len(newState.holds) != 0 {
+		i.keylessHoldCount++
+	}
+	// A full list can drop a fact at once that counts after a withdrawal in an expired row.
+	mayDropFact := history != nil && len(newState.facts) >= MaxFactCount*factHeaderSize && history.shipments[change.KeyHash] != nil
+	if hadKey == hasKey && oldState.mayBeParent == newState.mayBeParent && bytes.Equal(oldState.facts, newState.facts) && !mayDropFact {
+		return
+	}
+	var normalizedKey string
+	if hadKey != hasKey {
+		normalizedKey = epcis.NormalizeIdentifier(string(change.Key))
+		i.updateAlias(change, normalizedKey, hasKey)
+	}
+	i.notifyScans(change.Key, hadKey && !hasKey)
+	addsParent := i.updateTerms(change.KeyHash, &oldState, &newState)
+	switch {
+	case history == nil:
+		return
+	case hadKey && !hasKey:
+		history.recordRemoval(change, normalizedKey, oldState.facts)
+	case hasKey && len(change.OldState) != 0:
+		history.recordChange(change.KeyHash, addsParent || !hadKey)
+	}
+	if len(history.dirty)+len(history.concurrentChanges) > maxDirtyCount {
+		i.history.Store(nil)
+	}
+}
+
+func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *state) (addsParent bool) {
+	i.oldTerms.loadTerms(oldState)
+	i.newTerms.loadTerms(newState)
+	for termIndex, term := range i.oldTerms.terms {
+		if !i.newTerms.hasTerm(term, termIndex) {
+			i.RemoveKey(term, keyHash)
 		}
 	}
-	for _, term := range i.newTerms.terms {
-		if !i.oldTerms.hasTerm(term) {
-			i.AddKey(term, change.KeyHash)
+	for termIndex, term := range i.newTerms.terms {
+		if !i.oldTerms.hasTerm(term, termIndex) {
+			i.AddKey(term, keyHash)
+			addsParent = addsParent || term[0] == parentPrefix[0]
+		}
+	}
+	return addsParent
+}
+
+// OnErase implements view.ErasureObserver.
+func (i *index) OnErase(keyHash entry.KeyHash) {
+	if history := i.history.Load(); history != nil {
+		if key := history.recordErasure(keyHash); key != "" {
+			i.notifyScans([]byte(key), true)
 		}
 	}
 }

@@ -1,143 +1,94 @@
 package custody
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-// maxNestingDepth bounds the containers around one shipment, and so ends a cycle.
-const maxNestingDepth = 8
-
-// Shipment is the custody of one key in one shard.
+// Shipment is the custody of one key. Its times are in UTC.
 type Shipment struct {
-	// Holder is empty until the first hand-over.
-	Holder string
-	// IsOnCustomsHold reports a hold on the shipment or on a container around it.
+	// Key and Shard are the spelling and the shard of the last event.
+	Key   string
+	Shard entry.ShardName
+	// Rows lists every row that the answer merges, without those of containers.
+	Rows []RowAddress
+	// Holder is empty if it is unknown. HolderTime is the event time of its hand-over, or zero.
+	Holder     string
+	HolderTime time.Time
+	// Holds are the open holds on the shipment and on the containers around it.
+	// IsOnCustomsHold reports that there is one.
+	Holds           []Hold
 	IsOnCustomsHold bool
-	// Container is the key that the shipment is packed into, if any.
-	Container string
+	// Container is the key that the shipment is packed into, or else associated with, if any.
+	// ContainerTime is the event time of the latest packing or unpacking, or zero.
+	Container     string
+	ContainerTime time.Time
 
-	// These cover the key's events that are not erased.
+	// These cover the key's events that are not erased. LastTime is the log's.
 	EventCount   uint64
 	LastPosition uint64
+	LastTime     time.Time
 	LastType     string
 	LastPayload  []byte
 }
 
-// GetShipment returns the custody of key, or nil if the view has none, and the
-// position that the answer reflects. It waits and is refused like [view.View.Get].
-// A GS1 identifier is found in any of its spellings.
+// GetShipment returns the custody of key, and the position that the answer reflects. The shipment
+// is nil if the key has no event or its row has expired; the key's history tells which. It waits
+// and is refused like [view.View.Get]. It covers every spelling of a GS1 identifier.
+//
+// The answer includes what expired rows of the key and of its containers had. Once the shard is
+// older than EndedRetention it can therefore need a majority of the replicas, like [view.View.CompleteRows].
 func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (shipment *Shipment, position uint64, err error) {
 	row, err := v.Get(ctx, shard, []byte(key), minPosition)
-	normalized := epcis.NormalizeIdentifier(key)
-	var own state
-	if err = cmp.Or(err, own.decodeState(row.State)); err != nil || !row.Found && normalized == key {
-		return nil, row.Position, err
+	if err != nil {
+		return nil, 0, err
 	}
-	if facts := own.sumUpdates(math.MaxUint64); row.Found && facts.packedAt == 0 {
-		return newShipment(&own, &facts), row.Position, nil
+	merger := new(Merger)
+	if err := merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: key, State: row.State}}}); err != nil {
+		return nil, 0, err
 	}
-	// The answer depends on several rows, which must be read at one position.
-	positions, err := v.ReadAt(ctx, view.Positions{shard: row.Position}, func(reader *view.Reader) error {
-		var own state
-		row := reader.Get(shard, []byte(key))
-		if !row.Found {
-			row = reader.Get(shard, []byte(normalized))
-		}
-		facts, err := resolveFacts(reader, shard, row.State, math.MaxUint64, maxNestingDepth)
-		if err = cmp.Or(err, own.decodeState(row.State)); err == nil && row.Found {
-			shipment = newShipment(&own, &facts)
-		}
-		return err
-	})
-	return shipment, positions[shard], err
-}
-
-func newShipment(own *state, facts *update) *Shipment {
-	shipment := &Shipment{
-		Holder: string(facts.holder), IsOnCustomsHold: facts.hold == holdStarted,
-		EventCount: own.eventCount, LastPosition: own.lastPosition, LastType: string(own.lastType), LastPayload: own.lastPayload,
-	}
-	if facts.unpackedAt == 0 {
-		shipment.Container = string(facts.container)
-	}
-	return shipment
-}
-
-// resolveFacts returns the facts of an encoded state as of a position, together
-// with what it inherits from its containers.
-func resolveFacts(reader *view.Reader, shard entry.ShardName, encoded []byte, position uint64, depth int) (update, error) {
-	var own, container state
-	err := own.decodeState(encoded)
-	facts := own.sumUpdates(position)
-	if err != nil || facts.packedAt == 0 || depth == 0 {
-		return facts, err
-	}
-	containerState := reader.Get(shard, facts.container).State
-	if err := container.decodeState(containerState); err != nil {
-		return facts, err
-	}
-	for _, u := range container.updates[:container.updateCount] {
-		if facts.packedAt < u.emptiedAt && u.emptiedAt <= cmp.Or(facts.unpackedAt, position) {
-			facts.unpackedAt = u.emptiedAt
+	if len(epcis.ListSpellings(key)) == 1 && !merger.getState(key).facts.hasParent() {
+		if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention); err != nil || !row.Found || !mayHaveExpired {
+			return merger.GetShipment(key), row.Position, err
 		}
 	}
-	inherited, err := resolveFacts(reader, shard, containerState, cmp.Or(facts.unpackedAt, position), depth-1)
-	if inherited.handedOverAt > facts.handedOverAt {
-		facts.holder, facts.handedOverAt = inherited.holder, inherited.handedOverAt
+	merger, rows, err := loadShipments(ctx, v, shard, []string{key}, row.Position)
+	if err != nil {
+		return nil, 0, err
 	}
-	if facts.unpackedAt == 0 && inherited.hold == holdStarted {
-		facts.hold = holdStarted
-	}
-	return facts, err
+	return merger.GetShipment(key), rows.position, nil
 }
 
-// Holdings is what one party holds in one shard.
-type Holdings struct {
-	// Position is the position that the answer reflects.
-	Position uint64
-	// Keys are in ascending order, and include the contents of containers.
-	Keys []string
-	// IsTruncated reports that the party holds more than these.
-	IsTruncated bool
-}
-
-// ListHoldings returns up to maxCount of the keys whose Shipment.Holder is party.
-// It waits and is refused like [view.View.Get].
-func ListHoldings(ctx context.Context, v *view.View, shard entry.ShardName, party string, minPosition uint64, maxCount int) (Holdings, error) {
-	party = epcis.NormalizeIdentifier(party)
-	var holdings Holdings
-	positions, err := v.ReadAt(ctx, view.Positions{shard: minPosition}, func(reader *view.Reader) error {
-		isVisited := map[string]bool{}
-		for terms := []string{holderPrefix + party}; len(terms) > 0; terms = terms[1:] {
-			for row := range reader.FindRows(shard, terms[0]) {
-				key := string(row.Key)
-				if isVisited[key] {
-					continue
+// loadShipments returns the complete rows of keys and of their ancestors, all at one position.
+func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, minPosition uint64) (*Merger, *rowSet, error) {
+	for readKeys := slices.Clone(keys); ; {
+		rows, merger := &rowSet{shard: shard}, new(Merger)
+		err := rows.readFrozen(ctx, v, minPosition, func(reader *view.Reader) error {
+			*merger = Merger{}
+			return merger.LoadKeys(readKeys, func(keys []string) ([]StoredRows, error) {
+				for _, key := range keys {
+					rows.addKey(reader, key, false)
 				}
-				isVisited[key], terms = true, append(terms, containerPrefix+key)
-				facts, err := resolveFacts(reader, shard, row.State, math.MaxUint64, maxNestingDepth)
-				if err != nil {
-					return err
-				}
-				if string(facts.holder) != party {
-					continue
-				}
-				if holdings.IsTruncated = len(holdings.Keys) >= maxCount; holdings.IsTruncated {
-					return nil
-				}
-				holdings.Keys = append(holdings.Keys, key)
-			}
+				return []StoredRows{rows.listRows(keys)}, nil
+			})
+		})
+		if err != nil || !rows.isFromHistory {
+			return merger, rows, err
 		}
-		return nil
-	})
-	holdings.Position = positions[shard]
-	slices.Sort(holdings.Keys)
-	return holdings, err
+		// An expired row can name a parent that no row in memory does. Then all are read again with it.
+		readCount := len(readKeys)
+		*merger = Merger{}
+		err = merger.LoadKeys(keys, func(keys []string) ([]StoredRows, error) {
+			readKeys = append(readKeys, slices.DeleteFunc(slices.Clone(keys), rows.hasKey)...)
+			return []StoredRows{rows.listRows(keys)}, nil
+		})
+		if err != nil || len(readKeys) == readCount {
+			return merger, rows, err
+		}
+	}
 }

@@ -4,7 +4,8 @@ groups:
   - name: chainlog-nodes
     rules:
       - alert: ChainlogShardHasNoLeader
-        expr: max by (shard) (chainlog_shard_is_leader) == 0
+        # The series end when all replicas are down, so the shards are those of the last day.
+        expr: group by (shard) (present_over_time(chainlog_shard_is_leader[1d])) unless on (shard) chainlog_shard_is_leader == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -31,6 +32,19 @@ groups:
         annotations:
           summary: "Replica {{ $labels.replica }} of {{ $labels.shard }} is {{ $value }} positions behind."
           runbook: docs/operations.md#appends-are-slow
+      - alert: ChainlogHistoryLacksACopy
+        expr: chainlog_shard_first_position > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} lacks {{ $labels.shard }} below position {{ $value | printf "%.0f" }}; replace no other disk.'
+          runbook: docs/operations.md#a-range-has-too-few-copies
+      - alert: ChainlogHistoryLacksAMajority
+        expr: avg by (shard) (chainlog_shard_first_position > bool 1) >= 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: "At most half of the running replicas of {{ $labels.shard }} hold its whole history."
+          runbook: docs/operations.md#a-range-has-too-few-copies
       - alert: ChainlogAppendsAreSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(chainlog_append_duration_seconds_bucket[5m]))) > 0.15
         for: 10m
@@ -51,6 +65,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full."
           runbook: docs/operations.md#a-disk-is-full
+      - alert: ChainlogDiskFillsUp
+        expr: predict_linear(chainlog_disk_free_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 3 days."
+          runbook: docs/operations.md#a-disk-is-full
       - alert: ChainlogCorruptData
         expr: chainlog_shard_problem{code="corrupt_data"} == 1
         for: 5m
@@ -58,6 +79,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not repaired damaged data of {{ $labels.shard }}."
           runbook: docs/operations.md#a-disk-is-lost-or-corrupt
+      - alert: ChainlogObjectLost
+        expr: chainlog_shard_problem{code="object_lost"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds no valid object for evicted records of {{ $labels.shard }}."
+          runbook: docs/operations.md#an-object-is-lost
       - alert: ChainlogWitnessConflict
         expr: chainlog_node_problem{code="witness_conflict"} == 1
         labels: {severity: critical}
@@ -72,14 +100,14 @@ groups:
           summary: "{{ $labels.witness }} has not cosigned {{ $labels.shard }} for an hour."
           runbook: docs/witnesses.md#how-cosignatures-are-collected
       - alert: ChainlogProblem
-        expr: chainlog_node_problem{code!~"disk_full|witness_conflict"} == 1 or chainlog_shard_problem{code!="corrupt_data"} == 1
+        expr: chainlog_node_problem{code!~"disk_full|witness_conflict"} == 1 or chainlog_shard_problem{code!~"corrupt_data|object_lost"} == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'chainlog status' says what to do."
           runbook: docs/operations.md#check-the-country
       - alert: ChainlogErasureIsLate
-        expr: chainlog_shard_erasure_backlog_targets > 0 and changes(chainlog_shard_compacted_position[1h]) == 0
+        expr: chainlog_shard_erasure_backlog_targets > 0 and changes(chainlog_shard_compacted_position[3m]) == 0
         for: 1h
         labels: {severity: critical}
         annotations:
@@ -98,6 +126,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "View {{ $labels.instance }} received data of {{ $labels.shard }} that does not verify."
+          runbook: docs/operations.md#a-view-raises-an-alarm
+      - alert: ChainlogIntegrityFailure
+        expr: chainlog_integrity_failure == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped after a fork or another integrity failure."
           runbook: docs/operations.md#a-view-raises-an-alarm
       - alert: ChainlogViewIsStale
         expr: chainlog_view_position < on (shard) group_left max by (shard) (chainlog_shard_head_position offset 2m)

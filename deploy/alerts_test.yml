@@ -16,6 +16,28 @@ tests:
             exp_annotations:
               summary: Shard nl/rtm has no leader and refuses appends.
               runbook: docs/operations.md#a-shard-refuses-appends
+  - name: one backfill is a warning, and a second is critical
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_shard_first_position{instance="a", shard="nl/rtm"}', values: 4250009+0x3}
+      - {series: 'chainlog_shard_first_position{instance="b", shard="nl/rtm"}', values: 1 1 1 4250100}
+      - {series: 'chainlog_shard_first_position{instance="c", shard="nl/rtm"}', values: 1+0x3}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: ChainlogHistoryLacksACopy
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, shard: nl/rtm}
+            exp_annotations:
+              summary: a lacks nl/rtm below position 4250009; replace no other disk.
+              runbook: docs/operations.md#a-range-has-too-few-copies
+      - {eval_time: 2m, alertname: ChainlogHistoryLacksAMajority, exp_alerts: []}
+      - eval_time: 3m
+        alertname: ChainlogHistoryLacksAMajority
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: nl/rtm}
+            exp_annotations:
+              summary: At most half of the running replicas of nl/rtm hold its whole history.
+              runbook: docs/operations.md#a-range-has-too-few-copies
   - name: only the view that has stopped is stale
     interval: 1m
     input_series:
@@ -76,3 +98,50 @@ tests:
             exp_annotations:
               summary: silent has not cosigned nl/rtm for an hour.
               runbook: docs/witnesses.md#how-cosignatures-are-collected
+  - name: a shard has no leader when the series of all its replicas end
+    interval: 30s
+    input_series:
+      - {series: 'chainlog_shard_is_leader{instance="a", shard="nl/rtm"}', values: 1 1 stale}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: ChainlogShardHasNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: nl/rtm}
+            exp_annotations:
+              summary: Shard nl/rtm has no leader and refuses appends.
+              runbook: docs/operations.md#a-shard-refuses-appends
+  - name: erasure is late one hour after the last compaction
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_shard_erasure_backlog_targets{instance="a", shard="nl/rtm"}', values: 5+0x90}
+      - {series: 'chainlog_shard_compacted_position{instance="a", shard="nl/rtm"}', values: 0+10x10 100+0x80}
+    alert_rule_test:
+      - {eval_time: 69m, alertname: ChainlogErasureIsLate, exp_alerts: []}
+      - eval_time: 74m
+        alertname: ChainlogErasureIsLate
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, shard: nl/rtm}
+            exp_annotations:
+              summary: a has held erased content of nl/rtm for over an hour.
+              runbook: docs/operations.md#erasure-is-late
+  - name: a view that stopped before its first scrape alerts, and so does only the disk that fills up
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_integrity_failure{instance="v"}', values: 1+0x40}
+      - {series: 'chainlog_disk_free_bytes{instance="fast"}', values: 1000000-1000x40}
+      - {series: 'chainlog_disk_free_bytes{instance="slow"}', values: 1000000-10x40}
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: ChainlogIntegrityFailure
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: v}
+            exp_annotations:
+              summary: v has stopped after a fork or another integrity failure.
+              runbook: docs/operations.md#a-view-raises-an-alarm
+      - eval_time: 40m
+        alertname: ChainlogDiskFillsUp
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: fast}
+            exp_annotations:
+              summary: The disk of fast will be full within 3 days.
+              runbook: docs/operations.md#a-disk-is-full

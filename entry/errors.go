@@ -38,6 +38,7 @@ const (
 	CodeEntryTooLarge      Code = "entry_too_large"      // the entry, or a field of it, exceeds a limit
 	CodeNotSubmittable     Code = "not_submittable"      // the entry has a stub or is a checkpoint
 	CodeSequenceConflict   Code = "sequence_conflict"    // another digest holds the sequence number
+	CodeConditionFailed    Code = "condition_failed"     // the key's latest event is not at the expected position
 	CodeInvalidArgument    Code = "invalid_argument"     // a parameter or an input line is not valid
 	CodeMalformedFrame     Code = "malformed_frame"      // a frame does not decode or is too large
 	CodeUnsupportedVersion Code = "unsupported_version"  // a file or message has an unknown format version
@@ -55,7 +56,6 @@ const (
 	CodeOverloaded         Code = "overloaded"           // a bounded queue or budget is full
 	CodeUnavailable        Code = "unavailable"          // no source could be reached or holds the data
 	CodeRangeUnavailable   Code = "range_unavailable"    // this source does not hold the positions; another may
-	CodeRelayCycle         Code = "relay_cycle"          // the subscriber is upstream of the relay
 	CodePositionNotReached Code = "position_not_reached" // the minimum position was not reached by the deadline
 	CodeOutcomeUnknown     Code = "outcome_unknown"      // the entry may or may not be saved
 	CodeTimeout            Code = "timeout"              // the deadline passed
@@ -96,6 +96,8 @@ type Error struct {
 	Message string `json:"message"`
 	// RetryAfter is the time to wait before a retry. It accompanies CodeOverloaded.
 	RetryAfter time.Duration `json:"-"`
+	// LastPosition is that of the key's latest event, or 0. It accompanies CodeConditionFailed.
+	LastPosition uint64 `json:"-"`
 }
 
 // Errorf returns an Error with a formatted message.

@@ -10,6 +10,15 @@ import (
 // RootSubject is the subject of entries signed by the root keys.
 const RootSubject = "root"
 
+// Issuer is an ancestor of a grant. An issuer chooses its grants' subjects freely, so a subject
+// identifies a signer only together with its issuers. A list of them starts with the grant's
+// parent, ends with the root keys, and must not be modified.
+type Issuer struct {
+	// Grant is the position of the issuer's own grant.
+	Grant   uint64 `json:"grant"`
+	Subject string `json:"subject"`
+}
+
 // GrantState is a grant, or the root keys, as of some position. Its encoding is a leaf of a
 // checkpoint's grant tree.
 type GrantState struct {

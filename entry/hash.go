@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/batchhash"
 )
 
 // Domain separation tags. They have 4 bytes so that a chain hash takes 3 SHA-256 blocks, not 4.

@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 )
+
+const prefetchDistanceBytes = 8 << 10
 
 // Record is an encoded entry with the position and timestamp that its shard assigned.
 type Record struct {
@@ -37,7 +40,11 @@ func SkipRecords(page []byte, count int) ([]byte, error) {
 func DecodeRecords(firstPosition uint64, page []byte) ([]Record, error) {
 	count := 0
 	reader := codec.NewReader(page)
-	for ; reader.HasMore(); count++ {
+	for prefetchedBytes := 0; reader.HasMore(); count++ {
+		// Each length locates the next one, so without this the cache misses would not overlap.
+		for end := min(reader.GetOffset()+prefetchDistanceBytes, len(page)); prefetchedBytes < end; prefetchedBytes += prefetch.MaxBytes {
+			prefetch.RequestBytes(page[prefetchedBytes:])
+		}
 		reader.ReadInt64()
 		reader.ReadBytes()
 	}

@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/internal/signature"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/signature"
 )
 
 // Signature is an Ed25519 signature with the key that made it.

@@ -20,7 +20,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -42,6 +41,11 @@ type LogEvent struct {
 	// Type is the bare business step, such as "shipping", or the EPCIS type if there is no step.
 	Type    string
 	Payload []byte
+	// SourceType is Type as if the event were no error declaration, and SourcePayload is Payload
+	// without the members that narrowing adds, at most 112 bytes. Both are stable across versions,
+	// so they can identify an input, as in an outbox.
+	SourceType    string
+	SourcePayload []byte
 }
 
 // Document is a validated EPCIS document.
@@ -134,19 +138,24 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 		if document.context != nil && !slices.ContainsFunc(members, func(member member) bool { return member.name == "@context" }) {
 			members = slices.Insert(members, 0, newMember("@context", document.context))
 		}
-		eventType := cmp.Or(normalizeTerm(fields.BizStep), fields.Type)
+		eventType, sourceType := fields.getLogTypes()
+		addedMembers := append(buildSchemaMembers(document.events[index], fields, members), buildIdentityMembers(document.events[index])...)
 		seenKeys := make(map[string]bool)
 		for _, subject := range fields.listSubjects() {
 			key := NormalizeIdentifier(subject.identifier)
 			if seenKeys[key] {
 				continue
 			}
-			payloadMembers := members
-			if len(seenKeys) > 0 {
-				payloadMembers = narrowMembers(members, subject)
+			event := LogEvent{Key: key, Type: eventType, SourceType: sourceType}
+			if len(seenKeys) == 0 {
+				event.Payload = encodeMembers(members)
+				event.SourcePayload = event.Payload
+			} else {
+				narrowed := narrowMembers(members, subject)
+				event.Payload, event.SourcePayload = encodeMembers(append(narrowed, addedMembers...)), encodeMembers(narrowed)
 			}
 			seenKeys[key] = true
-			if !yield(LogEvent{key, eventType, encodeMembers(payloadMembers)}) {
+			if !yield(event) {
 				return
 			}
 		}
@@ -165,7 +174,7 @@ func parseEvent(data json.RawMessage) (*eventFields, []member, error) {
 	if fields.Action != "" && !slices.Contains(actions, fields.Action) {
 		return nil, nil, fmt.Errorf("action is %q; expected one of %v", fields.Action, actions)
 	}
-	if _, err := time.Parse(time.RFC3339, fields.EventTime); err != nil {
+	if _, err := ParseEventTime(fields.EventTime); err != nil {
 		return nil, nil, fmt.Errorf("eventTime is %q; expected an RFC 3339 time, such as 2026-03-01T08:00:00Z", fields.EventTime)
 	}
 	subjects := fields.listSubjects()

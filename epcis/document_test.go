@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 const (
@@ -64,11 +65,15 @@ func TestEventsGetKeysAndTypes(t *testing.T) {
 func TestPayloadKeepsContextOrderAndSpelling(t *testing.T) {
 	const format = `{"@context":["https://ref.gs1.org/standards/epcis/2.0.0/epcis-context.jsonld",{"rcx":"https://ridgeway.example/epcis/"}],` +
 		`"type":"AggregationEvent","eventTime":"2026-03-01T08:00:00+01:00","eventTimeZoneOffset":"+01:00","action":"ADD","bizStep":"packing",` +
-		`"parentID":"urn:epc:id:bic:RCXU1234565","childEPCs":[%s],"rcx:grossWeight":1250.50}`
+		`"parentID":"urn:epc:id:bic:RCXU1234565","childEPCs":[%s],"rcx:grossWeight":1250.50%s}`
 	first, second := `"urn:epc:id:sscc:9521234.1000000001"`, `"https://id.ridgeway.example/00/195212340000000027"`
 	group := mapDocument(t, readJourney(t))[0]
 	for index, children := range []string{first + "," + second, first, second} {
-		if expected := fmt.Sprintf(format, children); string(group[index].Payload) != expected {
+		identity := ""
+		if index != 0 {
+			identity = fmt.Sprintf(`,%q:%s`, objectsHashName, buildIdentityMembers(group[0].Payload)[0].value)
+		}
+		if expected := fmt.Sprintf(format, children, identity); string(group[index].Payload) != expected {
 			t.Errorf("payload %d is\n%s\nexpected\n%s", index, group[index].Payload, expected)
 		}
 	}
@@ -151,17 +156,17 @@ func TestFactsFollowTheJourney(t *testing.T) {
 		event    LogEvent
 		expected Facts
 	}{
-		{groups[0][0], Facts{}},
+		{groups[0][0], Facts{IsParent: true}},
 		{groups[0][2], Facts{Container: containerKey, Packing: Packed}},
 		{groups[1][0], Facts{Holder: shipperKey, Recipient: carrierKey, Disposition: "in_transit"}},
 		{groups[2][0], Facts{Holder: carrierKey, Location: terminal}},
 		{groups[3][0], Facts{Holder: carrierKey, Location: terminal, IsErrorDeclaration: true}},
-		{groups[4][0], Facts{}},
+		{groups[4][0], Facts{IsParent: true}},
 		{groups[4][1], Facts{Container: containerKey, Packing: Unpacked}},
-		{LogEvent{Key: "p", Payload: []byte(`{"type":"AggregationEvent","eventTime":"2026-03-04T08:30:00Z","action":"DELETE","parentID":"p"}`)}, Facts{UnpacksAll: true}},
+		{LogEvent{Key: "p", Payload: []byte(`{"type":"AggregationEvent","eventTime":"2026-03-04T08:30:00Z","action":"DELETE","parentID":"p"}`)}, Facts{IsParent: true, UnpacksAll: true}},
 	} {
 		actual := parse(testCase.event)
-		actual.Fingerprint = 0
+		actual.Fingerprint, actual.Time = 0, time.Time{}
 		if actual != testCase.expected {
 			t.Errorf("%s: got %+v, expected %+v", testCase.event.Payload, actual, testCase.expected)
 		}

@@ -1,13 +1,11 @@
 package epcis
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
-	"strconv"
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 // Packing says how an event changes whether its key is inside a container.
@@ -22,12 +20,14 @@ const (
 // Facts is what one EPCIS event says about the custody of one key. Identifiers and vocabulary
 // terms are normalized, and an empty field means that the event does not change that fact.
 type Facts struct {
-	// Fingerprint is equal for an event and its error declaration, and for two events of a key
-	// that have the same time and the same facts. A declaration withdraws one such event.
+	// Fingerprint is equal for all deliveries of an event and of its error declaration, and
+	// differs for a corrective event.
 	Fingerprint uint64
-	// IsErrorDeclaration reports that the event withdraws an earlier one. The other fields repeat
-	// the withdrawn event's.
+	// IsErrorDeclaration reports that the event withdraws another. The other fields repeat the
+	// withdrawn event's.
 	IsErrorDeclaration bool
+	// Time is the eventTime, in UTC.
+	Time time.Time
 	// Holder is the possessing party after the event: the destination of an accepting,
 	// consigning or receiving step, or the source of a shipping step.
 	Holder string
@@ -36,8 +36,12 @@ type Facts struct {
 	// Container is the parent that the key is packed into or unpacked from.
 	Container string
 	Packing   Packing
-	// UnpacksAll reports that the key is a container, emptied without a list of its children.
+	// IsParent reports that the key is the parent of an aggregation or association.
+	IsParent bool
+	// UnpacksAll reports that the key is a parent, emptied without a list of its children.
 	UnpacksAll bool
+	// IsAssociation reports that Packing and UnpacksAll apply to associations, not aggregations.
+	IsAssociation bool
 	// Location is where the object is after the event.
 	Location    string
 	Disposition string
@@ -46,23 +50,22 @@ type Facts struct {
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
 // an EPCIS event. The result depends only on the arguments, so a view's Reduce may call it.
 func ParseFacts(key, payload []byte) (Facts, bool) {
-	// The search spares other payloads the cost of decoding. It is for the end of "eventTime",
-	// since its speed depends on a first byte that is rare in JSON.
-	if !bytes.Contains(payload, []byte(`Time"`)) || !bytes.Contains(payload, []byte(`"eventTime"`)) {
+	object, isObject := jsonscan.ParseObject(payload, "Time")
+	if !isObject {
 		return Facts{}, false
 	}
-	fields := readFactFields(payload)
-	eventTime, err := time.Parse(time.RFC3339, fields.eventTime)
+	fields := readFactFields(object)
+	eventTime, err := ParseEventTime(fields.eventTime)
 	if err != nil || fields.eventType == "" {
 		return Facts{}, false
 	}
 	facts := Facts{
 		IsErrorDeclaration: fields.isErrorDeclaration,
+		Time:               eventTime.UTC(),
 		Location:           NormalizeIdentifier(fields.location),
 		Disposition:        normalizeTerm(fields.disposition),
 	}
-	step := normalizeTerm(fields.step)
-	switch destination := findPossessingParty(fields.destinations, "destination"); step {
+	switch destination := findPossessingParty(fields.destinations, "destination"); normalizeTerm(fields.step) {
 	case "accepting", "consigning", "receiving":
 		facts.Holder = destination
 	case "shipping":
@@ -71,67 +74,66 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 		facts.Recipient = destination
 	}
 	facts.setPacking(key, &fields)
-
-	summary := binary.BigEndian.AppendUint64(make([]byte, 0, 512), uint64(eventTime.UnixNano()))
-	summary = strconv.AppendBool(append(summary, byte(facts.Packing)), facts.UnpacksAll)
-	for _, text := range []string{fields.eventType, fields.action, step, facts.Holder, facts.Recipient, facts.Container, facts.Location, facts.Disposition} {
-		summary = append(binary.AppendUvarint(summary, uint64(len(text))), text...)
-	}
-	digest := sha256.Sum256(summary)
-	facts.Fingerprint = binary.BigEndian.Uint64(digest[:])
+	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts)
 	return facts, true
 }
 
 // factFields are the members of an event that its facts depend on. A member of the wrong JSON
 // type counts as absent.
 type factFields struct {
-	eventType, eventTime, action, step, disposition, parent, location string
-	sources, destinations                                             gjson.Result
-	isErrorDeclaration, hasChildren                                   bool
+	eventID, eventType, eventTime, action, step, disposition, parent, location string
+	sources, destinations                                                      gjson.Result
+	isErrorDeclaration, hasChildInstances, hasChildQuantities                  bool
 }
 
 // readFactFields makes one pass without reflection, since every view runs it on every event.
-func readFactFields(payload []byte) (fields factFields) {
-	for name, value := range gjson.ParseBytes(payload).ForEach {
+func readFactFields(object gjson.Result) (fields factFields) {
+	for name, value := range object.ForEach {
 		switch name.Str {
+		case "eventID":
+			fields.eventID = jsonscan.GetString(value)
 		case "type":
-			fields.eventType = value.Str
+			fields.eventType = jsonscan.GetString(value)
 		case "eventTime":
-			fields.eventTime = value.Str
+			fields.eventTime = jsonscan.GetString(value)
 		case "action":
-			fields.action = value.Str
+			fields.action = jsonscan.GetString(value)
 		case "bizStep":
-			fields.step = value.Str
+			fields.step = jsonscan.GetString(value)
 		case "disposition":
-			fields.disposition = value.Str
+			fields.disposition = jsonscan.GetString(value)
 		case "parentID":
-			fields.parent = value.Str
+			fields.parent = jsonscan.GetString(value)
 		case "bizLocation":
-			fields.location = value.Get("id").Str
+			fields.location = jsonscan.GetMemberString(value, "id")
 		case "sourceList":
 			fields.sources = value
 		case "destinationList":
 			fields.destinations = value
 		case "errorDeclaration":
 			fields.isErrorDeclaration = value.IsObject()
-		case "childEPCs", "childQuantityList":
-			fields.hasChildren = fields.hasChildren || value.Get("0").Exists()
+		case "childEPCs":
+			fields.hasChildInstances = value.IsArray() && value.Get("0").Exists()
+		case "childQuantityList":
+			fields.hasChildQuantities = value.IsArray() && value.Get("0").Exists()
 		}
 	}
 	return fields
 }
 
 func (facts *Facts) setPacking(key []byte, fields *factFields) {
-	if (fields.eventType != "AggregationEvent" && fields.eventType != "AssociationEvent") || fields.parent == "" {
+	isAssociation := fields.eventType == "AssociationEvent"
+	if (fields.eventType != "AggregationEvent" && !isAssociation) || fields.parent == "" {
 		return
 	}
+	facts.IsAssociation = isAssociation
 	isDelete := fields.action == "DELETE"
 	switch parent := NormalizeIdentifier(fields.parent); {
 	case parent == NormalizeIdentifier(string(key)):
-		facts.UnpacksAll = isDelete && !fields.hasChildren
+		facts.IsParent, facts.UnpacksAll = true, isDelete && !fields.hasChildInstances && !fields.hasChildQuantities
 	case isDelete:
 		facts.Container, facts.Packing = parent, Unpacked
-	default:
+	case fields.action == "ADD", fields.action == "OBSERVE":
 		facts.Container, facts.Packing = parent, Packed
 	}
 }
@@ -139,9 +141,12 @@ func (facts *Facts) setPacking(key []byte, fields *factFields) {
 // findPossessingParty searches a sourceList or destinationList, whose elements name the party in
 // the member memberName.
 func findPossessingParty(list gjson.Result, memberName string) string {
+	if !list.IsArray() {
+		return ""
+	}
 	for _, element := range list.ForEach {
-		if normalizeTerm(element.Get("type").Str) == "possessing_party" {
-			return NormalizeIdentifier(element.Get(memberName).Str)
+		if normalizeTerm(jsonscan.GetMemberString(element, "type")) == "possessing_party" {
+			return NormalizeIdentifier(jsonscan.GetMemberString(element, memberName))
 		}
 	}
 	return ""

@@ -1,6 +1,10 @@
 package epcis
 
-import "testing"
+import (
+	"slices"
+	"strings"
+	"testing"
+)
 
 func TestSpellingsOfAnIdentifierGiveOneKey(t *testing.T) {
 	for expectedPath, spellings := range map[string][]string{
@@ -33,6 +37,13 @@ func TestSpellingsOfAnIdentifierGiveOneKey(t *testing.T) {
 			if actual := NormalizeIdentifier(spelling); actual != expected {
 				t.Errorf("NormalizeIdentifier(%q) = %q, expected %q", spelling, actual, expected)
 			}
+			if listed := ListSpellings(expected); strings.HasPrefix(spelling, "urn:") && !slices.Contains(listed, spelling) {
+				t.Errorf("ListSpellings(%q) = %q, expected it to contain %q", expected, listed, spelling)
+			}
+			listed := ListSpellings(spelling)
+			if listed[0] != spelling || !slices.Contains(listed[:2], expected) || len(slices.Compact(slices.Sorted(slices.Values(listed)))) != len(listed) {
+				t.Errorf("ListSpellings(%q) = %q, expected the argument, %q and no duplicate", spelling, listed, expected)
+			}
 		}
 	}
 }
@@ -48,6 +59,9 @@ func TestOtherIdentifiersStayUnchanged(t *testing.T) {
 		if actual := NormalizeIdentifier(identifier); actual != identifier {
 			t.Errorf("NormalizeIdentifier(%q) = %q, expected it unchanged", identifier, actual)
 		}
+		if listed := ListSpellings(identifier); !slices.Equal(listed, []string{identifier}) {
+			t.Errorf("ListSpellings(%q) = %q, expected only the argument", identifier, listed)
+		}
 	}
 }
 
@@ -58,6 +72,11 @@ func FuzzNormalizeIdentifierIsIdempotent(f *testing.F) {
 		key := NormalizeIdentifier(identifier)
 		if again := NormalizeIdentifier(key); again != key {
 			t.Errorf("%q normalizes to %q and then to %q", identifier, key, again)
+		}
+		for _, spelling := range ListSpellings(identifier) {
+			if actual := NormalizeIdentifier(spelling); actual != key {
+				t.Errorf("spelling %q of %q normalizes to %q, expected %q", spelling, identifier, actual, key)
+			}
 		}
 	})
 }

@@ -82,11 +82,9 @@ func encodeMembers(members []member) []byte {
 func narrowMembers(members []member, subject subject) []member {
 	narrowed := make([]member, 0, len(members))
 	for _, member := range members {
-		switch member.name {
-		case subject.listName:
+		if member.name == subject.listName {
 			member.value = fmt.Appendf(nil, "[%s]", member.elements[subject.index])
-		case "epcList", "childEPCs", "inputEPCList", "outputEPCList",
-			"quantityList", "childQuantityList", "inputQuantityList", "outputQuantityList":
+		} else if isObjectList(member.name) {
 			continue
 		}
 		narrowed = append(narrowed, member)

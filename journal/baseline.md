@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `faa49709e41a49cc17ee36cbc10c735713bd2550`, the first version that sustained 40,000 events/s
+The baseline is commit `faa49709e41a49cc17ee36cbc10c735713bd2550`, the first version that sustained 40,000 events/s
 on one shard with 2 views. All figures are from virtual machines with 32 AMD EPYC vCPUs: the median of
 three runs, with the worst in parentheses.
 
@@ -70,7 +70,7 @@ own rate fell by a quarter between the two, so the better ratio is only partly a
 ## The comparison at `9abb26d`
 
 The host took cores away during most of the first series, so all but its first scenario were repeated once, 25 minutes later. The repeat is in
-`docs/performance.md`. This is the first series, with the median of each cell's stolen cores in brackets:
+[roofline.md](roofline.md). This is the first series, with the median of each cell's stolen cores in brackets:
 
 | | 16 shards, events/s | Visible p99, 12 connections, ms | Visible p99, 2,000 connections, ms |
 |---|---|---|---|

@@ -78,3 +78,21 @@ blocks, command definitions, constant tables and the checker's independent encod
 | One damaged key in a signers file damages every record of that key in the segment. | Peers repair it with one rewrite. A shard with one replica needs its backup, as for any damaged record. |
 | A copied snapshot chunk may hold stubs that no tombstone justifies, and the replica keeps it. | Views check the stubs, and snapshots can be recomputed. |
 | A subscriber's reports are not verified. They can lower its source's fan-out for 5 minutes, or pace a replica's pages to 10 ms. | They cost only latency, and the subscriber needs the read permission. |
+
+## Third review: what the restructuring left
+
+We compared all functions by their token sequences, ran the duplicate finder at four lines without import blocks, and counted the uses of
+each name. `deadcode` found nothing that tests do not reach. The copies that remain are short, so sharing them removes little:
+
+| Finding | Now | Lines |
+|---|---|---|
+| A function that only tests called, and an unread field | Removed | -8 |
+| Three size-limited reads of a file; four copies of decoding and then verifying | `fileutil.ReadFileInto`; `decodeAndVerify` | -10 |
+| Five copies of unwrapping a Connect response | `transport.Call` | -19 |
+| Four concurrent loops that end at the first error | `wait.VisitConcurrently` | -10 |
+| Two hedged calls; three choices of the more telling error; two searches for the largest position | `retry.Hedge`; `retry.SelectFailure`; `findMaxPosition` | +24 |
+| A relay's rank depended on the load's scale through `iota + 10` | Derived from `loadStepCount` | +3 |
+
+There are now two loops that fetch and verify (`batch.Reader` and the Consumer's), one hedging loop, 14 uses of `retry.Backoff`,
+21 constants for a retry delay, and 267 duration constants, where there were 202 before the restructuring. The largest types have
+124 methods (`storage.recordLog`), 121 (the commands' `application`), 120 (`Replica`), 90 (`shard.Runner`) and 84 (`client.Client`).

@@ -17,7 +17,8 @@ replica carries the epoch under which that replica was last confirmed.
 |---|---|---|
 | The records carry the node's epoch | current | The replica joins at once. |
 | They carry another epoch | unconfirmed | It steps no Raft message and serves nothing until it is confirmed. |
-| No records, a corrupt or rolled-back WAL, or a gap between storage and the WAL | stale | It takes a new Raft ID, keeps its verified records, and is added as a learner. |
+| A corrupt or rolled-back WAL | stale | It keeps the rest of its log for `recover`, until a leader's is as recent; see [last-copy.md](last-copy.md). |
+| No records, or a gap between storage and the WAL | stale | It takes a new Raft ID, keeps its verified records, and is added as a learner. |
 
 **Confirmation.** The replica queries, with a fresh nonce, every *required voter*: the voters of the
 newest membership that any answer has applied, the voters that a pending change in any answer would add,

@@ -1,6 +1,6 @@
 # The full load on many machines
 
-`docs/scale.md` has the results. This is what limited each step.
+These runs predate the striped fan-out. Their results are at the end. This is what limited each step.
 
 | Step | Bottleneck | Evidence | Change |
 |---|---|---|---|
@@ -58,3 +58,87 @@ With two of its replicas cut off for 3 s, the receipt gap was 3.3 s. Receipts we
 | `fa18259`, at 3,000 appends/s for 220 s | 661,285 | 14.1 million | 0 |
 
 `promise-check.md` has the later run on 13 machines. It preceded a change of the shards' sync interval, so a shorter one on 4 machines followed at `37d84f6`.
+
+## Results
+
+The full load has 14 countries, 200 shards, 20,000 writer connections, 3,000 views and 250,000 events/s. Each figure is from a single run.
+
+### Machines
+
+All are virtual, with AMD EPYC cores that other tenants share, and 4 GiB of memory for each core. About one in twelve loses 20 to 55% of its CPU time to the hypervisor under this load.
+
+| Cluster | Nodes' machines | Writers' machines | Views' machines | Commit |
+|---|---|---|---|---|
+| 192 | 9 of 8 cores, 36 of 4 | 36 of 4 cores | 111 of 8 cores | `667f320`, with `max_leader_streams` 600 |
+| 238 | 9 of 8 cores, 78 of 4 | 35 of 4 cores | 116 of 8 cores | `fa18259` |
+| 1,000 | 24 of 4 cores, 144 of 2 | 42 of 2 cores | 790 of 1 core | `fa18259` |
+
+Both commits predate the present batching, and receipts that do not wait for the leader's own disk. Those halved the latency on one machine, and were not measured at this size. `fa18259` had no gateways or standbys, and its relays formed their tree only under load. Its figures appear where a run was not repeated.
+
+The network is a tunnel in user space, slower than a real one. A round trip takes 1 to 5 ms, and one TCP stream carries 26 to 260 MB/s, depending on the pair. The busiest shard needs 24 MB/s compressed. The egress budget was the default on 192 machines, 60 MB/s on 238, and 40 MB/s on 1,000.
+
+### Steady load
+
+| Machines | Shards | Acknowledged/s | Ack p50, p99 | Visible p50, p99 | Clock error |
+|---|---|---|---|---|---|
+| 192, for 15 s | All | 250,100 | 26, 179 ms | 46, 262 ms | 5 ms |
+| | The busiest, with 200 views | 40,002 | 35, 131 ms | 92, 198 ms | |
+| | The second, with 200 views | 21,482 | 30, 192 ms | 80, 243 ms | |
+| | The third, on nodes of 4 cores | 14,319 | 86, 302 ms | 161, 481 ms | |
+| 192, offered 125,000/s | The busiest | 21,288 | 51, 146 ms | 101, 189 ms | |
+| 1,000, offered 125,000/s | All | 124,968 | 15, 251 ms | 35, 9,657 ms | 25 ms |
+
+The full load had no error, and no violation in 6.8 million receipts and 3,000 digests. 173 of its 200 shards had a visible p99 within 150 ms. The views took 358 cores, and the writers 23.
+
+Receipts take most of the p99. The third shard's nodes were about 80% busy, with half a core each in the tunnel, and one of them lost 13% to the hypervisor. Halving the rate did not speed up the busiest shard's receipts; the cause is not known. On 1,000 machines, each view of that shard had one core for itself and its tunnel, and many fell seconds behind.
+
+### Faults
+
+One 30-second run on 192 machines at the full load had a 30-second append timeout. Results were collected in full for 11 shards with half of all events, the busiest among them. The collected results have no error, and no violation in 5.9 million receipts and 1,860 digests.
+
+![The busiest shard's latency through a paused leader and a power loss](scale-latency.svg)
+
+| Fault | Machines | Affected shards | Their longest receipt gap | Their visible p99 |
+|---|---|---|---|---|
+| The busiest shard's leader is paused for 650 ms, about 300 ms past the election | 192 | 1 | 434 ms | 1.9 s in the worst second; under 0.4 s after 6 s |
+| 15 machines lose power for 3 s, one replica of every shard | 192 | 11 measured | At most 434 ms | 1.1 s on the busiest until the run ended, 3 s after their return |
+| One country's nodes are cut off for about 4 s | 238 | 14 | 4.4 s | 6.1 s |
+| Two of three replicas are cut off for about 4 s | 238 | 7 | 5.2 s | 5.0 s |
+
+The [promise check](../test/promises/README.md#on-separate-machines) ran at 3,000 appends/s on 3 shards. Each run had power loss on one node and on all, partitions (one-way ones too), a slow disk, and machines replaced with empty disks.
+
+| Commit | Machines | Also | Receipts | Deliveries | Violations |
+|---|---|---|---|---|---|
+| `1377e30` | 13, with 5 nodes and 6 views | A shard of 5 replicas, gateways, paused leaders, faulty views | 1,016,172 | 16.2 million | 0 |
+| `c597bac` | 4, with 3 nodes | Power loss while a disk is slow, a paused leader, 2 views | 1,000,437 | 9.7 million | 0 |
+| `9abb26d` | 4, with 3 nodes | Power loss while a disk is slow | 510,315 | 4.2 million | 0 |
+
+On 238 machines, an event with a marker was appended in each country. A search of all data directories found each marker on its own shard's three replicas and nowhere else.
+
+### A slow replica
+
+One run at `c597bac` had 3 nodes and one client machine of 4 cores each, 10,000 events/s on one shard, and 2 views. Each fault of a follower lasted 5 s, three times. The table has the median and the worst of the per-second p99, in ms. No append failed, and the longest receipt gap was 58 ms.
+
+| Fault | Ack | Visible |
+|---|---|---|
+| None | 14 (65) | 19 (148) |
+| A follower sends 100 ms late | 17 (55) | 21 (274) |
+| A follower's disk makes 10 operations a second | 16 (55) | 21 (326) |
+| A follower is killed | 14 (39) | 22 (159) |
+| The leader's disk makes 10 operations a second, for 8 s | 66 (113) | 124 (1,499) |
+
+The slow leader handed over after 2 s. It was the views' source, and they took 1.5 s to leave it once it had stopped applying.
+
+### Restart of the views
+
+All views that do not attest start together with empty caches, under load. Payloads have 100 bytes. A row holds its last payload, so 700-byte payloads would make a snapshot about three times as large; that was not measured.
+
+| Measure | 2,600 views on 238 machines, 9 million rows | The busiest shard alone: 76 views on 12 machines, 1.44 million rows, at `005a83f` | Requirement, goal |
+|---|---|---|---|
+| Until all serve | 43.7 s; half after 7.7 s | 36 s; half after 19 s | 60 s met; 15 s missed |
+| Sent by replicas, of all that views received | 6.9% (38 GB of 545 GB) | 4.6% | Under 5% |
+| Ack p99 during the restart | 584 ms; 58 to 174 ms in each second before it | 51 ms, as before it | Under twice normal |
+
+### Bulk erasure
+
+Half of a million keys were erased on one shard at 40,000 events/s, with 78 views on 12 machines. The tombstones took 0.8 s and the compaction 4.5 s. From the receipt, the visible p99 was 1.2 to 2.2 s on 11 machines; the twelfth lost 55% of its CPU time and was 20 s behind throughout. It was not measured at the full load.

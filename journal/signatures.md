@@ -171,7 +171,8 @@ of three intervals. Only figures of one run can be compared. M is a field produc
 - The count of operations promised 40% from double precision. It gave 15% in these runs and 27% in two alternating ones, with the
   same kernels. The cause of the gap was not found, since this machine has no cycle counters.
 - With one key, large tables take IFMA from 1.36 to 1.06. With 2,000 keys, cache and TLB misses take most of that back, and
-  batches of 8 went from 2.45 to 2.80. So IFMA uses large tables only from 128 signatures on, and a live replica builds none.
+  batches of 8 went from 2.45 to 2.80. So IFMA first used large tables from 128 signatures on. It now uses none: a live view is faster without
+  them (view-cost.md), and two paired audits took 3.39 and 2.57 CPU seconds without them against 3.71 and 2.78.
 - A large table costs about ten verifications. A key is nominated at random after 16 uses, on average at its 48th, and eight
   nominations share a build. A fixed threshold would have made 2,000 keys that sign in turn build their tables all at once.
 - At most 4,096 keys have one, which adds up to 96 MiB to a process: 47 MiB for 2,000 keys. A table is replaced only if it was
@@ -202,6 +203,26 @@ At commit 0dc6b6d, `go test ./internal/signature -run TestVerdictsEqual -cases 1
 |---|---|---|---|
 | AVX2 (`CHAINLOG_DISABLE_AVX512=1`, `-seed 7000`) | 43,206,109 | 27,847,907 | 28,945,984 |
 | IFMA (`-seed 8000`) | 43,275,881 | 27,477,708 | 29,246,411 |
+
+## One or two signatures
+
+An independent writer checks the two signatures of a head for nearly every receipt. With AVX2 they went to the library, and took 40% of the writers' CPU.
+These are single runs on a loaded machine, each as a share of the library's 84 to 118 µs in the same run.
+
+| Two signatures of recurring keys, with AVX2 | Share |
+|---|---|
+| Two of eight lanes | 0.58 to 0.65 |
+| Four lanes for each: a block of the key's or the base point's large table. One scalar inversion for all lanes (chosen) | 0.29 |
+
+The scalar inversion by itself takes 4.4 µs against 11.3, and serves every batch. With IFMA the lanes invert in 4.1 µs and a pair takes 21, so nothing changed there.
+4 million differential cases with AVX2, of which 8,178 calls split their lanes, gave no differing verdict.
+
+Three alternating runs of `chainlog bench --rate 40000 --writers 2000 --payload-bytes 512 --server-cpus 0-11 --warmup 3s --duration 16s`, on an idle machine without AVX-512:
+
+| Commit | Writers' cores | Ack p99, ms | Visible p99, ms |
+|---|---|---|---|
+| 56494a3 | 10.0, 9.9, 9.8 | 51, 25, 31 | 114, 47, 123 |
+| 72f64cc | 6.7, 6.9, 7.0 | 12, 14, 17 | 15, 23, 45 |
 
 ## Signing
 

@@ -131,3 +131,124 @@ With 3 to 7 views on a machine at 40,000/s, an event takes 14 to 16 µs. The pro
 **The goal of 250,000/s for one core is still missed**; the replay took 10.9 µs an entry on that day.
 
 An attester uploaded its snapshot to all replicas as fast as the links allowed, and those links also carry the appends and pages. It now spreads an upload over up to 10 s, which makes a starting view's snapshot up to that much older. The benchmark also had both attesters on one machine, and now separates them. With both changes, on 12 machines with 160,000 keys, the visible p99 of the four seconds from the checkpoint went from 235, 311, 204 and 191 ms to 142, 105, 128 and 105. That is one pair of runs, in which other seconds reached 285 ms.
+
+## A live view on two cores
+
+A live view took 18 µs an event. To find out why, a separate process sent 800,000 encoded events of the benchmark's workload (3,200
+signers, 1.44 million keys) at 40,000/s, in pages of 100. Each variant was a custody view with a relay and `GOMAXPROCS=2`. All ran at the
+same time on one set of pinned cores, at load averages of 35 to 70. Equal binaries then differ by up to 3%. There were no stripes.
+
+The roofline above assumes warm caches. On this machine a dependent load takes 230 to 280 ns within 12 MB and 620 to 660 ns within
+256 MB, so there is in effect no L3 cache. A page fault takes 2 to 3 µs on memory that the host already backs. These are profiles after
+the changes, in µs an event; the profiler adds about 15%.
+
+| Work | Limit, estimated | Catching up | Live |
+|---|---|---|---|
+| Signatures | 0.8 | 2.6 | 3.6 |
+| SHA-256 | 0.35 | 0.9 | 1.3 |
+| Rows, and the prefetches of rows, grants and payloads | 0.5 | 1.4 | 2.8 |
+| Copies, allocation and scheduling | 0.2 | 2.3 | 4.0 |
+| Kernel: page faults, sockets and context switches | 0.1 | 1.8 | 3.3 |
+| The rest, with decoding, verdicts and `Reduce` | 0.4 | 2.8 | 4.5 |
+
+With pages of 400, an event takes 13.1 µs instead of 16.9. A page therefore costs about 500 µs in wake-ups and cold caches.
+
+| Change | CPU saved by itself | Kept |
+|---|---|---|
+| Tail streams make raw system calls. An ordinary one wakes the runtime's monitor thread, which then polls every 20 µs | 10%; 60% fewer context switches | yes |
+| Up to 32 holes in a slab, so that a resized row moves no other | 2 to 5% | yes |
+| Prefetching 32 grants, then their streams and subjects | 1 to 5% | yes |
+| Prefetching rows in stages, with their locks and page members | -2 to 1% | yes, since the expiry scan shares it |
+| No large signature tables with IFMA | 1% here and 6% with pages of 400; 140 MB less memory | yes |
+| A batch under 1,024 uses half of the cores | 4% | yes |
+| Such a batch of records has shares of 256, not 64 | 8% with 8 cores and pages of 400 | yes |
+| The first six together | 13 to 23% in four runs; 10 to 14% without AVX-512 in three | |
+| No large tables with AVX2 either | 0 to 5% in the first 10 s, then -2 to -6% | no |
+| Huge pages for the rows / the Go heap / both | -7 to -1% / -1 to 4% / -9 to 6%, and the longest delay grew by up to 4.5 times | no |
+| `GOGC=25` | -3%; 130 MB less memory | no |
+| Verifying on the goroutine that applies | 2%, but the two stages no longer overlap | no |
+| `GOMAXPROCS=1`, the bound for any change to the threads | 6 to 11% | no |
+| Prefetching the next eight signers' whole tables; prefetching a page ahead of its record lengths; a stride of 65 pages between blocks, against TLB conflicts; commits of 16 rows | None | no |
+
+**Half of the earlier cost is missed.** The wrong guess was that a live view had one large cost that catching up lacks. Under the same
+load, catching up took 9 to 10 µs too, and each step is 1.4 to 2 times slower on a core that has just woken.
+
+End to end, three alternating runs of `chainlog bench --rate 40000 --writers 3200 --connections 3200 --keys 1440000 --views 6 --duration 15s`
+gave 17.7, 15.8 and 14.9 µs at 85b67b1, and 14.8, 15.2 and 15.9 at 6c82447, which also has the new fan-out. That is no clear gain. The machine was
+saturated (load 60 to 100, visible p50 0.1 to 1.7 s), so the views ran in long batches; an idle one was not measured.
+
+### Stalls
+
+- Garbage collection runs about 14 times in 20 s, and background marking takes under 1% of the CPU. The heap's *growth* costs more: it doubles whatever is
+  live, and on fresh machines copying and clearing memory took 28 and 33% in two profiles of a view.
+- The verifier's state at a checkpoint takes 0.47 µs a grant, which extrapolates to 1.5 ms for 3,200.
+- **Expiry stalls the tail.** Removing 50,000 of a million rows took 233 to 271 ms, and takes 147 to 159 with prefetching
+  (`go test ./internal/snapshot/rowstore -bench RemoveExpired`). It now runs between commits: see
+  [expiry.md](expiry.md).
+
+## A live view on stripes
+
+One process served 840,000 prepared events of the benchmark's workload at 40,000/s through three production feeds, in batches of 100 and groups
+of 400. Each variant was a custody view with a relay, no children and `GOMAXPROCS=2`, and all variants ran at the same time. Load averages were 30
+to 690. Equal binaries mostly agree within 1%, while the level moves between 13 and 18 µs from run to run. An idle machine was no faster.
+
+The profiles of 96 views on 2-core machines, at 13.7 µs an event, have the same shape:
+
+| Work | Share |
+|---|---|
+| Signatures | 19% |
+| Decoding, digests, the chain and the Merkle tree | 12% |
+| Verdicts | 3% |
+| Row lookups, `Reduce`, the history hash and the index | 17% |
+| Storing rows; most of it is the first touch of their memory | 17% |
+| Receiving, checking and decoding fragments | 16% |
+| Forwarding | 7% |
+
+| Change | CPU saved by itself | Kept |
+|---|---|---|
+| One search of the row index an event, not three, and a table of fingerprints for the staged rows, not a map | 4% with the next row (one run) | yes |
+| Prefetching the slots that a commit will write | 2.6% (three runs) | yes |
+| Computing 32 addresses first, and then prefetching them without a branch on any | 2.9% (one run) | yes |
+| No copy of a state that `Reduce` built in the builder's buffer, and no allocation for the custody row's type | 2.6% (one run) | yes |
+| Hash lanes scheduled by their ending step, the longest message first | 1.3% (three runs) | yes |
+| A fragment's hash over pieces of 1,015 bytes, in lanes | 0.5% (three runs); 2.6 to 1.2% of the profile | yes |
+| Prefetching a page ahead of its record lengths | None; 2% with whole pages of 100 (one run). The misses were 3% of a view with a backlog | yes |
+| Decoding outside the stripes' mutex, and assemblies that hold only their fragments | None. Clearing 512 KiB for each incomplete page was 8% of a view with a backlog, and is gone from that profile | yes |
+| **All of these** | **8% (three runs); 11% on two pinned cores; 8 to 10% with whole pages of 100** | |
+| Varints decoded without a loop (commit e3eefbd) | 0.3% (three runs) | no |
+| Non-temporal prefetches of the signers' tables, to keep the page in the L2 cache | None | no |
+| Large signature tables with IFMA, in ordinary / huge pages | 1 / 4% once they are built, for 150 / 75 MB; the p99 rose by up to 4 ms with huge pages | no |
+| Huge pages for the Go heap / the rows / both | 4 / 3 / 7% of the user time, but the total rose by 4 / 3 / 7%, and with the rows the p99 by 5 ms. The heap's total includes collapsing its pages | no |
+| Prefetching 32 payloads at once / commits of 32 rows / a hash buffer of 32 KiB | -2.4 / 0.6 / -1% (three runs) | no |
+| `GOGC=300` | 2%, and a third of the collections, for 110 MB | no |
+| `GOMAXPROCS=1` on one core, the bound for carrying a page from the socket to the rows on one goroutine | 4%; 9% with whole pages of 100 | no: catching up would lose its second core |
+| `GOMAXPROCS=4` | -5% | no |
+
+- **A prefetch is not free on a virtual machine.** It occupies the core until its address is translated. Between 360 ns of other work, one prefetch into
+  256 MB cost 230 to 330 ns; in bursts of 32 it cost 25 to 65. The first plan, to spread prefetches over the signature checks, would have lost.
+- **The first touch of memory belongs to the host.** A page that the host already backs takes 2 to 3 µs, or 0.4 in a huge page. Any other takes 15 to 18 µs
+  for each 4 KiB, and a huge page is more often such a one. A new custody row has about 900 bytes, so this costs up to 1.5 µs an event.
+- A collection runs every 1.2 s and marks for 4 to 18 ms, with pauses of up to 6 ms on a loaded machine. Decompressed pages are 78% of the allocation.
+  Recycling them was not built: the feed, the relay's writers and the caller all keep references, and `Batch.Recycle` promises that payloads stay valid.
+
+### End to end
+
+Three alternating runs of `chainlog bench --rate 40000 --writers 3200 --keys 1440000 --views 12 --duration 20s`, on a machine that ran nothing else:
+
+| Commit | µs an event | Visible p50, ms | Visible p99, ms | Ack p99, ms | Cores of the nodes; of the writers |
+|---|---|---|---|---|---|
+| 85b67b1 | 25.1, 22.5, 22.0 | 40, 19, 15 | 680, 47, 33 | 44, 16, 11 | 6.7; 3.1 |
+| 2576bd4 | 17.8, 17.3, 17.6 | 387, 194, 108 | 1,169, 710, 371 | 135, 56, 76 | 7.9; 9.0 |
+
+**The ratio is 0.78, so half of the earlier cost is missed.** The options that were not kept add up to about 15%, which would not reach it either.
+
+**Visible latency is far worse in these runs, and the cause was not found.** The load differs: the writers are now independent clients, which take 6 more cores,
+and some read their own events. With 25 of 32 vCPUs busy the views may have been starved; their longer batches would then also flatter the ratio. A stall in
+the stripes or in relaying was not ruled out. The next comparison should use `--shared-client --writers-per-reader 0`, and `--timeline`.
+
+That comparison, with one run of 14 s each, found the cause in the load. With shared clients the visible p50 was 15 ms against 17 at 85b67b1, and with independent
+writers 174: their 9 cores saturated the machine. [Their checks of heads](signatures.md#one-or-two-signatures) are cheaper since.
+
+Three alternating runs of 20 s at 482ed18 met a busy host, which took 6.2 to 10.5 cores from the new commit's runs and 0.2 to 8.6 from the others. Visible p50 was 5,805, 1,583
+and 572 ms, against 22, 74 and 44 at 85b67b1. So a saturated machine still hurts this commit far more. One view there forwards all six stripes to the other eleven, which
+may be why; that was not tested.

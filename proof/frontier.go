@@ -5,8 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/batchhash"
 )
 
 // The first byte of the input of an RFC 6962 hash.
@@ -113,7 +113,7 @@ func DecodeFrontier(data []byte) (Frontier, error) {
 	reader := codec.NewReader(data)
 	frontier := Frontier{size: reader.ReadUvarint()}
 	if frontier.size >= MaxSize {
-		return Frontier{}, entry.Errorf(entry.CodeInvalidState, "frontier size %d is not below %d", frontier.size, MaxSize)
+		return Frontier{}, entry.Errorf(entry.CodeInvalidState, "frontier size %d is not below %d", frontier.size, uint64(MaxSize))
 	}
 	for remaining := frontier.size; remaining != 0; remaining &= remaining - 1 {
 		reader.ReadInto(frontier.subtrees[bits.TrailingZeros64(remaining)][:])

@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/signature"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/signature"
 )
 
 // Limits of an encoded head.
@@ -195,6 +195,20 @@ func (h *Head) listSignatureItems(keys []entry.PublicKey) []signature.Item {
 		}
 	}
 	return items
+}
+
+// HasInvalidSignature reports whether a signature names one of keys and does not verify.
+func (h *Head) HasInvalidSignature(keys []entry.PublicKey) bool {
+	body := h.EncodeBody()
+	for _, key := range keys {
+		keyID := computeKeyID(h.Origin, algorithmEd25519, key)
+		for _, line := range h.Signatures {
+			if line.KeyID == keyID && line.Name == h.Origin && (len(line.Value) != 64 || !key.Verify(body, [64]byte(line.Value))) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // SelectMajority returns unverified signatures by a bare majority of replicaKeys, or nil if the

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/batchhash"
 )
 
 // MaxSize is the largest tree size. It keeps the int64 arithmetic of the tlog package in range.
@@ -84,7 +84,7 @@ func ComputeRoot(size uint64, read SubtreeReader) (entry.Hash, error) {
 		return emptyRoot, nil
 	}
 	if size > MaxSize {
-		return entry.Hash{}, entry.Errorf(entry.CodeInvalidArgument, "tree size %d exceeds %d", size, MaxSize)
+		return entry.Hash{}, entry.Errorf(entry.CodeInvalidArgument, "tree size %d exceeds %d", size, uint64(MaxSize))
 	}
 	root, err := tlog.TreeHash(int64(size), read)
 	return entry.Hash(root), err

@@ -10,13 +10,13 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const architecturePath = "docs/architecture.md"
 
 // purePackages compute verdicts, which must not depend on a file, a socket or another process.
-var purePackages = []string{"entry", "proof", "internal/authority", "internal/registry", "verifier", "internal/snapshot", "internal/replica"}
+var purePackages = []string{"entry", "proof", "internal/authority", "internal/registry", "verifier", "internal/snapshot", "internal/server/replica"}
 
 var inputOutputPackages = []string{"os", "os/exec", "net", "net/http", "syscall"}
 
@@ -58,7 +58,10 @@ func TestPackagesImportOnlyEarlierPackages(t *testing.T) {
 		}
 	}
 	getRank := func(name string) int {
-		return slices.IndexFunc(importOrder, func(listed string) bool { return name == listed || strings.HasPrefix(name, listed+"/") })
+		if rank := slices.Index(importOrder, name); rank >= 0 {
+			return rank
+		}
+		return slices.IndexFunc(importOrder, func(listed string) bool { return strings.HasPrefix(name, listed+"/") })
 	}
 	for name, imports := range listImports(t) {
 		rank := getRank(name)

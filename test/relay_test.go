@@ -10,12 +10,12 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
-	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -38,11 +38,14 @@ func TestConsumerReadsThroughRelayAndOutlivesIt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	process := startRelayProcess(t, cluster)
-	consumer := harness.StartFollower(t, cluster, client.ConsumerOptions{Relays: []string{process.Address}}, nil)
-	consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
-	if source := consumer.GetSource(); !strings.Contains(source, process.Address) {
-		t.Errorf("the consumer reads from %s, expected the relay at %s", source, process.Address)
-	}
+	var consumer *harness.Follower
+	// A consumer leaves a slow relay for good. A relay serves only recent pages, so each attempt starts at a new checkpoint.
+	harness.WaitUntil(t, "a consumer reads from the relay", func() bool {
+		checkpoint := testutil.Must(cluster.Client.CreateCheckpoint(harness.NewContext(t), "nl/rtm"))
+		consumer = harness.StartFollower(t, cluster, client.ConsumerOptions{From: checkpoint.Position + 1, Relays: []string{process.Address}}, nil)
+		consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
+		return strings.Contains(consumer.GetSource(), process.Address)
+	})
 	process.Kill()
 	consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
 }
@@ -88,7 +91,7 @@ func TestRelaysThatSubscribeToEachOtherBothCatchUp(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	listeners := []net.Listener{transporttest.Listen(t), transporttest.Listen(t)}
-	var shards []*relay.Shard
+	var shards []*relay.RelayedShard
 	for _, listener := range listeners {
 		server := relay.New(cluster.Client, listener, relay.Options{})
 		shards = append(shards, server.AddShard("nl/rtm", nil))

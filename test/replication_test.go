@@ -5,10 +5,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -89,9 +90,9 @@ func TestShardWithoutAMajorityRefusesWhileAnotherCarriesOn(t *testing.T) {
 	if records := harness.DecodeLines[harness.Record](t, stale); uint64(len(records)) != saved.Position || !strings.Contains(stale.Stderr, "majority") {
 		t.Errorf("expected %d records and a warning: %s", saved.Position, stale)
 	}
-	cluster.Run("", "read", "nl/rtm", "--min-position", fmt.Sprint(saved.Position+1), "--timeout", "2s").RequireExitCode(t, 3)
+	cluster.RequireFailureAtTimeout(2*time.Second, harness.Failure{ExitCode: 3}, "", "read", "nl/rtm", "--min-position", fmt.Sprint(saved.Position+1))
 	for _, command := range []string{"read", "audit"} {
-		cluster.Run("", command, "nl/rtm", "--min-position", fmt.Sprint(saved.Position), "--timeout", "2s").RequireExitCode(t, 3)
+		cluster.RequireFailureAtTimeout(2*time.Second, harness.Failure{ExitCode: 3}, "", command, "nl/rtm", "--min-position", fmt.Sprint(saved.Position))
 	}
 
 	cluster.MustStart(nodes[1])
@@ -115,8 +116,5 @@ func TestViewReflectsAReceiptOrRefusesAtTheDeadline(t *testing.T) {
 			t.Errorf("the view does not reflect position %d: %s", receipt.Position, result)
 		}
 	}
-	refused := cluster.Run("", "get", "nl/rtm", "shipment-0", "--min-position", "1000000", "--timeout", "2s").RequireExitCode(t, 3)
-	if code := harness.DecodeLine[entry.Error](t, refused).Code; code != entry.CodePositionNotReached {
-		t.Errorf("expected %s: %s", entry.CodePositionNotReached, refused)
-	}
+	cluster.RequireFailureAtTimeout(2*time.Second, harness.NewRefusal(entry.CodePositionNotReached), "", "get", "nl/rtm", "shipment-0", "--min-position", "1000000")
 }

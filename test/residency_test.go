@@ -14,12 +14,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/provision"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
-	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -117,6 +117,8 @@ func TestEveryMethodWithContentNeedsPermissionAndAnAllowedNetwork(t *testing.T) 
 		{view, "SnapshotService/GetChunk", chunkRequest},
 		{view, "ViewService/GetShipment", `{"query":{"shard":"nl/rtm"},"key":"box"}`},
 		{view, "ViewService/ListHoldings", `{"query":{"shard":"nl/rtm"},"party":"carrier"}`},
+		{view, "ViewService/GetRows", `{"query":{"shard":"nl/rtm"}}`},
+		{view, "ViewService/ListIndexedKeys", `{"query":{"shard":"nl/rtm"}}`},
 		{view, "ViewService/GetDigest", `{"query":{"shard":"nl/rtm"}}`},
 	} {
 		name := call.server.Name + " " + call.method

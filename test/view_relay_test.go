@@ -9,17 +9,18 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport/transporttest"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
-	"github.com/ridgeway-exchange/chainlog/internal/transport/transporttest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
@@ -33,6 +34,7 @@ func (c viewCluster) newReader() *client.Client {
 	testutil.RequireNoError(c.t, err)
 	options.Signer = entry.GenerateSigner()
 	c.MustRun("", "grant", "nl/rtm", "--public-key", options.Signer.GetPublicKey().String(), "--subject", "reader", "--allow", "read")
+	options.Timeout = harness.Timeout
 	reader, err := client.New(options)
 	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { reader.Close() })
@@ -49,18 +51,29 @@ func (c viewCluster) openView(reader *client.Client, options view.Options) *view
 	return opened
 }
 
-// requireRestored fails the test unless each view started from checkpoint, and has the attesters' state at the head.
+// requireRestored is requireCurrent for views that must have started from checkpoint.
 func (c viewCluster) requireRestored(checkpoint uint64, views ...*view.View) {
 	c.t.Helper()
+	c.requireCurrent(views...)
+	for index, opened := range views {
+		if restoredFrom := opened.GetStatus()[0].RestoredFrom; restoredFrom != checkpoint {
+			c.t.Fatalf("view %d started from checkpoint %d, expected %d", index, restoredFrom, checkpoint)
+		}
+	}
+}
+
+// requireCurrent fails the test unless each view has the attesters' state at the head.
+func (c viewCluster) requireCurrent(views ...*view.View) {
+	c.t.Helper()
 	ctx := harness.NewContext(c.t)
-	head, _, err := c.Client.GetHead(ctx, "nl/rtm", 0)
+	head, err := c.Client.GetConfirmedHead(ctx, "nl/rtm", 0)
 	testutil.RequireNoError(c.t, err)
 	expected := c.getDigest(c.Views[0]).StateDigest
 	for index, opened := range views {
 		digest, err := opened.ComputeDigest(ctx, "nl/rtm", head.Size)
 		testutil.RequireNoError(c.t, err)
-		if restoredFrom := opened.GetStatus()[0].RestoredFrom; digest.StateDigest.String() != expected || restoredFrom != checkpoint {
-			c.t.Fatalf("view %d has digest %s from checkpoint %d, expected %s from %d", index, digest.StateDigest, restoredFrom, expected, checkpoint)
+		if digest.StateDigest.String() != expected {
+			c.t.Fatalf("view %d has digest %s, expected %s", index, digest.StateDigest, expected)
 		}
 	}
 }
@@ -123,15 +136,19 @@ func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) 
 
 	downstream := c.openView(reader, view.Options{Relays: []string{target.Address}})
 	c.requireRestored(created.Checkpoint, downstream)
-	if relayedBytes := upstream.GetRelayedBytes(); relayedBytes < uint64(len(chunk)) {
-		t.Errorf("the upstream view relayed %d bytes, expected the %d of the chunk", relayedBytes, len(chunk))
+	if relayedBytes, chunkBytes := upstream.GetRelayedBytes(), len(s2.Encode(nil, chunk)); relayedBytes < uint64(chunkBytes) {
+		t.Errorf("the upstream view relayed %d bytes, expected the %d of the compressed chunk", relayedBytes, chunkBytes)
 	}
-	// The relay keeps pages for seconds, so on a slow machine the first ones come from a replica.
+	// A view leaves a relay for good if that is slow, or no longer has the pages. So each attempt restarts one at the head.
+	restartedOptions := view.Options{Relays: []string{target.Address}, CacheDirectory: t.TempDir()}
 	harness.WaitUntil(t, "the upstream view relays a page", func() bool {
 		const payloadBytes = 100_000
+		restarted := c.openView(reader, restartedOptions)
+		c.requireCurrent(restarted)
 		relayedBytes := upstream.GetRelayedBytes()
 		c.appendEvent("large", "loaded", `"`+harness.GenerateRandomText(payloadBytes)+`"`)
-		c.requireRestored(created.Checkpoint, upstream, downstream)
+		c.requireCurrent(upstream, downstream, restarted)
+		testutil.RequireNoError(t, restarted.Close())
 		return upstream.GetRelayedBytes() > relayedBytes+payloadBytes/2
 	})
 
@@ -176,6 +193,7 @@ func TestViewRestoresFromReplicasWhenItsRelaySendsFalseChunks(t *testing.T) {
 	c.appendEvent("box", "loaded", `{"holder":"carrier"}`)
 	created := c.createSnapshot()
 	_, honest := c.findFirstChunk(created.ManifestHash)
+	c.appendEvent("other", "loaded", `{}`)
 	otherTombstone := harness.DecodeLine[harness.ResultLine](t, c.MustRun("", "erase", "nl/rtm", "--key", "other")).Position
 	withholdRow := func(citedPosition uint64) []byte {
 		chunk, err := snapshot.DecodeChunk(honest)

@@ -10,11 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
@@ -63,13 +64,6 @@ func (c viewCluster) getDigest(process *devcluster.Process) viewDigestLine {
 	return harness.DecodeLine[viewDigestLine](c.t, c.MustRun("", "digest", "nl/rtm", "--view", process.Address))
 }
 
-func (c viewCluster) requireCode(exitCode int, code entry.Code, arguments ...string) {
-	c.t.Helper()
-	if line := harness.DecodeLine[entry.Error](c.t, c.Run("", arguments...).RequireExitCode(c.t, exitCode)); line.Code != code {
-		c.t.Errorf("%v failed with %+v, expected %s", arguments, line, code)
-	}
-}
-
 // createSnapshot writes a checkpoint and waits for two attestations of it.
 func (c viewCluster) createSnapshot() view.Snapshot {
 	c.t.Helper()
@@ -101,13 +95,13 @@ func TestViewServesAcknowledgedWritesAndRefusesOtherReads(t *testing.T) {
 	if line := c.getShipment("absent"); line.Found || line.Position == 0 {
 		t.Errorf("absent key = %+v", line)
 	}
-	c.requireCode(3, entry.CodePositionNotReached, "get", "nl/rtm", "box", "--min-position", "1000000", "--timeout", "2s")
+	c.RequireFailureAtTimeout(2*time.Second, harness.NewRefusal(entry.CodePositionNotReached), "", "get", "nl/rtm", "box", "--min-position", "1000000")
 
 	keyFile := filepath.Join(t.TempDir(), "outsider.key")
 	if err := client.SaveKey(keyFile, entry.GenerateSigner()); err != nil {
 		t.Fatal(err)
 	}
-	c.requireCode(3, entry.CodePermissionDenied, "get", "nl/rtm", "box", "--key-file", keyFile)
+	requireError(t, c.Run("", "get", "nl/rtm", "box", "--key-file", keyFile), entry.CodePermissionDenied)
 
 	if err := c.Views[0].Pause(); err != nil {
 		t.Fatal(err)
@@ -127,7 +121,7 @@ func TestViewServesAcknowledgedWritesAndRefusesOtherReads(t *testing.T) {
 func TestRestartedViewRestoresAttestedSnapshot(t *testing.T) {
 	c := startViewCluster(t)
 	c.MustRun(harness.FormatEvents("key", 300), "append", "nl/rtm")
-	c.requireCode(3, entry.CodeNotReady, "snapshots", "nl/rtm", "--wait", "--timeout", "2s")
+	c.RequireFailureAtTimeout(2*time.Second, harness.NewRefusal(entry.CodeNotReady), "", "snapshots", "nl/rtm", "--wait")
 	created := c.createSnapshot()
 	if listed := harness.DecodeLine[view.Snapshot](t, c.MustRun("", "snapshots", "nl/rtm", "--wait")); listed.ManifestHash != created.ManifestHash || listed.RowCount != 300 {
 		t.Errorf("snapshots --wait printed %+v, expected %+v", listed, created)
@@ -135,7 +129,7 @@ func TestRestartedViewRestoresAttestedSnapshot(t *testing.T) {
 	if hash, err := view.RecomputeManifestHash(harness.NewContext(t), c.Client, custody.NewDefinition(), "nl/rtm", created.Checkpoint); err != nil || hash != created.ManifestHash {
 		t.Errorf("RecomputeManifestHash = %s, %v; expected %s", hash, err, created.ManifestHash)
 	}
-	c.Views[0].Kill()
+	c.killAndDeleteSavedState(c.Views[0])
 	c.Nodes[0].Kill()
 	c.appendEvent("key-7", "scanned", `{}`)
 	c.MustStart(c.Views[0])
@@ -147,12 +141,12 @@ func TestRestartedViewRestoresAttestedSnapshot(t *testing.T) {
 	c.createSnapshot()
 }
 
-func isInDirectory(t *testing.T, directory, text string) (found bool) {
+func containsMarker(t *testing.T, directory string) (found bool) {
 	err := filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
 		if err == nil && !file.IsDir() {
 			// A file that vanishes during the walk holds nothing.
 			data, _ := os.ReadFile(path)
-			found = found || bytes.Contains(data, []byte(text))
+			found = found || bytes.Contains(data, []byte("marker-"))
 		}
 		return err
 	})
@@ -169,8 +163,8 @@ func TestErasureReachesRunningAndReturningViewsAndTheirCaches(t *testing.T) {
 	c.appendEvent("marker-key", "loaded", `{}`)
 	checkpoint := c.createSnapshot().Checkpoint
 	for _, process := range c.Views {
-		process.Stop()
-		if c.MustStart(process); !isInDirectory(t, process.DataDirectory, "marker-") {
+		c.killAndDeleteSavedState(process)
+		if c.MustStart(process); !containsMarker(t, process.DataDirectory) {
 			t.Fatalf("the cache of %s does not hold the markers before the erasure", process.Name)
 		}
 	}
@@ -186,12 +180,15 @@ func TestErasureReachesRunningAndReturningViewsAndTheirCaches(t *testing.T) {
 		if digest := c.getDigest(process); digest != c.getDigest(c.Views[1]) || digest.RowCount != 1 || digest.RestoredFrom != checkpoint {
 			t.Errorf("%s has digest %+v, expected one row from checkpoint %d", process.Name, digest, checkpoint)
 		}
-		if isInDirectory(t, process.DataDirectory, "marker-") || strings.Contains(process.ReadLogTail(), "marker-") {
+	}
+	for _, process := range c.Views {
+		harness.WaitUntil(t, "the running view's cache holds no marker", func() bool { return !containsMarker(t, process.DataDirectory) })
+		if process.Stop(); containsMarker(t, process.DataDirectory) || strings.Contains(process.ReadLogTail(), "marker-") {
 			t.Errorf("the cache or the log of %s holds a marker", process.Name)
 		}
 	}
 	// With an empty cache the view gets the stubbed chunk from a replica.
-	c.Views[0].Kill()
+	c.MustStart(c.Views[1])
 	if err := os.RemoveAll(c.Views[0].DataDirectory); err != nil {
 		t.Fatal(err)
 	}
@@ -211,7 +208,7 @@ func TestViewPassesOverSnapshotsOfRevokedAttesterAndStopsWhenRevokedItself(t *te
 	}
 	c.MustRun("", "revoke", "nl/rtm", "--public-key", signer.GetPublicKey().String())
 	harness.WaitUntil(t, "the revoked view stops", func() bool { return strings.Contains(revoked.ReadLogTail(), "view is stopped") })
-	c.Views[0].Stop()
+	c.killAndDeleteSavedState(c.Views[0])
 	c.MustStart(c.Views[0])
 	if digest := c.getDigest(c.Views[0]); digest.RestoredFrom != 0 || digest.RowCount != 1 || !strings.Contains(c.Views[0].ReadLogTail(), "revoked or expired") {
 		t.Errorf("digest = %+v, expected a replay after a refusal that names the revocation", digest)

@@ -22,6 +22,13 @@ type chainLink struct {
 	lastSubtree entry.Hash
 }
 
+// NewHashChain returns the chain after position without its Merkle frontier. It computes chain hashes,
+// but matches no head, and the entries appended to it must not be given to a Verifier.
+func NewHashChain(position uint64, chainHash entry.Hash) Chain {
+	frontier, _ := proof.ReadFrontier(position, func(int, uint64) (entry.Hash, error) { return entry.Hash{}, nil })
+	return Chain{chainHash: chainHash, frontier: frontier}
+}
+
 // GetPosition returns the last position, or 0 before the genesis.
 func (c *Chain) GetPosition() uint64 { return c.frontier.GetSize() }
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/internal/authority"
 )
 
 // A checkpoint is due after this many entries, or this long after the first event or tombstone
@@ -22,15 +22,19 @@ type checkpointContent struct {
 func (v *Verifier) getNextCheckpoint() *checkpointContent {
 	if v.nextCheckpoint == nil {
 		state := v.EncodeState()
-		tree, grants := v.authority.BuildTree()
-		// The tree is in memory and has this size, so no read fails.
-		grantsRoot, _ := proof.ComputeRoot(uint64(len(grants)), tree.ReadSubtree)
 		v.nextCheckpoint = &checkpointContent{
 			state:      state,
-			checkpoint: entry.Checkpoint{StateHash: entry.ComputeStateHash(state), GrantCount: uint64(len(grants)), GrantsRoot: grantsRoot},
+			checkpoint: entry.Checkpoint{StateHash: entry.ComputeStateHash(state), GrantCount: uint64(len(v.authority.ListGrants())), GrantsRoot: v.authority.ComputeRoot()},
 		}
 	}
 	return v.nextCheckpoint
+}
+
+// ComputeMaxStateBytes returns an upper bound for the encoded state of a shard with at most grantCount grants.
+func ComputeMaxStateBytes(grantCount uint64) uint64 {
+	// The constant part covers a registry's entries and the rotations of the root keys.
+	const maxGrantBytes, maxOtherBytes = 64 << 10, 256 << 20
+	return min(grantCount, authority.MaxGrants)*maxGrantBytes + maxOtherBytes
 }
 
 // BuildCheckpoint returns the checkpoint entry that is valid at the next position, ready for Apply.

@@ -88,29 +88,21 @@ func TraceAuthority(shardID entry.Hash, authorityRecords []entry.Record, record 
 // replayAuthority returns a verifier whose grants are those that authorityRecords define, after
 // checking that they authorize record.
 func replayAuthority(shardID entry.Hash, authorityRecords []entry.Record, record entry.Record, preparedRecord *Prepared) (*Verifier, error) {
-	if len(authorityRecords) == 0 || authorityRecords[0].Position != entry.GenesisPosition {
+	if len(authorityRecords) == 0 {
 		return nil, newProofError("authority records of position %d do not start at the genesis", record.Position)
 	}
 	prepared := PrepareRecords(shardID, authorityRecords)
-	tracer := New(shardID)
-	if verdict := tracer.Apply(&prepared[0], authorityRecords[0].Timestamp); verdict.Err != nil {
-		return nil, newRejectionError(entry.GenesisPosition, verdict.Err)
+	tracer, err := newAuthorityTracer(shardID, &prepared[0], authorityRecords[0])
+	for i := 1; i < len(authorityRecords) && err == nil; i++ {
+		err = tracer.applyRecord(&prepared[i], authorityRecords[i])
 	}
-	for i := 1; i < len(authorityRecords); i++ {
-		position, e := authorityRecords[i].Position, &prepared[i].Entry
-		grant, err := authorizeUnsequenced(tracer.authority, &prepared[i], authorityRecords[i])
-		if err != nil {
-			return nil, newRejectionError(position, err)
-		}
-		if position <= authorityRecords[i-1].Position || position >= record.Position || (e.Kind != entry.KindGrant && e.Kind != entry.KindRotate) {
-			return nil, newProofError("authority record at position %d is out of order, or neither a grant nor a rotation", position)
-		}
-		tracer.authority.Apply(grant, e, position)
+	if err != nil {
+		return nil, err
 	}
-	if _, err := authorizeUnsequenced(tracer.authority, preparedRecord, record); err != nil {
-		return nil, newRejectionError(record.Position, err)
+	if _, err := tracer.authorizeRecord(preparedRecord, record); err != nil {
+		return nil, err
 	}
-	return tracer, nil
+	return tracer.Verifier, nil
 }
 
 // listPath returns the grant at position and its ancestors, ending with the root keys.

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/signature"
 	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
-	"github.com/ridgeway-exchange/chainlog/internal/signature"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -16,6 +16,11 @@ const (
 	minEntriesPerWorker = 64
 	// minEntriesPerWorkerWithoutAVX512 is a share that takes about as long without AVX-512.
 	minEntriesPerWorkerWithoutAVX512 = 16
+	// minEntriesForAllCores is the size of a backlog. A smaller batch leaves half of the cores to the
+	// stages that receive and apply entries.
+	minEntriesForAllCores = 1024
+	// recordShareFactor saves wake-ups for committed records, which every view verifies and no receipt awaits.
+	recordShareFactor = 4
 	// signatureLanes is the number of signatures that the vector verifier checks at once.
 	signatureLanes = 8
 	// maxEntriesPerBatch bounds a signature batch's memory, and the cost of one bad signature.
@@ -55,7 +60,20 @@ func Prepare(shardID entry.Hash, data [][]byte) []Prepared {
 	for i := range data {
 		prepared[i].Data = data[i]
 	}
-	prepareInParallel(shardID, prepared, nil)
+	prepareInParallel(shardID, prepared, nil, 1)
+	return prepared
+}
+
+// PrepareAcrossShards is Prepare on the calling goroutine, where data[i] is an entry of shardIDs[i].
+func PrepareAcrossShards(shardIDs []entry.Hash, data [][]byte) []Prepared {
+	prepared := make([]Prepared, len(data))
+	for i := range data {
+		prepared[i].Data = data[i]
+		decodeAll(shardIDs[i], prepared[i:i+1])
+	}
+	batch := signatureBatches.Get().(*signatureBatch)
+	defer signatureBatches.Put(batch)
+	batch.verify(prepared, nil)
 	return prepared
 }
 
@@ -102,17 +120,22 @@ func prepareRecords(shardID entry.Hash, records []entry.Record, extra *extraSign
 	for i := range records {
 		prepared[i].Data = records[i].Data
 	}
-	prepareInParallel(shardID, prepared, extra)
+	prepareInParallel(shardID, prepared, extra, recordShareFactor)
 	return prepared
 }
 
-func prepareInParallel(shardID entry.Hash, prepared []Prepared, extra *extraSignatures) {
+// prepareInParallel multiplies the least share of a batch below minEntriesForAllCores by shareFactor.
+func prepareInParallel(shardID entry.Hash, prepared []Prepared, extra *extraSignatures, shareFactor int) {
 	workerCount := len(prepared) / minEntriesPerWorker
 	if !signature.UsesAVX512() {
 		workerCount = len(prepared) / minEntriesPerWorkerWithoutAVX512
 	}
 	if workerCount > 1 {
-		workerCount = min(workerCount, runtime.GOMAXPROCS(0))
+		coreCount := runtime.GOMAXPROCS(0)
+		if len(prepared) < minEntriesForAllCores {
+			coreCount, workerCount = coreCount/2, workerCount/shareFactor
+		}
+		workerCount = min(workerCount, coreCount)
 	}
 	if workerCount <= 1 {
 		prepareShare(shardID, prepared, extra)

@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/audit"
-	"github.com/ridgeway-exchange/chainlog/internal/audit/audittest"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -89,6 +89,7 @@ func readVectorTrust(vectors vectorFile) verifier.Trust {
 }
 
 func TestEveryMutationOfAProofOrForkFileIsRejected(t *testing.T) {
+	testutil.SkipIfShort(t)
 	vectors, _ := readVectors(t)
 	trust := readVectorTrust(vectors)
 	for _, file := range vectors.Proofs[:2] {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 )
 
 // retiredSetEnd is the last size that the vector shard's first replica set may sign.

@@ -46,6 +46,8 @@ type Verdict struct {
 	ChainHash entry.Hash
 	// Subject is that of the authorizing grant. It is empty for a checkpoint or a rejected entry.
 	Subject string
+	// Issuers are the ancestors of the authorizing grant.
+	Issuers []entry.Issuer
 	// Err is the reason for a rejection, or nil.
 	Err *entry.Error
 	// State is, for an accepted checkpoint, the encoded verifier state before it.
@@ -112,8 +114,8 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 	if err == nil {
 		err = v.authority.CheckAction(grant, e, position, timestamp)
 	}
-	if err == nil && v.registry != nil && len(e.Events) > 0 {
-		err = entry.Errorf(entry.CodePermissionDenied, "shard %s is a registry, which anyone may read, so it takes no events: append to another shard", v.name)
+	if err == nil {
+		err = v.checkEventsAllowed(e)
 	}
 	if err == nil && e.Kind == entry.KindConfigure {
 		return v.judgeConfigure(grant, e.Configure.Changes, position)
@@ -161,7 +163,7 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 		v.lastCheckpointPosition, v.pendingSince = verdict.Position, 0
 		v.authority.PruneGrants(v.timestamp)
 	default:
-		verdict.Subject = judged.grant.Subject
+		verdict.Subject, verdict.Issuers = judged.grant.Subject, judged.grant.Issuers
 		v.authority.Apply(judged.grant, e, verdict.Position)
 		if v.pendingSince == 0 && (len(e.Events) > 0 || e.Kind == entry.KindTombstone) {
 			v.pendingSince = max(v.timestamp, 1)

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -24,6 +26,14 @@ type attester struct {
 	stream viewsource.Stream
 	// firstCheckpoint was the latest one at the start. Earlier ones are not worth a snapshot.
 	firstCheckpoint uint64
+	// isFromGenesis is set if the view found no state to start from. firstCheckpoint is then always due.
+	isFromGenesis bool
+	// lastCheckpoint is the latest one that the table has applied. It belongs to the shard's goroutine.
+	lastCheckpoint logPoint
+	// builder belongs to the publishing goroutine.
+	builder snapshotBuilder
+	// wasPreempted is set, by that goroutine, from a preemption until the next snapshot ends. So readers cannot prevent all snapshots.
+	wasPreempted bool
 	// firstAttestations maps recent checkpoints to the first attestation of this view
 	// version, or to nil after an alarm. It belongs to the shard's goroutine.
 	firstAttestations map[uint64]*entry.Attest
@@ -39,13 +49,18 @@ type attester struct {
 
 // startAttester is called before the table applies the first record of stream. head is a current position.
 func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stream, head uint64) (*attester, error) {
-	checkpoints, err := shard.source.FindRecords(ctx, entry.KindCheckpoint, shard.table.position+1, head)
+	position := shard.table.position
+	checkpoints, err := shard.source.FindRecords(ctx, entry.KindCheckpoint, position-min(position, maxCheckpointDistance)+1, head)
 	if err != nil {
 		return nil, err
 	}
-	a := &attester{shard: shard, stream: stream, firstAttestations: map[uint64]*entry.Attest{}, queued: wait.NewSignal()}
-	if len(checkpoints) != 0 {
-		a.firstCheckpoint = checkpoints[len(checkpoints)-1].Position
+	a := &attester{shard: shard, stream: stream, isFromGenesis: position == 0, firstAttestations: map[uint64]*entry.Attest{}, queued: wait.NewSignal()}
+	for _, record := range checkpoints {
+		if record.Position <= position {
+			a.lastCheckpoint = logPoint{record.Position, record.Timestamp}
+		} else {
+			a.firstCheckpoint = record.Position
+		}
 	}
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	return a, nil
@@ -66,9 +81,19 @@ func (a *attester) stopAttester() {
 	}
 }
 
-// captureCheckpoint queues a snapshot of the table, which has just applied record.
+// captureCheckpoint queues a snapshot of the table, which has just applied record, if one is due.
 func (a *attester) captureCheckpoint(record *client.Record) {
-	if a == nil || record.Position < a.firstCheckpoint || !a.shard.table.isExact() {
+	if a == nil {
+		return
+	}
+	table, previous := &a.shard.table, a.lastCheckpoint
+	a.lastCheckpoint = logPoint{record.Position, record.Timestamp}
+	if record.Position < a.firstCheckpoint || !table.isExact() {
+		return
+	}
+	table.commitRows()
+	isFirstSnapshot := a.isFromGenesis && record.Position == a.firstCheckpoint
+	if !isFirstSnapshot && !isSnapshotDue(previous, a.lastCheckpoint, table.store.GetUsage().RowCount) {
 		return
 	}
 	pending := a.shard.captureSnapshot(record)
@@ -107,14 +132,14 @@ func (a *attester) publishQueued() {
 		pending := a.queue[0]
 		a.queue = slices.Delete(a.queue, 0, 1)
 		a.mutex.Unlock()
-		// A failed snapshot is retried until a later checkpoint replaces it.
-		for delay := viewsource.MinRetryDelay; ; delay = viewsource.WaitToRetry(a.ctx, delay) {
+		// A failed snapshot is retried until a later checkpoint replaces it, or its rows are gone.
+		for backoff := viewsource.NewBackoff(); ; wait.Sleep(a.ctx, backoff.GetNextDelay(nil)) {
 			err := a.publishSnapshot(pending)
-			if err == nil || a.ctx.Err() != nil {
+			if a.wasPreempted = errors.Is(err, errPreempted); err == nil || a.wasPreempted || a.ctx.Err() != nil {
 				break
 			}
 			a.shard.logger.Warn("snapshot not published", "checkpoint", pending.manifest.Checkpoint, "error", err)
-			if a.getQueueLength() != 0 {
+			if a.getQueueLength() != 0 || errors.Is(err, rowstore.ErrPageReleased) {
 				break
 			}
 		}
@@ -128,7 +153,11 @@ func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
 	if grant == 0 {
 		return nil
 	}
-	if err := pending.completeManifest(a.ctx, &shard.pageHasher); err != nil {
+	upload, err := shard.source.OpenUpload(a.ctx, manifest)
+	if err != nil {
+		return err
+	}
+	if err := a.builder.completeManifest(a.ctx, pending, &attesterUpload{a, upload, manifest.Checkpoint}); err != nil {
 		return err
 	}
 	if err := shard.source.PublishSnapshot(a.ctx, grant, manifest, pending.encodeChunks); err != nil {
@@ -137,6 +166,57 @@ func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
 	shard.attestedCheckpoint.Store(manifest.Checkpoint)
 	shard.logger.Info("snapshot attested", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount(), "chunk_count", len(manifest.Chunks))
 	return nil
+}
+
+// errPreempted ends an upload in favor of a later one that starting views wait for.
+var errPreempted = errors.New("starting views wait for a later snapshot")
+
+// attesterUpload is the chunkUploader of one snapshot.
+type attesterUpload struct {
+	attester   *attester
+	upload     viewsource.Upload
+	checkpoint uint64
+}
+
+// getWorkerCount hurries any upload while views wait: an earlier one that was not preempted delays theirs.
+func (u *attesterUpload) getWorkerCount() int {
+	if u.upload.GetAwaitedCheckpoint() != 0 {
+		return awaitedWorkerCount
+	}
+	return 1
+}
+
+func (u *attesterUpload) newSink() chunkSink {
+	return preemptibleSink{newPacedUpload(u.upload, &u.attester.shard.appliedPosition), u.attester, u.checkpoint}
+}
+
+// preemptibleSink fails with errPreempted once views wait for a snapshot after checkpoint, and that is queued.
+type preemptibleSink struct {
+	*pacedUpload
+	attester   *attester
+	checkpoint uint64
+}
+
+func (s preemptibleSink) stageChunk(ctx context.Context, reference snapshot.ChunkReference, chunk *snapshot.Chunk) error {
+	if awaited := s.upload.GetAwaitedCheckpoint(); awaited > s.checkpoint && !s.attester.wasPreempted && s.attester.skipToCheckpoint(awaited) {
+		return errPreempted
+	}
+	return s.pacedUpload.stageChunk(ctx, reference, chunk)
+}
+
+// skipToCheckpoint drops the queued snapshots before position, unless that would leave none.
+func (a *attester) skipToCheckpoint(position uint64) (isQueued bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	index := slices.IndexFunc(a.queue, func(pending *pendingSnapshot) bool { return pending.manifest.Checkpoint >= position })
+	if index < 0 {
+		return false
+	}
+	for _, skipped := range a.queue[:index] {
+		skipped.capture.Close()
+	}
+	a.queue = slices.Delete(a.queue, 0, index)
+	return true
 }
 
 // findAttesterGrant returns the position of a grant under which key's attestations count, or 0.

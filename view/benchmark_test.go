@@ -19,7 +19,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -37,7 +37,7 @@ const batchSize = 256
 
 // syntheticLog feeds a view unsigned records, and times only what the view does with them.
 type syntheticLog struct {
-	*memorysource.Shard
+	*memorysource.Source
 	viewsource.Stream
 	view      *view.View
 	batches   chan []client.Record
@@ -67,7 +67,7 @@ func (l *syntheticLog) ReadRecords(ctx context.Context) ([]client.Record, error)
 
 func openSyntheticLog(b *testing.B) *syntheticLog {
 	shard := memorysource.NewShard(logtest.NewLog(b))
-	l := &syntheticLog{Shard: shard, Stream: shard.NewStream(nil), batches: make(chan []client.Record), applied: make(chan struct{}), position: 1}
+	l := &syntheticLog{Source: shard, Stream: shard.NewStream(nil), batches: make(chan []client.Record), applied: make(chan struct{}), position: 1}
 	var err error
 	l.view, err = view.OpenSources(custody.NewDefinition(), map[entry.ShardName]viewsource.Source{benchmarkShard: l}, view.Options{Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {

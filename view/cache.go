@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
@@ -27,10 +28,17 @@ type chunkCache struct {
 	directory string
 	// erasures holds the tombstones that are not yet applied. It belongs to the shard's goroutine.
 	erasures snapshot.Erasures
+	// expectedPosition is that of the last tombstone that the stream has read ahead, and addedPosition
+	// that of the last one added. The files are not relayed until removedPosition has reached the first.
+	expectedPosition, removedPosition atomic.Uint64
+	addedPosition                     uint64
 
 	mutex sync.Mutex
 	// filters has an element for each verified file.
 	filters map[entry.Hash]snapshot.KeyFilter
+	// reusedHashes names the files from before this start, which tombstones of any age may match.
+	// They are not relayed until the view has reached the head.
+	reusedHashes map[entry.Hash]bool
 }
 
 // openCaches locks the view's part of the CacheDirectory and gives each shard its cache.
@@ -45,7 +53,7 @@ func (v *View) openCaches() error {
 	}
 	retained := map[string]bool{cacheLockName: true}
 	for _, shard := range v.shards.Load().byName {
-		retained[shard.id.String()] = true
+		retained[shard.id.String()], retained[shard.getSavedStateName()] = true, true
 		err = errors.Join(err, shard.openCache())
 	}
 	// No tombstone would reach the chunks of a shard that the view no longer follows.
@@ -62,6 +70,7 @@ func (v *View) getChunkDirectory() string {
 }
 
 func (s *shardView) openCache() error {
+	s.openSavedState()
 	s.cache = &chunkCache{directory: filepath.Join(s.view.getChunkDirectory(), s.id.String()), filters: map[entry.Hash]snapshot.KeyFilter{}}
 	return fileutil.CreateDirectory(s.cache.directory)
 }
@@ -97,13 +106,14 @@ func (c *chunkCache) readChunk(hash entry.Hash) []byte {
 
 // readVerifiedChunk is readChunk for the chunks that this process has verified.
 func (c *chunkCache) readVerifiedChunk(hash entry.Hash) []byte {
-	if c == nil {
+	if c == nil || c.expectedPosition.Load() > c.removedPosition.Load() {
 		return nil
 	}
 	c.mutex.Lock()
 	_, isVerified := c.filters[hash]
+	isReused := c.reusedHashes[hash]
 	c.mutex.Unlock()
-	if !isVerified {
+	if !isVerified || isReused {
 		return nil
 	}
 	return c.readChunk(hash)
@@ -113,6 +123,26 @@ func (c *chunkCache) readVerifiedChunk(hash entry.Hash) []byte {
 func (c *chunkCache) writeChunk(hash entry.Hash, data []byte) {
 	if c != nil && os.WriteFile(c.getPath(hash), data, 0o600) == nil {
 		c.registerChunk(hash, data)
+	}
+}
+
+// reuseChunk is registerChunk for a file that readChunk has returned.
+func (c *chunkCache) reuseChunk(hash entry.Hash, data []byte) {
+	c.mutex.Lock()
+	if c.reusedHashes == nil {
+		c.reusedHashes = map[entry.Hash]bool{}
+	}
+	c.reusedHashes[hash] = true
+	c.mutex.Unlock()
+	c.registerChunk(hash, data)
+}
+
+// confirmReusedChunks is called once the view has reached the head.
+func (c *chunkCache) confirmReusedChunks() {
+	if c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.reusedHashes = nil
 	}
 }
 
@@ -134,6 +164,7 @@ func (c *chunkCache) retainChunks(manifest *snapshot.Manifest) error {
 	defer c.mutex.Unlock()
 	filters, names := map[entry.Hash]snapshot.KeyFilter{}, map[string]bool{}
 	if manifest != nil {
+		c.removedPosition.Store(manifest.Checkpoint)
 		for _, reference := range manifest.Chunks {
 			if filter, isVerified := c.filters[reference.Hash]; isVerified {
 				filters[reference.Hash], names[reference.Hash.String()] = filter, true
@@ -147,9 +178,24 @@ func (c *chunkCache) retainChunks(manifest *snapshot.Manifest) error {
 	return nil
 }
 
+// expectReplay is called before a stream opens, which may repeat tombstones.
+func (c *chunkCache) expectReplay() {
+	if c != nil {
+		c.removedPosition.Store(0)
+	}
+}
+
+// expectTombstone announces a call of addTombstone. It is safe for concurrent use.
+func (c *chunkCache) expectTombstone(position uint64) {
+	if c != nil {
+		c.expectedPosition.Store(position)
+	}
+}
+
 func (c *chunkCache) addTombstone(position uint64, tombstone *entry.Tombstone) {
 	if c != nil {
 		c.erasures.AddTombstone(position, tombstone)
+		c.addedPosition = position
 	}
 }
 
@@ -165,11 +211,23 @@ func (c *chunkCache) removeErased() (err error) {
 		if !filter.MayMatch(&c.erasures) {
 			continue
 		}
-		if err = os.RemoveAll(c.getPath(hash)); err != nil {
+		if err = unlinkFile(c.getPath(hash)); err != nil {
 			return err
 		}
 		delete(c.filters, hash)
 	}
 	c.erasures = snapshot.Erasures{}
+	c.removedPosition.Store(c.addedPosition)
 	return nil
+}
+
+// unlinkFile removes path at once. The kernel frees a file's pages at its last close, which
+// takes much longer and runs in the background.
+func unlinkFile(path string) error {
+	file, openErr := os.Open(path)
+	err := os.RemoveAll(path)
+	if openErr == nil {
+		go file.Close()
+	}
+	return err
 }

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/fakecluster"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // openClusterView opens the trail view over the wire protocols, and counts its alarms.
@@ -75,6 +75,7 @@ func TestRebuildFindsHonestHistoryAmongFalseReplicas(t *testing.T) {
 }
 
 func TestViewStartsAndRebuildsWhileEachReplicaInTurnIsPaused(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	cluster := fakecluster.Start(t, 3)
 	admin := cluster.Log.Admin

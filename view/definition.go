@@ -24,13 +24,20 @@ const MaxStateSize = snapshot.MaxStateSize
 type Definition struct {
 	// Name identifies the view's snapshots: 1 to 64 lowercase letters, digits, '-' and '_'.
 	Name string
-	// Version starts at 1. Raise it with every change to the results of Reduce or to Expiry.
+	// Version starts at 1. Raise it with every change to the results of Reduce, Expiry or GetRetention.
 	Version uint32
 	Reduce  Reducer
+	// ReduceErased passes erased events to Reduce too, with Event.IsErased set. What Reduce
+	// derives from their permanent fields then survives the erasure of single events.
+	ReduceErased bool
 	// Expiry maps an event type to the time, by the log's clock, for which a row
 	// is kept while an event of that type is its latest. The first checkpoint after
 	// that time removes the row. Rows with any other latest type are kept.
 	Expiry map[string]time.Duration
+	// GetRetention is an alternative to Expiry that also gets the state after the row's latest
+	// event. It returns 0 to keep the row. It needs ReduceErased, and its result must be the
+	// same whichever events are erased, or views of a compacted log remove other rows.
+	GetRetention func(state []byte, eventType string) time.Duration
 	// NewIndex, if set, returns an empty secondary index for one shard.
 	NewIndex func() Index
 }
@@ -56,8 +63,13 @@ type Event struct {
 	Index    int
 	// Timestamp is the log's time of the entry, in UTC.
 	Timestamp time.Time
-	// Subject is the subject of the grant that authorized the entry.
+	// Grant is the position of the grant that authorized the entry, and Subject its subject.
+	Grant   uint64
 	Subject string
+	// Issuers are that grant's ancestors. The first one chose Subject.
+	Issuers []entry.Issuer
+	// IsErased reports that Key and Payload are gone. See Definition.ReduceErased.
+	IsErased bool
 }
 
 // Index is a secondary index or an aggregate over one shard's rows. It is rebuilt
@@ -67,6 +79,12 @@ type Index interface {
 	// OnChange reports a new, changed, erased or expired row. One call may cover
 	// several events. It must not modify or keep the slices, nor call the View.
 	OnChange(change Change)
+}
+
+// ErasureObserver is an Index that also holds results of [View.CompleteRows].
+type ErasureObserver interface {
+	// OnErase reports a target of a tombstone, whether or not the key has a row. It is called like OnChange.
+	OnErase(keyHash entry.KeyHash)
 }
 
 // Change is the difference between two states of a key. An absent state is empty.
@@ -91,6 +109,8 @@ func (d *Definition) validateFields() error {
 		return newError("Version is 0; versions start at 1")
 	case d.Reduce == nil:
 		return newError("Reduce is nil")
+	case d.GetRetention != nil && (!d.ReduceErased || len(d.Expiry) != 0):
+		return newError("GetRetention needs ReduceErased and an empty Expiry")
 	}
 	for eventType, duration := range d.Expiry {
 		if duration <= 0 {
@@ -100,11 +120,16 @@ func (d *Definition) validateFields() error {
 	return nil
 }
 
-// getExpiry returns the expiry of a row whose latest event has the given type
-// and timestamp, in Unix seconds rounded up, or 0 for none.
-func (d *Definition) getExpiry(eventType string, timestamp int64) uint32 {
-	duration, expires := d.Expiry[eventType]
-	if !expires {
+func (d *Definition) hasExpiry() bool { return len(d.Expiry) != 0 || d.GetRetention != nil }
+
+// getExpiry returns the expiry of a row with state, whose latest event has the given
+// type and timestamp, in Unix seconds rounded up, or 0 for none.
+func (d *Definition) getExpiry(state []byte, eventType string, timestamp int64) uint32 {
+	duration := d.Expiry[eventType]
+	if d.GetRetention != nil {
+		duration = d.GetRetention(state, eventType)
+	}
+	if duration <= 0 {
 		return 0
 	}
 	return max(1, convertToUnixSeconds(timestamp+(duration+time.Second-1).Microseconds()))

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 )
 
 // getHashWorkerCount returns the number of goroutines that hash the pages of one capture. It
@@ -28,7 +28,7 @@ type Digest struct {
 
 // ComputeDigest returns a shard's digest as of at least minPosition. It waits and
 // is refused like Get. It pauses neither reads nor the tail, and hashes only the
-// pages that have changed since the previous digest or snapshot.
+// pages that have changed since the previous digest.
 func (v *View) ComputeDigest(ctx context.Context, shardName entry.ShardName, minPosition uint64) (Digest, error) {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
@@ -39,6 +39,11 @@ func (v *View) ComputeDigest(ctx context.Context, shardName entry.ShardName, min
 	for {
 		if err := shard.waitForPosition(waitContext, minPosition); err != nil {
 			return Digest{}, err
+		}
+		if rebuilt := shard.table.hidden.findAny(); rebuilt != nil {
+			if err := shard.waitForRebuild(waitContext, rebuilt, minPosition); err != nil {
+				return Digest{}, err
+			}
 		}
 		digest, err := shard.computeDigest(ctx, minPosition)
 		if !errors.Is(err, rowstore.ErrCaptureClosed) {
@@ -54,9 +59,10 @@ func (s *shardView) computeDigest(ctx context.Context, minPosition uint64) (Dige
 		return Digest{}, err
 	}
 	defer s.pageHasher.releaseLock()
+	removalCount := s.table.hidden.removalCount.Load()
 	capture := s.table.store.StartCapture()
 	defer capture.Close()
-	if !isReached(capture.Position, minPosition) {
+	if !isReached(capture.Position, minPosition) || s.table.hidden.findAny() != nil || s.table.hidden.removalCount.Load() != removalCount {
 		return Digest{}, rowstore.ErrCaptureClosed
 	}
 	summaries, err := s.pageHasher.hashPages(ctx, capture)
@@ -74,12 +80,11 @@ func (s *shardView) computeDigest(ctx context.Context, minPosition uint64) (Dige
 
 // pageSummary holds the hashes of one version of a page.
 type pageSummary struct {
-	chunks      []snapshot.ChunkReference
 	stateDigest entry.Hash
 	rowCount    int
 }
 
-// pageHasher caches the summaries of the last capture, for digests and snapshots.
+// pageHasher caches the summaries of the last capture.
 type pageHasher struct {
 	// lock is a mutex whose wait a context can end. It guards summaries.
 	lock      *semaphore.Weighted
@@ -114,7 +119,7 @@ func (h *pageHasher) hashPages(ctx context.Context, capture *rowstore.Capture) (
 			}
 			chunks, err := buildChunks(capture, page.Number)
 			if err == nil {
-				summaries[index] = newPageSummary(page.Number, chunks)
+				summaries[index] = newPageSummary(chunks)
 			}
 			return err
 		})
@@ -136,10 +141,9 @@ func buildChunks(capture *rowstore.Capture, page uint32) ([]*snapshot.Chunk, err
 	return chunks, err
 }
 
-func newPageSummary(page uint32, chunks []*snapshot.Chunk) *pageSummary {
+func newPageSummary(chunks []*snapshot.Chunk) *pageSummary {
 	summary, hasher := &pageSummary{}, snapshot.NewStateHasher()
 	for _, chunk := range chunks {
-		summary.chunks = append(summary.chunks, snapshot.ChunkReference{Page: page, RowCount: uint32(len(chunk.Rows)), Hash: chunk.Hash})
 		hasher.AddChunk(chunk)
 	}
 	summary.stateDigest, summary.rowCount = hasher.GetDigest()

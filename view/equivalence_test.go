@@ -14,8 +14,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -57,6 +57,8 @@ type equivalenceMachine struct {
 	views          []*testView
 	attesters      []*testView
 	attesterSource *memorysource.Attester
+	// resumed starts again and again from its saved state.
+	resumed *testView
 	// pauseMutex is held while the paused view must not read.
 	pauseMutex sync.Mutex
 	isPaused   bool
@@ -80,6 +82,15 @@ func (m *equivalenceMachine) openObserved(name string, source viewsource.Source,
 	getView := sync.OnceValue(func() *testView { return <-opened })
 	options.OnReadable = func(_ entry.ShardName, position uint64) {
 		observed := observation{viewName: name, position: position, rows: map[string]visibleRow{}}
+		table := &getView().shards.Load().byName[testShard].table
+		if table.rebuilds.workers.Wait(); table.hidden.findAny() != nil {
+			// Compaction has removed events that the row needs at this position, so it is not served.
+			ctx, cancel := context.WithCancel(context.Background())
+			cancel()
+			if _, err := getView().ReadAt(ctx, Positions{testShard: position}, func(*Reader) error { return nil }); err != nil {
+				return
+			}
+		}
 		digest, _ := getView().ComputeDigest(context.Background(), testShard, position)
 		_, _ = getView().ReadAt(context.Background(), Positions{testShard: position}, func(reader *Reader) error {
 			for _, key := range modelKeys {
@@ -104,21 +115,50 @@ func (m *equivalenceMachine) openObserved(name string, source viewsource.Source,
 	return v
 }
 
+// openRebuilding opens a view that keeps applying entries while its key histories are paused.
+func (m *equivalenceMachine) openRebuilding() *testView {
+	return m.openView(&pausedHistorySource{Source: m.Source, pause: &m.pauseMutex}, Options{})
+}
+
+// readRebuilding compares each row that the view of openRebuilding serves with the model.
+func (m *equivalenceMachine) readRebuilding(t *rapid.T) {
+	v := m.views[1]
+	v.getAtHead("unused")
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	if m.isPaused {
+		cancel()
+	}
+	for _, key := range modelKeys {
+		row, err := v.Get(ctx, testShard, []byte(key), 0)
+		if err != nil && m.isPaused {
+			continue
+		}
+		testutil.RequireNoError(t, err)
+		for m.expected[row.Position] == nil {
+			row.Position--
+		}
+		if actual, expected := (visibleRow{string(row.State), row.SkippedCount}), m.expected[row.Position][key]; actual != expected {
+			t.Fatalf("key %q has row %v at position %d, expected %v", key, actual, row.Position, expected)
+		}
+	}
+}
+
 // earlySource offers at most one snapshot and a stale head, so that a view serves from as early as it may.
 type earlySource struct {
-	*memorysource.Shard
+	*memorysource.Source
 	checkpoint uint64
 }
 
 func (s earlySource) GetHeadPosition(context.Context) (uint64, error) { return 1, nil }
 
 func (s earlySource) FindRecords(ctx context.Context, _ entry.Kind, _, _ uint64) ([]client.Record, error) {
-	records, err := s.Shard.FindRecords(ctx, entry.KindAttest, 1, s.Log.GetPosition())
+	records, err := s.Source.FindRecords(ctx, entry.KindAttest, 1, s.Log.GetPosition())
 	return slices.DeleteFunc(records, func(record client.Record) bool { return record.Entry.Attest.Checkpoint != s.checkpoint }), err
 }
 
 func (m *equivalenceMachine) startFrom(t *rapid.T, checkpoint uint64) {
-	started := m.openObserved(fmt.Sprintf("started from %d", checkpoint), earlySource{m.Shard, checkpoint}, Options{})
+	started := m.openObserved(fmt.Sprintf("started from %d", checkpoint), earlySource{m.Source, checkpoint}, Options{})
 	started.getAtHead("a")
 	if status := started.getStatus(); status.RestoredFrom != checkpoint {
 		t.Fatalf("RestoredFrom = %d, expected %d; refused: %v", status.RestoredFrom, checkpoint, status.RefusedSnapshots)
@@ -238,6 +278,17 @@ func (m *equivalenceMachine) restartAttester(t *rapid.T) {
 	}
 }
 
+func (m *equivalenceMachine) resumeView(t *rapid.T) {
+	testutil.RequireNoError(t, m.resumed.Close())
+	if rapid.Bool().Draw(t, "missesErasure") && len(m.allEvents) != 0 {
+		m.appendEvents(t)
+		m.appendTombstone(t)
+		m.Compact()
+	}
+	m.resumed = m.openObserved("resumed", m.Source, Options{CacheDirectory: m.resumed.options.CacheDirectory})
+	m.resumed.getAtHead("a")
+}
+
 func (m *equivalenceMachine) checkObservations(t *rapid.T) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -263,6 +314,7 @@ func (m *equivalenceMachine) checkObservations(t *rapid.T) {
 }
 
 func TestLivePausedReplayedAndRestoredViewsServeOneState(t *testing.T) {
+	createDirectory := t.TempDir
 	rapid.Check(t, func(t *rapid.T) {
 		m := &equivalenceMachine{fixture: newFixture(t), expected: map[uint64]map[string]visibleRow{}}
 		m.definition.Reduce = reduceDetailed
@@ -273,7 +325,9 @@ func TestLivePausedReplayedAndRestoredViewsServeOneState(t *testing.T) {
 			m.openObserved("live attester", m.newAttesterSource("attester-1"), Options{Attest: true}),
 			m.openObserved("restarted attester", m.attesterSource, Options{Attest: true}),
 		}
-		m.views = []*testView{m.openObserved("paused", m.Shard, Options{})}
+		m.views = []*testView{m.openObserved("paused", m.Source, Options{})}
+		m.views = append(m.views, m.openRebuilding())
+		m.resumed = m.openObserved("resumed", m.Source, Options{CacheDirectory: createDirectory()})
 		func() {
 			defer func() {
 				if m.isPaused {
@@ -282,11 +336,12 @@ func TestLivePausedReplayedAndRestoredViewsServeOneState(t *testing.T) {
 			}()
 			t.Repeat(map[string]func(*rapid.T){
 				"events": m.appendEvents, "more events": m.appendEvents, "tombstone": m.appendTombstone, "another tombstone": m.appendTombstone,
-				"checkpoint": m.appendCheckpoint, "rejected": m.appendRejected, "pause": m.togglePause, "restart": m.restartAttester,
+				"checkpoint": m.appendCheckpoint, "rejected": m.appendRejected, "pause": m.togglePause, "restart": m.restartAttester, "read": m.readRebuilding, "resume": m.resumeView,
 				"compact": func(*rapid.T) { m.Compact() },
 				"start":   func(t *rapid.T) { m.startFrom(t, rapid.SampledFrom(append(m.checkpoints, 0)).Draw(t, "checkpoint")) },
 			})
 		}()
+		m.readRebuilding(t)
 		m.Compact()
 		for _, checkpoint := range append(m.checkpoints, 0) {
 			m.startFrom(t, checkpoint)

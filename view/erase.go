@@ -12,15 +12,17 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
-// maxConcurrentRebuilds bounds the key histories that one tombstone fetches at a time.
+// maxConcurrentRebuilds bounds the key histories that a shard fetches at a time.
 const maxConcurrentRebuilds = 8
 
-// applyTombstone stages the removal or rebuild of every row that the tombstone matches.
+// applyTombstone stages the removal of every row that the tombstone matches, or starts its rebuild.
+// It waits only for those of a snapshot's stubs, which have no state to continue from.
 func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *entry.Tombstone) error {
 	eventTargets := map[entry.KeyHash][]entry.Target{}
 	for _, target := range tombstone.Targets {
 		if target.Position == 0 {
 			t.store.StageDeletion(target.KeyHash)
+			t.endRebuild(target.KeyHash)
 		} else {
 			eventTargets[target.KeyHash] = append(eventTargets[target.KeyHash], target)
 		}
@@ -33,17 +35,22 @@ func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *
 		if !t.store.GetRow(keyHash, &row) {
 			continue
 		}
-		rebuild := &rowRebuild{table: t, position: position, targets: targets, expected: row}
+		rebuild := &rowRebuild{table: t, stubs: &t.stubs, position: position, targets: targets, expected: row}
 		matches := t.builder.addTombstone(&rebuild.expected, position, targets)
 		if matches == nil {
 			continue
 		}
-		if !row.IsStub() && !slices.ContainsFunc(matches, func(address eventAddress) bool { return !t.stubs.isOmitted(address) }) {
+		if !row.IsStub() && t.rebuilds.rows[keyHash] == nil && !slices.ContainsFunc(matches, func(address eventAddress) bool { return !t.stubs.isOmitted(address) }) {
 			t.store.StageRow(&rebuild.expected, 0)
 			continue
 		}
 		rebuild.lastPosition, rebuild.erased = row.LastPosition, map[eventAddress]bool{}
 		rebuild.addErased(matches)
+		if !row.IsStub() {
+			t.stubs.forgetKey(keyHash)
+			t.startRebuild(ctx, rebuild)
+			continue
+		}
 		rebuilds = append(rebuilds, rebuild)
 		group.Go(func() error { return rebuild.fetchAndReduce(groupContext) })
 	}
@@ -52,11 +59,21 @@ func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *
 	}
 	for _, rebuild := range rebuilds {
 		t.store.StageRow(&rebuild.row, 0)
-		for address, tombstonePosition := range rebuild.laterStubs {
-			t.stubs.addEvent(address, tombstonePosition)
-		}
+		rebuild.trackLaterStubs()
 	}
 	t.builder.clearBuffers()
+	return nil
+}
+
+// rebuildStub replaces a snapshot's stub by the row that a replay of the log would have.
+// Definition.GetRetention needs its state before the tombstone is reached.
+func (t *table) rebuildStub(ctx context.Context, row *snapshot.Row) error {
+	rebuild := &rowRebuild{table: t, stubs: &t.stubs, position: t.position, lastPosition: row.LastPosition, expected: *row, erased: map[eventAddress]bool{}}
+	if err := rebuild.fetchAndReduce(ctx); err != nil {
+		return err
+	}
+	*row = rebuild.row
+	rebuild.trackLaterStubs()
 	return nil
 }
 
@@ -65,7 +82,11 @@ func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *
 // history hash, so the replica can neither alter it nor hide a tombstone.
 type rowRebuild struct {
 	table *table
-	// position and targets are those of the tombstone being applied.
+	// stubs is the table's tracker, or an empty one for a rebuild in the background.
+	stubs *stubTracker
+	// base, if not nil, is the result for the start of the history, which this rebuild continues.
+	base *snapshot.Row
+	// position and targets are those of the tombstone being applied, or else the table's position and nil.
 	position uint64
 	targets  []entry.Target
 	// lastPosition is the row's LastPosition before the tombstone.
@@ -86,9 +107,18 @@ func (r *rowRebuild) addErased(addresses []eventAddress) {
 	}
 }
 
+func (r *rowRebuild) trackLaterStubs() {
+	for address, tombstonePosition := range r.laterStubs {
+		r.stubs.addEvent(address, tombstonePosition)
+	}
+}
+
 func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
-	source := r.table.source
-	return source.ReadHistory(ctx, r.expected.KeyHash, r.expected.FirstPosition, r.lastPosition, func(history viewsource.History) error {
+	from := r.expected.FirstPosition
+	if r.base != nil {
+		from = r.base.LastPosition + 1
+	}
+	return r.table.source.ReadHistory(ctx, r.expected.KeyHash, from, r.lastPosition, func(history viewsource.History) error {
 		// A tombstone follows its targets. If the replica sent a body that one of
 		// them erases, a second pass omits it; the history is never buffered.
 		for range 2 {
@@ -108,6 +138,9 @@ func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
 func (r *rowRebuild) reduceHistory(history viewsource.History) (isComplete bool, err error) {
 	builder := rowBuilder{definition: r.table.definition}
 	r.row = snapshot.Row{KeyHash: r.expected.KeyHash, FirstPosition: r.expected.FirstPosition}
+	if r.base != nil {
+		r.row = *r.base
+	}
 	r.laterStubs = map[eventAddress]uint64{}
 	var found []eventAddress
 	for record, err := range history {
@@ -127,7 +160,7 @@ func (r *rowRebuild) reduceHistory(history viewsource.History) (isComplete bool,
 	isComplete = true
 	for _, address := range found {
 		_, isStub := r.laterStubs[address]
-		isComplete = isComplete && (isStub || r.erased[address] || r.table.stubs.isOmitted(address))
+		isComplete = isComplete && (isStub || r.erased[address] || r.stubs.isOmitted(address))
 	}
 	r.addErased(found)
 	for address := range r.erased {
@@ -146,7 +179,7 @@ func (r *rowRebuild) reduceEvents(builder *rowBuilder, record *client.Record) {
 		if event.ErasedBy != 0 {
 			r.laterStubs[address] = event.ErasedBy
 		}
-		builder.addEvent(&r.row, record, index, event.ErasedBy == 0 && !r.erased[address] && !r.table.stubs.isOmitted(address))
+		builder.addEvent(&r.row, record, index, event.ErasedBy == 0 && !r.erased[address] && !r.stubs.isOmitted(address))
 	}
 }
 
@@ -167,7 +200,7 @@ func (r *rowRebuild) checkLaterStubs(ctx context.Context) error {
 // getCitedTombstone returns the tombstone at a position that a stub cites, or one
 // without targets if that position is not after minPosition or is known to be rejected.
 func (t *table) getCitedTombstone(ctx context.Context, position, minPosition uint64) (*entry.Tombstone, error) {
-	if position <= minPosition || slices.Contains(t.rejectedTombstones, position) {
+	if _, isRejected := t.rejectedTombstones.Load(position); isRejected || position <= minPosition {
 		return &entry.Tombstone{}, nil
 	}
 	return t.source.GetTombstone(ctx, position)

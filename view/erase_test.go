@@ -9,13 +9,14 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
-func (f *fixture) listHistory(key string) []client.Record {
-	return f.ListHistory(entry.HashKey(f.Log.ID, []byte(key)), 1, f.Log.GetPosition())
+// listHistory returns the history of the key "k".
+func (f *fixture) listHistory() []client.Record {
+	return f.ListHistory(entry.HashKey(f.Log.ID, []byte("k")), 1, f.Log.GetPosition())
 }
 
 // withStub returns a copy of records whose element at index is a stub that cites erasedBy.
@@ -31,7 +32,7 @@ func TestErasedEventDoesNotReturnFromReplicaThatMissesTombstones(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.admin.AppendEvent("plain", "k", "e1"), f.admin.AppendEvent("plain", "k", "e2")
 	f.admin.AppendEvent("plain", "k", "e3")
-	v := f.openView(&faultySource{Source: f.Shard, falseHistories: [][]client.Record{f.listHistory("k")}}, Options{})
+	v := f.openView(&faultySource{Source: f.Source, falseHistories: [][]client.Record{f.listHistory()}}, Options{})
 	f.admin.EraseEvent("k", first, 0)
 	v.requireState("e2;e3;")
 	f.admin.EraseEvent("k", second, 0)
@@ -43,7 +44,7 @@ func TestFalseKeyHistoryIsReplaced(t *testing.T) {
 	erased := f.admin.AppendEvent("plain", "k", "e1")
 	f.admin.AppendEvent("plain", "k", "e2")
 	f.admin.AppendEvent("plain", "k", "e3")
-	honest := f.listHistory("k")
+	honest := f.listHistory()
 	otherSubject := slices.Clone(honest)
 	otherSubject[1].Subject = "impostor"
 	earlierTombstone := f.admin.EraseKey("other")
@@ -54,7 +55,7 @@ func TestFalseKeyHistoryIsReplaced(t *testing.T) {
 		falseHistories = append(falseHistories, withStub(honest, 1, cited))
 	}
 	for index, history := range falseHistories {
-		source := &countingSource{Source: f.Shard}
+		source := &countingSource{Source: f.Source}
 		f.openView(&faultySource{Source: source, falseHistories: [][]client.Record{history}}, Options{}).requireState("e2;e3;")
 		if source.historyCount.Load() != 1 {
 			t.Errorf("false history %d was accepted", index)
@@ -75,7 +76,7 @@ func (s *countingSource) ReadHistory(ctx context.Context, keyHash entry.KeyHash,
 
 func TestErasedEventStillPostponesExpiryAndReplayFetchesNoHistory(t *testing.T) {
 	f := newFixture(t)
-	live := f.openView(f.Shard, Options{})
+	live := f.openView(f.Source, Options{})
 	var positions []uint64
 	for _, payload := range []string{"day0", "day20", "day40"} {
 		f.Log.AppendCheckpoint()
@@ -85,7 +86,7 @@ func TestErasedEventStillPostponesExpiryAndReplayFetchesNoHistory(t *testing.T) 
 	f.admin.EraseEvent("k", positions[1], 0)
 	live.requireState("day0;day40;")
 	f.Compact()
-	source := &countingSource{Source: f.Shard}
+	source := &countingSource{Source: f.Source}
 	replayed := f.openView(source, Options{})
 	if replayed.computeDigestAtHead() != live.computeDigestAtHead() || source.historyCount.Load() != 0 {
 		t.Errorf("replay has row %+v after %d history reads, expected the live row and no read", replayed.getAtHead("k"), source.historyCount.Load())
@@ -107,7 +108,7 @@ func TestTombstoneWithAnotherKeysHashChangesNothing(t *testing.T) {
 	expected := attesters[0].computeDigestAtHead()
 	f.admin.EraseEvent("k2", position, 0)
 	f.Compact()
-	for _, v := range []*testView{attesters[0], f.openView(f.Shard, Options{}), f.openView(f.Shard, Options{IgnoreSnapshots: true})} {
+	for _, v := range []*testView{attesters[0], f.openView(f.Source, Options{}), f.openView(f.Source, Options{IgnoreSnapshots: true})} {
 		if v.computeDigestAtHead() != expected {
 			t.Errorf("rows are %+v and %+v, expected no change", v.getAtHead("k1"), v.getAtHead("k2"))
 		}
@@ -117,7 +118,7 @@ func TestTombstoneWithAnotherKeysHashChangesNothing(t *testing.T) {
 func TestViewServesNothingBetweenStubAndItsTombstone(t *testing.T) {
 	f := newFixture(t)
 	release, tombstone := make(chan struct{}), uint64(4)
-	v := f.openView(&faultySource{Source: f.Shard, filterRecords: func(record *client.Record) {
+	v := f.openView(&faultySource{Source: f.Source, filterRecords: func(record *client.Record) {
 		switch record.Position {
 		case 2:
 			*record = withStub([]client.Record{*record}, 0, tombstone)[0]
@@ -146,7 +147,7 @@ func TestStubThatCitesRejectedTombstoneRestartsView(t *testing.T) {
 		Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.HashKey(f.Log.ID, []byte("k"))}}},
 	})
 	isRejectionKnown := false
-	v := f.openView(&faultySource{Source: f.Shard, filterRecords: func(record *client.Record) {
+	v := f.openView(&faultySource{Source: f.Source, filterRecords: func(record *client.Record) {
 		if isRejectionKnown = isRejectionKnown || record.Rejected != nil; record.Position == position && !isRejectionKnown {
 			*record = withStub([]client.Record{*record}, 0, rejected.Position)[0]
 		}
@@ -159,7 +160,7 @@ func TestStubThatCitesRejectedTombstoneRestartsView(t *testing.T) {
 
 func TestErasingLastEventRemovesKey(t *testing.T) {
 	f := newFixture(t)
-	v := f.openView(f.Shard, Options{})
+	v := f.openView(f.Source, Options{})
 	emptyDigest := v.computeDigestAtHead()
 	f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "e1"), 0)
 	if row := v.getAtHead("k"); row.Found || len(row.Key) != 0 || v.computeDigestAtHead() != emptyDigest {
@@ -171,10 +172,10 @@ func TestStubbedEventStaysOutOfHistoryFromLaggingReplica(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.admin.AppendEvent("plain", "k", "e1"), f.admin.AppendEvent("plain", "k", "e2")
 	f.admin.AppendEvent("plain", "k", "e3")
-	uncompacted := f.listHistory("k")
+	uncompacted := f.listHistory()
 	f.admin.EraseEvent("k", second, 0)
 	tombstone := f.admin.EraseEvent("k", first, 0)
-	f.openView(&faultySource{Source: f.Shard, falseHistories: [][]client.Record{uncompacted}, filterRecords: func(record *client.Record) {
+	f.openView(&faultySource{Source: f.Source, falseHistories: [][]client.Record{uncompacted}, filterRecords: func(record *client.Record) {
 		if record.Position == first {
 			*record = withStub([]client.Record{*record}, 0, tombstone)[0]
 		}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -70,7 +70,7 @@ type testingT interface {
 
 // fixture is one shard in memory.
 type fixture struct {
-	*memorysource.Shard
+	*memorysource.Source
 	t          testingT
 	admin      *logtest.Writer
 	definition Definition
@@ -78,7 +78,7 @@ type fixture struct {
 
 func newFixture(t testingT) *fixture {
 	log := logtest.NewLog(t)
-	return &fixture{Shard: memorysource.NewShard(log), t: t, admin: log.Admin, definition: newTrailDefinition()}
+	return &fixture{Source: memorysource.NewShard(log), t: t, admin: log.Admin, definition: newTrailDefinition()}
 }
 
 // testView is a View of the fixture's shard with its alarms.
@@ -106,7 +106,7 @@ func (f *fixture) openView(source viewsource.Source, options Options) *testView 
 }
 
 func (f *fixture) newAttesterSource(subject string) *memorysource.Attester {
-	return &memorysource.Attester{Shard: f.Shard, Writer: f.Log.AddWriter(subject, entry.PermissionAttest)}
+	return &memorysource.Attester{Source: f.Source, Writer: f.Log.AddWriter(subject, entry.PermissionAttest)}
 }
 
 func (f *fixture) openAttesters() []*testView {

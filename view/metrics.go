@@ -10,7 +10,10 @@ var shardMetrics = []struct {
 }{
 	{"position", "Position that reads reflect; 0 while the view serves none.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.Position }},
 	{"applied_position", "Position of the last entry applied.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.AppliedPosition }},
+	{"staleness_seconds", "Time since the latest request by which a majority confirmed the state.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.Staleness.Seconds()) }},
 	{"restored_checkpoint", "Checkpoint of the snapshot that the view started from, or 0.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.RestoredFrom }},
+	{"resumed_position", "Position of the saved state that the view started from, or 0.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.ResumedFrom }},
+	{"saved_position", "Position of the state in the cache directory, or 0.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.SavedPosition }},
 	{"attested_checkpoint", "Latest checkpoint that this process attested, or 0.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.AttestedCheckpoint }},
 	{"rows", "Rows in memory.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.StoredRowCount) }},
 	{"memory_bytes", "Memory of the rows, outside the Go heap.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.MemoryBytes) }},

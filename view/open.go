@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -39,6 +40,8 @@ func Open(ctx context.Context, c *client.Client, definition Definition, shards [
 				v.recordFailure(fmt.Errorf("serve on %s: %w", options.Listener.Addr(), err))
 			}
 		})
+	} else {
+		v.group.Go(func() { v.staleness.Run(runContext) })
 	}
 	return v, nil
 }
@@ -69,9 +72,16 @@ func newClusterView(ctx context.Context, c *client.Client, definition Definition
 	if err != nil {
 		return nil, err
 	}
+	if err := v.checkKeptHeads(ctx, c); err != nil {
+		return nil, errors.Join(err, v.unlockCache())
+	}
 	if options.Listener != nil {
 		v.relay = relay.New(c, options.Listener, relay.Options{EgressBytesPerSecond: options.EgressBytesPerSecond})
+		v.staleness = v.relay.GetStalenessMonitor()
+	} else {
+		v.staleness = staleness.NewClientMonitor(c)
 	}
+	v.staleness.SetLimit(options.MaxStaleness)
 	for name, shard := range v.shards.Load().byName {
 		// Only the cache directory can fail, so unlockCache is set.
 		if err := shard.attachCluster(sources[name].(*viewsource.Cluster)); err != nil {
@@ -88,12 +98,12 @@ func newClusterSource(ctx context.Context, c *client.Client, name entry.ShardNam
 
 // attachCluster connects the shard's source to its logger, relay and head file.
 func (s *shardView) attachCluster(cluster *viewsource.Cluster) error {
-	cluster.Logger, cluster.OnAlarm = s.logger, s.reportAlarm
+	cluster.Logger, cluster.OnAlarm, cluster.Staleness = s.logger, s.reportAlarm, s.trackStaleness()
 	cluster.Relayed = s.view.relay.AddShard(s.name, s.cache.readVerifiedChunk)
 	if s.view.options.CacheDirectory == "" {
 		return nil
 	}
-	headDirectory := filepath.Join(s.view.options.CacheDirectory, s.view.definition.Name+".heads")
+	headDirectory := s.view.getHeadDirectory()
 	cluster.HeadFile = filepath.Join(headDirectory, s.id.String())
 	return fileutil.CreateDirectory(headDirectory)
 }
@@ -160,12 +170,15 @@ func (s *shardView) replayManifestHash(ctx context.Context, checkpoint uint64) (
 	if record.Rejected != nil || record.Entry.Kind != entry.KindCheckpoint {
 		return entry.Hash{}, entry.Errorf(entry.CodeInvalidArgument, "position %d of shard %s is not an accepted checkpoint", checkpoint, s.name)
 	}
+	if s.table.waitForRebuilds(); ctx.Err() != nil {
+		return entry.Hash{}, ctx.Err()
+	}
 	if !s.table.isExact() {
 		return entry.Hash{}, entry.Errorf(entry.CodeUnavailable, "events before position %d of shard %s have been erased since; choose a later checkpoint", checkpoint, s.name)
 	}
 	pending := s.captureSnapshot(record)
 	defer pending.capture.Close()
-	if err := pending.completeManifest(ctx, &s.pageHasher); err != nil {
+	if err := new(snapshotBuilder).completeManifest(ctx, pending, chunkDiscarder{}); err != nil {
 		return entry.Hash{}, err
 	}
 	return snapshot.HashManifest(pending.manifest.Encode()), nil

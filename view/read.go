@@ -22,6 +22,8 @@ type Row struct {
 	State []byte
 	// SkippedCount is the number of the key's events for which Reduce failed.
 	SkippedCount int
+	// FirstPosition is that of the row's first event, or 0 without a row.
+	FirstPosition uint64
 }
 
 // Positions maps shards to positions.
@@ -47,14 +49,17 @@ func (e *RefusalError) Unwrap() error { return e.cause }
 
 // Get returns the row of key as of at least minPosition, such as the position of
 // a receipt. If the view is behind, it waits until ctx ends and then returns a *RefusalError.
+// It also waits while this key is reduced again after the erasure of one of its events.
 func (v *View) Get(ctx context.Context, shardName entry.ShardName, key []byte, minPosition uint64) (Row, error) {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return Row{}, err
 	}
 	keyHash := entry.HashKey(shard.id, key)
-	if row := shard.readRow(keyHash); isReached(row.Position, minPosition) {
-		return row, nil
+	if shard.staleness.CheckLocalRead() == nil {
+		if row, rebuilt := shard.readVisibleRow(keyHash); rebuilt == nil && isReached(row.Position, minPosition) {
+			return row, nil
+		}
 	}
 	ctx, cancel := v.withReadTimeout(ctx)
 	defer cancel()
@@ -62,7 +67,24 @@ func (v *View) Get(ctx context.Context, shardName entry.ShardName, key []byte, m
 		if err := shard.waitForPosition(ctx, minPosition); err != nil {
 			return Row{}, err
 		}
-		if row := shard.readRow(keyHash); isReached(row.Position, minPosition) {
+		if row, rebuilt := shard.readVisibleRow(keyHash); rebuilt != nil {
+			if err := shard.waitForRebuild(ctx, rebuilt, minPosition); err != nil {
+				return Row{}, err
+			}
+		} else if isReached(row.Position, minPosition) {
+			return row, nil
+		}
+	}
+}
+
+// readVisibleRow returns the row of keyHash, or else a channel that the end of its rebuild closes.
+func (s *shardView) readVisibleRow(keyHash entry.KeyHash) (Row, <-chan struct{}) {
+	for hidden := &s.table.hidden; ; {
+		removalCount := hidden.removalCount.Load()
+		row := s.readRow(keyHash)
+		if rebuilt := hidden.findRow(keyHash); rebuilt != nil {
+			return Row{}, rebuilt
+		} else if hidden.removalCount.Load() == removalCount {
 			return row, nil
 		}
 	}
@@ -73,7 +95,7 @@ func isReached(servedPosition, minPosition uint64) bool { return servedPosition 
 
 func (s *shardView) readRow(keyHash entry.KeyHash) Row {
 	row, _, position := s.table.store.ReadRow(keyHash)
-	return Row{Position: position, Found: len(row.State) != 0, Key: row.Key, State: row.State, SkippedCount: int(row.SkippedCount)}
+	return Row{Position: position, Found: len(row.State) != 0, Key: row.Key, State: row.State, SkippedCount: int(row.SkippedCount), FirstPosition: row.FirstPosition}
 }
 
 func (v *View) withReadTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -88,8 +110,25 @@ func (v *View) withReadTimeout(ctx context.Context) (context.Context, context.Ca
 // read's error. It waits and is refused like Get.
 //
 // Those shards apply no entry until read returns, so keep it short, and do not
-// call the View from it.
+// call the View from it. It also waits while any of their keys is reduced again after an erasure,
+// and while their indexes still list rows that have expired.
 func (v *View) ReadAt(ctx context.Context, minPositions Positions, read func(*Reader) error) (Positions, error) {
+	return v.ReadRows(ctx, minPositions, func(reader *Reader) error {
+		for name := range minPositions {
+			reader.GetIndex(name)
+		}
+		if reader.rebuilt != nil {
+			return nil
+		}
+		reader.isComplete = true
+		return read(reader)
+	})
+}
+
+// ReadRows is ReadAt that waits only for the keys that read uses. If it gets a key that is being
+// reduced again, or uses GetIndex or FindRows while any is, its result is discarded, and read is
+// called again afterwards. So read must overwrite the results of an earlier call.
+func (v *View) ReadRows(ctx context.Context, minPositions Positions, read func(*Reader) error) (Positions, error) {
 	// One lock order for all readers avoids a deadlock through waiting writers.
 	var shards []*shardView
 	for _, name := range slices.Sorted(maps.Keys(minPositions)) {
@@ -107,14 +146,20 @@ func (v *View) ReadAt(ctx context.Context, minPositions Positions, read func(*Re
 				return nil, err
 			}
 		}
-		if positions, err := v.readFrozen(shards, minPositions, read); positions != nil {
+		reader := &Reader{view: v}
+		positions, err := reader.readFrozen(shards, minPositions, read)
+		if shard := reader.rebuildingShard; shard != nil {
+			if err := shard.waitForRebuild(ctx, reader.rebuilt, minPositions[shard.name]); err != nil {
+				return nil, err
+			}
+		} else if positions != nil {
 			return positions, err
 		}
 	}
 }
 
 // readFrozen returns nil without calling read if a shard has stopped serving since the wait.
-func (v *View) readFrozen(shards []*shardView, minPositions Positions, read func(*Reader) error) (Positions, error) {
+func (r *Reader) readFrozen(shards []*shardView, minPositions Positions, read func(*Reader) error) (Positions, error) {
 	positions := make(Positions, len(shards))
 	for _, shard := range shards {
 		shard.table.indexMutex.RLock()
@@ -124,9 +169,9 @@ func (v *View) readFrozen(shards []*shardView, minPositions Positions, read func
 			return nil, nil
 		}
 	}
-	reader := &Reader{view: v, positions: positions}
-	defer func() { reader.positions = nil }()
-	return positions, read(reader)
+	r.positions = positions
+	defer func() { r.positions = nil }()
+	return positions, read(r)
 }
 
 // Reader reads the frozen shards of one [View.ReadAt] call. Its methods panic for
@@ -134,6 +179,20 @@ func (v *View) readFrozen(shards []*shardView, minPositions Positions, read func
 type Reader struct {
 	view      *View
 	positions Positions
+	// isComplete is set once no row is known to be hidden at positions.
+	isComplete bool
+	// rebuilt is set if the call has used a hidden row of rebuildingShard, and is closed when that is visible.
+	rebuilt         <-chan struct{}
+	rebuildingShard *shardView
+}
+
+// addDependency takes a result of hiddenRows, and reports whether the call must be repeated for it.
+func (r *Reader) addDependency(shard *shardView, rebuilt <-chan struct{}) bool {
+	if rebuilt == nil || r.isComplete {
+		return false
+	}
+	r.rebuilt, r.rebuildingShard = rebuilt, shard
+	return true
 }
 
 func (r *Reader) getShard(name entry.ShardName) *shardView {
@@ -145,16 +204,58 @@ func (r *Reader) getShard(name entry.ShardName) *shardView {
 
 // Get returns the row of key.
 func (r *Reader) Get(shard entry.ShardName, key []byte) Row {
-	return r.GetByKeyHash(shard, entry.HashKey(r.getShard(shard).id, key))
+	frozen := r.getShard(shard)
+	return r.getRow(frozen, entry.HashKey(frozen.id, key))
 }
 
 // GetByKeyHash returns the row of a Change's KeyHash.
 func (r *Reader) GetByKeyHash(shard entry.ShardName, keyHash entry.KeyHash) Row {
-	return r.getShard(shard).readRow(keyHash)
+	frozen := r.getShard(shard)
+	row := r.getRow(frozen, keyHash)
+	if len(row.Key) == 0 {
+		// GetKeyIndex may have listed a row that has expired.
+		r.addDependency(frozen, frozen.table.sweep.done)
+	}
+	return row
+}
+
+func (r *Reader) getRow(frozen *shardView, keyHash entry.KeyHash) Row {
+	if r.addDependency(frozen, frozen.table.hidden.findRow(keyHash)) {
+		return Row{}
+	}
+	return frozen.readRow(keyHash)
 }
 
 // GetIndex returns the shard's result of Definition.NewIndex, or nil.
-func (r *Reader) GetIndex(shard entry.ShardName) Index { return r.getShard(shard).table.index }
+func (r *Reader) GetIndex(shard entry.ShardName) Index {
+	frozen := r.getShard(shard)
+	r.addDependency(frozen, frozen.table.hidden.findAny())
+	r.addDependency(frozen, frozen.table.sweep.done)
+	return frozen.table.index
+}
+
+// GetKeyIndex is GetIndex for what the index derives from keys alone. [View.ReadRows] does not wait
+// for it, so a key that is being reduced again is listed as before the erasure, and one that has
+// just expired may be listed: get each row that it names.
+func (r *Reader) GetKeyIndex(shard entry.ShardName) Index { return r.getShard(shard).table.index }
+
+// GetShardID returns the ID with which entry.HashKey gives the shard's key hashes.
+func (r *Reader) GetShardID(shard entry.ShardName) entry.Hash { return r.getShard(shard).id }
+
+// Creation names a row and its FirstPosition.
+type Creation struct {
+	KeyHash  entry.KeyHash
+	Position uint64
+}
+
+// ListCreationsAfter returns the next rows whose FirstPosition is after position, in ascending order:
+// up to about 8,000, with all or none of one entry's. It may list a row that has just expired.
+func (r *Reader) ListCreationsAfter(shard entry.ShardName, position uint64) (creations []Creation) {
+	for _, creation := range r.getShard(shard).table.store.ListCreationsAfter(position) {
+		creations = append(creations, Creation(creation))
+	}
+	return creations
+}
 
 // FindRows yields the rows under term, in no particular order. It panics unless
 // the view's index embeds TermIndex or comes from NewJSONIndex.
@@ -176,7 +277,7 @@ func (r *Reader) FindRows(shard entry.ShardName, term string) iter.Seq[Row] {
 
 // CheckReadPermission fails unless key may read the shard, by the view's verified
 // log. A server in front of a View calls it for each request. While the view is
-// starting, it waits and is refused like Get.
+// starting or in PhaseStale, it waits and is refused like Get.
 func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardName, key entry.PublicKey) error {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
@@ -189,6 +290,9 @@ func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardNam
 		stream := shard.trustedStream
 		shard.mutex.Unlock()
 		if stream != nil {
+			if err := shard.waitForConfirmation(ctx, 0, shard.staleness.CheckServing); err != nil {
+				return err
+			}
 			stream.InspectVerifier(func(state *verifier.Verifier) {
 				if !state.HasPermission(key, entry.PermissionRead, time.Now().UnixMicro()) {
 					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s at position %d; ask for a grant", key, shardName, state.GetPosition())

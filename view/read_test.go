@@ -14,15 +14,15 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
 
 func TestReadWaitsForItsPositionOrIsRefused(t *testing.T) {
 	f := newFixture(t)
-	v := f.openView(f.Shard, Options{})
+	v := f.openView(f.Source, Options{})
 	position := v.getAtHead("k").Position
 	_, getErr := v.Get(newExpiredContext(t), testShard, []byte("k"), position+1)
 	_, readErr := v.ReadAt(newExpiredContext(t), Positions{testShard: position + 1}, func(*Reader) error { return errors.New("read was called") })
@@ -51,7 +51,7 @@ func TestReadWaitsForItsPositionOrIsRefused(t *testing.T) {
 
 func TestReadAtSeesWholeEntriesOfSeveralShards(t *testing.T) {
 	country := logtest.NewCountry(t, "nl")
-	shards := map[entry.ShardName]*memorysource.Shard{}
+	shards := map[entry.ShardName]*memorysource.Source{}
 	sources := map[entry.ShardName]viewsource.Source{}
 	for _, name := range []entry.ShardName{"nl/ams", "nl/rtm"} {
 		shards[name] = memorysource.NewShard(country.CreateShard(name))
@@ -94,7 +94,7 @@ func TestLongReadAtDoesNotBlockGet(t *testing.T) {
 	f := newFixture(t)
 	reduced := make(chan struct{})
 	f.definition.Reduce = func([]byte, *Event) ([]byte, error) { close(reduced); return []byte("new"), nil }
-	v := f.openView(f.Shard, Options{})
+	v := f.openView(f.Source, Options{})
 	_, err := v.ReadAt(t.Context(), Positions{testShard: 0}, func(*Reader) error {
 		f.admin.AppendEvent("plain", "k", "x")
 		f.Publish()
@@ -117,7 +117,7 @@ func TestFailedReduceSkipsEventAndIsCounted(t *testing.T) {
 		return reduceTrail(state, event)
 	}
 	var reasons []string
-	v := f.openView(f.Shard, Options{OnSkip: func(_ entry.ShardName, _ *Event, err error) { reasons = append(reasons, err.Error()) }})
+	v := f.openView(f.Source, Options{OnSkip: func(_ entry.ShardName, _ *Event, err error) { reasons = append(reasons, err.Error()) }})
 	for _, payload := range []string{"a", "fail", "panic", "b"} {
 		f.admin.AppendEvent("plain", "k", payload)
 	}
@@ -129,7 +129,7 @@ func TestFailedReduceSkipsEventAndIsCounted(t *testing.T) {
 	registry.MustRegister(v.NewCollector())
 	families, err := registry.Gather()
 	testutil.RequireNoError(t, err)
-	skipped := families[len(families)-1]
+	skipped := families[len(families)-2]
 	if skipped.GetName() != "chainlog_view_skipped_events_total" || skipped.GetMetric()[0].GetCounter().GetValue() != 3 {
 		t.Errorf("metric = %v, expected 3 skipped events", skipped)
 	}
@@ -158,7 +158,7 @@ func (s *forkedStream) ReadRecords(ctx context.Context) ([]client.Record, error)
 
 func TestStoppedOrClosedViewRefusesReads(t *testing.T) {
 	f := newFixture(t)
-	forked, closed := f.openView(forkedSource{f.Shard}, Options{}), f.openView(f.Shard, Options{})
+	forked, closed := f.openView(forkedSource{f.Source}, Options{}), f.openView(f.Source, Options{})
 	if err := forked.WaitForFailure(t.Context()); entry.GetCode(err) != entry.CodeForkDetected {
 		t.Errorf("WaitForFailure = %v, expected CodeForkDetected", err)
 	}
@@ -177,7 +177,7 @@ func TestStoppedOrClosedViewRefusesReads(t *testing.T) {
 func TestReadPermissionFollowsLog(t *testing.T) {
 	f := newFixture(t)
 	reader, writer := f.Log.AddWriter("reader", entry.PermissionRead), f.Log.AddWriter("writer", entry.PermissionAppend)
-	v := f.openView(f.Shard, Options{})
+	v := f.openView(f.Source, Options{})
 	getCode := func(holder *logtest.Writer) entry.Code {
 		v.getAtHead("k")
 		return entry.GetCode(v.CheckReadPermission(t.Context(), testShard, holder.Signers[0].GetPublicKey()))
@@ -191,7 +191,7 @@ func TestReadPermissionFollowsLog(t *testing.T) {
 }
 
 func TestInvalidDefinitionIsRefused(t *testing.T) {
-	sources := map[entry.ShardName]viewsource.Source{testShard: newFixture(t).Shard}
+	sources := map[entry.ShardName]viewsource.Source{testShard: newFixture(t).Source}
 	for field, alter := range map[string]func(*Definition){
 		"Name":    func(d *Definition) { d.Name = "../trail" },
 		"Version": func(d *Definition) { d.Version = 0 },

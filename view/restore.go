@@ -10,11 +10,12 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
-// chunkWindowSize is the number of chunks that a restore fetches and hashes ahead of the one that it loads.
-const chunkWindowSize = 8
+// maxConcurrentChunks is the number of chunks that a restore fetches, checks and loads at a time.
+const maxConcurrentChunks = 24
 
 // noSnapshotError reports that a view waits for attesters.
 type noSnapshotError struct {
@@ -29,7 +30,7 @@ func (e *noSnapshotError) Error() string {
 
 // restoreBestSnapshot loads the latest snapshot that verifies, and returns its offer
 // and where the log continues. The offer is nil if the view starts at the genesis.
-func (s *shardView) restoreBestSnapshot(ctx context.Context) (*snapshotOffer, viewsource.StreamOptions, error) {
+func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) (*snapshotOffer, viewsource.StreamOptions, error) {
 	options := &s.view.options
 	if options.IgnoreSnapshots {
 		return nil, viewsource.StreamOptions{}, s.cache.retainChunks(nil)
@@ -41,6 +42,7 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context) (*snapshotOffer, vi
 	if err != nil {
 		return nil, viewsource.StreamOptions{}, err
 	}
+	s.requestRecentSnapshot(ctx, start, head, 0)
 	for failed := []*snapshotOffer(nil); len(failed) < maxOfferCount; {
 		offer, err := s.chooseOffer(ctx, failed)
 		if err != nil {
@@ -48,10 +50,10 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context) (*snapshotOffer, vi
 		} else if offer == nil {
 			break
 		}
-		manifest, err := s.restoreSnapshot(ctx, offer)
+		manifest, err := s.restoreSnapshot(ctx, offer, &start.stream)
 		if err == nil {
 			s.logger.Info("snapshot restored", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount())
-			return offer, viewsource.StreamOptions{Checkpoint: manifest.Checkpoint, StateHash: manifest.VerifierStateHash}, s.cache.retainChunks(manifest)
+			return offer, getStreamOptions(manifest), s.cache.retainChunks(manifest)
 		}
 		if ctx.Err() != nil || errors.Is(err, errSnapshotRefused) {
 			return nil, viewsource.StreamOptions{}, err
@@ -91,16 +93,26 @@ func (s *shardView) checkMayReplay(ctx context.Context, head uint64) error {
 	if head <= options.MaxReplayLength {
 		return nil
 	}
-	if options.Attest {
-		grants, err := s.source.ListOwnGrants(ctx)
-		if err != nil || slices.ContainsFunc(grants, isLeafAttester) {
-			return err
-		}
+	if isAttester, err := s.hasAttesterGrant(ctx); isAttester || err != nil {
+		return err
 	}
 	return &noSnapshotError{definition: &s.view.definition, options: options}
 }
 
-func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer) (*snapshot.Manifest, error) {
+// hasAttesterGrant reports whether the view attests, under a grant that counts.
+func (s *shardView) hasAttesterGrant(ctx context.Context) (bool, error) {
+	if !s.view.options.Attest {
+		return false, nil
+	}
+	grants, err := s.source.ListOwnGrants(ctx)
+	return slices.ContainsFunc(grants, isLeafAttester), err
+}
+
+func getStreamOptions(manifest *snapshot.Manifest) viewsource.StreamOptions {
+	return viewsource.StreamOptions{Checkpoint: manifest.Checkpoint, StateHash: manifest.VerifierStateHash}
+}
+
+func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer, stream *earlyStream) (*snapshot.Manifest, error) {
 	manifest, err := s.source.GetManifest(ctx, offer.ManifestHash)
 	if err != nil {
 		return nil, fmt.Errorf("fetch manifest: %w", err)
@@ -116,11 +128,19 @@ func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer) (
 	if err := checkPageSizes(manifest); err != nil {
 		return nil, s.refuseSnapshot(offer, err)
 	}
+	stream.openAhead(ctx, getStreamOptions(manifest), manifest.GetRowCount())
 	if err := s.loadChunks(ctx, offer, manifest); err != nil {
 		return nil, err
 	}
-	s.table.position, s.table.eventCount = manifest.Checkpoint, manifest.EventCount
-	s.table.commitRows()
+	var expiredThrough int64
+	if definition.hasExpiry() {
+		records, err := s.source.GetRecords(ctx, []uint64{manifest.Checkpoint})
+		if err != nil {
+			return nil, fmt.Errorf("fetch the checkpoint at position %d: %w", manifest.Checkpoint, err)
+		}
+		expiredThrough = records[0].Timestamp
+	}
+	s.table.commitLoad(manifest.Checkpoint, manifest.EventCount, expiredThrough)
 	return manifest, nil
 }
 
@@ -136,39 +156,27 @@ func checkPageSizes(manifest *snapshot.Manifest) error {
 	return nil
 }
 
-// loadChunks fetches and checks chunks in parallel, and loads them in the manifest's order.
+// loadChunks starts the chunks in the manifest's order, so that all views need each at about the same time.
 func (s *shardView) loadChunks(ctx context.Context, offer *snapshotOffer, manifest *snapshot.Manifest) error {
 	download := s.source.OpenDownload(offer.ManifestHash)
 	group, ctx := errgroup.WithContext(ctx)
-	results := make(chan chan *snapshot.Chunk, chunkWindowSize)
-	group.Go(func() error {
-		defer close(results)
-		for _, reference := range manifest.Chunks {
-			result := make(chan *snapshot.Chunk, 1)
-			select {
-			case results <- result:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			group.Go(func() error {
-				chunk, err := s.fetchChunk(ctx, download, reference, manifest.Checkpoint)
-				result <- chunk
+	group.SetLimit(maxConcurrentChunks)
+	for _, reference := range manifest.Chunks {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
 				return err
-			})
-		}
-		return nil
-	})
-	index := 0
-	for result := range results {
-		if chunk := <-result; chunk != nil && ctx.Err() == nil {
-			s.table.loadChunk(manifest.Chunks[index].Page, chunk)
-			s.updateProgress(func(progress *Progress) { progress.LoadedChunkCount++ })
-		}
-		index++
+			}
+			chunk, err := s.fetchChunk(ctx, download, reference, manifest.Checkpoint)
+			if err != nil {
+				return err
+			}
+			defer s.updateProgress(func(progress *Progress) { progress.LoadedChunkCount++ })
+			return s.table.loadRows(chunk.Rows, slices.Repeat([]uint32{reference.Page}, len(chunk.Rows)))
+		})
 	}
 	err := group.Wait()
-	if loadedCount := s.getProgress().LoadedChunkCount; err == nil && loadedCount != len(manifest.Chunks) {
-		return fmt.Errorf("restore ended after %d of %d chunks: %w", loadedCount, len(manifest.Chunks), ctx.Err())
+	if errors.Is(err, rowstore.ErrDuplicateRow) {
+		return s.refuseSnapshot(offer, err)
 	}
 	return err
 }
@@ -181,7 +189,7 @@ func (s *shardView) fetchChunk(ctx context.Context, download viewsource.Download
 		return err
 	}
 	if data := s.cache.readChunk(reference.Hash); data != nil && check(data) == nil {
-		s.cache.registerChunk(reference.Hash, data)
+		s.cache.reuseChunk(reference.Hash, data)
 		s.updateProgress(func(progress *Progress) { progress.CachedChunkCount++ })
 		return chunk, nil
 	}

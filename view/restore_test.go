@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -76,9 +79,9 @@ func TestForgedSnapshotWithTwoValidAttestationsIsTrusted(t *testing.T) {
 	// This states the limit of the scheme, and shows that the forgeries of the other tests are well-formed.
 	f, _ := newRestoreFixture(t)
 	f.attestManifest(f.forgeSnapshot(), f.Log.AddWriter("a", entry.PermissionAttest), f.Log.AddWriter("b", entry.PermissionAttest))
-	f.openView(f.Shard, Options{}).requireState("forged")
-	f.openView(f.Shard, Options{IgnoreSnapshots: true}).requireState("e1;e2;")
-	f.openView(f.Shard, Options{MinAttestationCount: 3}).requireState("e1;e2;")
+	f.openView(f.Source, Options{}).requireState("forged")
+	f.openView(f.Source, Options{IgnoreSnapshots: true}).requireState("e1;e2;")
+	f.openView(f.Source, Options{MinAttestationCount: 3}).requireState("e1;e2;")
 }
 
 func TestBadSnapshotIsRefusedWithReasonAndOlderOneIsUsed(t *testing.T) {
@@ -124,6 +127,7 @@ func TestBadSnapshotIsRefusedWithReasonAndOlderOneIsUsed(t *testing.T) {
 		"another checkpoint":         {alterManifest(func(m *snapshot.Manifest) { m.Checkpoint-- }), "its manifest is of"},
 		"another verifier state":     {alterManifest(func(m *snapshot.Manifest) { m.VerifierStateHash[0]++ }), "state hash"},
 		"oversized page":             {alterManifest(func(m *snapshot.Manifest) { m.Chunks[0].RowCount = 70_000 }), "cannot put"},
+		"repeated chunk":             {alterManifest(func(m *snapshot.Manifest) { m.Chunks = append(m.Chunks, m.Chunks[0]) }), "same key hash"},
 		"altered chunk":              {replaceChunk(func(data []byte) []byte { return bytes.Replace(data, []byte("forged"), []byte("FORGED"), 1) }), "has hash"},
 		"truncated chunk":            {replaceChunk(func(data []byte) []byte { return data[:len(data)-1] }), "malformed"},
 		"missing chunk":              {replaceChunk(func([]byte) []byte { return nil }), "not_found"},
@@ -135,7 +139,7 @@ func TestBadSnapshotIsRefusedWithReasonAndOlderOneIsUsed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, checkpoint := newRestoreFixture(t)
 			test.publish(attack{f, f.forgeSnapshot(), f.Log.AddWriter("a", entry.PermissionAttest), f.Log.AddWriter("b", entry.PermissionAttest)})
-			f.openView(f.Shard, Options{}).requireFallback(checkpoint, test.expectedReason)
+			f.openView(f.Source, Options{}).requireFallback(checkpoint, test.expectedReason)
 		})
 	}
 }
@@ -143,12 +147,12 @@ func TestBadSnapshotIsRefusedWithReasonAndOlderOneIsUsed(t *testing.T) {
 // forgedGrantSource serves a log whose verifier state has two attester grants that
 // no entry with a valid signature created, as a compromised majority could.
 type forgedGrantSource struct {
-	*memorysource.Shard
+	*memorysource.Source
 	forgedRecords map[uint64][]byte
 }
 
 func (s forgedGrantSource) GetRecords(ctx context.Context, positions []uint64) ([]entry.Record, error) {
-	records, err := s.Shard.GetRecords(ctx, positions)
+	records, err := s.Source.GetRecords(ctx, positions)
 	for index := range records {
 		if data := s.forgedRecords[records[index].Position]; data != nil {
 			records[index].Data = data
@@ -159,7 +163,7 @@ func (s forgedGrantSource) GetRecords(ctx context.Context, positions []uint64) (
 
 func TestSnapshotAttestedUnderForgedGrantsIsRefused(t *testing.T) {
 	f, checkpoint := newRestoreFixture(t)
-	source := forgedGrantSource{f.Shard, map[uint64][]byte{}}
+	source := forgedGrantSource{f.Source, map[uint64][]byte{}}
 	majority := f.Log.NewWriter(entry.GenesisPosition, f.Log.Country.NodeSigners[0])
 	attesters := []*logtest.Writer{f.Log.AddWriter("a", entry.PermissionAttest), f.Log.AddWriter("b", entry.PermissionAttest)}
 	for _, attester := range attesters {
@@ -201,7 +205,7 @@ func TestNoViewStartsFromCheckpointWithForgedAuthority(t *testing.T) {
 			// One of the two attesters is genuine, so a single forgery would complete the snapshot.
 			accomplice, forged := f.Log.AddWriter("accomplice", entry.PermissionAttest), forgeAttester(f)
 			f.attestManifest(f.forgeSnapshot(), accomplice, forged)
-			f.openView(f.Shard, Options{}).requireFallback(checkpoint, "does not derive from the genesis")
+			f.openView(f.Source, Options{}).requireFallback(checkpoint, "does not derive from the genesis")
 		})
 	}
 }
@@ -215,7 +219,7 @@ func TestChunkWithFalseStubIsReplaced(t *testing.T) {
 	checkpoint := f.appendSnapshot(attesters...)
 	laterEvent := f.admin.AppendEvent("plain", "k", "later")
 	citations := []uint64{beforeReuse, 1 << 60, laterEvent, f.admin.EraseKey("other"), f.admin.EraseEvent("k", laterEvent, 0)}
-	v := f.openView(&faultySource{Source: f.Shard, falseChunks: func(honest []byte) (copies [][]byte) {
+	v := f.openView(&faultySource{Source: f.Source, falseChunks: func(honest []byte) (copies [][]byte) {
 		for _, cited := range citations {
 			chunk, _ := snapshot.DecodeChunk(honest)
 			chunk.Rows[0].ErasedBy = cited
@@ -234,7 +238,7 @@ func TestNewVersionWaitsForItsAttestersAndOldVersionStillRestores(t *testing.T) 
 	oldDefinition, options := f.definition, Options{MaxReplayLength: 1, Attest: true}
 	newCheckpoint := f.Log.AppendCheckpoint()
 	f.definition.Version++
-	waiting := f.openView(f.Shard, options)
+	waiting := f.openView(f.Source, options)
 	testutil.WaitUntil(t, "the view waits", func() bool { return waiting.getStatus().Phase == PhaseWaiting })
 	if _, err := waiting.Get(newExpiredContext(t), testShard, []byte("k"), 0); entry.GetCode(err) != entry.CodeNotReady || !strings.Contains(err.Error(), "run 2 attesters") {
 		t.Errorf("Get error = %v, expected CodeNotReady with advice", err)
@@ -242,7 +246,7 @@ func TestNewVersionWaitsForItsAttestersAndOldVersionStillRestores(t *testing.T) 
 	f.openView(f.newAttesterSource("new-1"), options)
 	f.openView(f.newAttesterSource("new-2"), options)
 	f.definition = oldDefinition
-	for v, expected := range map[*testView]uint64{waiting: newCheckpoint, f.openView(f.Shard, options): oldCheckpoint} {
+	for v, expected := range map[*testView]uint64{waiting: newCheckpoint, f.openView(f.Source, options): oldCheckpoint} {
 		if v.requireState("e1;e2;"); v.getStatus().RestoredFrom != expected {
 			t.Errorf("version %d restored from %d, expected %d", v.definition.Version, v.getStatus().RestoredFrom, expected)
 		}
@@ -267,6 +271,15 @@ type uploadCounter struct {
 	chunkCount int
 }
 
+func (u *uploadCounter) OpenUpload(context.Context, *snapshot.Manifest) (viewsource.Upload, error) {
+	return u, nil
+}
+
+func (u *uploadCounter) StageChunk(ctx context.Context, reference snapshot.ChunkReference, data []byte, _ int64) (int, error) {
+	u.chunkCount++
+	return u.Attester.StageChunk(ctx, reference, data, 0)
+}
+
 func (u *uploadCounter) PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks viewsource.ChunkEncoder) error {
 	return u.Attester.PublishSnapshot(ctx, grant, manifest, func(hashes map[entry.Hash]bool) iter.Seq2[[]byte, error] {
 		u.chunkCount += len(hashes)
@@ -283,14 +296,14 @@ func TestSnapshotsAndCacheMoveOnlyChangedPages(t *testing.T) {
 	for round, expected := range []struct{ uploadCount, cachedCount int }{{3, 0}, {4, 2}} {
 		f.admin.AppendEvent("plain", "key-1-7", "changed")
 		f.appendSnapshot(attester)
-		v := f.openView(f.Shard, options)
+		v := f.openView(f.Source, options)
 		if v.computeDigestAtHead() != attester.computeDigestAtHead() {
 			t.Errorf("round %d: digests differ", round)
 		}
 		if status := v.getStatus(); uploads.chunkCount != expected.uploadCount || status.CachedChunkCount != expected.cachedCount || status.LoadedChunkCount != 3 {
 			t.Errorf("round %d: %d chunks uploaded, status %+v; expected %+v", round, uploads.chunkCount, status, expected)
 		}
-		testutil.RequireNoError(t, v.Close())
+		v.closeAndDeleteSavedState()
 	}
 }
 
@@ -309,7 +322,7 @@ func TestDisagreeingAttestersRaiseAlarmThatNamesPage(t *testing.T) {
 	if message := honest.listAlarms()[0].Message; !strings.Contains(message, "differ in page 1,") {
 		t.Errorf("alarm = %q, expected page 1", message)
 	}
-	v := f.openView(f.Shard, Options{})
+	v := f.openView(f.Source, Options{})
 	if v.getAtHead("k"); v.getStatus().RestoredFrom != 0 {
 		t.Errorf("a view restored a snapshot on which the attesters disagree")
 	}
@@ -335,21 +348,25 @@ func TestErasureReachesChunkCache(t *testing.T) {
 			position := f.admin.AppendEvent("plain", "k", "marker")
 			f.admin.AppendEvent("plain", "k", "kept")
 			f.appendSnapshot(attesters...)
-			v := f.openView(f.Shard, options)
-			if v.requireState("marker;kept;"); !containsText(t, options.CacheDirectory, "marker") {
+			v := f.openView(f.Source, options)
+			chunkDirectory := v.shards.Load().byName[testShard].cache.directory
+			if v.requireState("marker;kept;"); !containsText(t, chunkDirectory, "marker") {
 				t.Fatal("the cache does not hold the marker before the erasure")
 			}
 			if scenario != "running" {
-				testutil.RequireNoError(t, v.Close())
+				v.closeAndDeleteSavedState()
 			}
 			f.admin.EraseEvent("k", position, 0)
 			if scenario == "away past the next snapshot" {
 				f.appendSnapshot(attesters...)
 			}
 			if options.IgnoreSnapshots = scenario == "away and replaying"; scenario != "running" {
-				v = f.openView(f.Shard, options)
+				v = f.openView(f.Source, options)
 			}
-			if v.requireState("kept;"); containsText(t, options.CacheDirectory, "marker") {
+			if v.requireState("kept;"); containsText(t, chunkDirectory, "marker") {
+				t.Error("a chunk still holds the marker")
+			}
+			if testutil.RequireNoError(t, v.Close()); containsText(t, options.CacheDirectory, "marker") {
 				t.Error("the cache still holds the marker")
 			}
 		})
@@ -359,15 +376,68 @@ func TestErasureReachesChunkCache(t *testing.T) {
 func TestDamagedCacheFileIsFetchedAgainAndDirectoryHasOneUser(t *testing.T) {
 	f, checkpoint := newRestoreFixture(t)
 	options := Options{CacheDirectory: t.TempDir()}
-	first := f.openView(f.Shard, options)
+	first := f.openView(f.Source, options)
 	first.requireState("e1;e2;")
-	if _, err := OpenSources(f.definition, map[entry.ShardName]viewsource.Source{testShard: f.Shard}, options); entry.GetCode(err) != entry.CodeInvalidArgument {
+	if _, err := OpenSources(f.definition, map[entry.ShardName]viewsource.Source{testShard: f.Source}, options); entry.GetCode(err) != entry.CodeInvalidArgument {
 		t.Errorf("second user of the directory: error = %v, expected CodeInvalidArgument", err)
 	}
-	testutil.RequireNoError(t, first.Close())
+	first.closeAndDeleteSavedState()
 	testutil.RequireNoError(t, os.Truncate(first.shards.Load().byName[testShard].cache.getPath(f.getLatestManifest().Chunks[0].Hash), 10))
-	second := f.openView(f.Shard, options)
+	second := f.openView(f.Source, options)
 	if second.requireState("e1;e2;"); second.getStatus().RestoredFrom != checkpoint || second.getStatus().CachedChunkCount != 0 {
 		t.Errorf("status = %+v, expected a restore from %d without cached chunks", second.getStatus(), checkpoint)
+	}
+}
+
+func TestChunksOfAnEarlierProcessAreNotRelayedBeforeTheHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		attester := f.openView(f.newAttesterSource("attester"), Options{Attest: true})
+		f.admin.AppendEvent("plain", "key", "x")
+		f.appendSnapshot(attester)
+		options := Options{MinAttestationCount: 1, CacheDirectory: t.TempDir()}
+		earlier := f.openView(f.Source, options)
+		earlier.computeDigestAtHead()
+		testutil.RequireNoError(t, earlier.Close())
+		closed := earlier.shards.Load().byName[f.Log.Name]
+		closed.deleteSavedState()
+		chunkHash := slices.Collect(maps.Keys(closed.cache.filters))[0]
+
+		source := &heldStreamSource{Source: f.Source, released: make(chan struct{})}
+		restarted := f.openView(source, options)
+		cache := restarted.shards.Load().byName[f.Log.Name].cache
+		synctest.Wait()
+		if count := restarted.getStatus().CachedChunkCount; count != 1 || cache.readVerifiedChunk(chunkHash) != nil {
+			t.Errorf("loaded %d cached chunks; expected 1, which is not relayed while tombstones may be unread", count)
+		}
+		close(source.released)
+		if restarted.computeDigestAtHead(); cache.readVerifiedChunk(chunkHash) == nil {
+			t.Error("the cached chunk is not relayed at the head")
+		}
+	})
+}
+
+// heldStreamSource is a Source whose streams return no record until released is closed.
+type heldStreamSource struct {
+	viewsource.Source
+	released chan struct{}
+}
+
+func (s *heldStreamSource) OpenStream(ctx context.Context, options viewsource.StreamOptions) (viewsource.Stream, error) {
+	stream, err := s.Source.OpenStream(ctx, options)
+	return heldStream{stream, s.released}, err
+}
+
+type heldStream struct {
+	viewsource.Stream
+	released chan struct{}
+}
+
+func (s heldStream) ReadRecords(ctx context.Context) ([]client.Record, error) {
+	select {
+	case <-s.released:
+		return s.Stream.ReadRecords(ctx)
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }

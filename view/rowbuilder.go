@@ -46,19 +46,24 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 	link = binary.AppendUvarint(binary.BigEndian.AppendUint64(link, uint64(record.Timestamp)), record.Entry.Grant)
 	b.link = codec.AppendBytes(codec.AppendBytes(link, source.Type), record.Subject)
 	row.HistoryHash, row.LastPosition = sha256.Sum256(b.link), record.Position
-	row.Expiry = b.definition.getExpiry(source.Type, record.Timestamp)
-	if !hasBody {
-		return
+	if hasBody || b.definition.ReduceErased && !row.IsStub() {
+		b.event = Event{
+			Type: source.Type, Position: record.Position, Index: index, Timestamp: time.UnixMicro(record.Timestamp).UTC(),
+			Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers, IsErased: !hasBody,
+		}
+		if hasBody {
+			row.Key, b.event.Key, b.event.Payload = source.Key, source.Key, source.Payload
+			subtle.XORBytes(row.Salt[:], row.Salt[:], source.Salt[:])
+		}
+		b.reduceEvent(row)
 	}
+	row.Expiry = b.definition.getExpiry(row.State, source.Type, record.Timestamp)
+}
 
-	row.Key = source.Key
-	subtle.XORBytes(row.Salt[:], row.Salt[:], source.Salt[:])
-	b.event = Event{
-		Key: source.Key, Type: source.Type, Payload: source.Payload, Position: record.Position, Index: index,
-		Timestamp: time.UnixMicro(record.Timestamp).UTC(), Subject: record.Subject,
-	}
+// reduceEvent applies b.event to the row's state.
+func (b *rowBuilder) reduceEvent(row *snapshot.Row) {
 	// The spare capacity lets Reduce build a new state behind the old one without allocating.
-	b.stateBuffers[0] = slices.Grow(b.stateBuffers[0][:0], 2*len(row.State)+len(source.Payload)+spareStateBytes)
+	b.stateBuffers[0] = slices.Grow(b.stateBuffers[0][:0], 2*len(row.State)+len(b.event.Payload)+spareStateBytes)
 	state, err := b.callReduce(append(b.stateBuffers[0], row.State...))
 	if err != nil {
 		row.SkippedCount++
@@ -67,11 +72,17 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 		}
 		return
 	}
-	// Reduce may return memory that it does not own, such as the payload, which
-	// must not become a buffer.
-	b.stateBuffers[0] = append(b.stateBuffers[0][:0], state...)
-	row.State = b.stateBuffers[0]
+	// Reduce may return memory that it does not own, such as the payload, which must not become a buffer.
+	if row.State = state; !isPartOf(state, b.stateBuffers[0]) {
+		b.stateBuffers[0] = append(b.stateBuffers[0][:0], state...)
+		row.State = b.stateBuffers[0]
+	}
 	b.stateBuffers[0], b.stateBuffers[1] = b.stateBuffers[1], b.stateBuffers[0]
+}
+
+// isPartOf reports whether part extends to the end of buffer's capacity, as a slice of buffer does.
+func isPartOf(part, buffer []byte) bool {
+	return cap(part) > 0 && &part[:cap(part)][cap(part)-1] == &buffer[:cap(buffer)][cap(buffer)-1]
 }
 
 func (b *rowBuilder) callReduce(oldState []byte) (state []byte, err error) {

@@ -14,8 +14,11 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
-	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // shardView runs one shard of a View.
@@ -28,9 +31,12 @@ type shardView struct {
 	table   table
 	cache   *chunkCache // nil without a CacheDirectory
 	catalog snapshotCatalog
+	// savedState is nil without a CacheDirectory.
+	savedState *savedstate.Store
 
 	watermark  watermark
 	pageHasher pageHasher
+	staleness  *staleness.Tracker // nil for a log in memory
 
 	// mutex guards progress and trustedStream.
 	mutex    sync.Mutex
@@ -38,8 +44,8 @@ type shardView struct {
 	// trustedStream is set once the stream's verifier state is known to be genuine and current.
 	trustedStream viewsource.Stream
 
-	appliedPosition, attestedCheckpoint             atomic.Uint64
-	skippedEventCount, refusedReadCount, alarmCount atomic.Uint64
+	appliedPosition, savedPosition, attestedCheckpoint atomic.Uint64
+	skippedEventCount, refusedReadCount, alarmCount    atomic.Uint64
 }
 
 func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shardView {
@@ -51,7 +57,7 @@ func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shar
 	}
 	s.table = table{
 		definition: &v.definition, source: source, store: rowstore.New(), onCommit: s.publishPosition,
-		builder: rowBuilder{definition: &v.definition, onSkip: s.reportSkip},
+		builder: rowBuilder{definition: &v.definition, onSkip: s.reportSkip}, writer: make(writerToken, 1),
 	}
 	return s
 }
@@ -71,6 +77,7 @@ func (s *shardView) runLoop(ctx context.Context) {
 	s.watermark.stopServing(failure)
 	s.resetState()
 	// No further tombstone will reach the cache.
+	s.deleteSavedState()
 	failure = errors.Join(failure, s.cache.retainChunks(nil))
 	s.setPhase(PhaseStopped, failure.Error())
 	s.view.recordFailure(fmt.Errorf("shard %s: %w", s.name, failure))
@@ -78,7 +85,7 @@ func (s *shardView) runLoop(ctx context.Context) {
 
 // followWithRestarts starts the shard again after each error that another start can avoid.
 func (s *shardView) followWithRestarts(ctx context.Context) error {
-	for delay := viewsource.MinRetryDelay; ctx.Err() == nil; {
+	for backoff := viewsource.NewBackoff(); ctx.Err() == nil; {
 		s.resetState()
 		err := s.startAndFollow(ctx)
 		if final, isFinal := errors.AsType[finalError](err); isFinal {
@@ -96,7 +103,7 @@ func (s *shardView) followWithRestarts(ctx context.Context) error {
 			}
 			s.resetState()
 			s.setPhase(phase, err.Error())
-			delay = viewsource.WaitToRetry(ctx, delay)
+			wait.Sleep(ctx, backoff.GetNextDelay(nil))
 		}
 	}
 	return ctx.Err()
@@ -112,9 +119,10 @@ func (s *shardView) resetState() {
 }
 
 // startAndFollow returns only with an error.
-func (s *shardView) startAndFollow(ctx context.Context) error {
-	offer, streamOptions, err := s.restoreBestSnapshot(ctx)
-	if err != nil {
+func (s *shardView) startAndFollow(ctx context.Context) (err error) {
+	start := &startState{stream: earlyStream{shard: s}}
+	defer start.stream.closeStream()
+	if err := s.loadStartState(ctx, start); err != nil {
 		return err
 	}
 	// A restore can take long, so the head to reach is taken after it.
@@ -122,16 +130,13 @@ func (s *shardView) startAndFollow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stream, err := s.source.OpenStream(ctx, streamOptions)
-	if offer != nil && entry.GetCode(err).IsIntegrityFailure() {
-		return s.refuseSnapshot(offer, err)
-	} else if err != nil {
+	stream, err := s.openStream(ctx, start)
+	if err != nil {
 		return err
 	}
-	defer stream.Close()
 	defer s.setTrustedStream(nil)
-	if offer != nil {
-		startPosition = max(startPosition, offer.getLastPosition())
+	if start.offer != nil {
+		startPosition = max(startPosition, start.offer.getLastPosition())
 	}
 	s.updateProgress(func(progress *Progress) {
 		progress.Phase, progress.Reason, progress.StartPosition = PhaseReplaying, "", startPosition
@@ -143,12 +148,17 @@ func (s *shardView) startAndFollow(ctx context.Context) error {
 		}
 		defer snapshots.stopAttester()
 	}
+	saver := s.startSaver(stream, start)
+	defer func() { saver.stopSaver(ctx, err) }()
 	for goal := newCatchUpGoal(startPosition); ; {
 		if err := s.applyNextRecords(ctx, stream, snapshots); err != nil {
 			return err
 		}
-		if !s.table.isServing && s.isCaughtUp(ctx, goal) {
-			if err := s.startServing(ctx, stream, offer); err != nil {
+		if !s.table.isServing {
+			saver.keepReplayedVerifier()
+		}
+		if !s.table.isServing && !start.stream.IsAhead() && s.isCaughtUp(ctx, goal) {
+			if err := s.startServing(ctx, stream, start.offer); err != nil {
 				return err
 			}
 			snapshots.allowPublishing()
@@ -158,7 +168,9 @@ func (s *shardView) startAndFollow(ctx context.Context) error {
 }
 
 func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stream, snapshots *attester) error {
-	records, err := stream.ReadRecords(ctx)
+	var records []client.Record
+	var err error
+	s.table.writer.lendTable(func() { records, err = stream.ReadRecords(ctx) })
 	if err != nil {
 		return finalError{err}
 	}
@@ -174,6 +186,7 @@ func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stre
 			return err
 		}
 		if record.Rejected == nil && record.Entry.Kind != entry.KindEvents {
+			s.prepareCapture(record, stream)
 			s.observeRecord(record, snapshots)
 		}
 	}
@@ -181,6 +194,14 @@ func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stre
 		s.logger.Error("erased content remains in the cache directory; its removal will be retried", "error", err)
 	}
 	return nil
+}
+
+// prepareCapture waits for the pending rows if record is a checkpoint that the view may attest.
+func (s *shardView) prepareCapture(record *client.Record, stream viewsource.Stream) {
+	if record.Entry.Kind == entry.KindCheckpoint && s.view.options.Attest && len(s.table.rebuilds.rows) != 0 &&
+		(!s.table.isServing || findAttesterGrant(stream, s.source.GetPublicKey()) != 0) {
+		s.table.waitForRebuilds()
+	}
 }
 
 // observeRecord passes an accepted entry, which the table has applied, to the cache and the attester.
@@ -203,6 +224,7 @@ func (s *shardView) startServing(ctx context.Context, stream viewsource.Stream, 
 		}
 	}
 	s.table.isServing = true
+	s.cache.confirmReusedChunks()
 	s.setTrustedStream(stream)
 	s.logger.Info("view reached the head", "position", s.table.position, "restored_from", s.getProgress().RestoredFrom)
 	return nil

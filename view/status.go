@@ -3,6 +3,7 @@ package view
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
@@ -14,9 +15,10 @@ type Phase string
 const (
 	PhaseStarting  Phase = "starting"  // looking for the head and for snapshots
 	PhaseWaiting   Phase = "waiting"   // no snapshot is usable, and the shard is too long to replay
-	PhaseRestoring Phase = "restoring" // loading a snapshot
+	PhaseRestoring Phase = "restoring" // loading a snapshot or the saved state
 	PhaseReplaying Phase = "replaying" // applying entries up to a current head, or up to a tombstone that a stub cites
 	PhaseServing   Phase = "serving"
+	PhaseStale     Phase = "stale" // not confirmed by a majority in time; see Options.MaxStaleness
 	PhaseStopped   Phase = "stopped"
 )
 
@@ -26,13 +28,16 @@ const maxReportedRefusals = 16
 // Progress is the state of a view's start in one shard.
 type Progress struct {
 	Phase Phase `json:"phase"`
-	// Reason explains PhaseWaiting and PhaseStopped, and a delay in PhaseStarting.
+	// Reason explains PhaseWaiting, PhaseStale and PhaseStopped, and a delay in PhaseStarting.
 	Reason string `json:"reason,omitempty"`
 	// AppliedPosition is the last entry applied, and StartPosition the one that the view must reach to serve.
 	AppliedPosition uint64 `json:"applied_position"`
 	StartPosition   uint64 `json:"start_position"`
 	// RestoredFrom is the checkpoint of the snapshot in use, or 0.
 	RestoredFrom uint64 `json:"restored_from"`
+	// ResumedFrom is the position of the view's own saved state, if it started from that. RestoredFrom
+	// is then the snapshot that an earlier run started from.
+	ResumedFrom uint64 `json:"resumed_from"`
 	// ChunkCount is the snapshot's size. CachedChunkCount of the LoadedChunkCount chunks came from the CacheDirectory.
 	ChunkCount       int `json:"chunk_count"`
 	LoadedChunkCount int `json:"loaded_chunk_count"`
@@ -51,6 +56,8 @@ type RefusedSnapshot struct {
 // Describe returns the phase and its progress as a phrase.
 func (p Progress) Describe() string {
 	switch {
+	case p.Phase == PhaseRestoring && p.ResumedFrom != 0:
+		return fmt.Sprintf("loading its saved state at position %d", p.ResumedFrom)
 	case p.Phase == PhaseRestoring:
 		return fmt.Sprintf("restoring the snapshot at position %d (%d of %d chunks)", p.RestoredFrom, p.LoadedChunkCount, p.ChunkCount)
 	case p.Phase == PhaseReplaying && p.AppliedPosition < p.StartPosition:
@@ -66,14 +73,18 @@ func (p Progress) Describe() string {
 // ShardStatus is the state of a view in one shard. The counts start with the process.
 type ShardStatus struct {
 	Shard entry.ShardName `json:"shard"`
-	// Position is the position that reads reflect, or 0 unless the Phase is PhaseServing.
+	// Position is the position that reads reflect, or 0 while they are refused.
 	Position uint64 `json:"position"`
+	// Staleness bounds the age of the oldest saved entry that the view lacks. Up to 11 s is normal.
+	Staleness time.Duration `json:"staleness_nanoseconds"`
 	Progress
 	// StoredRowCount includes rows whose events are all erased. MemoryBytes excludes the Index.
 	StoredRowCount int `json:"stored_row_count"`
 	MemoryBytes    int `json:"memory_bytes"`
 	// AttestedCheckpoint is the latest checkpoint that this view attested, or 0.
 	AttestedCheckpoint uint64 `json:"attested_checkpoint"`
+	// SavedPosition is the position of the state in the CacheDirectory, or 0.
+	SavedPosition uint64 `json:"saved_position"`
 
 	SkippedEventCount uint64 `json:"skipped_event_count"`
 	RefusedReadCount  uint64 `json:"refused_read_count"`
@@ -88,10 +99,11 @@ func (v *View) GetStatus() []ShardStatus {
 		shard := shards.byName[name]
 		usage := shard.table.store.GetUsage()
 		statuses[index] = ShardStatus{
-			Shard: name, Position: shard.watermark.getPosition(), Progress: shard.getProgress(),
+			Shard: name, Position: shard.watermark.getPosition(), Progress: shard.getProgress(), SavedPosition: shard.savedPosition.Load(),
 			StoredRowCount: usage.RowCount, MemoryBytes: usage.MemoryBytes, AttestedCheckpoint: shard.attestedCheckpoint.Load(),
 			SkippedEventCount: shard.skippedEventCount.Load(), RefusedReadCount: shard.refusedReadCount.Load(), AlarmCount: shard.alarmCount.Load(),
 		}
+		shard.addStaleness(&statuses[index])
 	}
 	return statuses
 }

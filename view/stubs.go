@@ -1,6 +1,10 @@
 package view
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
 
 // maxTrackedStubs bounds the event addresses that a stubTracker keeps.
 const maxTrackedStubs = 1 << 19
@@ -13,6 +17,8 @@ type stubTracker struct {
 	// omitted holds events that no row's state includes. Their tombstones need no
 	// rebuild, which makes the replay of a compacted log local. It may be incomplete.
 	omitted map[eventAddress]struct{}
+	// forgotten holds the keys for which omitted no longer holds.
+	forgotten map[entry.KeyHash]bool
 }
 
 func (s *stubTracker) isEmpty() bool { return len(s.cited) == 0 }
@@ -24,12 +30,19 @@ func (s *stubTracker) isCited(position uint64) bool {
 
 func (s *stubTracker) isOmitted(address eventAddress) bool {
 	_, found := s.omitted[address]
-	return found
+	return found && !s.forgotten[address.keyHash]
+}
+
+// forgetKey is called before a rebuild in the background, whose history may have the bodies of omitted events.
+func (s *stubTracker) forgetKey(keyHash entry.KeyHash) {
+	if !s.isEmpty() {
+		s.forgotten[keyHash] = true
+	}
 }
 
 func (s *stubTracker) addTombstone(position uint64) {
 	if s.cited == nil {
-		s.cited, s.omitted = map[uint64][]eventAddress{}, map[eventAddress]struct{}{}
+		s.cited, s.omitted, s.forgotten = map[uint64][]eventAddress{}, map[eventAddress]struct{}{}, map[entry.KeyHash]bool{}
 	}
 	if !s.isCited(position) {
 		s.cited[position] = nil
@@ -38,7 +51,7 @@ func (s *stubTracker) addTombstone(position uint64) {
 
 func (s *stubTracker) addEvent(address eventAddress, tombstonePosition uint64) {
 	s.addTombstone(tombstonePosition)
-	if len(s.omitted) < maxTrackedStubs && !s.isOmitted(address) {
+	if len(s.omitted) < maxTrackedStubs && !s.isOmitted(address) && !s.forgotten[address.keyHash] {
 		s.omitted[address] = struct{}{}
 		s.cited[tombstonePosition] = append(s.cited[tombstonePosition], address)
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -17,12 +17,19 @@ import (
 const eventsPerPage = 8192
 
 // table applies the records of one shard to its rows and index. One goroutine
-// writes to it.
+// at a time writes to it.
 type table struct {
 	definition *Definition
 	source     viewsource.Source
 	store      *rowstore.Store
 	builder    rowBuilder
+	writer     writerToken
+	rebuilds   rebuildQueue
+	hidden     hiddenRows
+	sweep      expirySweep
+	expirySpan expirySpan
+	// changes is nil unless the state is being saved.
+	changes *changeLog
 	// onCommit is called after each commit with the served position.
 	onCommit func(servedPosition uint64)
 
@@ -30,8 +37,12 @@ type table struct {
 	// Reads of single rows do not take it, so a long ReadAt does not delay them.
 	indexMutex sync.RWMutex
 	index      Index
+	// erasedKeyHashes are the targets of the staged tombstone, if index is an ErasureObserver.
+	erasedKeyHashes []entry.KeyHash
 	// servedPosition is the position that the committed rows reflect, or 0 if they may not be served.
 	servedPosition uint64
+	// expiredThrough is the timestamp of the latest checkpoint, or 0 if no row can have expired.
+	expiredThrough int64
 
 	// position and eventCount include the staged changes.
 	position, eventCount uint64
@@ -39,25 +50,30 @@ type table struct {
 	isServing bool
 	stubs     stubTracker
 	row       snapshot.Row
-	// rejectedTombstones are the rejected entries that stubs have cited. A reset keeps them.
-	rejectedTombstones []uint64
+	// rejectedTombstones has the positions of the rejected entries that stubs have cited. A reset keeps them.
+	rejectedTombstones sync.Map
 }
 
 // resetRows returns the table to position 0.
 func (t *table) resetRows() {
+	t.stopRebuilds()
+	t.sweep.stopSweep()
 	t.indexMutex.Lock()
 	defer t.indexMutex.Unlock()
 	t.store.Clear()
+	t.sweep.markDone()
+	t.hidden.showRebuilt()
 	t.builder.clearBuffers()
 	t.servedPosition, t.position, t.eventCount, t.isServing, t.stubs = 0, 0, 0, false, stubTracker{}
+	t.expiredThrough, t.erasedKeyHashes = 0, nil
 	if t.definition.NewIndex != nil {
 		t.index = t.definition.NewIndex()
 	}
 }
 
 // isExact reports whether the rows are what the log up to position defines: no
-// stub so far cites a later tombstone.
-func (t *table) isExact() bool { return t.stubs.isEmpty() }
+// stub so far cites a later tombstone, and no row is pending.
+func (t *table) isExact() bool { return t.stubs.isEmpty() && len(t.rebuilds.rows) == 0 }
 
 // applyRecord stages the next record, and commits if enough is staged. After an
 // error the table must be reset.
@@ -65,24 +81,38 @@ func (t *table) applyRecord(ctx context.Context, record *client.Record) error {
 	switch {
 	case record.Rejected != nil:
 	case record.Entry.Kind == entry.KindEvents:
-		t.applyEvents(record)
+		if err := t.applyEvents(ctx, record); err != nil {
+			return err
+		}
+	case record.Entry.Kind == entry.KindGenesis:
+		t.expirySpan.genesisTime.Store(record.Timestamp)
 	case record.Entry.Kind == entry.KindTombstone:
-		// Rebuilding a row waits for the network, so publish what is complete first.
+		// A tombstone can take long, so publish what is complete first.
 		t.commitRows()
+		if t.changes != nil {
+			t.changes.addTombstone(record.Entry.Tombstone)
+		}
 		if err := t.applyTombstone(ctx, record.Position, record.Entry.Tombstone); err != nil {
 			return err
 		}
 		t.stubs.resolveTombstone(record.Position)
-	case record.Entry.Kind == entry.KindCheckpoint && len(t.definition.Expiry) != 0:
+		if _, isObserver := t.index.(ErasureObserver); isObserver {
+			for _, target := range record.Entry.Tombstone.Targets {
+				t.erasedKeyHashes = append(t.erasedKeyHashes, target.KeyHash)
+			}
+		}
+	case record.Entry.Kind == entry.KindCheckpoint && t.definition.hasExpiry():
 		t.commitRows()
 		t.position = record.Position
-		t.removeExpired(record.Timestamp)
+		t.expireRows(record.Timestamp)
 	}
 	if t.stubs.isCited(record.Position) {
-		t.rejectedTombstones = append(t.rejectedTombstones, record.Position)
+		t.rejectedTombstones.Store(record.Position, true)
 		return &invalidTombstoneError{position: record.Position}
 	}
-	t.position = record.Position
+	if t.position = record.Position; len(t.rebuilds.citing) != 0 {
+		t.resumeCitingRebuilds(record.Position)
+	}
 	if t.store.IsStagingFull() {
 		t.commitRows()
 	}
@@ -104,12 +134,16 @@ func (t *table) prefetchRows(records []client.Record) (recordCount int) {
 	return recordCount
 }
 
-func (t *table) applyEvents(record *client.Record) {
+func (t *table) applyEvents(ctx context.Context, record *client.Record) error {
 	page, row := uint32(t.eventCount/eventsPerPage), &t.row
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
 		if !t.store.GetRow(event.KeyHash, row) {
 			*row = snapshot.Row{KeyHash: event.KeyHash, FirstPosition: record.Position}
+		} else if row.IsStub() && t.definition.GetRetention != nil {
+			if err := t.rebuildStub(ctx, row); err != nil {
+				return err
+			}
 		}
 		if event.ErasedBy != 0 {
 			t.stubs.addEvent(eventAddress{event.KeyHash, record.Position, index}, event.ErasedBy)
@@ -118,63 +152,94 @@ func (t *table) applyEvents(record *client.Record) {
 		t.builder.addEvent(row, record, index, event.ErasedBy == 0 && !row.IsStub())
 		t.store.StageRow(row, page)
 	}
+	if len(t.rebuilds.rows) != 0 {
+		t.bufferEvents(record)
+	}
 	t.eventCount += uint64(len(record.Entry.Events))
+	return nil
 }
 
-// loadChunk adds the rows of a snapshot's chunk, whose stubs the caller has checked.
-func (t *table) loadChunk(page uint32, chunk *snapshot.Chunk) {
-	for index := range chunk.Rows {
-		row := &chunk.Rows[index]
-		if row.IsStub() {
-			t.stubs.addTombstone(row.ErasedBy)
-		}
-		t.store.StageRow(row, page)
-		if t.store.IsStagingFull() {
-			t.commitRows()
+// loadRows adds rows, whose stubs the caller has checked, to a table that has applied no record. pages
+// has each row's page. Calls may be concurrent with each other. Call commitLoad after the last.
+func (t *table) loadRows(rows []snapshot.Row, pages []uint32) error {
+	for start := 0; start < len(rows); start += rowstore.MaxPrefetchCount {
+		end := min(start+rowstore.MaxPrefetchCount, len(rows))
+		if err := t.store.LoadRows(rows[start:end], pages[start:end]); err != nil {
+			return err
 		}
 	}
+	t.indexMutex.Lock()
+	defer t.indexMutex.Unlock()
+	var absent snapshot.Row
+	for index := range rows {
+		if row := &rows[index]; row.IsStub() {
+			t.stubs.addTombstone(row.ErasedBy)
+		} else if t.index != nil {
+			t.notifyIndex(&absent, row)
+		}
+	}
+	return nil
+}
+
+// commitLoad moves the table to the position that the loaded rows reflect.
+func (t *table) commitLoad(position, eventCount uint64, expiredThrough int64) {
+	t.store.TrimPages()
+	t.expirySpan.addCheckpoint(expiredThrough)
+	t.position, t.eventCount = position, eventCount
+	t.publishChanges(func(servedPosition uint64) {
+		t.expiredThrough = expiredThrough
+		t.store.Commit(servedPosition)
+	})
 }
 
 // commitRows publishes the staged changes.
-func (t *table) commitRows() {
-	t.publishChanges(func(position uint64) {
-		if t.index != nil {
-			t.store.VisitStaged(t.notifyIndex)
-		}
-		t.store.Commit(position)
-	})
-}
+func (t *table) commitRows() { t.publishChanges(t.commitStaged) }
 
-func (t *table) removeExpired(timestamp int64) {
-	var absent snapshot.Row
-	t.publishChanges(func(position uint64) {
-		t.store.RemoveExpired(position, convertToUnixSeconds(timestamp), func(row *snapshot.Row) {
-			if t.index != nil {
-				t.notifyIndex(row, &absent)
-			}
-		})
-	})
+func (t *table) commitStaged(servedPosition uint64) {
+	for _, keyHash := range t.erasedKeyHashes {
+		t.index.(ErasureObserver).OnErase(keyHash)
+	}
+	t.erasedKeyHashes = nil
+	if t.index != nil {
+		t.store.VisitStaged(t.notifyIndex)
+	}
+	if t.changes != nil {
+		t.store.VisitStagedKeys(t.changes.addKey)
+	}
+	t.store.Commit(servedPosition)
 }
 
 // publishChanges calls change, which moves the store and the index to the given served position.
 func (t *table) publishChanges(change func(servedPosition uint64)) {
 	var position uint64
-	if t.isServing && t.isExact() {
+	if t.isServing && t.stubs.isEmpty() {
 		position = t.position
 	}
+	t.changeRows(position, change)
+	// Options.OnReadable may read a row that is being rebuilt.
+	t.writer.lendTable(func() { t.onCommit(position) })
+}
+
+func (t *table) changeRows(servedPosition uint64, change func(servedPosition uint64)) {
 	t.indexMutex.Lock()
-	change(position)
-	t.servedPosition = position
-	t.indexMutex.Unlock()
-	t.onCommit(position)
+	defer t.indexMutex.Unlock()
+	change(servedPosition)
+	t.servedPosition = servedPosition
+	t.hidden.showRebuilt()
 }
 
 func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
+	if oldRow.FirstPosition != newRow.FirstPosition && len(oldRow.State) != 0 && len(newRow.State) != 0 {
+		// The key lost its row and got another since the last commit.
+		t.index.OnChange(Change{Key: oldRow.Key, KeyHash: oldRow.KeyHash, OldState: oldRow.State})
+		t.index.OnChange(Change{Key: newRow.Key, KeyHash: newRow.KeyHash, NewState: newRow.State})
+		return
+	}
 	if bytes.Equal(oldRow.State, newRow.State) {
 		return
 	}
 	present := newRow
-	if len(newRow.State) == 0 {
+	if len(newRow.State) == 0 || len(newRow.Key) == 0 {
 		present = oldRow
 	}
 	t.index.OnChange(Change{Key: present.Key, KeyHash: present.KeyHash, OldState: oldRow.State, NewState: newRow.State})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -22,20 +23,25 @@ const (
 	DefaultReadTimeout         = 10 * time.Second
 	DefaultMinAttestationCount = 2
 	DefaultMaxReplayLength     = 2 << 20
+	DefaultSaveBytesPerSecond  = 1 << 20
 )
 
 // Options configures a View. The zero value is valid.
 type Options struct {
-	// CacheDirectory, if set, keeps the chunks of the restored snapshot for the next
-	// start and for relaying. It holds event content. One View uses it at a time.
+	// CacheDirectory, if set, keeps the view's state for its next start, and the chunks of the
+	// restored snapshot for relaying. It holds event content. One View uses it at a time.
 	CacheDirectory string
+	// SaveBytesPerSecond is the mean rate at which a running view may save each shard to CacheDirectory.
+	// 0 selects DefaultSaveBytesPerSecond, at which a shard above 2,000 changes a second is saved only by
+	// Close. 64 MiB/s also lets a view of 40,000 resume after a kill. That is not the default because it
+	// raised the latency on two cores; set it with a spare core and disk. See journal/saved-state.md.
+	SaveBytesPerSecond int64
 	// Listener, a TCP listener if set, makes the view a relay of recent entries and snapshot chunks,
 	// over TLS and for keys with the read permission. The View closes it.
 	Listener net.Listener
 	// NewHandler, if set, returns a handler for other HTTP requests on Listener.
 	NewHandler func(*View) http.Handler
-	// EgressBytesPerSecond is the rate above which the view redirects new subscribers
-	// to the relays that it feeds. 0 selects 64 MiB/s.
+	// EgressBytesPerSecond is about the most that the view relays of one shard. 0 selects 64 MiB/s.
 	EgressBytesPerSecond int64
 	// Relays are addresses of relays to read entries from before the replicas.
 	Relays []string
@@ -60,6 +66,10 @@ type Options struct {
 
 	// ReadTimeout bounds the wait of a read whose context has no deadline. 0 selects DefaultReadTimeout.
 	ReadTimeout time.Duration
+	// MaxStaleness is how long after a majority last confirmed a shard's state the view refuses its
+	// reads. 0 selects the nodes' erasure deadline for the process's own reads, and one minute
+	// for relaying and for CheckReadPermission.
+	MaxStaleness time.Duration
 
 	// OnReadable is called as soon as reads reflect a shard up to position. It
 	// delays that shard's next entries, and so do the other callbacks.
@@ -82,6 +92,8 @@ type View struct {
 
 	// relay is set if there is a Listener.
 	relay *relay.Relay
+	// staleness is nil for a log in memory.
+	staleness *staleness.Monitor
 
 	cancel context.CancelFunc
 	group  sync.WaitGroup
@@ -113,8 +125,15 @@ func newView(definition Definition, sources map[entry.ShardName]viewsource.Sourc
 	if options.MinAttestationCount < 0 || options.ReadTimeout < 0 {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "MinAttestationCount is %d and ReadTimeout is %s; neither may be negative", options.MinAttestationCount, options.ReadTimeout)
 	}
+	if options.SaveBytesPerSecond < 0 {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "SaveBytesPerSecond is %d; it must not be negative", options.SaveBytesPerSecond)
+	}
+	if err := staleness.ValidateLimit("MaxStaleness", options.MaxStaleness); err != nil {
+		return nil, err
+	}
 	options.MinAttestationCount = cmp.Or(options.MinAttestationCount, DefaultMinAttestationCount)
 	options.MaxReplayLength = cmp.Or(options.MaxReplayLength, DefaultMaxReplayLength)
+	options.SaveBytesPerSecond = cmp.Or(options.SaveBytesPerSecond, DefaultSaveBytesPerSecond)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	definition.Expiry = maps.Clone(definition.Expiry)

@@ -84,8 +84,11 @@ func (w *watermark) removeWaiter(waiter chan struct{}) {
 func (s *shardView) waitForPosition(ctx context.Context, minPosition uint64) error {
 	for {
 		waiter, err := s.watermark.addWaiter(minPosition)
-		if waiter == nil {
+		if err != nil {
 			return err
+		}
+		if waiter == nil {
+			return s.waitForConfirmation(ctx, minPosition, s.staleness.CheckLocalRead)
 		}
 		select {
 		case <-waiter:

@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import tseslint from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["build", "eslint.config.js"] },
+  { ignores: ["build", "*.js"] },
   eslint.configs.recommended,
   tseslint.configs.strictTypeChecked,
   {

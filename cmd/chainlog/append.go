@@ -5,7 +5,9 @@ import (
 	"context"
 	"io"
 	"iter"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,9 +31,10 @@ const (
 )
 
 type appendOptions struct {
-	format          string
-	isAtomic        bool
-	outboxDirectory string
+	format           string
+	isAtomic         bool
+	outboxDirectory  string
+	receiptDirectory string
 }
 
 func newAppendCommand(app *application) *cobra.Command {
@@ -40,15 +43,22 @@ func newAppendCommand(app *application) *cobra.Command {
 		Use:   "append SHARD [FILE]",
 		Short: "Sign and append events",
 		Long: `Reads JSON lines {"key": ..., "type": ..., "payload": ...} from FILE or standard input, and appends
-one entry for each. The payload is any JSON value, and is signed exactly as written.
+one entry for each. The payload is any JSON value, and is signed exactly as written. A key that is a
+GS1 identifier, as an EPC URN or a Digital Link, is stored as its Digital Link on id.gs1.org.
 
 It prints one result a line, in input order: saved, with the position and chain hash; refused, which
 is not in the log and never will be; or unknown, which may be. A refused or invalid line does not stop
 the others. It stops when the shard has not answered for --timeout.
 
+A line with "if_last_position": N is saved only if its key's latest event is at position N, or with 0
+if the key has none. Otherwise it is refused with the code condition_failed and the actual position.
+
 With --outbox-directory, events are stored there first, also without a network, and each is uploaded
 once. An input that begins like an earlier one gets that one's receipts for the common lines, so put
 a time or an ID in each payload. It stops at an invalid line. Without input it uploads the queue.
+
+With --receipt-directory, each saved entry is written there with its proof, which 'chainlog verify'
+checks without a network. That needs no read permission.
 
 It exits with 4 if any outcome is unknown, else with 2 if a line is invalid, else with 3 if one is refused.`,
 		Example: `  echo '{"key":"RCXU1234565","type":"loaded","payload":{"vessel":"Maas"}}' | chainlog append nl/rtm
@@ -72,6 +82,7 @@ It exits with 4 if any outcome is unknown, else with 2 if a line is invalid, els
 	flags.StringVar(&options.format, "format", formatJSONLines, "input `FORMAT`: jsonl, or epcis for an EPCIS 2.0 JSON document")
 	flags.BoolVar(&options.isAtomic, "atomic", false, "append all events as one entry, or none")
 	flags.StringVar(&options.outboxDirectory, "outbox-directory", "", "queue the events durably in `DIRECTORY`, so that running the command again appends nothing twice")
+	flags.StringVar(&options.receiptDirectory, "receipt-directory", "", "write each saved entry with its proof to a file in `DIRECTORY`")
 	return command
 }
 
@@ -81,7 +92,7 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 		return err
 	}
 	var inputs iter.Seq[inputEntry]
-	report := appendReport{app: app, shard: shard, unit: "line"}
+	report := appendReport{app: app, shard: shard, unit: "line", receiptDirectory: options.receiptDirectory}
 	switch options.format {
 	case formatJSONLines:
 		inputs = readJSONLines(source)
@@ -95,27 +106,41 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 		return newUsageError("--format is %q; expected %s or %s", options.format, formatJSONLines, formatEPCIS)
 	}
 	if options.isAtomic {
-		events, numbers, err := mergeEntries(inputs)
+		merged, numbers := mergeEntries(inputs)
 		if len(numbers) == 0 {
 			return nil
 		}
 		report.atomicNumbers = numbers
-		inputs = slices.Values([]inputEntry{{events: events, err: err}})
+		inputs = slices.Values([]inputEntry{merged})
 	}
+	if options.receiptDirectory != "" {
+		if err := createReceiptDirectory(options.receiptDirectory); err != nil {
+			return newUsageError("--receipt-directory: %v; nothing was saved", err)
+		}
+	}
+	// A closed pipe must not end the process before it has said what it saved.
+	signal.Ignore(syscall.SIGPIPE)
 	report.bar = app.newResultProgressBar(-1, "appending")
 	if options.outboxDirectory != "" {
 		err = appendThroughOutbox(ctx, logClient, options.outboxDirectory, inputs, &report)
 	} else {
 		err = streamEntries(ctx, logClient, inputs, &report)
 	}
-	return cmp.Or(err, report.finish())
+	report.keys.printSummary(app)
+	err = cmp.Or(err, report.finish())
+	if outputErr := app.flushOutput(); outputErr != nil {
+		return report.describeOutputFailure(outputErr)
+	}
+	return err
 }
 
 // pendingResult is an entry's slot in the output order.
 type pendingResult struct {
 	number int
 	result client.Result // valid once done is closed
-	done   chan struct{}
+	// receiptErr is the failure to write the receipt file.
+	receiptErr error
+	done       chan struct{}
 }
 
 func (p *pendingResult) complete(result client.Result) {
@@ -127,12 +152,13 @@ func (p *pendingResult) complete(result client.Result) {
 func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Seq[inputEntry], report *appendReport) error {
 	sendCtx, stopSending := context.WithCancelCause(ctx)
 	defer stopSending(nil)
-	writer, err := connectWriter(ctx, logClient, report.shard, report.app.timeout)
+	writer, err := connectWriter(ctx, logClient, report.shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries, KeepProofs: report.receiptDirectory != ""}, report.app.timeout)
 	if err != nil {
 		stopSending(err) // Every line is then refused with this cause.
 	}
 	defer writer.Close()
 
+	receipts := newReceiptWriter(report.receiptDirectory)
 	queue, isAbandoned := make(chan *pendingResult, maxUnprintedResults), make(chan struct{})
 	defer close(isAbandoned)
 	// This goroutine can block on its input for ever, so nothing waits for it. It queues a result
@@ -147,7 +173,12 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 				return
 			}
 			if input.err == nil {
-				input.err = writer.AppendAsync(sendCtx, input.events, pending.complete)
+				report.keys.normalizeKeys(input.events)
+				if callback := receipts.wrapCallback(pending); input.ifLastPosition == nil {
+					input.err = writer.AppendAsync(sendCtx, input.events, callback)
+				} else {
+					input.err = writer.AppendIfAsync(sendCtx, *input.ifLastPosition, input.events, callback)
+				}
 			}
 			if input.err != nil {
 				pending.complete(client.Result{Outcome: client.Refused, Err: input.err})

@@ -8,14 +8,14 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/jsonlines"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
 const (
 	// maxConsecutiveBadLines ends the reading of a file that is evidently not JSON lines.
 	maxConsecutiveBadLines = 100
-	// eventOverheadBytes exceeds what an event adds to an entry beyond its type, key and payload,
-	// even if it is the only one to share the entry's header and signature.
+	// eventOverheadBytes allows for what an event adds to an entry beyond its source type, key and
+	// source payload. It must not change, because outbox IDs depend on where entries end.
 	eventOverheadBytes = 160
 )
 
@@ -24,7 +24,11 @@ type inputEntry struct {
 	// number is that of the line, or of the event in an EPCIS document, from 1.
 	number int
 	events []entry.Event
-	err    error
+	// ifLastPosition is the entry's condition, or nil.
+	ifLastPosition *uint64
+	// sourceEvents, if set, stand for events in the entry's outbox ID.
+	sourceEvents []entry.Event
+	err          error
 }
 
 // readJSONLines yields one entry for each line that is not blank.
@@ -38,7 +42,7 @@ func readJSONLines(source io.Reader) iter.Seq[inputEntry] {
 			}
 			input := inputEntry{number: reader.GetLineNumber(), err: err}
 			if err == nil {
-				input.events, badLineCount = []entry.Event{event}, 0
+				input.events, input.ifLastPosition, badLineCount = []entry.Event{event.Event}, event.IfLastPosition, 0
 			} else {
 				badLineCount++
 			}
@@ -59,14 +63,15 @@ func mapEPCISDocument(document *epcis.Document) iter.Seq[inputEntry] {
 		for index := range document.CountEvents() {
 			input, sizeBytes := inputEntry{number: index + 1}, 0
 			for mapped := range document.MapEvent(index) {
-				eventBytes := len(mapped.Type) + len(mapped.Key) + len(mapped.Payload) + eventOverheadBytes
+				eventBytes := len(mapped.SourceType) + len(mapped.Key) + len(mapped.SourcePayload) + eventOverheadBytes
 				if len(input.events) == entry.MaxEvents || (sizeBytes > 0 && sizeBytes+eventBytes > entry.MaxEntryBytes) {
 					if !yield(input) {
 						return
 					}
-					input.events, sizeBytes = nil, 0
+					input.events, input.sourceEvents, sizeBytes = nil, nil, 0
 				}
 				input.events = append(input.events, entry.Event{Type: mapped.Type, Key: []byte(mapped.Key), Payload: mapped.Payload})
+				input.sourceEvents = append(input.sourceEvents, entry.Event{Type: mapped.SourceType, Key: []byte(mapped.Key), Payload: mapped.SourcePayload})
 				sizeBytes += eventBytes
 			}
 			if !yield(input) {
@@ -78,15 +83,21 @@ func mapEPCISDocument(document *epcis.Document) iter.Seq[inputEntry] {
 
 // mergeEntries joins all of the input into one entry, and returns the numbers of its parts. It
 // stops with an error at the first invalid part, and as soon as the entry exceeds a limit.
-func mergeEntries(inputs iter.Seq[inputEntry]) (events []entry.Event, numbers []int, err error) {
+func mergeEntries(inputs iter.Seq[inputEntry]) (merged inputEntry, numbers []int) {
 	for input := range inputs {
-		events, numbers = append(events, input.events...), append(numbers, input.number)
+		if len(numbers) == 0 {
+			merged.ifLastPosition = input.ifLastPosition
+		} else if input.ifLastPosition != nil {
+			input.err = newUsageError("line %d: %v", input.number, jsonlines.ErrLaterCondition)
+		}
+		merged.events, numbers = append(merged.events, input.events...), append(numbers, input.number)
+		merged.sourceEvents = append(merged.sourceEvents, input.sourceEvents...)
 		if input.err == nil {
-			input.err = (&entry.Entry{Kind: entry.KindEvents, Events: events}).ValidateFields()
+			input.err = (&entry.Entry{Kind: entry.KindEvents, Events: merged.events}).ValidateFields()
 		}
 		if input.err != nil {
-			return nil, numbers, fmt.Errorf("%w; with --atomic, nothing was saved", input.err)
+			return inputEntry{err: fmt.Errorf("%w; with --atomic, nothing was saved", input.err)}, numbers
 		}
 	}
-	return events, numbers, nil
+	return merged, numbers
 }

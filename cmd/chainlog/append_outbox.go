@@ -39,14 +39,20 @@ type outboxIDs struct {
 	runningHash [sha256.Size]byte
 }
 
-func (ids *outboxIDs) computeNextID(events []entry.Event) []byte {
+func (ids *outboxIDs) computeNextID(input inputEntry) []byte {
 	hash := sha256.New()
 	hash.Write(ids.runningHash[:])
-	for _, event := range events {
+	if input.sourceEvents != nil {
+		input.events = input.sourceEvents
+	}
+	for _, event := range input.events {
 		for _, field := range [][]byte{[]byte(event.Type), event.Key, event.Payload} {
 			hash.Write(binary.AppendUvarint(nil, uint64(len(field))))
 			hash.Write(field)
 		}
+	}
+	if input.ifLastPosition != nil {
+		hash.Write(binary.BigEndian.AppendUint64(nil, *input.ifLastPosition))
 	}
 	hash.Sum(ids.runningHash[:0])
 	if ids.count++; ids.count == 1 {
@@ -67,6 +73,8 @@ type outboxRun struct {
 	uploadTime time.Time
 	// repeatedCount is the number of entries that an earlier run had saved.
 	repeatedCount int
+	// missingReceiptCount of those have no file in the receipt directory.
+	missingReceiptCount int
 }
 
 // appendThroughOutbox queues inputs durably, and uploads them after whatever earlier runs queued.
@@ -80,6 +88,7 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, director
 		return err
 	}
 	defer func() { err = errors.Join(err, run.outbox.Close()) }()
+	run.outbox.ReceiptDirectory = report.receiptDirectory
 	if err := run.outbox.Prune(time.Now().Add(-outboxRetention)); err != nil {
 		return err
 	}
@@ -93,6 +102,9 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, director
 	}
 	if run.repeatedCount > 0 {
 		report.app.printNotice("%d entries were saved by an earlier run with this outbox, and have their original receipts", run.repeatedCount)
+	}
+	if run.missingReceiptCount > 0 {
+		report.app.printNotice("warning: that run wrote no file to %s for %d of them; 'chainlog prove' makes their proofs", report.receiptDirectory, run.missingReceiptCount)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -179,23 +191,15 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 		if invalidErr = cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields()); invalidErr != nil {
 			break
 		}
-		entries = append(entries, client.OutboxEntry{ID: r.ids.computeNextID(input.events), Events: input.events})
+		entries = append(entries, client.OutboxEntry{ID: r.ids.computeNextID(input), Events: input.events, IfLastPosition: input.ifLastPosition})
+		// The ID covers the keys as the input spells them.
+		r.report.keys.normalizeKeys(input.events)
 	}
-	if err := r.outbox.Enqueue(entries...); err != nil {
+	results, err := r.appendEntries(ctx, entries)
+	if err != nil {
 		return err
 	}
-	for index, result := range r.uploadEntries(ctx, entries) {
-		if result.Outcome == "" {
-			state, err := r.outbox.GetResult(entries[index].ID)
-			if err != nil {
-				return err
-			}
-			if result = state.Result; result.Outcome == client.Unknown && r.uploadErr != nil {
-				result.Err = newQueuedError(r.uploadErr)
-			} else if result.Outcome == client.Saved {
-				r.repeatedCount++
-			}
-		}
+	for index, result := range results {
 		r.report.printResult(batch[index].number, result)
 	}
 	if invalidErr != nil {
@@ -205,11 +209,57 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 	return r.report.app.flushOutput()
 }
 
+// appendEntries queues and uploads entries, and returns their results.
+func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEntry) ([]client.Result, error) {
+	// Enqueue skips saved entries, so a repeated input first learns which of them the shard has lost.
+	if len(entries) > 0 && !r.outbox.AreReceiptsConfirmed() && r.mayUpload() {
+		if first, err := r.outbox.GetResult(entries[0].ID); err == nil && first.Outcome == client.Saved {
+			r.uploadErr, r.uploadTime = r.outbox.CheckReceipts(ctx, r.logClient), time.Now()
+		}
+	}
+	if err := r.outbox.Enqueue(entries...); err != nil {
+		return nil, err
+	}
+	results := r.uploadEntries(ctx, entries)
+	for index := range results {
+		if results[index].Outcome == "" {
+			stored, err := r.outbox.GetResult(entries[index].ID)
+			if err != nil {
+				return nil, err
+			}
+			results[index] = r.convertStoredResult(stored.Result)
+		}
+	}
+	return results, nil
+}
+
+// convertStoredResult returns what this run may report about an entry that its upload did not finish.
+func (r *outboxRun) convertStoredResult(result client.Result) client.Result {
+	switch {
+	case result.Outcome == client.Unknown && r.uploadErr != nil:
+		result.Err = newQueuedError(r.uploadErr)
+	case result.Outcome == client.Saved && !r.outbox.AreReceiptsConfirmed():
+		return client.Result{Outcome: client.Unknown, Err: entry.Errorf(entry.CodeOutcomeUnknown,
+			"an earlier run got position %d, which the shard has not confirmed now; run the command again (%s)", result.Receipt.Position, describeError(r.uploadErr))}
+	case result.Outcome == client.Saved:
+		if r.repeatedCount++; r.report.receiptDirectory != "" {
+			if _, err := os.Stat(client.GetReceiptPath(r.report.receiptDirectory, result.Receipt)); err != nil {
+				r.missingReceiptCount++
+			}
+		}
+	}
+	return result
+}
+
+func (r *outboxRun) mayUpload() bool {
+	return r.uploadErr == nil || time.Since(r.uploadTime) >= uploadRetryInterval
+}
+
 // uploadEntries uploads the queue, unless that failed recently. It returns a result for each of
 // entries, which is zero if this upload did not finish the entry.
 func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEntry) []client.Result {
 	results := make([]client.Result, len(entries))
-	if r.uploadErr != nil && time.Since(r.uploadTime) < uploadRetryInterval {
+	if !r.mayUpload() {
 		return results
 	}
 	indexes := make(map[string]int, len(entries))

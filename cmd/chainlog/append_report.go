@@ -22,6 +22,8 @@ type resultLine struct {
 	ChainHash entry.Hash      `json:"chain_hash,omitzero"`
 	Code      entry.Code      `json:"code,omitempty"`
 	Message   string          `json:"message,omitempty"`
+	// LastPosition is that of the key's latest event, after a failed condition.
+	LastPosition *uint64 `json:"last_position,omitempty"`
 }
 
 func newResultLine(shard entry.ShardName, result client.Result) resultLine {
@@ -29,7 +31,11 @@ func newResultLine(shard entry.ShardName, result client.Result) resultLine {
 		return resultLine{Outcome: client.Saved, Shard: result.Receipt.Shard, Position: result.Receipt.Position, ChainHash: result.Receipt.ChainHash}
 	}
 	cause := describeError(result.Err)
-	return resultLine{Outcome: result.Outcome, Shard: shard, Code: cause.Code, Message: cause.Message}
+	line := resultLine{Outcome: result.Outcome, Shard: shard, Code: cause.Code, Message: cause.Message}
+	if cause.Code == entry.CodeConditionFailed {
+		line.LastPosition = &entry.AsError(result.Err).LastPosition
+	}
+	return line
 }
 
 // String returns the form for people.
@@ -92,6 +98,7 @@ const maxListedNumbers = 10
 
 // appendReport prints the results of append.
 type appendReport struct {
+	keys  keyNormalizer
 	app   *application
 	shard entry.ShardName
 	// unit is what the input's numbers count: "line" or "event".
@@ -99,11 +106,17 @@ type appendReport struct {
 	// atomicNumbers, if set, are the numbers of the parts of the only entry.
 	atomicNumbers []int
 	bar           *progressbar.ProgressBar
+	// receiptDirectory is "" or receives the receipt files. receiptErr is the first failure to write one.
+	receiptDirectory string
+	receiptErr       error
 
 	text          []byte // the memory of the latest line
 	tally         resultTally
+	failureCount  int
 	failedNumbers []string // the first maxListedNumbers
 	lastNumber    int
+	// lastSentNumber is the last number that is saved or may be. It ends the first sentFailureCount failures.
+	lastSentNumber, sentFailureCount int
 	// isInputUnfinished reports that append stopped before the end of its input.
 	isInputUnfinished bool
 }
@@ -116,10 +129,15 @@ func (r *appendReport) printResult(number int, result client.Result) {
 	for _, number := range numbers {
 		r.printLine(number, newResultLine(r.shard, result))
 		r.tally.add(result)
-		if result.Err != nil && len(r.failedNumbers) < maxListedNumbers {
-			r.failedNumbers = append(r.failedNumbers, fmt.Sprint(number))
+		if result.Err != nil {
+			if r.failureCount++; r.failureCount <= maxListedNumbers {
+				r.failedNumbers = append(r.failedNumbers, fmt.Sprint(number))
+			}
 		}
 		r.lastNumber = number
+		if result.Outcome != client.Refused {
+			r.lastSentNumber, r.sentFailureCount = number, r.failureCount
+		}
 	}
 	_ = r.bar.Add(1) // A bar that cannot be drawn does not affect the result.
 }
@@ -166,6 +184,10 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 			<-pending.done
 		}
 		r.printResult(pending.number, pending.result)
+		if pending.receiptErr != nil && r.receiptErr == nil {
+			r.receiptErr = fmt.Errorf("%s %d: %w", r.unit, pending.number, pending.receiptErr)
+			stopSending(entry.Errorf(entry.CodeCanceled, "not sent, because the receipt of %s %d could not be written", r.unit, pending.number))
+		}
 		if isAvailabilityFailure(pending.result) {
 			stopSending(entry.Errorf(entry.CodeUnavailable, "not sent, because %s did not save %s %d in time; see 'chainlog status'", r.shard, r.unit, pending.number))
 		}
@@ -203,16 +225,38 @@ func isAvailabilityFailure(result client.Result) bool {
 	return false
 }
 
+// listFailures names the first count failures.
+func (r *appendReport) listFailures(count int) string {
+	text := fmt.Sprintf("Not confirmed as saved: %s %s", r.unit, strings.Join(r.failedNumbers[:min(count, maxListedNumbers)], ", "))
+	if count > maxListedNumbers {
+		text += " and more"
+	}
+	return text
+}
+
+// describeOutputFailure returns the command's error if its results could not be printed.
+func (r *appendReport) describeOutputFailure(cause error) error {
+	summary := fmt.Sprintf("Nothing after %s %d is saved. Up to there, %d are saved.", r.unit, r.lastSentNumber, r.tally.counts[client.Saved])
+	if r.sentFailureCount > 0 {
+		summary += " " + r.listFailures(r.sentFailureCount) + "."
+	}
+	exitCode := exitFailure
+	if r.tally.counts[client.Unknown] > 0 {
+		exitCode = exitUnknown
+	}
+	return markReported(fmt.Errorf("%w\n%s", cause, summary), exitCode)
+}
+
 // finish returns the command's error, which says what was and was not saved.
 func (r *appendReport) finish() error {
 	_ = r.bar.Finish() // A bar that cannot be drawn does not affect the result.
+	if r.receiptErr != nil {
+		return r.receiptErr
+	}
 	if len(r.failedNumbers) == 0 {
 		return r.tally.getError("")
 	}
-	advice := fmt.Sprintf("Not confirmed as saved: %s %s", r.unit, strings.Join(r.failedNumbers, ", "))
-	if len(r.failedNumbers) < r.tally.counts[client.Refused]+r.tally.counts[client.Unknown] {
-		advice += " and more"
-	}
+	advice := r.listFailures(r.failureCount)
 	if r.isInputUnfinished {
 		advice += fmt.Sprintf(". The input after %s %d was not sent", r.unit, r.lastNumber)
 	}

@@ -18,9 +18,9 @@ const (
 
 // connectWriter returns a writer for the result of ResolveWriteShard. The caller closes it, even
 // after an error. While a port opens, it waits up to timeout for the key's grant to be carried over.
-func connectWriter(ctx context.Context, logClient *client.Client, shard entry.ShardName, timeout time.Duration) (*client.Writer, error) {
+func connectWriter(ctx context.Context, logClient *client.Client, shard entry.ShardName, options client.WriterOptions, timeout time.Duration) (*client.Writer, error) {
 	shard, err := logClient.ResolveWriteShard(ctx, shard)
-	writer := logClient.NewWriter(shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries})
+	writer := logClient.NewWriter(shard, options)
 	if err != nil {
 		return writer, err
 	}

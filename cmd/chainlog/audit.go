@@ -2,17 +2,17 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
-	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 )
 
 const (
@@ -42,7 +42,7 @@ type auditFlags struct {
 func (f *rangeFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&f.fromCheckpoint, "from-checkpoint", 0, "start at the checkpoint at `POSITION` instead of the genesis")
 	flags.Uint64Var(&f.minPosition, "min-position", 0, "refuse unless the log reaches `POSITION`, and online a majority confirms it")
-	flags.StringArrayVar(&f.headPaths, "head", nil, "require the log to extend the head in `FILE`: a saved head, a proof or a report (repeatable)")
+	flags.StringArrayVar(&f.headPaths, "head", nil, "require the log to extend the head in `FILE`: a saved head, a proof, a report or a directory of them (repeatable)")
 	flags.StringVar(&f.saveHeadPath, "save-head", "", "if the audit passes, write its head to `FILE` for a later --head")
 	flags.UintVar(&f.workerCount, "workers", 0, "verify `N` ranges at once (default: one for each core)")
 	f.trust.addWitnessFlags(flags)
@@ -52,21 +52,13 @@ func (f *rangeFlags) buildOptions() (audit.Options, error) {
 	if f.workerCount > maxAuditWorkers {
 		return audit.Options{}, newUsageError("--workers is %d; the limit is %d", f.workerCount, maxAuditWorkers)
 	}
-	options := audit.Options{FirstPosition: f.fromCheckpoint, WorkerCount: int(f.workerCount)}
-	for _, path := range f.headPaths {
-		data, err := readEvidenceFile(path)
-		if err != nil {
-			return audit.Options{}, err
-		}
-		var file struct {
-			Head proof.Head `json:"head"`
-		}
-		if file.Head, err = proof.ParseHead(data); err != nil && (json.Unmarshal(data, &file) != nil || file.Head.Origin == "") {
-			return audit.Options{}, newUsageError("%s is neither a signed head nor a JSON object with one in \"head\"", path)
-		}
-		options.KeptHeads = append(options.KeptHeads, file.Head)
+	if err := checkOutputFile(f.saveHeadPath); err != nil {
+		return audit.Options{}, err
 	}
-	return options, nil
+	options := audit.Options{FirstPosition: f.fromCheckpoint, WorkerCount: int(f.workerCount)}
+	heads, err := loadKnownHeads(f.headPaths)
+	options.KeptHeads = slices.Concat(slices.Collect(maps.Values(heads))...)
+	return options, err
 }
 
 func newAuditCommand(app *application) *cobra.Command {
@@ -142,17 +134,37 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 	if flags.trust.path != "" {
 		return newUsageError("--trust goes with --export; an online audit uses the configuration's trust file")
 	}
+	heads, err := loadKnownHeads(flags.headPaths)
+	if err == nil {
+		err = app.checkHeadOrigins(ctx, pattern, heads)
+	}
+	if err != nil {
+		return err
+	}
 	sources, err := app.openClusterSources(ctx, pattern, flags.trust, flags.minPosition)
 	if err != nil {
 		return err
 	}
+	for shard := range heads {
+		if country, isWildcard := parseWildcard(pattern); isWildcard && shard == entry.GetRegistryName(country) {
+			sources = append(sources, &audit.ClusterSource{Client: sources[0].Client, Shard: shard, Trust: sources[0].Trust, Logger: sources[0].Logger})
+		} else if !slices.ContainsFunc(sources, func(source *audit.ClusterSource) bool { return source.Shard == shard }) {
+			return newUsageError("--head has a head of %s, which %s does not name", shard, pattern)
+		}
+	}
 	hasPosition := flags.fromCheckpoint != 0 || flags.minPosition != 0 || options.Filter.Grant != nil
-	if len(sources) > 1 && (hasPosition || len(flags.headPaths) > 0 || flags.saveHeadPath != "" || flags.progressPath != "") {
-		return newUsageError("--from-checkpoint, --min-position, --grant, --head, --save-head and --progress-file need one shard, and %s names %d", pattern, len(sources))
+	if len(sources) > 1 && (hasPosition || flags.saveHeadPath != "" || flags.progressPath != "") {
+		return newUsageError("--from-checkpoint, --min-position, --grant, --save-head and --progress-file need one shard, and %s names %d", pattern, len(sources))
+	}
+	if flags.key != "" && len(sources) == 1 {
+		if err := app.printUncoveredPredecessors(ctx, sources[0].Shard, "audit"); err != nil {
+			return err
+		}
 	}
 	options.MinRangeEntries = minOnlineRangeEntries
 	var worstErr error
 	for _, source := range sources {
+		options.KeptHeads = heads[source.Shard]
 		err := app.runRanges(flags.rangeFlags, options, func(options audit.Options) (*audit.Report, error) { return audit.Run(ctx, source, options) })
 		if err != nil && len(sources) > 1 {
 			app.printNotice("%s: %s", source.Shard, describeError(err))
@@ -206,7 +218,7 @@ func (app *application) printReport(report *audit.Report) {
 func (app *application) printMatch(match audit.Match) error {
 	record := &client.Record{
 		Record:    entry.Record{Position: match.Position, Timestamp: match.Timestamp},
-		ChainHash: match.ChainHash, Entry: match.Entry, Subject: match.Subject, Rejected: match.Err,
+		ChainHash: match.ChainHash, Entry: match.Entry, Subject: match.Subject, Issuers: match.Issuers, Rejected: match.Err,
 	}
 	switch {
 	case match.Err == nil && len(match.EventIndexes) > 0:

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/custody"
-	"github.com/ridgeway-exchange/chainlog/internal/audit"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 )
 
 func newAuditSnapshotCommand(app *application) *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
 )
 
 func newBackupCommand(app *application) *cobra.Command {
@@ -20,7 +20,8 @@ func newBackupCommand(app *application) *cobra.Command {
 		Short: "Copy shards and their registry to a directory, verifying every entry",
 		Long: `Copies the entries that DIRECTORY lacks from the running cluster, up to the current signed head, and
 deletes from the whole backup what their tombstones erase. An interrupted run leaves the previous
-backup usable, and the next one continues it. The key needs the read permission.
+backup usable, and the next one continues it. The key needs the read permission. To copy from a replica
+that has lost its majority, first raise max_staleness in its node's configuration file.
 
 DIRECTORY holds records in clear text. Keep it in their country, and run backup at least as often as
 erased content must disappear from it.`,
@@ -35,6 +36,9 @@ erased content must disappear from it.`,
 }
 
 func (app *application) runBackup(ctx context.Context, pattern, directory string, options backup.UpdateOptions) (err error) {
+	if _, err := app.openClient(); err != nil {
+		return err
+	}
 	shards, err := app.resolveShardsAndRegistry(ctx, pattern)
 	if err != nil {
 		return err
@@ -52,7 +56,7 @@ func (app *application) runBackup(ctx context.Context, pattern, directory string
 	defer func() { err = errors.Join(err, destination.Close()) }()
 	bar := app.newResultProgressBar(-1, "copying entries")
 	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
-	options.Timeout, options.OnProgress = app.timeout, func(recordCount int) { _ = bar.Add(recordCount) }
+	options.OnProgress = func(recordCount int) { _ = bar.Add(recordCount) }
 
 	// The registry goes last, so that it lists the replicas that signed each shard's head.
 	// One shard's failure does not keep the others from being copied and compacted.

@@ -13,8 +13,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/bench"
-	"github.com/ridgeway-exchange/chainlog/internal/provision"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/bench"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // addWorkloadFlags declares the flags that `bench` and `bench plan` share.
@@ -23,6 +24,8 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
 	flags.IntVar(&options.ReplicaCount, "replica-count", provision.DefaultReplicaCount, "`N` replicas of each shard")
 	flags.IntVar(&options.Writers, "writers", 200, "`N` writers; those on one connection share its key")
 	flags.IntVar(&options.Connections, "connections", 0, "`N` connections, at least one for each shard (default: one for each writer)")
+	flags.BoolVar(&options.SharedClient, "shared-client", false, "cheaper than real writers, for maximum rates: each process verifies a head once, and signs with batched nonces")
+	flags.IntVar(&options.WritersPerReader, "writers-per-reader", 100, "one writer in `N` reads its own events from a view; 0 for none")
 	flags.IntVar(&options.Views, "views", 2, "`N` views over all shards; may be 0")
 	flags.IntVar(&options.Rate, "rate", 10000, "`R` events a second, with Poisson arrivals; 0 finds the maximum")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured `DURATION`")
@@ -32,8 +35,11 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
 	flags.IntVar(&options.Keys, "keys", 1000000, "`N` event keys over all shards")
 	flags.IntVar(&options.HistoryFactor, "history-factor", 0, "append `N` events to every key, and snapshot them, before the load")
 	flags.BoolVar(&options.RestartViews, "restart-views", false, "start all views but two a shard with empty caches, a quarter into the measurement")
+	flags.BoolVar(&options.KeepCaches, "keep-caches", false, "with --restart-views: run those views from the start, and restart them with their caches")
+	flags.Int64Var(&options.SaveBytesPerSecond, "save-bytes-per-second", view.DefaultSaveBytesPerSecond, "`RATE` at which each running view saves its state")
 	flags.BoolVar(&options.FullReplay, "full-replay", false, "make the views ignore snapshots")
 	flags.Float64Var(&options.EraseFraction, "erase-fraction", 0, "erase and compact this `FRACTION` of the keys, a quarter into the measurement")
+	flags.DurationVar(&options.Retention, "retention", 0, "replace all keys by new ones, and expire rows, after this `DURATION`")
 	flags.IntVar(&options.SampleRate, "sample-rate", 0, "record the visible latency of at most `R` entries a second and shard")
 }
 
@@ -59,7 +65,7 @@ Latency counts from an event's scheduled time; a refusal or timeout counts as in
 --json prints as null. Afterwards every receipt is compared with the log, and the views' digests
 with each other. A violation gives exit code 5.`,
 		Example: `  chainlog bench --rate 40000 --writers 2000
-  chainlog bench --rate 0 --connections 12 --views 0 --payload-bytes 512 --server-cpus 0-11
+  chainlog bench --rate 0 --shared-client --connections 12 --views 0 --payload-bytes 512 --server-cpus 0-11
   chainlog bench --rate 40000 --leader-signal STOP`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -94,6 +100,8 @@ with each other. A violation gives exit code 5.`,
 	flags.StringVar(&serverCPUs, "server-cpus", "", "pin the nodes to these `CPUS`, such as 0-11")
 	flags.StringVar(&leaderSignal, "leader-signal", "", "send `SIGNAL` STOP (for 2 s) or KILL to the busiest shard's leader, halfway through")
 	flags.StringVar(&followerSignal, "follower-signal", "", "send that `SIGNAL` to one of its followers instead")
+	flags.StringVar(&options.ObjectStore, "object-store", "", "archive sealed segments under this file:// or s3:// `URL`, and leave them there")
+	flags.Int64Var(&options.LocalHistoryBytes, "local-history-bytes", 0, "with --object-store, keep `B` bytes of sealed segments on each node (default 2 GiB)")
 	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write each process's CPU profile to `DIRECTORY`")
 	flags.BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
 	command.AddCommand(newBenchPlanCommand(app), newBenchHostCommand(app), newBenchReportCommand(app), newBenchWorkerCommand(app))
@@ -135,15 +143,17 @@ func parseCPUList(text string) ([]int, error) {
 	return cpus, nil
 }
 
-func formatLatencies(latencies bench.Latencies) string {
-	format := func(milliseconds *float64) string {
-		if milliseconds == nil {
-			return "-"
-		}
-		return fmt.Sprintf("%.1f", *milliseconds)
+func formatMilliseconds(milliseconds *float64) string {
+	if milliseconds == nil {
+		return "-"
 	}
-	return fmt.Sprintf("ack p50 %s ms, p99 %s ms; visible p50 %s ms, p99 %s ms",
-		format(latencies.AckP50), format(latencies.AckP99), format(latencies.VisibleP50), format(latencies.VisibleP99))
+	return fmt.Sprintf("%.1f", *milliseconds)
+}
+
+func formatLatencies(latencies bench.Latencies) string {
+	return fmt.Sprintf("ack p50 %s ms, p99 %s ms; visible p50 %s ms, p99 %s ms; delivery p99 %s ms",
+		formatMilliseconds(latencies.AckP50), formatMilliseconds(latencies.AckP99),
+		formatMilliseconds(latencies.VisibleP50), formatMilliseconds(latencies.VisibleP99), formatMilliseconds(latencies.DeliveryP99))
 }
 
 func formatSummary(summary bench.Summary) string {
@@ -165,11 +175,22 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 		}
 	}
 	if restart := report.Restart; restart != nil {
-		app.printText("restart: %d views (%d from snapshots) served after %.2f s, half after %.2f s; replicas sent %d MB, relays %d MB; %s",
+		app.printText("restart: %d views (%d from snapshots or saved states) served after %.2f s, half after %.2f s; replicas sent %d MB, relays %d MB; %s",
 			restart.ViewCount, restart.RestoredCount, restart.AllSeconds, restart.MedianSeconds, restart.ReplicaBytes/1e6, restart.RelayBytes/1e6, formatLatencies(restart.Latencies))
+		app.printText("restart: stopped after %.2f s, half after %.2f s; loaded after %.2f s, half after %.2f s",
+			restart.AllStoppedSeconds, restart.MedianStoppedSeconds, restart.AllLoadedSeconds, restart.MedianLoadedSeconds)
 	}
 	if erasure := report.Erasure; erasure != nil {
 		app.printText("erasure: tombstones in %.2f s, compaction in %.2f s; %s", erasure.ErasureSeconds, erasure.CompactionSeconds, formatLatencies(erasure.Latencies))
+	}
+	if report.Fault.Time > 0 {
+		app.printText("recovery: latency was normal %s ms after the fault", formatMilliseconds(report.RecoveryTime))
+	}
+	if report.CheckedReadCount+report.ReadErrorCount > 0 {
+		app.printText("reads of own events: p99 %s ms; %d checked, %d errors", formatMilliseconds(report.ReadP99), report.CheckedReadCount, report.ReadErrorCount)
+	}
+	if report.SharedClient {
+		app.printText("shared client: the writers cost less than real ones")
 	}
 	if report.ServerCores != nil {
 		app.printText("cores: nodes %.2f, views %.2f, writers %.2f, stolen by the hypervisor %.2f",

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/internal/bench"
-	"github.com/ridgeway-exchange/chainlog/internal/provision"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/bench"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
 
 func newBenchPlanCommand(app *application) *cobra.Command {
@@ -73,6 +73,7 @@ func newBenchHostCommand(app *application) *cobra.Command {
 
 func newBenchReportCommand(app *application) *cobra.Command {
 	var hasTimeline bool
+	fault := bench.Fault{IsLowerBound: true}
 	command := &cobra.Command{
 		Use:     "report DIRECTORY RESULT_DIRECTORY...",
 		Short:   "Merge the result files of a plan's hosts",
@@ -83,13 +84,17 @@ func newBenchReportCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report, err := bench.BuildReport(plan, arguments[1:]...)
+			if fault.Time < 0 || fault.Time >= plan.Duration {
+				return newUsageError("--fault-after is %s; expected a time within the measured %s", fault.Time, plan.Duration)
+			}
+			report, err := bench.BuildReport(plan, fault, arguments[1:]...)
 			if err != nil {
 				return err
 			}
 			return app.printBenchReport(report, hasTimeline)
 		},
 	}
+	command.Flags().DurationVar(&fault.Time, "fault-after", 0, "report the recovery from a fault that followed the first `DURATION` of the measurement")
 	command.Flags().BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
 	return command
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/internal/operator"
-	"github.com/ridgeway-exchange/chainlog/internal/provision"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
 
 func newCertificateCommand(app *application) *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 )
 
 func newCompactCommand(app *application) *cobra.Command {
@@ -18,13 +18,14 @@ func newCompactCommand(app *application) *cobra.Command {
 		Short: "Delete erased content from every replica now",
 		Long: `Deletes the content that tombstones erase from the segments, write-ahead log, snapshots and caches of
 every replica, without waiting for the erasure deadline. It exits with 0 only when all replicas have
-finished. It waits for one that is down, and says so; --timeout bounds the wait.
+finished. It waits for one that is down, and says so; --timeout bounds the wait. Like erase, for a
+port it also covers its country's shard if that is older.
 
 Views delete their own copies. A backup is compacted by the next 'chainlog backup'.`,
 		Example: "  chainlog compact nl/rtm\n  chainlog compact 'nl/*' --timeout 10m",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			shards, err := app.resolveShards(command.Context(), arguments[0])
+			_, shards, err := app.resolveReadShards(command, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -3,13 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"net/url"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
 const (
@@ -29,6 +30,7 @@ and runs until interrupted. It reopens an existing directory, and does not resta
 
 The directory holds config.json (with the administrator's key), trust.json, three root keys of which
 two must sign, and nodes.json and views.json with each process's address, pid, log and command.
+objects/ holds each country's object store.
 The nodes' restart markers, a few bytes each, stay outside it until a reboot, for the next start.`,
 		Example: `  chainlog dev
   chainlog dev --directory /tmp/exchange --shards nl/rtm,nl/ams,de/ham --base-port 7400`,
@@ -50,12 +52,17 @@ The nodes' restart markers, a few bytes each, stay outside it until a reboot, fo
 				}
 				options.Shards = append(options.Shards, shard)
 			}
+			objectDirectory, err := filepath.Abs(filepath.Join(options.Directory, "objects"))
+			if err != nil {
+				return err
+			}
+			options.ObjectStore = (&url.URL{Scheme: "file", Path: objectDirectory}).String()
 			return app.runDevCluster(command.Context(), options)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "directory", filepath.Dir(defaultConfigPath), "`DIRECTORY` for the cluster's keys, configuration and data")
-	flags.StringSliceVar(&shardNames, "shards", []string{"nl/rtm", "de/ham"}, "`SHARDS` of a new cluster")
+	flags.StringSliceVar(&shardNames, "shards", []string{"nl/rtm", "de/ham"}, "`SHARDS` of a new cluster, at most 995 for each country")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first `PORT` of a new cluster, which uses 8 for each country (default: free ports)")
 	return command
 }

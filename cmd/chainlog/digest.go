@@ -8,8 +8,9 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 type digestResult struct {
@@ -27,7 +28,15 @@ func newDigestCommand(app *application) *cobra.Command {
 		Example: "  chainlog digest nl/rtm --view 10.0.0.21:7500",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			response, err := queryView(app, command, arguments[0], func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetDigestResponse], error) {
+			shard, err := app.resolveShard(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			query, err := app.newViewQuery(command, shard, true)
+			if err != nil {
+				return err
+			}
+			response, err := viewservice.CallViews(command.Context(), app.newViewClient(), query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetDigestResponse], error) {
 				return service.GetDigest(ctx, connect.NewRequest(&api.GetDigestRequest{Query: query}))
 			})
 			if err != nil {

@@ -63,8 +63,8 @@ func describeError(err error) *entry.Error {
 	}
 	message := strings.ReplaceAll(err.Error(), string(code)+": ", "")
 	// A network error says only what failed. Advice follows a semicolon in other messages.
-	if code == entry.CodeUnavailable && !strings.Contains(message, ";") {
-		message += "; check that the servers run and that the configuration has their addresses"
+	if cause, _, _ := strings.Cut(message, "\n"); code == entry.CodeUnavailable && !strings.Contains(cause, ";") {
+		message = cause + "; check that the servers run and that the configuration has their addresses" + message[len(cause):]
 	}
 	return &entry.Error{Code: code, Message: message}
 }

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/internal/audit"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 )
 
 func newExportCommand(app *application) *cobra.Command {

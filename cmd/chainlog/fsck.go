@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/backup"
-	"github.com/ridgeway-exchange/chainlog/internal/node"
-	"github.com/ridgeway-exchange/chainlog/internal/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 // maxPrintedRangeCount limits the text output. The JSON output lists all damage.
@@ -22,8 +22,9 @@ func newFsckCommand(app *application) *cobra.Command {
 		Use:   "fsck (--config NODE_CONFIG | --backup DIRECTORY)",
 		Short: "Check the files of a stopped node, or of a backup",
 		Long: `Reads every record and checks its checksum, the hash chain, each stub against its tombstone and the
-checkpoint states, and for a node also the write-ahead log. It changes nothing, and exits with 5 if
-it finds damage. A node repairs damage from its peers, and 'chainlog backup --scrub' repairs a backup.`,
+checkpoint states, and also a node's write-ahead log, or that each shard of a backup is present and
+reaches its signed head. It changes nothing, and exits with 5 if it finds damage.
+A node repairs damage from its peers, and 'chainlog backup --scrub' repairs a backup.`,
 		Example: "  chainlog fsck --config /etc/chainlog/node.json\n  chainlog fsck --backup /backup/nl",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -39,7 +40,10 @@ func (app *application) checkFiles(ctx context.Context, backupDirectory string) 
 	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
 	onProgress := func(recordCount int) { _ = bar.Add(recordCount) }
 	if backupDirectory != "" {
-		shards, err := backup.Check(ctx, backupDirectory, onProgress)
+		shards, omitted, err := backup.Check(ctx, backupDirectory, onProgress)
+		if len(omitted) > 0 {
+			app.printNotice("warning: the registry also lists %v, which no run has copied to this backup", omitted)
+		}
 		return &node.CheckReport{Shards: shards}, err
 	}
 	config, err := app.loadNodeConfig()
@@ -63,6 +67,9 @@ func (app *application) runFsck(ctx context.Context, backupDirectory string) err
 		rows = append(rows, []string{string(shard.Shard), fmt.Sprintf("%d-%d", shard.FirstPosition, shard.Position), describeShardCheck(shard)})
 	}
 	app.printTable(rows)
+	for _, path := range report.DamagedSnapshotFiles {
+		app.printText("%s is damaged: delete it, and the node replaces it", path)
+	}
 	remedy := "run 'chainlog backup --scrub' to replace them"
 	if backupDirectory == "" {
 		remedy = "start the node, which repairs them from its peers"
@@ -85,6 +92,9 @@ func describeShardCheck(report storage.Report) string {
 	var findings []string
 	if report.StateError != "" {
 		findings = append(findings, report.StateError)
+	}
+	if report.HeadError != "" {
+		findings = append(findings, report.HeadError)
 	}
 	ranges := report.Damage.Ranges
 	for _, damaged := range ranges[:min(len(ranges), maxPrintedRangeCount)] {

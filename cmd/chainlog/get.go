@@ -2,32 +2,50 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
+	"fmt"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 )
 
+const missingRowNote = "it has no event, or its row has expired; 'chainlog history' lists all its events"
+
 type getResult struct {
-	Position uint64         `json:"position"`
-	Found    bool           `json:"found"`
-	State    *shipmentState `json:"state"`
+	answerPositions
+	Found bool                 `json:"found"`
+	State *shipmentState       `json:"state"`
+	Rows  []custody.RowAddress `json:"rows,omitempty"`
+	Note  string               `json:"note,omitempty"`
+}
+
+// openHold is a custody.Hold.
+type openHold struct {
+	Name     string          `json:"name"`
+	Key      string          `json:"key"`
+	Shard    entry.ShardName `json:"shard"`
+	Position uint64          `json:"position"`
+	Time     time.Time       `json:"timestamp"`
+	Grant    uint64          `json:"grant"`
+	Subject  string          `json:"subject"`
+	Issuers  []entry.Issuer  `json:"issuers"`
 }
 
 type shipmentState struct {
-	Holder       string `json:"holder,omitempty"`
-	CustomsHold  bool   `json:"customs_hold"`
-	Container    string `json:"container,omitempty"`
-	EventCount   uint64 `json:"event_count"`
-	LastPosition uint64 `json:"last_position"`
-	LastType     string `json:"last_type"`
+	Holder       string          `json:"holder,omitempty"`
+	CustomsHold  bool            `json:"customs_hold"`
+	Holds        []openHold      `json:"holds"`
+	HolderTime   time.Time       `json:"holder_time,omitzero"`
+	Container    string          `json:"container,omitempty"`
+	EventCount   uint64          `json:"event_count"`
+	LastShard    entry.ShardName `json:"last_shard"`
+	LastPosition uint64          `json:"last_position"`
+	LastType     string          `json:"last_type"`
 	// LastPayload is null, and LastPayloadBase64 is set, if the payload is not JSON.
 	LastPayload       json.RawMessage `json:"last_payload"`
 	LastPayloadBase64 []byte          `json:"last_payload_base64,omitempty"`
@@ -35,21 +53,23 @@ type shipmentState struct {
 
 func newGetCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "get SHARD KEY",
+		Use:     "get SHARDS KEY",
 		Short:   "Print who holds a shipment, from the custody view",
-		Long:    "Prints a key's holder, customs hold and latest event. Exits with 0 also if the key is not found." + viewQueryHelp,
-		Example: "  chainlog get nl/rtm CSQU3054383 --min-position 42",
+		Long:    "Prints a key's holder, open customs holds and latest event. Exits with 0 also if the key has no row." + shardsHelp + viewQueryHelp,
+		Example: "  chainlog get nl/rtm CSQU3054383 --min-position 42\n  chainlog get 'nl/*,de/ham' CSQU3054383",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			key := arguments[1]
 			if key == "" || len(key) > entry.MaxKeyBytes || !utf8.ValidString(key) {
 				return newUsageError("KEY has %d bytes; it must be 1 to %d bytes of UTF-8", len(key), entry.MaxKeyBytes)
 			}
-			response, err := queryView(app, command, arguments[0], func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetShipmentResponse], error) {
-				return service.GetShipment(ctx, connect.NewRequest(&api.GetShipmentRequest{Query: query, Key: key}))
-			})
+			reader, err := app.newShipmentReader(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			shipment, err := reader.GetShipment(command.Context(), key)
 			if err == nil {
-				app.printShipment(key, response)
+				app.printShipment(key, shipment, newAnswerPositions(reader))
 			}
 			return err
 		},
@@ -58,14 +78,13 @@ func newGetCommand(app *application) *cobra.Command {
 	return command
 }
 
-func (app *application) printShipment(key string, response *api.GetShipmentResponse) {
-	shipment := response.Shipment
+func (app *application) printShipment(key string, shipment *custody.Shipment, positions answerPositions) {
 	if shipment == nil {
-		app.printResult(getResult{Position: response.Position}, "%s is not found at position %d", quoteUnprintable(key), response.Position)
+		app.printResult(getResult{answerPositions: positions, Note: missingRowNote}, "%s has no row at %s: %s", quoteUnprintable(key), positions.text, missingRowNote)
 		return
 	}
 	state := &shipmentState{
-		Holder: shipment.Holder, CustomsHold: shipment.CustomsHold, Container: shipment.Container,
+		Holder: shipment.Holder, HolderTime: shipment.HolderTime, CustomsHold: shipment.IsOnCustomsHold, Holds: []openHold{}, Container: shipment.Container, LastShard: shipment.Shard,
 		EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: shipment.LastType,
 	}
 	if utf8.Valid(shipment.LastPayload) && json.Valid(shipment.LastPayload) {
@@ -73,13 +92,24 @@ func (app *application) printShipment(key string, response *api.GetShipmentRespo
 	} else {
 		state.LastPayloadBase64 = shipment.LastPayload
 	}
-	app.printResult(getResult{Position: response.Position, Found: true, State: state}, "%s at position %d", quoteUnprintable(key), response.Position)
-	app.printTable([][]string{
+	table := [][]string{
 		{"  holder", quoteUnprintable(cmp.Or(state.Holder, "unknown"))},
 		{"  customs hold", strconv.FormatBool(state.CustomsHold)},
+	}
+	for _, hold := range shipment.Holds {
+		state.Holds = append(state.Holds, openHold(hold))
+		table = append(table, []string{"    " + quoteUnprintable(cmp.Or(hold.Name, "(no name)")), fmt.Sprintf("on %s at position %d of %s, by %s",
+			quoteUnprintable(hold.Key), hold.Position, hold.Shard, appendAuthority(nil, hold.Grant, hold.Subject, hold.Issuers))})
+	}
+	table = append(table, [][]string{
 		{"  container", quoteUnprintable(cmp.Or(state.Container, "none"))},
 		{"  events", strconv.FormatUint(state.EventCount, 10)},
-		{"  last event", quoteUnprintable(state.LastType) + " at position " + strconv.FormatUint(state.LastPosition, 10)},
+		{"  last event", fmt.Sprintf("%s at position %d of %s", quoteUnprintable(state.LastType), state.LastPosition, state.LastShard)},
 		{"  last payload", quoteUnprintable(string(shipment.LastPayload))},
-	})
+	}...)
+	for _, row := range shipment.Rows {
+		table = append(table, []string{"  stored in " + string(row.Shard), quoteUnprintable(row.Key)})
+	}
+	app.printResult(getResult{answerPositions: positions, Found: true, State: state, Rows: shipment.Rows}, "%s at %s", quoteUnprintable(key), positions.text)
+	app.printTable(table)
 }

@@ -95,6 +95,7 @@ func (app *application) readGrants(defaults grantSpec, path string) ([]entry.Gra
 	}
 	var grants []entry.Grant
 	err := app.forEachLine(path, func(line []byte) error {
+		line = bytes.Trim(line, " \t\r")
 		spec := defaults
 		decoder := json.NewDecoder(bytes.NewReader(line))
 		decoder.DisallowUnknownFields()

@@ -1,25 +1,25 @@
 package main
 
 import (
-	"context"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 )
 
 func newHistoryCommand(app *application) *cobra.Command {
 	var minPosition uint64
+	var allowIncomplete bool
 	command := &cobra.Command{
-		Use:   "history SHARD KEY",
+		Use:   "history SHARDS KEY",
 		Short: "Print the events of one key",
-		Long: `Prints a key's events in order, one a line, each proved into a signed head. An erased event shows only
-its type and the position of its tombstone. A GS1 identifier that has no events as written is looked
-up in the form that 'append --format epcis' gives it.
-
-The proofs show that these events are in the log. To show that there are no others, use 'audit --key'.`,
+		Long: `Prints all of a key's events by the time at which they were saved, one a line. Each is proved into a
+signed head, and a majority has signed that there are no others; 'prove --key' writes that to a file.
+An erased event shows only its type and the position of its tombstone.` + shardsHelp,
 		Example: `  chainlog history nl/rtm RCXU1234565
   chainlog history 'nl/*' urn:epc:id:sscc:9521234.1000000001`,
 		Args: cobra.ExactArgs(2),
@@ -28,17 +28,29 @@ The proofs show that these events are in the log. To show that there are no othe
 			if key == "" {
 				return newUsageError("the key is empty")
 			}
-			shards, err := app.resolveShards(ctx, arguments[0])
+			named, covered, err := app.resolveReadShards(command, arguments[0])
 			if err != nil {
 				return err
 			}
-			eventCount := 0
-			for _, shard := range shards {
-				shardEventCount, err := app.printHistory(ctx, shard, key, minPosition, len(shards) > 1)
+			queries := map[entry.ShardName]client.Query{}
+			for _, shard := range covered {
+				shardMinPosition := minPosition
+				if !slices.Contains(named, shard) {
+					shardMinPosition = 0
+				}
+				head, err := app.getCurrentHead(ctx, shard, shardMinPosition)
 				if err != nil {
 					return err
 				}
-				eventCount += shardEventCount
+				queries[shard] = client.Query{To: head.Size, AllowIncomplete: allowIncomplete}
+			}
+			eventCount := 0
+			for event, err := range shipments.ReadHistory(ctx, app.logClient, queries, key) {
+				if err != nil {
+					return err
+				}
+				app.printHistoryEvent(event.Shard, &event.Record, event.Index, len(covered) > 1)
+				eventCount++
 			}
 			if eventCount == 0 {
 				app.printNotice("%s has no event with key %q", arguments[0], key)
@@ -47,36 +59,8 @@ The proofs show that these events are in the log. To show that there are no othe
 		},
 	}
 	addMinPositionFlag(command, &minPosition)
+	command.Flags().BoolVar(&allowIncomplete, "allow-incomplete", false, "accept one replica's list, which can omit events, while a shard has no majority")
 	return command
-}
-
-func (app *application) printHistory(ctx context.Context, shard entry.ShardName, key string, minPosition uint64, hasShardPrefix bool) (eventCount int, err error) {
-	head, err := app.getCurrentHead(ctx, shard, minPosition)
-	if err != nil {
-		return 0, err
-	}
-	shardID, err := app.logClient.GetShardID(ctx, shard)
-	if err != nil {
-		return 0, err
-	}
-	for _, spelling := range listKeySpellings(key) {
-		keyHash := entry.HashKey(shardID, spelling)
-		for record, err := range app.logClient.FindRecords(ctx, shard, client.Query{Key: spelling, To: head.Size}) {
-			if err != nil {
-				return eventCount, err
-			}
-			for index := range record.Entry.Events {
-				if record.Entry.Events[index].KeyHash == keyHash {
-					app.printHistoryEvent(shard, &record, index, hasShardPrefix)
-					eventCount++
-				}
-			}
-		}
-		if eventCount > 0 {
-			break
-		}
-	}
-	return eventCount, nil
 }
 
 func (app *application) printHistoryEvent(shard entry.ShardName, record *client.Record, index int, hasShardPrefix bool) {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/provision"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
 
 func newInitCommand(app *application) *cobra.Command {

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/jsonlines"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
 // openInput opens the file at path, or standard input if path is empty or "-".
@@ -20,8 +18,8 @@ func (app *application) openInput(path string) (io.ReadCloser, error) {
 	return file, asUsageError(err)
 }
 
-// forEachLine calls visit for each line of a file that is not blank. It stops at the first error,
-// and refuses a file without any line.
+// forEachLine calls visit for each line of a file that is not blank, with its surrounding white space.
+// It stops at the first error, and refuses a file without any line.
 func (app *application) forEachLine(path string, visit func(line []byte) error) error {
 	source, err := app.openInput(path)
 	if err != nil {
@@ -30,7 +28,7 @@ func (app *application) forEachLine(path string, visit func(line []byte) error) 
 	defer source.Close()
 	scanner := jsonlines.NewLineScanner(source)
 	for lineCount := 0; ; lineCount++ {
-		line, err := scanner.ReadLine()
+		line, err := scanner.ReadRawLine()
 		switch {
 		case errors.Is(err, io.EOF) && lineCount == 0:
 			return newUsageError("%s is empty", path)
@@ -45,8 +43,10 @@ func (app *application) forEachLine(path string, visit func(line []byte) error) 
 	}
 }
 
-// listKeySpellings returns key and, if it is a GS1 identifier in another form, the form that an
-// EPCIS import gives it.
-func listKeySpellings(key string) [][]byte {
-	return slices.CompactFunc([][]byte{[]byte(key), []byte(epcis.NormalizeIdentifier(key))}, bytes.Equal)
+// listKeySpellings is epcis.ListSpellings for byte slices.
+func listKeySpellings(key string) (spellings [][]byte) {
+	for _, spelling := range epcis.ListSpellings(key) {
+		spellings = append(spellings, []byte(spelling))
+	}
+	return spellings
 }

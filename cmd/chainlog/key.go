@@ -8,7 +8,7 @@ import (
 )
 
 func newKeyCommand(app *application) *cobra.Command {
-	command := &cobra.Command{Use: "key", Short: "Generate a key, or show its public key"}
+	command := &cobra.Command{Use: "key", Short: "Generate a key, or show its public key or certificate"}
 	command.AddCommand(&cobra.Command{
 		Use:     "generate FILE",
 		Short:   "Write a new Ed25519 key and print its public key",
@@ -36,7 +36,7 @@ func newKeyCommand(app *application) *cobra.Command {
 			app.printPublicKey(signer)
 			return nil
 		},
-	})
+	}, newKeyCertificateCommand(app))
 	return command
 }
 

@@ -1,8 +1,12 @@
 package main
 
 import (
+	"context"
+	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -17,8 +21,8 @@ func loadKnownHeads(paths []string) (map[entry.ShardName][]proof.Head, error) {
 		if children, err := os.ReadDir(path); err == nil {
 			files = nil
 			for _, child := range children {
-				// Temporary files start with a dot.
-				if !strings.HasPrefix(child.Name(), ".") {
+				// Temporary files start with a dot, and a consumer's evidence of a conflict with "chainlog-".
+				if !strings.HasPrefix(child.Name(), ".") && !strings.HasPrefix(child.Name(), "chainlog-") {
 					files = append(files, filepath.Join(path, child.Name()))
 				}
 			}
@@ -29,7 +33,7 @@ func loadKnownHeads(paths []string) (map[entry.ShardName][]proof.Head, error) {
 		for _, file := range files {
 			shard, head, err := loadHead(file)
 			if err != nil {
-				return nil, newUsageError("--head: %s is not a signed head: %v", file, err)
+				return nil, newUsageError("--head: %s is neither a signed head nor a JSON object with one in \"head\": %v", file, err)
 			}
 			heads[shard] = append(heads[shard], head)
 		}
@@ -37,13 +41,38 @@ func loadKnownHeads(paths []string) (map[entry.ShardName][]proof.Head, error) {
 	return heads, nil
 }
 
-func loadHead(path string) (shard entry.ShardName, head proof.Head, err error) {
-	note, err := os.ReadFile(path)
-	if err == nil {
-		head, err = proof.ParseHead(note)
+func loadHead(path string) (shard entry.ShardName, _ proof.Head, _ error) {
+	var file struct {
+		Head proof.Head `json:"head"`
+	}
+	data, err := readEvidenceFile(path)
+	if err == nil && json.Unmarshal(data, &file) != nil {
+		file.Head, err = proof.ParseHead(data)
 	}
 	if err == nil {
-		shard, _, err = proof.ParseOrigin(head.Origin)
+		shard, _, err = proof.ParseOrigin(file.Head.Origin)
 	}
-	return shard, head, err
+	return shard, file.Head, err
+}
+
+// checkHeadOrigins fails if the country of pattern no longer has the shard of one of heads.
+func (app *application) checkHeadOrigins(ctx context.Context, pattern string, heads map[entry.ShardName][]proof.Head) error {
+	logClient, err := app.openClient()
+	if err != nil {
+		return err
+	}
+	country, _, _ := strings.Cut(strings.ToLower(pattern), "/")
+	for _, shard := range slices.Sorted(maps.Keys(heads)) {
+		for _, head := range heads[shard] {
+			if shard.GetCountry() != country {
+				continue
+			}
+			if err := entry.AsError(logClient.CheckHeadOrigin(ctx, head)); err != nil && err.Code == entry.CodeTruncated {
+				return entry.Errorf(err.Code, "%s; restore a newer backup, or accept the loss by leaving that head out", err.Message)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

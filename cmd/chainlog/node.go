@@ -11,13 +11,14 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/operator"
-	"github.com/ridgeway-exchange/chainlog/internal/provision"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
 
 func newNodeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "List, add, drain, replace and remove nodes"}
-	command.AddCommand(newNodeListCommand(app), newNodeAddCommand(app), newNodeDrainCommand(app), newNodeReplaceCommand(app), newNodeRemoveCommand(app))
+	command.AddCommand(newNodeListCommand(app), newNodeAddCommand(app), newNodeDrainCommand(app), newNodeReplaceCommand(app), newNodeRemoveCommand(app),
+		newNodeSetAddressCommand(app))
 	return command
 }
 

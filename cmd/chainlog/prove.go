@@ -6,12 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/internal/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 )
 
 type proveFlags struct {
 	trust       trustFlags
+	key         string
 	outputPath  string
 	omitContent bool
 }
@@ -19,18 +20,33 @@ type proveFlags struct {
 func newProveCommand(app *application) *cobra.Command {
 	var flags proveFlags
 	command := &cobra.Command{
-		Use:   "prove SHARD POSITION --output FILE",
-		Short: "Write a proof of one entry that can be checked offline",
+		Use:   "prove SHARD (POSITION | --key KEY) --output FILE",
+		Short: "Write an offline proof of one entry, or of a key's complete history",
 		Long: `Writes a JSON file with the entry, its delegation path to the country's root keys, evidence that
 the grant was live, and the signed head. For erased content it has the tombstone and its authority.
 
-The evidence comes from a checkpoint after the entry. If there is none yet, the shard writes one.`,
-		Example: "  chainlog prove nl/rtm 42 --output proof.json\n  chainlog verify proof.json --trust trust.json",
-		Args:    cobra.ExactArgs(2),
+The evidence comes from a checkpoint after the entry. If there is none yet, the shard writes one.
+
+With --key, the file has all of the key's events and tombstones up to the latest head, their delegation
+paths, and a majority's signatures that there are no others. It has no other key's content.`,
+		Example: "  chainlog prove nl/rtm 42 --output proof.json\n  chainlog prove nl/rtm --key CSQU3054383 --output proof.json\n  chainlog verify proof.json --trust trust.json",
+		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := checkOutputFile(flags.outputPath); err != nil {
+				return err
+			}
+			switch hasPosition := len(arguments) == 2; {
+			case hasPosition == command.Flags().Changed("key"):
+				return newUsageError("give either POSITION or --key KEY")
+			case flags.outputPath == "":
+				return newUsageError("--output FILE is required")
+			case !hasPosition:
+				return app.writeHistoryProof(command.Context(), arguments[0], flags)
+			}
 			return app.writeProof(command.Context(), arguments[0], arguments[1], flags)
 		},
 	}
+	command.Flags().StringVar(&flags.key, "key", "", "prove the complete history of this event `KEY`")
 	command.Flags().StringVar(&flags.outputPath, "output", "", "proof `FILE` to write")
 	command.Flags().BoolVar(&flags.omitContent, "omit-content", false, "leave out event keys and payloads, so that the proof may leave the country")
 	flags.trust.addWitnessFlags(command.Flags())
@@ -49,9 +65,6 @@ func (app *application) writeProof(ctx context.Context, shardText, positionText 
 	position, err := parsePositionArgument("POSITION", positionText)
 	if err != nil {
 		return err
-	}
-	if flags.outputPath == "" {
-		return newUsageError("--output FILE is required")
 	}
 	source, err := app.openClusterSource(ctx, shardText, flags.trust, 0)
 	if err != nil {

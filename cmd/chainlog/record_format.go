@@ -14,7 +14,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/jsonlines"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
 // timestampLayout has a fixed width, so that timestamps also sort as text.
@@ -55,6 +55,15 @@ func appendRecordMembers(line []byte, record *client.Record) []byte {
 	line = strconv.AppendUint(append(line, `","grant":`...), record.Entry.Grant, 10)
 	if record.Subject != "" {
 		line = appendJSONString(append(line, `,"subject":`...), record.Subject)
+		line = append(line, `,"issuers":[`...)
+		for index, issuer := range record.Issuers {
+			if index > 0 {
+				line = append(line, ',')
+			}
+			line = strconv.AppendUint(append(line, `{"grant":`...), issuer.Grant, 10)
+			line = append(appendJSONString(append(line, `,"subject":`...), issuer.Subject), '}')
+		}
+		line = append(line, ']')
 	}
 	return line
 }
@@ -137,9 +146,20 @@ func appendRecordText(line []byte, record *client.Record) []byte {
 func appendRecordPrefix(line []byte, record *client.Record) []byte {
 	line = append(appendTimestamp(fmt.Appendf(line, "%-6d ", record.Position), record.Timestamp), ' ')
 	if record.Subject != "" {
-		line = append(append(line, quoteUnprintable(record.Subject)...), ": "...)
+		line = append(appendAuthority(line, record.Entry.Grant, record.Subject, record.Issuers), ": "...)
 	}
 	return line
+}
+
+// appendAuthority quotes each subject, because its issuer chose it and could imitate the rest.
+func appendAuthority(line []byte, grant uint64, subject string, issuers []entry.Issuer) []byte {
+	line = strconv.AppendUint(append(strconv.AppendQuoteToGraphic(line, subject), " (grant "...), grant, 10)
+	for _, issuer := range issuers {
+		if issuer.Grant != entry.RootGrant {
+			line = strconv.AppendQuoteToGraphic(append(line, " from "...), issuer.Subject)
+		}
+	}
+	return append(line, ')')
 }
 
 func appendEventText(line []byte, record *client.Record, index int) []byte {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/feed"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 )
 
@@ -21,8 +22,8 @@ func newRelayCommand(app *application) *cobra.Command {
 		Use:   "relay SHARD... --listen ADDRESS",
 		Short: "Pass recent entries and snapshot chunks on to other consumers",
 		Long: `Follows shards and passes their recent entries and snapshot chunks on to keys with the read
-permission. It prints "ready" once it follows every shard. Replicas redirect subscribers to it
-when they exceed their egress budget. Subscribers verify everything again. With 'nl/*' it follows
+permission. It prints "ready" once it follows every shard. Replicas give it stripes to forward,
+and subscribers that catch up. Subscribers verify everything again. With 'nl/*' it follows
 each shard that its key may read, including those that the country opens later.
 
 The relay's own key needs the read permission. Every view is a relay too.`,
@@ -45,26 +46,29 @@ The relay's own key needs the read permission. Every view is a relay too.`,
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "", "`ADDRESS` on which to serve subscribers")
 	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics, /livez and /readyz over plain HTTP")
-	command.Flags().Int64Var(&options.EgressBytesPerSecond, "egress-bytes-per-second", relay.DefaultEgressBytesPerSecond, "`RATE` above which subscribers are redirected")
+	command.Flags().Int64Var(&options.EgressBytesPerSecond, "egress-bytes-per-second", feed.DefaultEgressBytesPerSecond, "`RATE` of one shard to send at most")
 	command.Flags().IntVar(&options.RetentionBytes, "retention-bytes", relay.DefaultRetentionBytes, "`BYTES` of recent entries to keep for each shard")
 	return command
 }
 
-func (app *application) runRelay(ctx context.Context, server *relay.Relay, shards []entry.ShardName, countries []string, metricsAddress string) error {
+func (app *application) runRelay(ctx context.Context, server *relay.Relay, shards []entry.ShardName, countries []string, metricsAddress string) (result error) {
+	if err := app.followMaxStaleness(ctx, server.GetStalenessMonitor().SetLimit); err != nil {
+		return err
+	}
 	slices.Sort(shards)
 	shards = slices.Compact(shards)
 	var startingCount atomic.Int64
 	startingCount.Store(int64(len(shards)))
-	stopMetrics, err := serveMetrics(metricsAddress, func() error {
+	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, func() error {
 		if count := startingCount.Load(); count > 0 {
 			return fmt.Errorf("%d of %d shards are catching up", count, len(shards))
 		}
-		return nil
+		return server.CheckStaleness()
 	}, server.NewCollectors()...)
 	if err != nil {
 		return err
 	}
-	defer stopMetrics()
+	defer func() { stopMetrics(result) }()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(groupContext, nil) })
 	for _, shard := range shards {

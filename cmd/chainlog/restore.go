@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/backup"
-	"github.com/ridgeway-exchange/chainlog/internal/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 )
 
 func newRestoreCommand(app *application) *cobra.Command {
@@ -47,7 +47,7 @@ func (app *application) runRestore(ctx context.Context, pattern, directory strin
 	if err != nil {
 		return err
 	}
-	restorer, err := node.OpenRestorer(config, directory, app.newLevelLogger(slog.LevelWarn))
+	restorer, err := node.OpenRestorer(ctx, config, directory, app.newLevelLogger(slog.LevelWarn))
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 const (
@@ -40,6 +41,8 @@ type application struct {
 	isOutputTerminal bool
 
 	logClient *client.Client // set by openClient
+	// sharedViewClient, if set, keeps connections to views across the invocations of one process.
+	sharedViewClient *viewservice.Client
 }
 
 func newRootCommand(app *application) *cobra.Command {
@@ -79,7 +82,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newDemoCommand(app), newDevCommand(app), newVersionCommand(app))
 	addCommandGroup(root, "Writing and reading the log:",
 		newAppendCommand(app), newCompactCommand(app), newEraseCommand(app), newHistoryCommand(app),
-		newReadCommand(app))
+		newProxyCommand(app), newReadCommand(app))
 	addCommandGroup(root, "Views:",
 		newCheckpointCommand(app), newCheckpointsCommand(app), newDigestCommand(app), newGetCommand(app),
 		newHoldingsCommand(app), newRelayCommand(app), newSnapshotsCommand(app), newViewCommand(app))
@@ -89,7 +92,7 @@ func addCommands(root *cobra.Command, app *application) {
 	addCommandGroup(root, "Auditing:",
 		newAuditCommand(app), newExportCommand(app), newProveCommand(app), newVerifyCommand(app))
 	addCommandGroup(root, "Operating:",
-		newBackupCommand(app), newBenchCommand(app), newCertificateCommand(app), newFsckCommand(app),
+		newBackupCommand(app), newBenchCommand(app), newCertificateCommand(app), newControllerCommand(app), newFsckCommand(app),
 		newInitCommand(app), newNetworkCommand(app), newNodeCommand(app), newRecoverCommand(app),
 		newRestoreCommand(app), newServeCommand(app), newShardCommand(app), newStatusCommand(app),
 		newWitnessCommand(app))
@@ -111,6 +114,7 @@ func (app *application) wrapCommand(command *cobra.Command) {
 	for _, child := range command.Commands() {
 		app.wrapCommand(child)
 	}
+	command.Flags().VisitAll(requireDecimalValue)
 	run := command.RunE
 	if run == nil {
 		run = requireSubcommand
@@ -121,7 +125,7 @@ func (app *application) wrapCommand(command *cobra.Command) {
 		if app.timeout <= 0 {
 			return newUsageError("--timeout is %s; it must be positive, such as 10s", app.timeout)
 		}
-		defer allocateHeapBallast(command.Name())()
+		keepHeapHeadroom(command.Name())
 		return run(command, arguments)
 	}
 }

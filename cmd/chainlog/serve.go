@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/internal/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 )
 
 func newServeCommand(app *application) *cobra.Command {

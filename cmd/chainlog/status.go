@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
-	// statusTimeout bounds one survey, so that a country that is down delays the others little.
+	// statusTimeout bounds one round of queries, so that a country that is down delays the others little.
 	statusTimeout      = 6 * time.Second
 	statusWaitTimeout  = 24 * time.Hour
 	statusPollInterval = 200 * time.Millisecond
@@ -42,15 +42,28 @@ each problem with what to do about it. The figures are the nodes' own, and are n
 			if err != nil {
 				return err
 			}
-			if problemCount := app.printStatuses(statuses); (isCheck || isWaiting) && problemCount > 0 {
+			if problemCount := app.printStatuses(statuses); isCheck && problemCount > 0 || isWaiting && findAwaitedProblem(statuses) != "" {
 				return markReported(entry.Errorf(entry.CodeNotReady, "status found %d problems", problemCount), exitFailure)
 			}
 			return nil
 		},
 	}
 	command.Flags().BoolVar(&isCheck, "check", false, "exit with 1 if there is a problem")
-	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem, for at most --timeout (default 24h)")
+	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem but no_usable_snapshot and log_time_ahead, for at most --timeout (default 24h)")
 	return command
+}
+
+// findAwaitedProblem describes the first problem that --wait waits for, or returns "". A missing
+// snapshot, or a log time that can be months ahead, is no reason to delay the restart of the next node.
+func findAwaitedProblem(statuses []operator.ShardStatus) string {
+	for _, status := range statuses {
+		for _, problem := range status.Problems {
+			if problem.Code != "no_usable_snapshot" && problem.Code != "log_time_ahead" {
+				return fmt.Sprintf("%s (%s)", status.Shard, problem.Code)
+			}
+		}
+	}
+	return ""
 }
 
 // waitUntilHealthy returns the first statuses without a problem, or else the last ones.
@@ -60,8 +73,8 @@ func (app *application) waitUntilHealthy(ctx context.Context, arguments []string
 	notifyWait := app.newWaitNotifier()
 	for {
 		statuses, err := app.getStatuses(ctx, arguments)
-		if index := slices.IndexFunc(statuses, func(status operator.ShardStatus) bool { return len(status.Problems) > 0 }); index >= 0 {
-			notifyWait(fmt.Sprintf("%s (%s)", statuses[index].Shard, statuses[index].Problems[0].Code))
+		if problem := findAwaitedProblem(statuses); problem != "" {
+			notifyWait(problem)
 		} else if getExitCode(err) == exitFailure {
 			notifyWait("any node to answer")
 		} else {

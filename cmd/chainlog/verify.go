@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strings"
 
@@ -14,6 +12,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -23,6 +22,7 @@ const maxEvidenceBytes = 256 << 20
 type verifyFlags struct {
 	trust       trustFlags
 	receiptPath string
+	key         string
 }
 
 func newVerifyCommand(app *application) *cobra.Command {
@@ -45,20 +45,13 @@ cluster's signed heads. To check one offline, pass it as --receipt with the proo
 	}
 	command.Flags().StringVar(&flags.trust.path, "trust", "", "trust `FILE` (default: the configuration's)")
 	command.Flags().StringVar(&flags.receiptPath, "receipt", "", "also check that the proof matches a receipt in this `FILE`")
+	command.Flags().StringVar(&flags.key, "key", "", "also check that FILE is the history of this event `KEY`")
 	flags.trust.addWitnessFlags(command.Flags())
 	return command
 }
 
 func readEvidenceFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, asUsageError(err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxEvidenceBytes+1))
-	if len(data) > maxEvidenceBytes {
-		return nil, newUsageError("%s has more than %d bytes, the limit", path, maxEvidenceBytes)
-	}
+	data, err := fileutil.ReadFile(path, maxEvidenceBytes)
 	return data, asUsageError(err)
 }
 
@@ -74,8 +67,11 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	}
 	_ = json.NewDecoder(bytes.NewReader(data)).Decode(&first) // verifyProof reports a file that is not JSON.
 	isReceipts := first.Format == "" && (first.Outcome != "" || first.ChainHash != nil)
-	if flags.receiptPath != "" && (isReceipts || first.Format == verifier.FormatFork) {
-		return newUsageError("--receipt goes with a proof, and %s is not one", path)
+	if flags.receiptPath != "" && (isReceipts || first.Format == verifier.FormatFork || first.Format == verifier.FormatHistory) {
+		return newUsageError("--receipt goes with the proof of an entry, and %s is not one", path)
+	}
+	if flags.key != "" && first.Format != verifier.FormatHistory {
+		return newUsageError("--key goes with a file from 'chainlog prove --key', and %s is not one", path)
 	}
 	if isReceipts {
 		return app.verifyReceipts(ctx, path, data, flags.trust)
@@ -84,18 +80,32 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	if err != nil {
 		return err
 	}
-	if first.Format == verifier.FormatFork {
+	switch first.Format {
+	case verifier.FormatFork:
 		return app.verifyFork(data, trust)
+	case verifier.FormatHistory:
+		return app.verifyHistory(data, trust, flags.key)
+	case verifier.FormatReceipt:
+		return app.verifyReceiptFile(data, trust, flags.receiptPath)
 	}
 	return app.verifyProof(data, trust, flags.receiptPath)
 }
 
+// evidenceFile is a pointer to one of the file types of package verifier.
+type evidenceFile[Result any] interface {
+	Verify(verifier.Trust) (Result, error)
+}
+
+func decodeAndVerify[Result any](data []byte, file evidenceFile[Result], trust verifier.Trust) (result Result, _ error) {
+	if err := verifier.DecodeFile(data, file); err != nil {
+		return result, err
+	}
+	return file.Verify(trust)
+}
+
 func (app *application) verifyFork(data []byte, trust verifier.Trust) error {
 	var file verifier.ForkFile
-	if err := verifier.DecodeFile(data, &file); err != nil {
-		return err
-	}
-	nodes, err := file.Verify(trust)
+	nodes, err := decodeAndVerify(data, &file, trust)
 	if err != nil {
 		return err
 	}
@@ -107,10 +117,7 @@ func (app *application) verifyFork(data []byte, trust verifier.Trust) error {
 
 func (app *application) verifyProof(data []byte, trust verifier.Trust, receiptPath string) error {
 	var file verifier.ProofFile
-	if err := verifier.DecodeFile(data, &file); err != nil {
-		return err
-	}
-	result, err := file.Verify(trust)
+	result, err := decodeAndVerify(data, &file, trust)
 	if err != nil {
 		return err
 	}
@@ -149,14 +156,29 @@ func isOmitted(proved *verifier.ProvedEntry, event *entry.Event) bool {
 	return event.ErasedBy == proved.Position
 }
 
+func formatProvedEvent(proved *verifier.ProvedEntry, index int) any {
+	event := &proved.Entry.Events[index]
+	if isOmitted(proved, event) {
+		return map[string]any{"type": event.Type, "key_hash": event.KeyHash, "omitted": true}
+	}
+	return json.RawMessage(append(appendEventMembers([]byte{'{'}, event), '}'))
+}
+
+func describeProvedEvent(proved *verifier.ProvedEntry, index int) string {
+	event := &proved.Entry.Events[index]
+	content := quoteUnprintable(string(event.Key)) + " " + quoteUnprintable(string(event.Payload))
+	if isOmitted(proved, event) {
+		content = "(content omitted from this proof)"
+	} else if event.IsStub() {
+		content = fmt.Sprintf("(erased by the tombstone at position %d)", event.ErasedBy)
+	}
+	return quoteUnprintable(event.Type) + " " + content
+}
+
 func formatProvedEntry(proved *verifier.ProvedEntry) map[string]any {
 	events := []any{}
 	for i := range proved.Entry.Events {
-		if event := &proved.Entry.Events[i]; isOmitted(proved, event) {
-			events = append(events, map[string]any{"type": event.Type, "key_hash": event.KeyHash, "omitted": true})
-		} else {
-			events = append(events, json.RawMessage(append(appendEventMembers([]byte{'{'}, event), '}')))
-		}
+		events = append(events, formatProvedEvent(proved, i))
 	}
 	output := map[string]any{
 		"position": proved.Position, "chain_hash": proved.ChainHash, "kind": proved.Entry.Kind, "grant": proved.Entry.Grant,
@@ -173,14 +195,7 @@ func (app *application) printProvedEntry(proved *verifier.ProvedEntry) {
 	app.printText("\nPosition %d: %s\n  Time        %s\n  Chain hash  %s",
 		proved.Position, describeEntry(proved.Entry), entry.FormatTimestamp(proved.Timestamp), proved.ChainHash)
 	for i := range proved.Entry.Events {
-		event := &proved.Entry.Events[i]
-		content := quoteUnprintable(string(event.Key)) + " " + quoteUnprintable(string(event.Payload))
-		if isOmitted(proved, event) {
-			content = "(content omitted from this proof)"
-		} else if event.IsStub() {
-			content = fmt.Sprintf("(erased by the tombstone at position %d)", event.ErasedBy)
-		}
-		app.printText("  Event %-5d %s %s", i, quoteUnprintable(event.Type), content)
+		app.printText("  Event %-5d %s", i, describeProvedEvent(proved, i))
 	}
 	if len(proved.Authority) == 0 {
 		return

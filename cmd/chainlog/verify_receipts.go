@@ -11,7 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/audit"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 )
 
 // parseReceipts reads a sequence of JSON objects, and skips those of entries that were not saved.

@@ -15,7 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/feed"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -49,9 +49,10 @@ If its key holds a leaf grant with the attest permission, it also attests snapsh
 	set := command.Flags()
 	set.StringVar(&flags.listenAddress, "listen", "", "`ADDRESS` (host:port) of the view's API and relay")
 	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics, /livez and /readyz over plain HTTP")
-	set.StringVar(&flags.options.CacheDirectory, "cache-directory", "", "`DIRECTORY` that keeps snapshot chunks and the latest heads between runs")
+	set.StringVar(&flags.options.CacheDirectory, "cache-directory", "", "`DIRECTORY` that keeps the state and the latest heads between runs")
+	set.Int64Var(&flags.options.SaveBytesPerSecond, "save-bytes-per-second", view.DefaultSaveBytesPerSecond, "`RATE` at which to save one shard; raise it for a busy one to resume after a kill")
 	set.StringSliceVar(&flags.options.Relays, "relay", nil, "`ADDRESS` of a relay to read from before the replicas; repeatable")
-	set.Int64Var(&flags.options.EgressBytesPerSecond, "egress-bytes-per-second", relay.DefaultEgressBytesPerSecond, "`RATE` above which subscribers are redirected to other relays")
+	set.Int64Var(&flags.options.EgressBytesPerSecond, "egress-bytes-per-second", feed.DefaultEgressBytesPerSecond, "`RATE` of one shard to relay at most")
 	set.IntVar(&flags.options.MinAttestationCount, "min-attestations", view.DefaultMinAttestationCount, "`COUNT` of matching attestations that a snapshot needs")
 	set.Uint64Var(&flags.options.MaxReplayLength, "max-replay-length", view.DefaultMaxReplayLength, "wait for a snapshot rather than replay more than `COUNT` entries")
 	set.BoolVar(&flags.options.IgnoreSnapshots, "ignore-snapshots", false, "replay from the genesis, trusting no attester")
@@ -61,8 +62,8 @@ If its key holds a leaf grant with the attest permission, it also attests snapsh
 
 func (app *application) runView(ctx context.Context, patterns []string, flags *viewFlags) error {
 	options := flags.options
-	if options.MinAttestationCount < 1 || options.MaxReplayLength < 1 || options.EgressBytesPerSecond < 1 {
-		return newUsageError("--min-attestations, --max-replay-length and --egress-bytes-per-second must be at least 1")
+	if options.MinAttestationCount < 1 || options.MaxReplayLength < 1 || options.EgressBytesPerSecond < 1 || options.SaveBytesPerSecond < 1 {
+		return newUsageError("--min-attestations, --max-replay-length, --egress-bytes-per-second and --save-bytes-per-second must be at least 1")
 	}
 	options.Logger, options.FollowedCountries = app.newLogger(), listWildcardCountries(patterns)
 	shards, err := app.waitForShards(ctx, patterns, options.Logger)
@@ -76,6 +77,10 @@ func (app *application) runView(ctx context.Context, patterns []string, flags *v
 	v, err := view.Open(ctx, app.logClient, custody.NewDefinition(), shards, options)
 	if err != nil {
 		return err
+	}
+	// loadMaxStaleness has validated the limit.
+	if err := app.followMaxStaleness(ctx, func(limit time.Duration) { _ = v.SetMaxStaleness(limit) }); err != nil {
+		return errors.Join(err, v.Close())
 	}
 	options.Logger.Info("view is listening", "address", options.Listener.Addr().String())
 	return errors.Join(app.superviseView(ctx, v, shards, flags.metricsAddress, options.Logger), v.Close())
@@ -132,15 +137,18 @@ func (app *application) resolveReadableShards(ctx context.Context, pattern strin
 }
 
 // superviseView reports the view's start, and returns when ctx ends or the view fails.
-func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, metricsAddress string, logger *slog.Logger) error {
-	stopMetrics, err := serveMetrics(metricsAddress, func() error { return checkViewReadiness(v, initialShards) }, v.NewCollector())
+func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, metricsAddress string, logger *slog.Logger) (result error) {
+	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, func() error { return checkViewReadiness(v, initialShards) }, v.NewCollector())
 	if err != nil {
 		return err
 	}
-	defer stopMetrics()
+	defer func() { stopMetrics(result) }()
 	for ctx.Err() == nil {
 		waitContext, cancel := context.WithTimeout(ctx, viewProgressInterval)
 		err := v.WaitUntilReady(waitContext)
+		if err == nil {
+			err = wait.RetryUntilSuccess(waitContext, viewProgressInterval/20, func() error { return checkViewReadiness(v, initialShards) })
+		}
 		cancel()
 		if err == nil {
 			if err := app.printReady(); err != nil {

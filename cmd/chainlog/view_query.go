@@ -1,51 +1,103 @@
 package main
 
 import (
-	"time"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
+
+const shardsHelp = `
+
+SHARDS is a shard, 'nl/*', or a comma-separated list of those. A port includes its country's shard if
+that took its earlier events. Every spelling of a GS1 identifier is covered.`
 
 const viewQueryHelp = `
 
 The answer covers every entry acknowledged before the call, or with --min-position N
 at least position N (0 accepts any). Exits with 3 if no view gets there within --timeout.`
 
-// addViewQueryFlags adds the flags that queryView reads.
+// addViewQueryFlags adds the flags that newViewQuery reads.
 func addViewQueryFlags(command *cobra.Command) {
 	command.Flags().Uint64("min-position", 0, "wait until the view reflects `POSITION`")
 	command.Flags().String("view", "", "`ADDRESS` of the view (default: those of the country in the configuration)")
 }
 
-// queryView makes call on a view of the shard named shardText.
-func queryView[Response any](app *application, command *cobra.Command, shardText string, call viewservice.Call[Response]) (*Response, error) {
-	ctx, flags := command.Context(), command.Flags()
-	query := viewservice.Query{Deadline: time.Now().Add(app.timeout)}
-	var err error
-	if query.Shard, err = app.resolveShard(ctx, shardText); err != nil {
-		return nil, err
-	}
-	addresses := []string{flags.Lookup("view").Value.String()}
-	if addresses[0] == "" {
+func (app *application) newViewClient() *viewservice.Client {
+	return &viewservice.Client{Log: app.logClient, Timeout: app.timeout}
+}
+
+// newViewQuery returns the query of one shard. --min-position is a position of the shard only if isNamed.
+func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardName, isNamed bool) (query viewservice.Query, err error) {
+	flags := command.Flags()
+	query = viewservice.Query{Shard: shard, Addresses: []string{flags.Lookup("view").Value.String()}}
+	if query.Addresses[0] == "" {
 		config, err := app.loadConfig()
 		if err != nil {
-			return nil, err
+			return query, err
 		}
-		if addresses = config.Countries[query.Shard.GetCountry()].Views; len(addresses) == 0 {
-			return nil, newUsageError("%s lists no view of country %s; give --view ADDRESS", app.getConfigPath(), query.Shard.GetCountry())
+		if query.Addresses = config.Countries[shard.GetCountry()].Views; len(query.Addresses) == 0 {
+			return query, newUsageError("%s lists no view of country %s; give --view ADDRESS", app.getConfigPath(), shard.GetCountry())
 		}
-	}
-	if query.MinPosition, err = flags.GetUint64("min-position"); err != nil {
-		return nil, err
 	}
 	if !flags.Changed("min-position") {
-		head, err := app.getCurrentHead(ctx, query.Shard, 0)
-		if err != nil {
+		head, err := app.getCurrentHead(command.Context(), shard, 0)
+		query.MinPosition = head.Size
+		return query, err
+	}
+	if isNamed {
+		query.MinPosition, err = flags.GetUint64("min-position")
+	}
+	return query, err
+}
+
+// resolveReadShards opens the client, and returns the shards that patterns name, and all that they cover.
+func (app *application) resolveReadShards(command *cobra.Command, patterns string) (named, covered []entry.ShardName, err error) {
+	logClient, err := app.openClient()
+	if err == nil {
+		named, err = logClient.ResolveShardList(command.Context(), patterns)
+	}
+	if err == nil {
+		covered, err = logClient.AddPredecessors(command.Context(), named)
+	}
+	return named, covered, err
+}
+
+// newShipmentReader returns a reader of the views of the shards that patterns cover.
+func (app *application) newShipmentReader(command *cobra.Command, patterns string) (*shipments.Reader, error) {
+	named, covered, err := app.resolveReadShards(command, patterns)
+	if err != nil {
+		return nil, err
+	}
+	reader := &shipments.Reader{Views: cmp.Or(app.sharedViewClient, app.newViewClient()), Queries: make([]viewservice.Query, len(covered))}
+	for index, shard := range covered {
+		if reader.Queries[index], err = app.newViewQuery(command, shard, slices.Contains(named, shard)); err != nil {
 			return nil, err
 		}
-		query.MinPosition = head.Size
 	}
-	return viewservice.CallViews(ctx, app.logClient, addresses, query, call)
+	return reader, nil
+}
+
+// answerPositions are the positions that an answer reflects. Position is that of the first shard.
+type answerPositions struct {
+	Position  uint64                     `json:"position"`
+	Positions map[entry.ShardName]uint64 `json:"positions"`
+	text      string
+}
+
+func newAnswerPositions(reader *shipments.Reader) answerPositions {
+	answer := answerPositions{Position: reader.Queries[0].MinPosition, Positions: map[entry.ShardName]uint64{}}
+	var parts []string
+	for _, query := range reader.Queries {
+		answer.Positions[query.Shard] = query.MinPosition
+		parts = append(parts, fmt.Sprintf("%d of %s", query.MinPosition, query.Shard))
+	}
+	answer.text = "position " + strings.Join(parts, ", ")
+	return answer
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/operator"
-	"github.com/ridgeway-exchange/chainlog/internal/readservice"
-	"github.com/ridgeway-exchange/chainlog/internal/witness"
+	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
+	"github.com/ridgeway-exchange/chainlog/internal/server/witness"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 

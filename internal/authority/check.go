@@ -141,7 +141,7 @@ func (s *State) checkDelegation(parent *Grant, child *entry.Grant, timestamp int
 		return err
 	}
 	if child.IsExpired(timestamp) {
-		return entry.Errorf(entry.CodeInvalidTarget, "new grant's expiry %s has already passed", entry.FormatTimestamp(child.ExpiresAt))
+		return entry.Errorf(entry.CodeInvalidTarget, "new grant's expiry %s has already passed at log time %s", entry.FormatTimestamp(child.ExpiresAt), entry.FormatTimestamp(timestamp))
 	}
 	if len(s.grants) >= MaxGrants {
 		return entry.Errorf(entry.CodeLimitExceeded, "shard has %d grants, the limit: revoke some and write a checkpoint", MaxGrants)

@@ -4,7 +4,6 @@ package authority
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -28,6 +27,8 @@ type Grant struct {
 	entry.GrantState
 	// Streams has the used streams in ascending order of number.
 	Streams []Stream `json:"streams,omitempty"`
+	// Issuers is shared by all grants of one parent.
+	Issuers []entry.Issuer `json:"-"`
 }
 
 func (g *Grant) findStream(number uint8) (int, bool) {
@@ -57,8 +58,11 @@ func (g *Grant) Clone() Grant {
 // entry needs only its own grant, never the delegation chain.
 type State struct {
 	grants   map[uint64]*Grant
+	ordered  []*Grant            // in ascending order of position
 	children map[uint64][]*Grant // by parent position
 	byKey    map[entry.PublicKey][]*Grant
+	// maxEncodedBytes is the sum of the grants' computeMaxBytes.
+	maxEncodedBytes int64
 }
 
 // NewState returns the state before the genesis, which has no grants.
@@ -70,7 +74,8 @@ func NewState() *State {
 func (s *State) GetGrant(position uint64) *Grant { return s.grants[position] }
 
 // ListGrants returns all unpruned grants in ascending order of position, the root keys first.
-func (s *State) ListGrants() []*Grant { return sortByPosition(slices.Collect(maps.Values(s.grants))) }
+// The result is read-only, and valid until the state changes.
+func (s *State) ListGrants() []*Grant { return s.ordered }
 
 // ListGrantsOf returns the unpruned grants that key holds, in ascending order of position.
 func (s *State) ListGrantsOf(key entry.PublicKey) []*Grant {
@@ -102,6 +107,7 @@ func (s *State) Apply(grant *Grant, e *entry.Entry, position uint64) {
 		grant.Streams[index] = stream
 	} else {
 		grant.Streams = slices.Insert(grant.Streams, index, stream)
+		s.maxEncodedBytes += maxStreamBytes
 	}
 	switch e.Kind {
 	case entry.KindGrant:
@@ -114,11 +120,21 @@ func (s *State) Apply(grant *Grant, e *entry.Entry, position uint64) {
 }
 
 func (s *State) addGrant(grant *Grant) {
-	s.grants[grant.Position] = grant
+	s.grants[grant.Position], s.ordered = grant, append(s.ordered, grant)
+	s.maxEncodedBytes += grant.computeMaxBytes()
 	if grant.Position != entry.RootGrant {
+		grant.Issuers = s.listIssuers(s.grants[grant.Parent])
 		s.children[grant.Parent] = append(s.children[grant.Parent], grant)
 		s.byKey[grant.PublicKey] = append(s.byKey[grant.PublicKey], grant)
 	}
+}
+
+// listIssuers returns the issuers of a child of parent.
+func (s *State) listIssuers(parent *Grant) []entry.Issuer {
+	if siblings := s.children[parent.Position]; len(siblings) != 0 {
+		return siblings[0].Issuers
+	}
+	return slices.Clip(append([]entry.Issuer{{Grant: parent.Position, Subject: parent.Subject}}, parent.Issuers...))
 }
 
 func (s *State) revokeSubtree(grant *Grant, position uint64) {
@@ -133,14 +149,13 @@ func (s *State) revokeSubtree(grant *Grant, position uint64) {
 
 func (s *State) rotateKey(grant *Grant, rotate *entry.Rotate, position uint64) {
 	grant.Rotations = append(grant.Rotations, position)
+	s.maxEncodedBytes += maxRotationBytes
 	if grant.Position == entry.RootGrant {
+		s.maxEncodedBytes += int64((len(rotate.Roots.Keys) - len(grant.Roots.Keys)) * len(entry.PublicKey{}))
 		grant.Roots = rotate.Roots
 		return
 	}
-	held := slices.DeleteFunc(s.byKey[grant.PublicKey], func(other *Grant) bool { return other == grant })
-	if s.byKey[grant.PublicKey] = held; len(held) == 0 {
-		delete(s.byKey, grant.PublicKey)
-	}
+	deleteFromIndex(s.byKey, grant.PublicKey, func(other *Grant) bool { return other == grant })
 	grant.PublicKey = rotate.PublicKey
 	s.byKey[grant.PublicKey] = append(s.byKey[grant.PublicKey], grant)
 }
@@ -148,14 +163,29 @@ func (s *State) rotateKey(grant *Grant, rotate *entry.Rotate, position uint64) {
 // PruneGrants removes the grants that are not live at timestamp, that of the checkpoint which has
 // just recorded them.
 func (s *State) PruneGrants(timestamp int64) {
-	grants := s.ListGrants()
-	liveGrants := slices.DeleteFunc(grants, func(grant *Grant) bool { return !grant.IsLive(timestamp) })
-	if len(liveGrants) == len(grants) {
-		return
+	// Each sibling list and key list is filtered once, however many of its grants have ended.
+	parents, keys := map[uint64]bool{}, map[entry.PublicKey]bool{}
+	hasEnded := func(grant *Grant) bool { return !grant.IsLive(timestamp) }
+	s.ordered = slices.DeleteFunc(s.ordered, func(grant *Grant) bool {
+		if !hasEnded(grant) {
+			return false
+		}
+		delete(s.grants, grant.Position)
+		s.maxEncodedBytes -= grant.computeMaxBytes()
+		parents[grant.Parent], keys[grant.PublicKey] = true, true
+		return true
+	})
+	for parent := range parents {
+		deleteFromIndex(s.children, parent, hasEnded)
 	}
-	*s = *NewState()
-	for _, grant := range liveGrants {
-		s.addGrant(grant)
+	for key := range keys {
+		deleteFromIndex(s.byKey, key, hasEnded)
+	}
+}
+
+func deleteFromIndex[Key comparable](index map[Key][]*Grant, key Key, shouldDelete func(*Grant) bool) {
+	if index[key] = slices.DeleteFunc(index[key], shouldDelete); len(index[key]) == 0 {
+		delete(index, key)
 	}
 }
 

@@ -160,5 +160,8 @@ func (r *Reader) ReadCount(maxCount int) int {
 // ReadBytes reads a length-prefixed byte string. The result aliases the input.
 func (r *Reader) ReadBytes() []byte { return r.readSlice(r.ReadUvarint()) }
 
+// ReadRaw returns the next length bytes, which alias the input.
+func (r *Reader) ReadRaw(length int) []byte { return r.readSlice(uint64(length)) }
+
 // ReadString reads a length-prefixed byte string into a new string.
 func (r *Reader) ReadString() string { return string(r.ReadBytes()) }

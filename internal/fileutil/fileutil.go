@@ -4,24 +4,17 @@ package fileutil
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 )
-
-// ErrLocked reports that another process holds a lock.
-var ErrLocked = errors.New("locked by another process")
 
 // WriteFile replaces the file at path atomically, and returns once the data and
 // the directory entry are durable. A crash can leave a temporary file, whose
 // name starts with a dot, in the same directory.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	directory := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(directory), renameio.IgnoreUmask()); err != nil {
+	if err := replaceFile(path, data, mode); err != nil {
 		return err
 	}
 	return SyncDirectory(directory)
@@ -34,16 +27,6 @@ func WriteJSON(path string, value any, mode fs.FileMode) error {
 		return err
 	}
 	return WriteFile(path, append(data, '\n'), mode)
-}
-
-// SyncDirectory makes the creations, renames and removals in a directory durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }
 
 // CreateDirectory durably creates path and its missing parents with mode 0700.
@@ -59,22 +42,4 @@ func CreateDirectory(path string) error {
 		return err
 	}
 	return SyncDirectory(parent)
-}
-
-// Lock takes an exclusive lock on the file at path, which it creates. The lock
-// ends when the returned file is closed or the process exits. If the lock is
-// held, the error wraps ErrLocked.
-func Lock(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		file.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, fmt.Errorf("lock %s: %w", path, err)
-	}
-	return file, nil
 }

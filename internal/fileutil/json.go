@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -13,7 +12,7 @@ import (
 
 // ReadText returns a text file as UTF-8, following and removing its byte order mark.
 func ReadText(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	data, err := ReadFile(path, MaxSettingsBytes)
 	if err == nil {
 		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	}

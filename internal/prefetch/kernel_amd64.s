@@ -14,3 +14,24 @@ loop:
 	CMPQ       AX, CX
 	JB         loop
 	RET
+
+// func requestRanges(starts uintptr, count uintptr, length uintptr)
+// Requires: MMX+
+TEXT ·requestRanges(SB), $0-24
+	MOVQ starts+0(FP), AX
+	MOVQ count+8(FP), CX
+	MOVQ length+16(FP), DX
+
+nextRange:
+	MOVQ       (AX), BX
+	PREFETCHT0 (BX)
+	LEAQ       -1(DX), SI
+
+nextLine:
+	PREFETCHT0 (BX)(SI*1)
+	SUBQ       $0x40, SI
+	JG         nextLine
+	ADDQ       $0x08, AX
+	DECQ       CX
+	JNZ        nextRange
+	RET

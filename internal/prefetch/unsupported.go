@@ -2,4 +2,8 @@
 
 package prefetch
 
+import "unsafe"
+
 func requestLines(*byte, int) {}
+
+func requestRanges(unsafe.Pointer, int, int) {}

@@ -21,7 +21,7 @@ func NewState(genesis *entry.Genesis, data []byte) (*State, *entry.Error) {
 		name:        genesis.Name,
 		nodes:       map[uint16]entry.Node{},
 		removedKeys: map[uint16]entry.PublicKey{},
-		shards:      map[entry.ShardName]Shard{genesis.Name: newShard(genesis.Name, bytes.Clone(data))},
+		shards:      map[entry.ShardName]ShardDefinition{genesis.Name: newShard(genesis.Name, bytes.Clone(data), entry.GenesisPosition)},
 		witnesses:   map[string]entry.Witness{},
 	}
 	state, err := initial.ApplyChanges(entry.GenesisPosition, genesis.Changes)
@@ -31,9 +31,9 @@ func NewState(genesis *entry.Genesis, data []byte) (*State, *entry.Error) {
 	return state, err
 }
 
-func newShard(name entry.ShardName, genesis []byte) Shard {
+func newShard(name entry.ShardName, genesis []byte, position uint64) ShardDefinition {
 	shardID := entry.ComputeShardID(genesis)
-	return Shard{Name: name, ID: shardID, Origin: proof.FormatOrigin(name, shardID), Genesis: genesis}
+	return ShardDefinition{Name: name, ID: shardID, Origin: proof.FormatOrigin(name, shardID), Genesis: genesis, CreatedAt: position}
 }
 
 // ApplyChanges returns the state after the changes of the entry at position, or
@@ -186,7 +186,7 @@ func (s *State) createShard(creation entry.CreateShard) error {
 	if _, found := s.shards[name]; found {
 		return fmt.Errorf("shard %s already exists", name)
 	}
-	s.shards[name] = newShard(name, creation.Genesis)
+	s.shards[name] = newShard(name, creation.Genesis, s.position)
 	return s.addReplicaSet(entry.AddReplicaSet{Shard: name, Nodes: creation.Nodes, StartPosition: entry.GenesisPosition})
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 )
 
 func appendChanges(writer *logtest.Writer, changes ...entry.Change) entry.Code {

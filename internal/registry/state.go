@@ -9,13 +9,13 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/signature"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/signature"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // ReplicaSet is a group of nodes whose majority may sign a shard's heads for a range of sizes.
 type ReplicaSet struct {
-	// Index is the set's index in Shard.ReplicaSets.
+	// Index is the set's index in ShardDefinition.ReplicaSets.
 	Index uint32   `json:"index"`
 	Nodes []uint16 `json:"nodes"`
 	// StartPosition and EndPosition are inclusive. EndPosition is 0 while the set is open.
@@ -31,28 +31,35 @@ func (r ReplicaSet) Covers(size uint64) bool {
 	return size >= r.StartPosition && (r.IsOpen() || size <= r.EndPosition)
 }
 
-// Shard is a registered shard. The registry lists itself too.
-type Shard struct {
+// ShardDefinition is a registered shard. The registry lists itself too.
+type ShardDefinition struct {
 	Name entry.ShardName
 	ID   entry.Hash
 	// Origin is the first line of the shard's heads.
 	Origin string
 	// Genesis is the encoded entry at position 1.
 	Genesis []byte
+	// CreatedAt is the position of the registry entry that created the shard.
+	CreatedAt uint64
 	// ReplicaSets are in the order in which they were added.
 	ReplicaSets []ReplicaSet
 }
 
 // ListOpenSets returns the one or two open replica sets, the older first.
-func (s Shard) ListOpenSets() []ReplicaSet {
+func (s ShardDefinition) ListOpenSets() []ReplicaSet {
 	return slices.DeleteFunc(slices.Clone(s.ReplicaSets), func(set ReplicaSet) bool { return !set.IsOpen() })
 }
 
 // HasReplicaOn reports whether the node is in an open replica set.
-func (s Shard) HasReplicaOn(nodeNumber uint16) bool {
+func (s ShardDefinition) HasReplicaOn(nodeNumber uint16) bool {
 	return slices.ContainsFunc(s.ReplicaSets, func(set ReplicaSet) bool {
 		return set.IsOpen() && slices.Contains(set.Nodes, nodeNumber)
 	})
+}
+
+// HadReplicaOn reports whether the node is in an ended replica set and in no open one.
+func (s ShardDefinition) HadReplicaOn(nodeNumber uint16) bool {
+	return !s.HasReplicaOn(nodeNumber) && slices.ContainsFunc(s.ReplicaSets, func(set ReplicaSet) bool { return slices.Contains(set.Nodes, nodeNumber) })
 }
 
 // State is a registry's configuration after some position. It is immutable, so it is safe for
@@ -63,7 +70,7 @@ type State struct {
 	nodes    map[uint16]entry.Node
 	// removedKeys keeps old heads verifiable and node numbers unique.
 	removedKeys  map[uint16]entry.PublicKey
-	shards       map[entry.ShardName]Shard
+	shards       map[entry.ShardName]ShardDefinition
 	certificates [][]byte
 	witnesses    map[string]entry.Witness
 	networks     []netip.Prefix
@@ -119,13 +126,19 @@ func (s *State) GetNextNodeNumber() uint16 {
 }
 
 // GetShard returns the shard with name.
-func (s *State) GetShard(name entry.ShardName) (Shard, bool) {
+func (s *State) GetShard(name entry.ShardName) (ShardDefinition, bool) {
 	shard, found := s.shards[name]
 	return shard, found
 }
 
 // ListShards returns all shards, the registry included, in ascending order of name.
-func (s *State) ListShards() []Shard { return listSortedValues(s.shards) }
+func (s *State) ListShards() []ShardDefinition { return listSortedValues(s.shards) }
+
+// FindPredecessor returns the country's shard if it existed before port's, and so took that port's earlier events.
+func (s *State) FindPredecessor(port entry.ShardName) (entry.ShardName, bool) {
+	country, found := s.shards[entry.ShardName(port.GetCountry())]
+	return country.Name, found && country.CreatedAt < s.shards[port].CreatedAt
+}
 
 // ListReplicaNodes returns the nodes of the shard's open replica sets in ascending order of number.
 func (s *State) ListReplicaNodes(name entry.ShardName) []entry.Node {

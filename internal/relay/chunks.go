@@ -10,44 +10,45 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/feed"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
 )
 
-// recentChunks keeps the chunks that a relay has just fetched, each for at most maxPageAge.
+// recentChunks keeps the chunks that a relay has just fetched, each for at most feed.MaxPageAge.
 type recentChunks struct {
 	maxBytes int
 
 	mutex     sync.Mutex
-	chunks    *simplelru.LRU[entry.Hash, []byte]
+	chunks    *simplelru.LRU[entry.Hash, *api.GetChunkResponse]
 	byteCount int
 }
 
 func newRecentChunks(maxBytes int) *recentChunks {
 	c := &recentChunks{maxBytes: maxBytes}
 	// NewLRU fails only for a size below 1.
-	c.chunks, _ = simplelru.NewLRU(math.MaxInt, func(_ entry.Hash, chunk []byte) { c.byteCount -= len(chunk) })
+	c.chunks, _ = simplelru.NewLRU(math.MaxInt, func(_ entry.Hash, chunk *api.GetChunkResponse) { c.byteCount -= len(chunk.Chunk) })
 	return c
 }
 
-func (c *recentChunks) getChunk(hash entry.Hash) []byte {
+func (c *recentChunks) getChunk(hash entry.Hash) *api.GetChunkResponse {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	chunk, _ := c.chunks.Peek(hash)
 	return chunk
 }
 
-func (c *recentChunks) addChunk(hash entry.Hash, chunk []byte) {
+func (c *recentChunks) addChunk(hash entry.Hash, chunk *api.GetChunkResponse) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.chunks.Remove(hash)
 	c.chunks.Add(hash, chunk)
-	for c.byteCount += len(chunk); c.byteCount > c.maxBytes; {
+	for c.byteCount += len(chunk.Chunk); c.byteCount > c.maxBytes; {
 		c.chunks.RemoveOldest()
 	}
-	time.AfterFunc(maxPageAge, func() {
+	time.AfterFunc(feed.MaxPageAge, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.chunks.Remove(hash)
@@ -66,7 +67,7 @@ type chunkHandler struct {
 	relay *Relay
 }
 
-// GetChunk serves a chunk from the disk or memory, or else fetches it on the caller's behalf.
+// GetChunk serves a chunk from memory or the disk, or else fetches it on the caller's behalf.
 func (h chunkHandler) GetChunk(ctx context.Context, request *connect.Request[api.GetChunkRequest]) (*connect.Response[api.GetChunkResponse], error) {
 	shard, err := h.relay.findShard(request.Msg.Shard)
 	if err != nil {
@@ -79,25 +80,36 @@ func (h chunkHandler) GetChunk(ctx context.Context, request *connect.Request[api
 	if err := shard.readers.authorizeCall(ctx, transport.GetPeer(ctx)); err != nil {
 		return nil, err
 	}
-	chunk, err := shard.getChunk(ctx, hashes[0], hashes[1])
-	h.relay.sentChunkBytes.Add(uint64(len(chunk)))
-	return connect.NewResponse(&api.GetChunkResponse{Chunk: chunk}), err
+	if err := transport.ReserveResponse(ctx); err != nil {
+		return nil, err
+	}
+	response, err := shard.getChunk(ctx, request.Msg, hashes[0], hashes[1])
+	if err == nil {
+		response, err = convertResponse(request.Msg, response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h.relay.sentChunkBytes.Add(uint64(len(response.Chunk)))
+	return connect.NewResponse(response), nil
 }
 
-func (s *Shard) getChunk(ctx context.Context, manifestHash, chunkHash entry.Hash) ([]byte, error) {
-	if s.readCachedChunk != nil {
-		if chunk := s.readCachedChunk(chunkHash); chunk != nil {
-			return chunk, nil
-		}
-	}
+func (s *RelayedShard) getChunk(ctx context.Context, request *api.GetChunkRequest, manifestHash, chunkHash entry.Hash) (*api.GetChunkResponse, error) {
 	if chunk := s.chunks.getChunk(chunkHash); chunk != nil {
 		return chunk, nil
 	}
-	return NewDownload(s.relay.client, s.name, manifestHash, s).FetchChunk(ctx, chunkHash, func(data []byte) error {
+	// The disk of a stale relay may hold erased rows. The other copies come from a replica within seconds.
+	if s.readCachedChunk != nil && s.readers.staleness.CheckServing() == nil && s.readers.getUnreachedPosition() == 0 {
+		if chunk := s.readCachedChunk(chunkHash); chunk != nil {
+			return NewChunkResponse(request, chunk), nil
+		}
+	}
+	fetched, err := NewDownload(s.relay.client, s.name, manifestHash, s).fetchShared(ctx, chunkHash, func(data []byte) error {
 		chunk, err := snapshot.DecodeChunk(data)
 		if err == nil && chunk.Hash != chunkHash {
 			return entry.Errorf(entry.CodeInvalidSnapshot, "a copy of chunk %s has hash %s", chunkHash, chunk.Hash)
 		}
 		return err
 	})
+	return fetched.response, err
 }

@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,13 +13,19 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
-// relayChunkTimeout bounds a relay's answer, which may wait for the relays above it.
-const relayChunkTimeout = 10 * time.Second
+const (
+	// relayChunkTimeout bounds a relay's answer, which may wait for the relays above it.
+	relayChunkTimeout = 10 * time.Second
+	// chosenReplicaTimeout bounds the answer of the one replica that is asked before all are.
+	chosenReplicaTimeout = 2 * time.Second
+	// maxExcessRequests is how many more open requests a stripe's source may have than another's.
+	maxExcessRequests = 2
+)
 
 // Download fetches the chunks of one manifest: from the relays that a replica
 // assigns, and from the replicas once those have failed. It is safe for concurrent use.
@@ -26,22 +34,25 @@ type Download struct {
 	shard        entry.ShardName
 	manifestHash entry.Hash
 	// relayed is nil unless the caller relays the shard.
-	relayed *Shard
+	relayed *RelayedShard
 	flights singleflight.Group
 
 	mutex      sync.Mutex
 	isAssigned bool
-	// sources are the assigned relays that have not failed, nearest first.
-	sources []*chunkSource
+	// stripes holds each stripe's sources that have not failed: its relays, nearest first, and one replica.
+	stripes [][]*chunkSource
 }
 
 type chunkSource struct {
 	service apiconnect.SnapshotServiceClient
+	timeout time.Duration
+	// requestCount is the number of open requests.
+	requestCount atomic.Int32
 }
 
 // NewDownload returns the download of a manifest. If relayed is not nil, the
 // caller joins the distribution tree, and shares each fetch with its subscribers.
-func NewDownload(logClient *client.Client, shard entry.ShardName, manifestHash entry.Hash, relayed *Shard) *Download {
+func NewDownload(logClient *client.Client, shard entry.ShardName, manifestHash entry.Hash, relayed *RelayedShard) *Download {
 	download := &Download{client: logClient, shard: shard, manifestHash: manifestHash, relayed: relayed}
 	if relayed == nil {
 		return download
@@ -56,9 +67,16 @@ func NewDownload(logClient *client.Client, shard entry.ShardName, manifestHash e
 
 // FetchChunk returns the first copy of a chunk that check accepts. Calls of one check never overlap.
 func (d *Download) FetchChunk(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) ([]byte, error) {
+	chunk, err := d.fetchShared(ctx, hash, check)
+	return chunk.data, err
+}
+
+func (d *Download) fetchShared(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) (fetchedChunk, error) {
 	if d.relayed != nil {
-		if chunk := d.relayed.chunks.getChunk(hash); chunk != nil && check(chunk) == nil {
-			return chunk, nil
+		if response := d.relayed.chunks.getChunk(hash); response != nil {
+			if chunk, err := checkResponse(response, check); err == nil {
+				return chunk, nil
+			}
 		}
 	}
 	isOwnFlight := false
@@ -66,51 +84,51 @@ func (d *Download) FetchChunk(ctx context.Context, hash entry.Hash, check func(c
 		isOwnFlight = true
 		return d.fetchAndKeep(ctx, hash, check)
 	})
-	chunk := shared.([]byte)
-	if isOwnFlight || (err == nil && check(chunk) == nil) {
+	chunk := shared.(fetchedChunk)
+	if isOwnFlight || (err == nil && check(chunk.data) == nil) {
 		return chunk, err
 	}
 	// The other caller was cancelled, or its check was weaker.
 	return d.fetchAndKeep(ctx, hash, check)
 }
 
-func (d *Download) fetchAndKeep(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) ([]byte, error) {
+func (d *Download) fetchAndKeep(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) (fetchedChunk, error) {
 	chunk, err := d.fetchFromSources(ctx, hash, check)
 	if err == nil && d.relayed != nil {
-		d.relayed.chunks.addChunk(hash, chunk)
+		d.relayed.chunks.addChunk(hash, chunk.response)
 	}
 	return chunk, err
 }
 
-func (d *Download) fetchFromSources(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) ([]byte, error) {
+func (d *Download) fetchFromSources(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) (fetchedChunk, error) {
 	// accepted keeps a slower replica's copy from reaching check after one has passed.
 	var checkMutex sync.Mutex
-	var accepted []byte
-	fetch := func(ctx context.Context, service apiconnect.SnapshotServiceClient) ([]byte, error) {
-		response, err := service.GetChunk(ctx, connect.NewRequest(&api.GetChunkRequest{Shard: string(d.shard), ManifestHash: d.manifestHash[:], ChunkHash: hash[:]}))
+	var accepted fetchedChunk
+	fetch := func(ctx context.Context, service apiconnect.SnapshotServiceClient) (fetchedChunk, error) {
+		response, err := service.GetChunk(ctx, connect.NewRequest(&api.GetChunkRequest{Shard: string(d.shard), ManifestHash: d.manifestHash[:], ChunkHash: hash[:], AcceptsCompressed: true}))
 		if err != nil {
-			return nil, excludeSourceIfMissing(err)
+			return fetchedChunk{}, excludeSourceIfMissing(err)
 		}
 		checkMutex.Lock()
 		defer checkMutex.Unlock()
-		if accepted == nil && ctx.Err() == nil {
-			if err := check(response.Msg.Chunk); err != nil {
-				return nil, entry.Errorf(entry.CodeInvalidSnapshot, "chunk %s: %v", hash, err)
+		if accepted.response == nil && ctx.Err() == nil {
+			if accepted, err = checkResponse(response.Msg, check); err != nil {
+				return fetchedChunk{}, entry.Errorf(entry.CodeInvalidSnapshot, "chunk %s: %v", hash, err)
 			}
-			accepted = response.Msg.Chunk
 		}
 		return accepted, ctx.Err()
 	}
-	for source := d.getSource(ctx); source != nil; source = d.getSource(ctx) {
-		relayContext, cancel := context.WithTimeout(ctx, relayChunkTimeout)
-		chunk, err := fetch(relayContext, source.service)
+	for source := d.acquireSource(ctx, hash); source != nil; source = d.acquireSource(ctx, hash) {
+		sourceContext, cancel := context.WithTimeout(ctx, source.timeout)
+		chunk, err := fetch(sourceContext, source.service)
 		cancel()
+		source.requestCount.Add(-1)
 		if err == nil || ctx.Err() != nil {
 			return chunk, err
 		}
 		d.removeSource(source)
 	}
-	return client.CallReplicas(ctx, d.client, d.shard, func(ctx context.Context, endpoint client.Endpoint) ([]byte, error) {
+	return client.CallReplicas(ctx, d.client, d.shard, func(ctx context.Context, endpoint client.Endpoint) (fetchedChunk, error) {
 		return fetch(ctx, transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL))
 	})
 }
@@ -123,44 +141,89 @@ func excludeSourceIfMissing(err error) error {
 	return err
 }
 
-// getSource returns the nearest relay that has not failed, or nil. The first call asks a replica for them.
-func (d *Download) getSource(ctx context.Context) *chunkSource {
+// acquireSource counts a request to the nearest source of a chunk that has not failed, or returns nil.
+// The first call asks a replica for the sources.
+//
+// Each source gets every chunk for itself, so one stripe's can take over from another's. Otherwise one
+// slow link would set the pace of all views below it.
+func (d *Download) acquireSource(ctx context.Context, hash entry.Hash) *chunkSource {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !d.isAssigned {
-		d.isAssigned = true
-		for _, relay := range d.requestAssignment(ctx) {
-			if len(relay.PublicKey) == len(entry.PublicKey{}) {
-				// The connection closes by itself once it is idle.
-				target := transport.Target{Address: relay.Address, PublicKey: entry.PublicKey(relay.PublicKey)}
-				httpClient := transport.NewHTTPClient(d.client.GetCertificate(), target)
-				d.sources = append(d.sources, &chunkSource{transport.NewSnapshotClient(httpClient, target.GetURL())})
-			}
+		d.isAssigned, d.stripes = true, d.listSources(ctx)
+	}
+	if len(d.stripes) == 0 {
+		return nil
+	}
+	assigned := d.stripes[int(hash[0])%len(d.stripes)]
+	if len(assigned) == 0 {
+		return nil
+	}
+	chosen, limit := assigned[0], assigned[0].requestCount.Load()-maxExcessRequests
+	for _, sources := range d.stripes {
+		if len(sources) != 0 && sources[0].requestCount.Load() < limit {
+			chosen, limit = sources[0], sources[0].requestCount.Load()
 		}
 	}
-	if len(d.sources) == 0 {
-		return nil
-	}
-	return d.sources[0]
+	chosen.requestCount.Add(1)
+	return chosen
 }
 
-// requestAssignment returns no relay if the call fails, which leaves the replicas.
-func (d *Download) requestAssignment(ctx context.Context) []*api.Relay {
+// createRelaySources returns one source for each relay, however many stripes list it.
+func (d *Download) createRelaySources(assigned []*api.ChunkStripe) [][]*chunkSource {
+	stripes, sources := make([][]*chunkSource, cmp.Or(len(assigned), chunkStripeCount)), map[transport.Target]*chunkSource{}
+	for index, stripe := range assigned {
+		for _, relay := range stripe.GetRelays() {
+			if len(relay.PublicKey) != len(entry.PublicKey{}) {
+				continue
+			}
+			target := transport.Target{Address: relay.Address, PublicKey: entry.PublicKey(relay.PublicKey)}
+			if sources[target] == nil {
+				// The connection closes by itself once it is idle.
+				sources[target] = &chunkSource{service: transport.NewSnapshotClient(transport.NewHTTPClient(d.client.GetCertificate(), target), target.GetURL()), timeout: relayChunkTimeout}
+			}
+			stripes[index] = append(stripes[index], sources[target])
+		}
+	}
+	return stripes
+}
+
+// listSources asks the replicas in an order that the manifest sets, so that all views join the same
+// trees. It returns nothing if none answers, which leaves client.CallReplicas.
+func (d *Download) listSources(ctx context.Context) [][]*chunkSource {
 	request := &api.AssignChunkSourceRequest{Shard: string(d.shard), ManifestHash: d.manifestHash[:]}
-	if offer := d.relayed.GetOffer(); offer != nil {
-		request.RelayOffer = &api.RelayOffer{Port: uint32(offer.Port), Id: offer.ID}
+	if d.relayed != nil {
+		request.RelayOffer, _ = d.relayed.GetOffer()
 	}
-	response, err := client.CallReplicas(ctx, d.client, d.shard, func(ctx context.Context, endpoint client.Endpoint) (*connect.Response[api.AssignChunkSourceResponse], error) {
-		return transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL).AssignChunkSource(ctx, connect.NewRequest(request))
-	})
-	if err != nil {
-		return nil
+	for replicas := d.listReplicas(ctx); len(replicas) != 0; replicas = replicas[1:] {
+		callContext, cancel := context.WithTimeout(ctx, chosenReplicaTimeout)
+		response, err := replicas[0].service.AssignChunkSource(callContext, connect.NewRequest(request))
+		if cancel(); err != nil {
+			continue
+		}
+		stripes := d.createRelaySources(response.Msg.GetStripes())
+		for index := range stripes {
+			stripes[index] = append(stripes[index], replicas[index%len(replicas)])
+		}
+		return stripes
 	}
-	return response.Msg.Relays
+	return nil
+}
+
+func (d *Download) listReplicas(ctx context.Context) (replicas []*chunkSource) {
+	endpoints, _ := d.client.ListEndpoints(ctx, d.shard) // client.CallReplicas reports the error.
+	slices.SortFunc(endpoints, func(a, b client.Endpoint) int { return cmp.Compare(a.Node.Name, b.Node.Name) })
+	for index := range endpoints {
+		endpoint := endpoints[(int(d.manifestHash[0])+index)%len(endpoints)]
+		replicas = append(replicas, &chunkSource{service: transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL), timeout: chosenReplicaTimeout})
+	}
+	return replicas
 }
 
 func (d *Download) removeSource(failed *chunkSource) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.sources = slices.DeleteFunc(d.sources, func(source *chunkSource) bool { return source == failed })
+	for index, sources := range d.stripes {
+		d.stripes[index] = slices.DeleteFunc(sources, func(source *chunkSource) bool { return source == failed })
+	}
 }

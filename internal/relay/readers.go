@@ -2,7 +2,9 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +13,10 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -41,8 +45,12 @@ type approval struct {
 type readerCheck struct {
 	client    *client.Client
 	shard     entry.ShardName
-	consumer  atomic.Pointer[client.Consumer]
+	state     atomic.Pointer[subscriber.ReaderState]
 	approvals *lru.Cache[reader, approval]
+	staleness *staleness.Tracker
+	// judgedPosition is the last position whose revocations and tombstones the relay enforces.
+	judgedPosition atomic.Uint64
+	lookahead      lookahead
 }
 
 func newReaderCheck(logClient *client.Client, shard entry.ShardName) *readerCheck {
@@ -53,10 +61,11 @@ func newReaderCheck(logClient *client.Client, shard entry.ShardName) *readerChec
 
 // getLocalState returns the relay's position, and whether key may read there.
 func (c *readerCheck) getLocalState(key entry.PublicKey) (position uint64, canRead bool) {
-	consumer := c.consumer.Load()
-	if consumer == nil {
+	loaded := c.state.Load()
+	if loaded == nil {
 		return 0, false
 	}
+	consumer := *loaded
 	if consumer.CanRead(key) {
 		return 0, true
 	}
@@ -64,14 +73,26 @@ func (c *readerCheck) getLocalState(key entry.PublicKey) (position uint64, canRe
 	return position, false
 }
 
+// getUnreachedPosition returns the position of the lookahead while the relay is behind it, and otherwise 0.
+func (c *readerCheck) getUnreachedPosition() uint64 {
+	if position := c.lookahead.position.Load(); position > c.judgedPosition.Load() {
+		return position
+	}
+	return 0
+}
+
 // checkStream passes a reader whom the relay's own state permits, and asks about any other.
 func (c *readerCheck) checkStream(ctx context.Context, peer transport.Peer) error {
+	if err := c.staleness.CheckServing(); err != nil {
+		return err
+	}
 	registry, err := c.client.GetCachedRegistry(ctx, c.shard.GetCountry())
 	if err != nil {
 		return err
 	}
-	if position, canRead := c.getLocalState(peer.PublicKey); !canRead || !registry.AllowsAddress(peer.Address) {
-		return c.checkApproval(ctx, peer, position)
+	unreached := c.getUnreachedPosition()
+	if position, canRead := c.getLocalState(peer.PublicKey); !canRead || unreached != 0 || !registry.AllowsAddress(peer.Address) {
+		return c.checkApproval(ctx, peer, max(position, unreached))
 	}
 	return nil
 }
@@ -79,7 +100,11 @@ func (c *readerCheck) checkStream(ctx context.Context, peer transport.Peer) erro
 // authorizeCall judges a new call.
 func (c *readerCheck) authorizeCall(ctx context.Context, peer transport.Peer) error {
 	position, _ := c.getLocalState(peer.PublicKey)
-	return c.checkApproval(ctx, peer, position)
+	err := c.checkApproval(ctx, peer, position)
+	if err == nil {
+		peer.MarkGranted()
+	}
+	return err
 }
 
 // checkApproval needs a recent approval that reflects the entries up to position.
@@ -97,4 +122,18 @@ func (c *readerCheck) checkApproval(ctx context.Context, peer transport.Peer, po
 		c.approvals.Add(key, asked)
 	}
 	return err
+}
+
+// classifyCaller selects the caller's share of the budgets. A reader whom the relay's own state
+// does not know yet is promoted by authorizeCall.
+func (r *Relay) classifyCaller(peer transport.Peer) transport.Class {
+	r.mutex.Lock()
+	shards := slices.Collect(maps.Values(r.shards))
+	r.mutex.Unlock()
+	for _, shard := range shards {
+		if _, canRead := shard.readers.getLocalState(peer.PublicKey); canRead {
+			return transport.ClassGranted
+		}
+	}
+	return transport.ClassAnonymous
 }

@@ -1,63 +1,67 @@
+// Package relay serves the pages and snapshot chunks that a consumer has verified to other consumers.
 package relay
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/feed"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/stripe"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// DefaultRetentionBytes holds about four seconds of a busy shard.
-const DefaultRetentionBytes = 128 << 20
-
-// localRetentionDivisor reduces the retention of a relay whose source is on its own machine. No
-// subscriber is redirected to it unless that source fails, and then only the machine's other views.
-const localRetentionDivisor = 16
-
-// maxLiveAge is the age of its latest record above which a relay counts as replaying.
-const maxLiveAge = time.Second
+const (
+	// DefaultRetentionBytes holds about a second of a busy shard, which covers a repair.
+	DefaultRetentionBytes = 32 << 20
+	// recentChunkBytes limits the snapshot chunks of each shard that are kept in memory.
+	recentChunkBytes = 128 << 20
+)
 
 // Options configures a Relay. A zero field selects its default.
 type Options struct {
-	// EgressBytesPerSecond is the rate of tail streams above which subscribers are redirected.
+	// EgressBytesPerSecond is about the most that the relay sends of one shard.
 	EgressBytesPerSecond int64
-	// RetentionBytes limits the recent pages, and the recent chunks, of each shard.
+	// RetentionBytes limits the recent pages of each shard.
 	RetentionBytes int
 }
 
 // Relay passes on the pages and chunks that its process has verified, to keys
 // with the read permission. Subscribers verify them again and trust it for nothing.
 type Relay struct {
-	client   *client.Client
-	listener net.Listener
-	options  Options
-	id       uint64
-	tails    *Server
+	client    *client.Client
+	listener  net.Listener
+	options   Options
+	tails     *feed.Server
+	staleness *staleness.Monitor
 
 	sentChunkBytes atomic.Uint64
 
 	mutex  sync.Mutex
-	shards map[entry.ShardName]*Shard
+	shards map[entry.ShardName]*RelayedShard
 }
 
 // New returns a relay that presents the client's key on listener, a TCP listener that Serve closes.
 func New(logClient *client.Client, listener net.Listener, options Options) *Relay {
+	options.EgressBytesPerSecond = cmp.Or(options.EgressBytesPerSecond, feed.DefaultEgressBytesPerSecond)
 	options.RetentionBytes = cmp.Or(options.RetentionBytes, DefaultRetentionBytes)
 	return &Relay{
-		client: logClient, listener: listener, options: options, id: rand.Uint64(),
-		tails:  NewServer(options.EgressBytesPerSecond),
-		shards: map[entry.ShardName]*Shard{},
+		client: logClient, listener: listener, options: options,
+		tails: feed.NewServer(options.EgressBytesPerSecond), staleness: staleness.NewClientMonitor(logClient),
+		shards: map[entry.ShardName]*RelayedShard{},
 	}
 }
 
@@ -70,17 +74,20 @@ func (r *Relay) Serve(ctx context.Context, handler http.Handler) error {
 	}
 	server := transport.Server{
 		GetCertificate: func() *tls.Certificate { return r.client.GetCertificate() },
+		IsSelfSigned:   true,
 		Handler:        mux,
+		Classify:       r.classifyCaller,
 		Streams:        map[transport.Protocol]transport.StreamHandler{transport.ProtocolTail: r.serveTail},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go r.tails.Run(ctx)
+	go r.staleness.Run(ctx)
 	return server.Serve(ctx, r.listener)
 }
 
 func (r *Relay) serveTail(ctx context.Context, conn *transport.Conn) error {
-	return r.tails.ServeTail(ctx, conn, func(name string) (*Feed, error) {
+	return r.tails.ServeTail(ctx, conn, func(name string) (*feed.Feed, error) {
 		shard, err := r.findShard(name)
 		if err != nil {
 			return nil, err
@@ -90,13 +97,13 @@ func (r *Relay) serveTail(ctx context.Context, conn *transport.Conn) error {
 }
 
 // GetStatistics returns the relay's counters. SentBytes includes chunks.
-func (r *Relay) GetStatistics() Statistics {
+func (r *Relay) GetStatistics() feed.Statistics {
 	statistics := r.tails.GetStatistics()
 	statistics.SentBytes += r.sentChunkBytes.Load()
 	return statistics
 }
 
-func (r *Relay) findShard(name string) (*Shard, error) {
+func (r *Relay) findShard(name string) (*RelayedShard, error) {
 	parsed, err := entry.ParseShardName(name)
 	if err != nil {
 		return nil, err
@@ -109,11 +116,11 @@ func (r *Relay) findShard(name string) (*Shard, error) {
 	return nil, entry.Errorf(entry.CodeRangeUnavailable, "this relay does not carry shard %s; read it from a replica", parsed)
 }
 
-// Shard is one shard of a Relay. A nil *Shard relays nothing, so that a caller without a relay needs no branch.
-type Shard struct {
+// RelayedShard is one shard of a Relay. A nil *RelayedShard relays nothing, so that a caller without a relay needs no branch.
+type RelayedShard struct {
 	relay   *Relay
 	name    entry.ShardName
-	feed    *Feed
+	feed    *feed.Feed
 	readers *readerCheck
 	chunks  *recentChunks
 	// readCachedChunk may be nil.
@@ -126,35 +133,33 @@ type Shard struct {
 
 // AddShard starts to relay a shard. readCachedChunk, if not nil, returns a chunk
 // from the caller's disk, or nil. On a nil Relay, AddShard returns nil.
-func (r *Relay) AddShard(name entry.ShardName, readCachedChunk func(hash entry.Hash) []byte) *Shard {
+func (r *Relay) AddShard(name entry.ShardName, readCachedChunk func(hash entry.Hash) []byte) *RelayedShard {
 	if r == nil {
 		return nil
 	}
-	shard := &Shard{relay: r, name: name, readers: newReaderCheck(r.client, name), chunks: newRecentChunks(r.options.RetentionBytes), readCachedChunk: readCachedChunk}
-	shard.feed = r.tails.AddFeed(name, FeedOptions{Admit: shard.readers.authorizeCall, Authorize: shard.readers.checkStream, RetentionBytes: r.options.RetentionBytes})
+	shard := &RelayedShard{relay: r, name: name, readers: newReaderCheck(r.client, name), chunks: newRecentChunks(recentChunkBytes), readCachedChunk: readCachedChunk}
+	shard.readers.trackStaleness(r.staleness)
+	shard.feed = r.tails.AddFeed(name, feed.Options{Admit: shard.readers.authorizeCall, Authorize: shard.readers.checkStream, RetentionBytes: r.options.RetentionBytes})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.shards[name] = shard
 	return shard
 }
 
-// GetOffer returns the RelayOffer for the Consumer that feeds the shard.
-func (s *Shard) GetOffer() *client.RelayOffer {
+// AttachTo returns a context with which Client.NewConsumer makes a Consumer that feeds the shard.
+func (s *RelayedShard) AttachTo(ctx context.Context) context.Context {
 	if s == nil {
-		return nil
+		return ctx
 	}
-	return &client.RelayOffer{
-		Port: uint16(s.relay.listener.Addr().(*net.TCPAddr).Port), RetentionBytes: uint64(s.relay.options.RetentionBytes), ID: s.relay.id,
-		OnUpstreamPath: func(path []uint64, isLocal bool) {
-			s.feed.SetUpstreamPath(append(slices.Clone(path), s.relay.id))
-			retentionBytes := s.relay.options.RetentionBytes
-			if isLocal {
-				retentionBytes /= localRetentionDivisor
-			}
-			s.feed.setRetentionBytes(retentionBytes)
-		},
-		OnBatch: s.publishBatch, CountDescendants: func() int { return int(s.feed.descendantCount.Load()) },
-	}
+	return subscriber.WithRelay(ctx, s)
+}
+
+// GetOffer implements subscriber.Relay.
+func (s *RelayedShard) GetOffer() (*api.RelayOffer, *stripe.Table) {
+	return &api.RelayOffer{
+		Port:           uint32(s.relay.listener.Addr().(*net.TCPAddr).Port),
+		RetentionBytes: uint64(s.relay.options.RetentionBytes), EgressBytesPerSecond: uint64(s.relay.options.EgressBytesPerSecond),
+	}, &s.relay.tails.Stripes
 }
 
 // FollowShard relays a shard from its current head on, until ctx is cancelled or
@@ -165,7 +170,7 @@ func (r *Relay) FollowShard(ctx context.Context, name entry.ShardName, onFollowi
 		return err
 	}
 	shard := r.AddShard(name, nil)
-	consumer, err := r.client.NewConsumer(ctx, name, client.ConsumerOptions{From: head.Size, RelayOffer: shard.GetOffer()})
+	consumer, err := r.client.NewConsumer(shard.AttachTo(ctx), name, client.ConsumerOptions{From: head.Size})
 	if err != nil {
 		return err
 	}
@@ -177,15 +182,28 @@ func (r *Relay) FollowShard(ctx context.Context, name entry.ShardName, onFollowi
 	}
 }
 
-func (s *Shard) publishBatch(consumer *client.Consumer, batch *client.Batch) {
-	s.readers.consumer.Store(consumer)
-	hasTombstone := slices.ContainsFunc(batch.Records, func(record client.Record) bool { return record.Entry.Kind == entry.KindTombstone })
+// PublishPages implements subscriber.Relay.
+func (s *RelayedShard) PublishPages(state subscriber.ReaderState, pages []*api.Page, records []verifier.Record) {
+	s.readers.state.Store(&state)
+	hasTombstone := slices.ContainsFunc(records, func(record verifier.Record) bool { return record.Entry.Kind == entry.KindTombstone })
 	if hasTombstone {
 		s.chunks.clear()
 	}
-	lastTime := time.UnixMicro(batch.Records[len(batch.Records)-1].Timestamp)
-	s.feed.isReplaying.Store(time.Since(lastTime) > maxLiveAge)
-	for _, page := range batch.Pages {
-		s.feed.Publish(page, hasTombstone)
+	defer s.startLookaheadIfAging()
+	ahead := &s.readers.lookahead
+	ahead.mutex.Lock()
+	defer ahead.mutex.Unlock()
+	if ahead.hasErasedContent(records) {
+		// The earlier pages may have content that a tombstone among these erases.
+		s.feed.DropPages()
+	} else {
+		for _, page := range pages {
+			s.feed.PublishPage(page, hasTombstone)
+		}
 	}
+	if head, err := proof.ParseHead(pages[len(pages)-1].GetHead()); err == nil {
+		s.feed.ObserveHead(head.Size)
+	}
+	s.readers.judgedPosition.Store(records[len(records)-1].Position)
+	ahead.releaseReached(records[len(records)-1].Position)
 }

@@ -6,10 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/batchhash"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/batchhash"
 )
 
 // A chunk holds rows in ascending order of key hash. The key hashes come first,
@@ -95,12 +96,15 @@ func (c *Chunk) computeHash() {
 }
 
 // Encode returns the chunk's encoding.
-func (c *Chunk) Encode() []byte {
+func (c *Chunk) Encode() []byte { return c.AppendEncoding(nil) }
+
+// AppendEncoding appends the chunk's encoding to buffer.
+func (c *Chunk) AppendEncoding(buffer []byte) []byte {
 	size := chunkHeaderSize
 	for index := range c.Rows {
 		size += rowOverhead + len(c.Rows[index].Key) + len(c.Rows[index].State)
 	}
-	data := binary.BigEndian.AppendUint32(append(make([]byte, 0, size), formatVersion), uint32(len(c.Rows)))
+	data := binary.BigEndian.AppendUint32(append(slices.Grow(buffer, size), formatVersion), uint32(len(c.Rows)))
 	for index := range c.Rows {
 		data = append(data, c.Rows[index].KeyHash[:]...)
 	}
@@ -118,6 +122,17 @@ func (c *Chunk) Encode() []byte {
 
 // DecodeChunk decodes and hashes a chunk. The caller compares the Hash with the expected one.
 func DecodeChunk(data []byte) (*Chunk, error) {
+	batch := batchhash.Acquire()
+	defer batch.Release()
+	chunk, err := decodeRows(data, func(commitment, body []byte) { batch.AddMessage(commitment, []byte(commitmentTag), body) })
+	if batch.Flush(); err == nil {
+		chunk.computeHash()
+	}
+	return chunk, err
+}
+
+// decodeRows decodes a chunk without its Hash. It calls hashBody, if set, for each commitment that is not encoded.
+func decodeRows(data []byte, hashBody func(commitment, body []byte)) (*Chunk, error) {
 	if len(data) > MaxChunkSize {
 		return nil, fmt.Errorf("%w: chunk has %d bytes, the maximum is %d", ErrMalformed, len(data), MaxChunkSize)
 	}
@@ -131,8 +146,6 @@ func DecodeChunk(data []byte) (*Chunk, error) {
 			input.Fail("key hash of row %d is not above its predecessor's", index)
 		}
 	}
-	batch := batchhash.Acquire()
-	defer batch.Release()
 	for index := range chunk.Rows {
 		row := &chunk.Rows[index]
 		row.FirstPosition, row.LastPosition, row.Expiry = input.ReadUvarint(), input.ReadUvarint(), input.ReadUint32()
@@ -145,15 +158,13 @@ func DecodeChunk(data []byte) (*Chunk, error) {
 		bodyOffset := input.GetOffset()
 		input.ReadInto(row.Salt[:])
 		row.SkippedCount, row.Key, row.State = input.ReadUint32(), input.ReadBytes(), input.ReadBytes()
-		if input.GetError() == nil {
-			batch.AddMessage(chunk.commitments[index][:], []byte(commitmentTag), data[bodyOffset:input.GetOffset()])
+		if input.GetError() == nil && hashBody != nil {
+			hashBody(chunk.commitments[index][:], data[bodyOffset:input.GetOffset()])
 		}
 	}
-	batch.Flush()
 	if err := input.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: chunk: %w", ErrMalformed, err)
 	}
-	chunk.computeHash()
 	return chunk, nil
 }
 
@@ -182,6 +193,8 @@ type StateHasher struct {
 	rowCount int
 }
 
+var emptyStateDigest, _ = NewStateHasher().GetDigest()
+
 // NewStateHasher returns a StateHasher without input.
 func NewStateHasher() *StateHasher {
 	s := &StateHasher{hasher: sha256.New()}
@@ -189,11 +202,14 @@ func NewStateHasher() *StateHasher {
 	return s
 }
 
-// AddChunk adds the commitments of the chunk's rows that have a key.
+// AddChunk adds the commitments of the chunk's rows that have a key or a state, and counts those with a key.
 func (s *StateHasher) AddChunk(chunk *Chunk) {
 	for index := range chunk.Rows {
-		if len(chunk.Rows[index].Key) != 0 {
+		row := &chunk.Rows[index]
+		if len(row.Key)+len(row.State) != 0 {
 			s.hasher.Write(chunk.commitments[index][:])
+		}
+		if len(row.Key) != 0 {
 			s.rowCount++
 		}
 	}
@@ -201,7 +217,7 @@ func (s *StateHasher) AddChunk(chunk *Chunk) {
 
 // AddDigest adds the result of another StateHasher, unless that has no rows.
 func (s *StateHasher) AddDigest(digest entry.Hash, rowCount int) {
-	if rowCount != 0 {
+	if digest != emptyStateDigest {
 		s.hasher.Write(digest[:])
 		s.rowCount += rowCount
 	}

@@ -104,3 +104,10 @@ func FindDifferingPage(a, b *Manifest) (page uint32, found bool) {
 	}
 	return 0, false
 }
+
+// GetHeader returns a copy of the manifest without its chunks.
+func (m *Manifest) GetHeader() *Manifest {
+	header := *m
+	header.Chunks = nil
+	return &header
+}

@@ -5,66 +5,64 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
-const (
-	// hedgeDelay is how long CallViews waits for one view before it also asks the next.
-	hedgeDelay = 300 * time.Millisecond
-	// refusalTimeout is how long after its deadline a call still waits for the view's refusal.
-	refusalTimeout = 2 * time.Second
-)
+// refusalTimeout is how long after its deadline a call still waits for the view's refusal.
+const refusalTimeout = 2 * time.Second
+
+// Client calls views, and keeps its connections to them. It is safe for concurrent use.
+type Client struct {
+	Log *client.Client
+	// Timeout bounds a view's wait for a position.
+	Timeout time.Duration
+	// services maps a viewShard to its authenticated apiconnect.ViewServiceClient. Idle connections close by themselves.
+	services sync.Map
+}
+
+type viewShard struct {
+	address string
+	shard   entry.ShardName
+}
 
 // Query is a read of one shard.
 type Query struct {
+	// Addresses lists at least one view.
+	Addresses   []string
 	Shard       entry.ShardName
 	MinPosition uint64
-	// Deadline ends the view's wait for MinPosition.
-	Deadline time.Time
 }
 
 // Call makes one request to a view.
 type Call[Response any] func(context.Context, apiconnect.ViewServiceClient, *api.ViewQuery) (*connect.Response[Response], error)
 
-// CallViews returns the first answer of the views at addresses, of which there is at
-// least one. It adds the next view when one fails or is slow. Answers carry no proof,
-// so a view is asked only if its TLS key has the read permission in the shard.
-func CallViews[Response any](ctx context.Context, logClient *client.Client, addresses []string, query Query, call Call[Response]) (*Response, error) {
-	ctx, cancel := context.WithDeadline(ctx, query.Deadline.Add(refusalTimeout))
+// CallViews returns the first answer of the query's views. It adds the next view when one fails or is
+// slow. Answers carry no proof, so a view is asked only if its TLS key has the read permission in the shard.
+func CallViews[Response any](ctx context.Context, c *Client, query Query, call Call[Response]) (*Response, error) {
+	addresses, deadline := query.Addresses, time.Now().Add(c.Timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(refusalTimeout))
 	defer cancel()
-	type answer struct {
-		response *Response
-		err      error
+	ask := func(_ context.Context, index int, send func(*Response, error)) {
+		send(callView(ctx, c, addresses[index], query, deadline, call))
 	}
-	answers := make(chan answer, len(addresses))
 	var failure error
-	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
-		var hedge <-chan time.Time
-		if startedCount < len(addresses) {
-			address := addresses[startedCount]
-			go func() {
-				response, err := callView(ctx, logClient, address, query, call)
-				answers <- answer{response, err}
-			}()
-			startedCount, hedge = startedCount+1, time.After(hedgeDelay)
+	// The loop outlasts ctx, because each call then ends with an error that names its view.
+	for answer := range retry.Hedge(context.WithoutCancel(ctx), len(addresses), 1, ask) {
+		if answer.Err == nil {
+			return answer.Value, nil
 		}
-		select {
-		case <-hedge:
-		case result := <-answers:
-			if result.err == nil {
-				return result.response, nil
-			}
-			if failedCount++; rankFailure(result.err) > rankFailure(failure) {
-				failure = result.err
-			}
+		if rankFailure(answer.Err) > rankFailure(failure) {
+			failure = answer.Err
 		}
 	}
 	return nil, failure
@@ -86,16 +84,27 @@ func rankFailure(err error) int {
 	}
 }
 
-func callView[Response any](ctx context.Context, logClient *client.Client, address string, query Query, call Call[Response]) (*Response, error) {
-	key, err := authenticateView(ctx, logClient, address, query.Shard)
+func (c *Client) getService(ctx context.Context, address string, shard entry.ShardName) (apiconnect.ViewServiceClient, error) {
+	if service, found := c.services.Load(viewShard{address, shard}); found {
+		return service.(apiconnect.ViewServiceClient), nil
+	}
+	key, err := authenticateView(ctx, c.Log, address, shard)
 	if err != nil {
 		return nil, err
 	}
 	target := transport.Target{Address: address, PublicKey: key}
-	httpClient := transport.NewHTTPClient(logClient.GetCertificate(), target)
-	defer httpClient.CloseIdleConnections()
-	waitTime := min(max(time.Until(query.Deadline).Milliseconds(), 1), math.MaxUint32)
-	response, err := call(ctx, transport.NewViewClient(httpClient, target.GetURL()),
+	service := transport.NewViewClient(transport.NewHTTPClient(c.Log.GetCertificate(), target), target.GetURL())
+	c.services.Store(viewShard{address, shard}, service)
+	return service, nil
+}
+
+func callView[Response any](ctx context.Context, c *Client, address string, query Query, deadline time.Time, call Call[Response]) (*Response, error) {
+	service, err := c.getService(ctx, address, query.Shard)
+	if err != nil {
+		return nil, err
+	}
+	waitTime := min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32)
+	response, err := call(ctx, service,
 		&api.ViewQuery{Shard: string(query.Shard), MinPosition: query.MinPosition, WaitMs: uint32(waitTime)})
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)

@@ -4,6 +4,7 @@ package viewservice
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -13,9 +14,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -23,8 +24,11 @@ import (
 const (
 	DefaultHoldingsLimit = 10_000
 	MaxHoldingsLimit     = 100_000
-	maxHoldingsBytes     = 8 << 20
+	maxHoldingsBytes     = 3 << 20 // With the keys' framing, below gRPC's default limit of 4 MiB.
 )
+
+// maxWait bounds ViewQuery.WaitMs.
+const maxWait = 10 * time.Minute
 
 // handler implements apiconnect.ViewServiceHandler.
 type handler struct {
@@ -49,7 +53,7 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 	if peer.PublicKey == (entry.PublicKey{}) {
 		return nil, entry.Errorf(entry.CodeUnauthenticated, "reading shard %s needs a client certificate of an Ed25519 key with the read permission", shard)
 	}
-	waitContext, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(query.GetWaitMs())*time.Millisecond, view.DefaultReadTimeout))
+	waitContext, cancel := context.WithTimeout(ctx, cmp.Or(min(time.Duration(query.GetWaitMs())*time.Millisecond, maxWait), view.DefaultReadTimeout))
 	defer cancel()
 	// The first check follows the wait, so that a caller can wait for its own grant.
 	// The second follows the read, so that no answer reflects an entry after a revocation.
@@ -57,6 +61,10 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 		return nil, err
 	}
 	if err := h.authorizePeer(ctx, shard, peer); err != nil {
+		return nil, err
+	}
+	peer.MarkGranted()
+	if err := transport.ReserveResponse(ctx); err != nil {
 		return nil, err
 	}
 	response, err := read(waitContext, shard)
@@ -88,10 +96,22 @@ func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.G
 			response.Shipment = &api.Shipment{
 				Holder: replaceInvalidUTF8(shipment.Holder), CustomsHold: shipment.IsOnCustomsHold, Container: replaceInvalidUTF8(shipment.Container),
 				EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: replaceInvalidUTF8(shipment.LastType), LastPayload: shipment.LastPayload,
+				Holds: encodeHolds(shipment.Holds),
 			}
 		}
 		return response, err
 	})
+}
+
+func encodeHolds(holds []custody.Hold) (messages []*api.Hold) {
+	for _, hold := range holds {
+		message := &api.Hold{Name: replaceInvalidUTF8(hold.Name), Key: replaceInvalidUTF8(hold.Key), Position: hold.Position}
+		for _, grant := range append([]entry.Issuer{{Grant: hold.Grant, Subject: hold.Subject}}, hold.Issuers...) {
+			message.Authority = append(message.Authority, &api.GrantSubject{Grant: grant.Grant, Subject: replaceInvalidUTF8(grant.Subject)})
+		}
+		messages = append(messages, message)
+	}
+	return messages
 }
 
 // replaceInvalidUTF8 replaces the bytes that a protobuf string cannot hold.
@@ -103,16 +123,27 @@ func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "limit is %d, the maximum is %d", limit, MaxHoldingsLimit)
 	}
 	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.ListHoldingsResponse, error) {
-		holdings, err := custody.ListHoldings(ctx, h.view, shard, request.Msg.Party, request.Msg.Query.MinPosition, limit)
+		listKeys := custody.ListHoldingsAfter
+		if request.Msg.ListsCandidates {
+			listKeys = custody.ListCandidatesAfter
+		}
+		holdings, err := listKeys(ctx, h.view, shard, request.Msg.Party, string(request.Msg.Page), request.Msg.Query.MinPosition, limit)
+		if errors.Is(err, custody.ErrIndexIncomplete) {
+			return &api.ListHoldingsResponse{Position: request.Msg.Query.MinPosition, Truncated: true, NextPage: request.Msg.Page}, nil
+		}
 		response := &api.ListHoldingsResponse{Position: holdings.Position, Truncated: holdings.IsTruncated}
 		byteCount := 0
 		for _, key := range holdings.Keys {
-			key = replaceInvalidUTF8(key)
-			if byteCount += len(key); byteCount > maxHoldingsBytes {
+			text := replaceInvalidUTF8(key)
+			if byteCount += len(text); byteCount > maxHoldingsBytes {
 				response.Truncated = true
 				break
 			}
-			response.Keys = append(response.Keys, key)
+			if response.NextPage = []byte(key); request.Msg.ListsCandidates {
+				response.CandidateKeys = append(response.CandidateKeys, response.NextPage)
+			} else {
+				response.Keys = append(response.Keys, text)
+			}
 		}
 		return response, err
 	})

@@ -2,13 +2,18 @@ package viewsource
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
-	"github.com/ridgeway-exchange/chainlog/internal/tombstonecache"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 )
 
 // Cluster is a Source on a shard's replicas. Set the exported fields before its first use.
@@ -20,7 +25,9 @@ type Cluster struct {
 	HeadFile string
 	Relays   []string
 	// Relayed, if not nil, passes the pages and chunks on to other consumers.
-	Relayed *relay.Shard
+	Relayed *relay.RelayedShard
+	// Staleness, if not nil, receives each confirmed head.
+	Staleness *staleness.Tracker
 	// OnAlarm receives evidence of misbehavior. isLogged tells whether the Client has logged it.
 	OnAlarm func(alarm *entry.Error, isLogged bool)
 	Logger  *slog.Logger
@@ -29,9 +36,12 @@ type Cluster struct {
 	// headPosition is the highest size of a head seen so far.
 	headPosition uint64
 
-	tombstones tombstonecache.Cache
-	// subjects maps the position of a grant to its subject.
-	subjects sync.Map
+	// lacksMajority is whether the last result of GetHeadPosition was unconfirmed.
+	lacksMajority atomic.Bool
+
+	tombstonesOnce sync.Once
+	tombstones     batch.Tombstones
+	grants         client.GrantCache
 }
 
 // GetShardID implements Source.
@@ -43,7 +53,12 @@ func (c *Cluster) GetPublicKey() entry.PublicKey { return c.Client.GetSigner().G
 // GetHeadPosition implements Source. Without a majority it returns the latest head
 // that it can reach, and never one below an earlier result.
 func (c *Cluster) GetHeadPosition(ctx context.Context) (uint64, error) {
-	head, _, err := c.Client.GetHead(ctx, c.Shard, 0)
+	requestedAt := time.Now()
+	head, isConfirmed, err := c.Client.GetHead(ctx, c.Shard, 0)
+	if isConfirmed {
+		c.Staleness.AddConfirmation(requestedAt, head.Size)
+	}
+	c.lacksMajority.Store(err == nil && !isConfirmed)
 	return c.raiseHeadPosition(head.Size), err
 }
 
@@ -74,37 +89,37 @@ func (c *Cluster) GetRecords(ctx context.Context, positions []uint64) ([]entry.R
 	return records, err
 }
 
+// GetChainHash implements Source.
+func (c *Cluster) GetChainHash(ctx context.Context, position uint64) (entry.Hash, error) {
+	record, err := c.Client.GetRecord(ctx, c.Shard, position)
+	return record.ChainHash, err
+}
+
+// DeriveSecret implements Source.
+func (c *Cluster) DeriveSecret(purpose string) []byte {
+	mac := hmac.New(sha256.New, c.Client.GetSigner().GetPrivateKey().Seed())
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
 // GetTombstone implements Source.
 func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
-	if tombstone := c.tombstones.GetTombstone(position); tombstone != nil {
-		return tombstone, nil
-	}
-	c.mutex.Lock()
-	isAboveHead := position > c.headPosition
-	c.mutex.Unlock()
-	if isAboveHead {
-		// Asking for a position beyond the head would wait for one that may never come.
-		if headPosition, err := c.GetHeadPosition(ctx); err != nil {
-			return nil, err
-		} else if position > headPosition {
-			return nil, entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, but the head is at %d", position, headPosition)
+	c.tombstonesOnce.Do(func() {
+		c.tombstones.Fetch = func(ctx context.Context, positions []uint64) ([]*entry.Tombstone, error) {
+			return c.Client.GetTombstones(ctx, c.Shard, positions, c.raiseHeadPosition(0))
 		}
+	})
+	found, err := c.tombstones.FindAll(ctx, []uint64{position})
+	if err == nil && found[position] == nil {
+		return nil, entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, at which shard %s has no validly signed tombstone", position, c.Shard)
 	}
-	record, err := c.Client.GetRecord(ctx, c.Shard, position)
-	if err != nil {
-		return nil, err
-	}
-	if record.Rejected != nil || record.Entry.Kind != entry.KindTombstone {
-		return nil, entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, which is not a validly signed tombstone", position)
-	}
-	c.tombstones.PutTombstone(position, record.Entry.Tombstone)
-	return record.Entry.Tombstone, nil
+	return found[position], err
 }
 
 // OpenStream implements Source.
 func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream, error) {
 	consumerOptions := client.ConsumerOptions{
-		HeadFile: c.HeadFile, Relays: c.Relays, RelayOffer: c.Relayed.GetOffer(),
+		Start: options.Start, HeadFile: c.HeadFile, Relays: c.Relays,
 		OnAlarm: func(alarm client.Alarm) { c.OnAlarm(alarm.Err, true) },
 	}
 	if options.Checkpoint != 0 {
@@ -120,7 +135,7 @@ func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream
 		}
 		consumerOptions.Start = checkpoint.Verifier
 	}
-	consumer, err := c.Client.NewConsumer(ctx, c.Shard, consumerOptions)
+	consumer, err := c.Client.NewConsumer(c.Relayed.AttachTo(ctx), c.Shard, consumerOptions)
 	if err != nil {
 		return nil, err
 	}

@@ -2,15 +2,14 @@ package viewsource
 
 import (
 	"context"
-	"math/rand/v2"
+	"iter"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -19,16 +18,11 @@ const (
 	historyPageLimit = 2000
 	// requestTimeout bounds one request to a chosen replica.
 	requestTimeout = 30 * time.Second
-
-	// MinRetryDelay is the first delay to pass to WaitToRetry.
-	MinRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 4 * time.Second
 )
 
-// WaitToRetry sleeps for about delay, or until ctx ends, and returns the next delay.
-func WaitToRetry(ctx context.Context, delay time.Duration) time.Duration {
-	wait.Sleep(ctx, delay/2+rand.N(delay/2))
-	return min(2*delay, maxRetryDelay)
+// NewBackoff returns the delays between a view's attempts at costly work, such as a start.
+func NewBackoff() retry.Backoff {
+	return retry.Backoff{MinDelay: 30 * time.Millisecond, MaxDelay: 2500 * time.Millisecond}
 }
 
 // findFunc makes one FindRecords call.
@@ -37,11 +31,7 @@ type findFunc func(context.Context, *api.FindRecordsRequest) (*api.FindRecordsRe
 func findOnReplica(ctx context.Context, endpoint client.Endpoint, request *api.FindRecordsRequest) (*api.FindRecordsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).FindRecords(ctx, connect.NewRequest(request))
-	if err != nil {
-		return nil, err
-	}
-	return response.Msg, nil
+	return transport.Call(ctx, transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).FindRecords, request)
 }
 
 // listHistorySources returns the ways to read a history: first each page from the
@@ -64,7 +54,7 @@ func (c *Cluster) listHistorySources(ctx context.Context) []findFunc {
 
 // ReadHistory implements Source. It retries until ctx ends or the key may no longer read.
 func (c *Cluster) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(History) error) error {
-	for delay := MinRetryDelay; ctx.Err() == nil; delay = WaitToRetry(ctx, delay) {
+	for backoff := NewBackoff(); ctx.Err() == nil; wait.Sleep(ctx, backoff.GetNextDelay(nil)) {
 		for index, find := range c.listHistorySources(ctx) {
 			err := consume(c.newHistory(ctx, find, keyHash, from, to))
 			switch code := entry.GetCode(err); {
@@ -120,7 +110,7 @@ func (c *Cluster) decodeHistoryPage(ctx context.Context, page *api.FindRecordsRe
 		}
 		records[index] = client.Record{Record: entry.Record{Position: position, Timestamp: message.GetTimestamp()}, Entry: decoded}
 		if decoded.Kind == entry.KindEvents {
-			if records[index].Subject, err = c.getSubject(ctx, decoded.Grant); err != nil {
+			if err := c.grants.DescribeRecord(ctx, c.Client, c.Shard, &records[index]); err != nil {
 				return nil, err
 			}
 		}
@@ -131,27 +121,16 @@ func (c *Cluster) decodeHistoryPage(ctx context.Context, page *api.FindRecordsRe
 	return records, nil
 }
 
-// getSubject reads a grant's subject from its entry, since the verifier prunes ended grants.
-func (c *Cluster) getSubject(ctx context.Context, grant uint64) (string, error) {
-	if grant == entry.RootGrant {
-		return entry.RootSubject, nil
+// FindKeyRecords implements Source.
+func (c *Cluster) FindKeyRecords(ctx context.Context, keys [][]byte, to uint64) iter.Seq2[*client.Record, error] {
+	return func(yield func(*client.Record, error) bool) {
+		for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Keys: keys, To: to}) {
+			if err == nil && record.Entry.Kind == entry.KindEvents {
+				err = c.grants.DescribeRecord(ctx, c.Client, c.Shard, &record)
+			}
+			if !yield(&record, err) || err != nil {
+				return
+			}
+		}
 	}
-	if subject, isCached := c.subjects.Load(grant); isCached {
-		return subject.(string), nil
-	}
-	record, err := c.Client.GetRecord(ctx, c.Shard, grant)
-	if err != nil {
-		return "", err
-	}
-	var subject string
-	switch record.Entry.Kind {
-	case entry.KindGenesis:
-		subject = record.Entry.Genesis.Creator.Subject
-	case entry.KindGrant:
-		subject = record.Entry.NewGrant.Subject
-	default:
-		return "", entry.Errorf(entry.CodeChainMismatch, "a key history names position %d as a grant, but it holds a %s entry", grant, record.Entry.Kind)
-	}
-	c.subjects.Store(grant, subject)
-	return subject, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,11 +11,11 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -35,16 +34,36 @@ func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClie
 	return transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL)
 }
 
-// FindRecords implements Source.
+// FindRecords implements Source. The result is complete unless the shard has no majority: a view
+// must start then too, and an omitted attestation or checkpoint cannot change its rows.
 func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
 	var records []client.Record
-	for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to}) {
+	for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to, AllowIncomplete: c.lacksMajority.Load()}) {
 		if err != nil {
 			return nil, err
 		}
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+// EnsureCheckpoint implements Source.
+func (c *Cluster) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (uint64, error) {
+	receipt, err := c.Client.EnsureCheckpoint(ctx, c.Shard, afterPosition)
+	return receipt.Position, err
+}
+
+// AwaitSnapshot implements Source.
+func (c *Cluster) AwaitSnapshot(ctx context.Context, baseManifestHash entry.Hash, minCheckpoint uint64) (uint64, error) {
+	return client.CallReplicas(ctx, c.Client, c.Shard, func(ctx context.Context, endpoint client.Endpoint) (uint64, error) {
+		response, err := newSnapshotService(endpoint).AwaitSnapshot(ctx, connect.NewRequest(&api.AwaitSnapshotRequest{
+			Shard: string(c.Shard), BaseManifestHash: baseManifestHash[:], MinCheckpoint: minCheckpoint,
+		}))
+		if err != nil {
+			return 0, err
+		}
+		return response.Msg.GetChunkCount(), nil
+	})
 }
 
 // GetManifest implements Source.
@@ -74,28 +93,14 @@ func (c *Cluster) PublishSnapshot(ctx context.Context, grant uint64, manifest *s
 	if err != nil {
 		return err
 	}
-	var group sync.WaitGroup
-	defer group.Wait()
-	results := make(chan error, len(endpoints))
-	for _, endpoint := range endpoints {
-		group.Go(func() {
-			err := c.uploadSnapshot(ctx, newSnapshotService(endpoint), encoded, encodeChunks)
-			if err != nil {
-				err = fmt.Errorf("upload to node %s: %w", endpoint.Node.Name, err)
-			}
-			results <- err
-		})
+	waitForAll, err := uploadToMajority(endpoints, func(index int) error {
+		return c.uploadSnapshot(ctx, newSnapshotService(endpoints[index]), encoded, encodeChunks)
+	})
+	defer waitForAll()
+	if err != nil {
+		return err
 	}
-	var failures error
-	storedCount := 0
-	for range endpoints {
-		if err := <-results; err != nil {
-			failures = errors.Join(failures, err)
-		} else if storedCount++; storedCount > len(endpoints)/2 {
-			return c.appendAttestation(ctx, grant, manifest)
-		}
-	}
-	return failures
+	return c.appendAttestation(ctx, grant, manifest)
 }
 
 func (c *Cluster) uploadSnapshot(ctx context.Context, service apiconnect.SnapshotServiceClient, manifest []byte, encodeChunks ChunkEncoder) error {

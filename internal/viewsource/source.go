@@ -25,25 +25,40 @@ type Source interface {
 	OpenStream(ctx context.Context, options StreamOptions) (Stream, error)
 	// GetRecords returns the records at positions, each proved into a signed head.
 	GetRecords(ctx context.Context, positions []uint64) ([]entry.Record, error)
+	// GetChainHash returns the chain hash at position, proved into a signed head.
+	GetChainHash(ctx context.Context, position uint64) (entry.Hash, error)
 	// GetTombstone returns the tombstone at position. If a current head has none
 	// there, the error has CodeInvalidStub.
 	GetTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error)
 	// ReadHistory calls consume with one replica's history of a key, from one
 	// position to another, inclusive, and with further ones until consume succeeds.
 	ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(History) error) error
+	// FindKeyRecords yields, in order and up to position to, the accepted entries with an event of one
+	// of keys, and the tombstones that name one. Each is proved, and a majority confirms that none is
+	// omitted. keys has 1 to proof.MaxSelectorKeys elements. An error ends the sequence.
+	FindKeyRecords(ctx context.Context, keys [][]byte, to uint64) iter.Seq2[*client.Record, error]
 
 	// FindRecords returns the entries of a kind other than events from one position to
 	// another, inclusive. Their signatures are valid; their authority is not checked.
 	FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error)
 	// GetManifest returns the manifest that has the given hash.
 	GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.Manifest, error)
+	// EnsureCheckpoint returns the position of a checkpoint after afterPosition, and has one appended if there is none.
+	EnsureCheckpoint(ctx context.Context, afterPosition uint64) (uint64, error)
+	// AwaitSnapshot tells the attesters, for the next moments, that the caller waits for a successor of a
+	// manifest at or after minCheckpoint. chunkCount changes while they upload.
+	AwaitSnapshot(ctx context.Context, baseManifestHash entry.Hash, minCheckpoint uint64) (chunkCount uint64, err error)
 	// OpenDownload prepares to fetch the chunks of a manifest.
 	OpenDownload(manifestHash entry.Hash) Download
 	// GetPublicKey returns the key with which the view reads and attests.
 	GetPublicKey() entry.PublicKey
+	// DeriveSecret returns a secret for one purpose, which only the holder of that key can compute.
+	DeriveSecret(purpose string) []byte
 	// ListOwnGrants returns that key's live grants, as a replica reports them.
 	ListOwnGrants(ctx context.Context) ([]entry.Grant, error)
-	// PublishSnapshot uploads a snapshot, and attests it under grant once a majority stores it.
+	// OpenUpload starts to upload a snapshot of which only the header is known: the manifest without its chunks.
+	OpenUpload(ctx context.Context, header *snapshot.Manifest) (Upload, error)
+	// PublishSnapshot uploads what the replicas lack of a snapshot, and attests it under grant once a majority stores it.
 	PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks ChunkEncoder) error
 }
 
@@ -54,6 +69,8 @@ type StreamOptions struct {
 	Checkpoint uint64
 	// StateHash is the hash that the checkpoint must hold.
 	StateHash entry.Hash
+	// Start, if not nil, replaces both: it is a state that the view has verified itself.
+	Start *verifier.Verifier
 }
 
 // Stream yields a shard's verified records in order. Each stub in them is covered
@@ -80,6 +97,15 @@ type Download interface {
 	// FetchChunk returns the first copy of a chunk that check accepts. The calls of
 	// check do not overlap, and none follows the one that accepts.
 	FetchChunk(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) ([]byte, error)
+}
+
+// Upload stores chunks before their manifest, so that an attester reads each page once. It is safe for concurrent use.
+type Upload interface {
+	// StageChunk returns once a majority of the replicas has the chunk, with the most bytes that
+	// one of them needed. It does not keep data, and sends each replica at most bytesPerSecond unless that is 0.
+	StageChunk(ctx context.Context, reference snapshot.ChunkReference, data []byte, bytesPerSecond int64) (sentBytes int, err error)
+	// GetAwaitedCheckpoint returns the minCheckpoint of a recent Source.AwaitSnapshot, as of the last chunks, or 0.
+	GetAwaitedCheckpoint() uint64
 }
 
 // ChunkEncoder yields the encoded chunks that have the given hashes. It is safe for concurrent use.

@@ -1,5 +1,5 @@
-// Package wait holds the waits that end with a context, a signal that wakes a worker, and a
-// read-ahead for loops.
+// Package wait holds the waits that end with a context, a signal that wakes a worker, and
+// concurrent loops.
 package wait
 
 import (

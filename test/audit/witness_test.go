@@ -10,12 +10,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/node"
-	"github.com/ridgeway-exchange/chainlog/internal/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -135,13 +136,10 @@ func TestHistoryRewrittenByAllReplicasIsRefusedByWitnessesAndFailsAudit(t *testi
 
 	// The rewritten log is valid by itself. Only a witness or its head exposes it.
 	c.MustRun("", "audit", "nl/rtm")
-	for code, flags := range map[entry.Code][]string{
-		entry.CodeMissingCosignatures: append([]string{"--min-witnesses", "1", "--timeout", "5s"}, c.witnessFlags...),
-		entry.CodeForkDetected:        {"--head", statePaths[0]},
-	} {
-		if result := c.Run("", append([]string{"audit", "nl/rtm"}, flags...)...).RequireExitCode(t, 5); !strings.Contains(result.Stdout, string(code)) {
-			t.Errorf("expected %s: %s", code, result)
-		}
+	c.RequireFailureAtTimeout(5*time.Second, harness.Failure{ExitCode: 5, Texts: []string{string(entry.CodeMissingCosignatures)}},
+		"", append([]string{"audit", "nl/rtm", "--min-witnesses", "1"}, c.witnessFlags...)...)
+	if result := c.Run("", "audit", "nl/rtm", "--head", statePaths[0]).RequireExitCode(t, 5); !strings.Contains(result.Stdout, string(entry.CodeForkDetected)) {
+		t.Errorf("expected %s: %s", entry.CodeForkDetected, result)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/internal/bench"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/bench"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -20,6 +20,9 @@ func decodeCheckedReport(t *testing.T, result harness.Result, digestCount int) b
 	report := harness.DecodeLine[bench.Report](t, result.RequireExitCode(t, 0))
 	if report.CheckedReceiptCount == 0 || report.ComparedDigestCount != digestCount || report.ViolationCount+int(report.ErrorCount) != 0 || report.AckP99 == nil {
 		t.Fatalf("expected checked receipts, %d compared digests and no fault: %s", digestCount, result)
+	}
+	if hasViews := digestCount > 0; report.ReadErrorCount != 0 || (report.CheckedReadCount > 0) != hasViews || (report.ReadP99 != nil) != hasViews {
+		t.Fatalf("expected checked reads if and only if there are views: %s", result)
 	}
 	return report
 }
@@ -49,8 +52,8 @@ func TestBenchRestartsViewsFromSnapshotsAndErases(t *testing.T) {
 func TestBenchLoadsExistingCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	report := decodeCheckedReport(t, runBench(t, "--config", cluster.ConfigPath, "--views", "0"), 0)
-	if recordCount := uint64(len(cluster.ReadLog("nl/rtm"))); recordCount < report.CheckedReceiptCount || report.VisibleP99 != nil {
+	report := decodeCheckedReport(t, runBench(t, "--config", cluster.ConfigPath, "--views", "0", "--shared-client"), 0)
+	if recordCount := uint64(len(cluster.ReadLog("nl/rtm"))); recordCount < report.CheckedReceiptCount || report.VisibleP99 != nil || !report.SharedClient {
 		t.Fatalf("the shard has %d records after %+v", recordCount, report)
 	}
 }

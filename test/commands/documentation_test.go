@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
@@ -94,7 +94,7 @@ func (s *documentShell) runExamples(markdown string) string {
 			if err != nil {
 				s.t.Fatalf("this example failed:\n%s\nafter printing:\n%s", block, &output)
 			}
-		case <-harness.NewContext(s.t).Done():
+		case <-harness.NewWholeLogContext(s.t).Done():
 			s.t.Fatalf("this example did not end:\n%s", block)
 		}
 	}
@@ -146,7 +146,7 @@ func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 		t.Error("the restored log does not extend the one that was backed up")
 	}
 	// The final log is the restored one, so it must hold every receipt from before the backup.
-	promiseRecorder.Finish(harness.NewContext(t), nil)
+	promiseRecorder.Finish(harness.NewWholeLogContext(t), nil)
 	for _, report := range checker.Check(promiseRecorder.TakeHistory()) {
 		for promise, violations := range report.Violations {
 			t.Errorf("%s has %d violations of %s: %q", report.Shard, violations.Count, promise, violations.Examples)
@@ -227,7 +227,7 @@ func TestDocumentsListEveryErrorCodeCommandAndNodeSetting(t *testing.T) {
 		}
 	}
 	requireListed("docs/api.md", findGroups(`Code = "(\w+)"`, readProjectFile(t, "entry/errors.go")), 50)
-	requireListed("docs/operations.md", findGroups(`json:"(\w+),omitempty"`, readProjectFile(t, "internal/node/config.go")), 10)
+	requireListed("docs/operations.md", findGroups(`json:"(\w+),omitempty"`, readProjectFile(t, "internal/server/node/config.go")), 10)
 	_, commandList, _ := strings.Cut(harness.Run(t, "", "--help").Stdout, "Getting started:")
 	commandList, _, _ = strings.Cut(commandList, "Additional Commands:")
 	requireListed("docs/cli.md", findGroups(`(?m)^  (\w+) `, commandList), 30)
@@ -251,6 +251,11 @@ func TestAlertsAndDashboardUseExistingMetricsAndRunbooks(t *testing.T) {
 	// A replica reports a problem only while it has one.
 	leader := cluster.MustFindLeader("nl/rtm")
 	metrics := harness.ScrapeMetrics(t, viewMetricsAddress) + harness.ScrapeMetrics(t, leader.MonitoringAddress)
+	for _, series := range []string{"chainlog_disk_free_bytes", `chainlog_shard_bytes{shard="nl/rtm"}`} {
+		if !regexp.MustCompile(`(?m)^` + series + ` [1-9]`).MatchString(metrics) {
+			t.Errorf("%s is not positive", series)
+		}
+	}
 	for _, node := range cluster.Nodes {
 		if node != leader {
 			node.Kill()

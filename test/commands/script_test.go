@@ -14,7 +14,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -24,6 +24,7 @@ import (
 //	chainlog ARGUMENT...       run chainlog, which must exit with 0
 //	exits CODE ARGUMENT...     run chainlog, which must exit with CODE
 //	capture NAME REGEXP        set $NAME to the first group that matches the last standard output
+//	replace IN OUT REGEXP TEXT copy file IN to OUT with TEXT in place of each match, of which there must be one
 func TestCommandScripts(t *testing.T) {
 	t.Parallel()
 	executable := harness.GetExecutable(t)
@@ -45,6 +46,7 @@ func TestCommandScripts(t *testing.T) {
 				runScriptCommand(ts, expected, arguments[1:])
 			},
 			"capture": captureOutput,
+			"replace": replaceInFile,
 		},
 	})
 }
@@ -80,4 +82,12 @@ func captureOutput(ts *testscript.TestScript, _ bool, arguments []string) {
 		ts.Fatalf("the standard output does not match %s", arguments[1])
 	}
 	ts.Setenv(arguments[0], match[1])
+}
+
+func replaceInFile(ts *testscript.TestScript, _ bool, arguments []string) {
+	text, pattern := ts.ReadFile(arguments[0]), regexp.MustCompile(arguments[2])
+	if !pattern.MatchString(text) {
+		ts.Fatalf("%s does not match %s", arguments[0], pattern)
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(arguments[1]), []byte(pattern.ReplaceAllLiteralString(text, arguments[3])), 0o600))
 }

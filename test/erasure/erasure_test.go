@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -223,9 +223,7 @@ func TestCompactWaitsForAReplicaThatWasAway(t *testing.T) {
 		t.Fatalf("the leader %s does not store the marker", away.Name)
 	}
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "MARKER-erased-key")
-	harness.WaitUntil(t, "compact names the replica that is away", func() bool {
-		return strings.Contains(cluster.Run("", "compact", "nl/rtm", "--timeout", "1s").RequireExitCode(t, 1).Stderr, "replica "+away.Name)
-	})
+	cluster.RequireFailureAtTimeout(time.Second, harness.Failure{ExitCode: 1, Texts: []string{"replica " + away.Name}}, "", "compact", "nl/rtm")
 
 	cluster.MustStart(away)
 	if found := findMarkers(cluster.MustRun("", "read", "nl/rtm", "--node", away.Name).Stdout); len(found) > 0 {

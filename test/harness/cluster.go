@@ -14,13 +14,16 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
 const (
 	// Timeout bounds every wait for a condition. It is long so that a slow machine fails no test.
 	Timeout = 2 * time.Minute
+	// wholeLogTimeout bounds work on all that a load has written. A slow machine runs the load for longer,
+	// and then also needs longer for each entry.
+	wholeLogTimeout = 5 * Timeout
 
 	pollInterval    = 20 * time.Millisecond
 	dataRaceWarning = "WARNING: DATA RACE"
@@ -46,7 +49,7 @@ func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 // CreateCluster is StartCluster without the call of StartProcesses.
 func CreateCluster(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
-	options.Executable = GetExecutable(t)
+	options.Executable, options.ClientTimeout = GetExecutable(t), Timeout
 	if options.Shards == nil {
 		options.Shards = []entry.ShardName{"nl/rtm"}
 	}
@@ -72,11 +75,12 @@ func AttachCluster(t testing.TB, configPath, logPattern string) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	logClient, err := client.Open(config)
+	options, err := client.LoadOptions(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	trust, err := client.LoadTrust(config.TrustFile)
+	options.Timeout = Timeout
+	logClient, err := client.New(options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +91,7 @@ func AttachCluster(t testing.TB, configPath, logPattern string) *Cluster {
 		for _, logFile := range logFiles {
 			checkLogs(t, []*devcluster.Process{{Name: filepath.Base(logFile), LogFile: logFile}})
 		}
-		for _, registryID := range trust.Countries {
+		for _, registryID := range options.Trust.Countries {
 			markers, _ := filepath.Glob(filepath.Join(node.DefaultMarkerDirectory, fmt.Sprintf("chainlog-%x-*", registryID[:8])))
 			for _, marker := range markers {
 				_ = os.Remove(marker)
@@ -147,8 +151,13 @@ func (c *Cluster) MustStart(processes ...*devcluster.Process) {
 }
 
 // NewContext returns a context that ends after Timeout, or with the test.
-func NewContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+func NewContext(t testing.TB) context.Context { return newContext(t, Timeout) }
+
+// NewWholeLogContext is NewContext for the replay, audit or backup of a log that a load has written.
+func NewWholeLogContext(t testing.TB) context.Context { return newContext(t, wholeLogTimeout) }
+
+func newContext(t testing.TB, timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	return ctx
 }

@@ -43,10 +43,9 @@ type Follower struct {
 }
 
 // StartFollower passes each batch to relayed, which may be nil.
-func StartFollower(t *testing.T, cluster *Cluster, options client.ConsumerOptions, relayed *relay.Shard) *Follower {
+func StartFollower(t *testing.T, cluster *Cluster, options client.ConsumerOptions, relayed *relay.RelayedShard) *Follower {
 	t.Helper()
-	options.RelayOffer = relayed.GetOffer()
-	consumer, err := cluster.Client.NewConsumer(t.Context(), "nl/rtm", options)
+	consumer, err := cluster.Client.NewConsumer(relayed.AttachTo(t.Context()), "nl/rtm", options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // ModulePath starts the import path of every package of the project.
@@ -62,18 +64,28 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(buildDirectory, "chainlog")
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path, "./cmd/chainlog")
-	build.Dir = GetModuleRoot()
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, output)
+	if err := BuildExecutable(path); err != nil {
+		return "", err
 	}
 	// By default, a program with the race detector sleeps for a second before it exits.
 	return path, os.Setenv("GORACE", "atexit_sleep_ms=0")
 })
 
-// GetExecutable returns the path of the chainlog binary, which the first call builds.
+// BuildExecutable builds the chainlog binary at path, with further flags of go build.
+func BuildExecutable(path string, flags ...string) error {
+	build := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path}, flags, []string{"./cmd/chainlog"})...)
+	build.Dir = GetModuleRoot()
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, output)
+	}
+	return nil
+}
+
+// GetExecutable returns the path of the chainlog binary, which the first call builds. With -short it
+// skips the test.
 func GetExecutable(t testing.TB) string {
 	t.Helper()
+	testutil.SkipIfShort(t)
 	path, err := buildExecutable()
 	if err != nil {
 		t.Fatalf("build chainlog: %v", err)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
 )
 
@@ -40,6 +40,7 @@ func newFullLoad(relays ...string) recorder.LoadOptions {
 	second := time.Duration(slowdown) * time.Second
 	return recorder.LoadOptions{
 		Seed: *seedFlag, WriterCount: 3, Rate: max(1, *rateFlag/slowdown), KeyCount: 2 * *rateFlag, PayloadBytes: 150,
+		ConditionalRate: max(3, 150/slowdown),
 		// An outage outlasts this timeout, so that all three outcomes occur.
 		AppendTimeout:   outageDuration * 3 / 4,
 		ConsumeReplicas: true, ConsumerLifetime: second * 7 / 10, Relays: relays,
@@ -109,5 +110,5 @@ func TestPromisesHoldUnderSeededDiskFailures(t *testing.T) {
 	})
 	f.startLoad(newFullLoad())
 	runCampaign(f, diskFailures)
-	requireNoViolation(t, f.finishHistory(), "saved", "delivered", "view_reads", "scanned_markers")
+	requireNoViolation(t, f.finishHistory(), "saved", "delivered", "view_reads", "scanned_markers", "met_conditions", "failed_conditions")
 }

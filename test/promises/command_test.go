@@ -9,10 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
 func TestCommandChecksTheFilesOfSeveralRecordersTogether(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	directory := t.TempDir()
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", directory, "./promisecheck").CombinedOutput(); err != nil {

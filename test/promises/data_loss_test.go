@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -109,12 +109,17 @@ func rebootWithCorruptLog(f *fixture) {
 	repeatUntilCorrupted(f, func() bool {
 		damaged := f.MustFindLeader(mainShard)
 		// Damage to the last write would pass for a torn one, so later entries must follow it.
-		eventType := []byte(f.shard.GetLatestEvent().Type)
-		f.appendEntries(10)
+		// On a slow machine, a node's first wipe of its log falls among them, so there are several candidates.
+		var eventTypes [][]byte
+		for range 8 {
+			eventTypes = append(eventTypes, []byte(f.shard.GetLatestEvent().Type))
+			f.appendEntries(1)
+		}
+		f.appendEntries(2)
 		for _, process := range f.Nodes {
 			f.requireNoError("reboot", process.SimulateReboot())
 		}
-		return corruptEntry(f, damaged, eventType)
+		return slices.ContainsFunc(eventTypes, func(eventType []byte) bool { return corruptEntry(f, damaged, eventType) })
 	})
 }
 

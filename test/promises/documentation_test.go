@@ -21,13 +21,17 @@ func readFile(t *testing.T, path string) string {
 	return string(content)
 }
 
-// The document names a test as `DIRECTORY.TestName`, or as `TestName` if it is in this package.
-func TestGuaranteesNameEveryPromiseAndOnlyTestsThatExist(t *testing.T) {
-	document := readFile(t, filepath.Join(harness.GetModuleRoot(), "docs", "guarantees.md"))
+// README.md names a test as `DIRECTORY.TestName`, or as `TestName` if it is in this package.
+func TestDocumentsNameEveryPromiseAndOnlyTestsThatExist(t *testing.T) {
+	guarantees := readFile(t, filepath.Join(harness.GetModuleRoot(), "docs", "guarantees.md"))
+	document := readFile(t, "README.md")
 	for _, promise := range checker.Promises {
-		_, section, _ := strings.Cut(document, "(`"+string(promise)+"`)\n")
+		if !strings.Contains(guarantees, "(`"+string(promise)+"`)\n") {
+			t.Errorf("docs/guarantees.md has no section for %s", promise)
+		}
+		_, section, _ := strings.Cut(document, "### `"+string(promise)+"`\n")
 		if section, _, _ = strings.Cut(section, "\n#"); !strings.Contains(section, "Test") {
-			t.Errorf("docs/guarantees.md has no section for %s that names a test", promise)
+			t.Errorf("README.md has no section for %s that names a test", promise)
 		}
 	}
 	for _, match := range regexp.MustCompile(`(?:([\w/]+)\.)?(Test[A-Z]\w+)`).FindAllStringSubmatch(document, -1) {
@@ -41,7 +45,7 @@ func TestGuaranteesNameEveryPromiseAndOnlyTestsThatExist(t *testing.T) {
 			sources.WriteString(readFile(t, path))
 		}
 		if !strings.Contains(sources.String(), "\nfunc "+name+"(") {
-			t.Errorf("docs/guarantees.md names %s, which is not a test in %s", name, directory)
+			t.Errorf("README.md names %s, which is not a test in %s", name, directory)
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
 // fiveReplicaFaults leave as few as three of five replicas voting.

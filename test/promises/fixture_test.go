@@ -15,9 +15,10 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/node"
-	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
@@ -51,8 +52,10 @@ type fixture struct {
 	*harness.Cluster
 	t *testing.T
 	// network is nil unless the nodes are behind proxies.
-	network  *network
-	recorder *recorder.Recorder
+	network *network
+	// objectStore is nil unless the nodes have one.
+	objectStore *objectStore
+	recorder    *recorder.Recorder
 	// shard records mainShard.
 	shard *recorder.Shard
 	load  *recorder.Load
@@ -66,6 +69,8 @@ type fixtureOptions struct {
 	// isInstrumented selects the build of getInstrumentedExecutable, in which defect may be switched on.
 	isInstrumented bool
 	defect         string
+	// hasObjectStore needs isInstrumented. The nodes then have small segments, and evict each one.
+	hasObjectStore bool
 }
 
 // startFixture starts a cluster, whose first shard must be mainShard.
@@ -78,7 +83,15 @@ func startFixture(t *testing.T, options fixtureOptions) *fixture {
 	if options.hasProxies {
 		f.network = newNetwork(t)
 	}
+	environment := []string{"env", "DEFECT=" + options.defect}
+	if options.hasObjectStore {
+		f.objectStore = newObjectStore(t)
+		environment = append(environment, fmt.Sprint("SEGMENT_HEIGHT=", getSegmentHeight()), "AWS_ACCESS_KEY_ID=test-key", "AWS_SECRET_ACCESS_KEY=test-secret", "AWS_SESSION_TOKEN=")
+	}
 	options.ConfigureNode = func(config *node.Config) {
+		if f.objectStore != nil {
+			config.ObjectStore, config.LocalHistoryBytes, config.MaxReplayedRecords = f.objectStore.addEndpoint(config.Name), 1, 1<<getSegmentHeight()
+		}
 		config.ScrubInterval = node.Duration(5 * time.Second)
 		config.MaxLeaderStreams = options.maxLeaderStreams
 		if f.network != nil {
@@ -91,7 +104,7 @@ func startFixture(t *testing.T, options fixtureOptions) *fixture {
 	}
 	if options.isInstrumented {
 		for _, process := range f.Nodes {
-			process.Command = slices.Concat([]string{"env", "DEFECT=" + options.defect, getInstrumentedExecutable(t)}, process.Command[1:])
+			process.Command = slices.Concat(environment, []string{getInstrumentedExecutable(t)}, process.Command[1:])
 		}
 	}
 	f.requireNoError("start the cluster", f.StartProcesses(f.newContext()))
@@ -222,10 +235,15 @@ func (f *fixture) finishHistory() history.History {
 		replicas[shard] = f.listReplicas(shard.Name)
 	}
 	var compactedPositions sync.Map
-	f.recorder.Finish(f.newContext(), func(shard *recorder.Shard, position uint64) {
+	f.recorder.Finish(harness.NewWholeLogContext(f.t), func(shard *recorder.Shard, position uint64) {
 		compactedPositions.Store(shard, position)
+		// The objects count as files of every replica.
+		var archived []history.EventID
+		if f.objectStore != nil {
+			archived = shard.FindMarkers(f.objectStore.decompressObjects())
+		}
 		for _, process := range replicas[shard] {
-			recordScan(shard, process, history.Scan{CompactedPosition: position, IsReplica: true})
+			recordScan(shard, process, history.Scan{CompactedPosition: position, IsReplica: true, Markers: archived})
 		}
 	})
 	// Compaction waits neither for the views, which have reached its position by now, nor for a former
@@ -235,11 +253,30 @@ func (f *fixture) finishHistory() history.History {
 		for _, process := range excludeNodes(f.Nodes, replicas[shard]...) {
 			f.waitUntilHoldsNoContent(shard, process)
 		}
+		kept := findMarkers(shard, replicas[shard][0])
+		if f.objectStore != nil {
+			kept = append(kept, shard.FindMarkers(f.objectStore.decompressObjects())...)
+		}
 		for _, process := range f.Views {
+			f.waitForViewErasure(shard, process, kept)
 			recordScan(shard, process, history.Scan{CompactedPosition: position.(uint64)})
 		}
 	}
 	return f.recorder.TakeHistory()
+}
+
+// waitForViewErasure waits until a view's files hold only the events in kept, for at most the
+// documented minute in which it erases its saved state. The checker reports whatever remains.
+func (f *fixture) waitForViewErasure(shard *recorder.Shard, process *devcluster.Process, kept []history.EventID) {
+	isKept := make(map[history.EventID]bool, len(kept))
+	for _, id := range kept {
+		isKept[id] = true
+	}
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	_ = wait.PollUntil(ctx, 100*time.Millisecond, func() bool {
+		return !slices.ContainsFunc(findMarkers(shard, process), func(id history.EventID) bool { return !isKept[id] })
+	})
 }
 
 // findMarkers searches the process's data and its log.
@@ -248,7 +285,7 @@ func findMarkers(shard *recorder.Shard, process *devcluster.Process) []history.E
 }
 
 func recordScan(shard *recorder.Shard, process *devcluster.Process, scan history.Scan) {
-	scan.Location, scan.Country, scan.Markers = process.Name, process.Country, findMarkers(shard, process)
+	scan.Location, scan.Country, scan.Markers = process.Name, process.Country, slices.Concat(scan.Markers, findMarkers(shard, process))
 	shard.Record(func(h *history.Shard) { h.Scans = append(h.Scans, scan) })
 }
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
@@ -70,6 +70,12 @@ func editEntry(h *history.Shard, matches func(*entry.Entry) bool, edit func(*ent
 
 func hasBody(e *entry.Entry) bool { return len(e.Events) > 0 && !e.HasStubs() }
 
+func hasMetCondition(a history.Append) bool {
+	return a.Outcome == history.Saved && a.IfLastPosition > 0
+}
+
+func hasFailedCondition(a history.Append) bool { return a.Code == string(entry.CodeConditionFailed) }
+
 var mutations = []mutation{
 	{checker.DurableReceipt, "receipt with another chain hash", func(h *history.Shard) { listReceipts(h)[0].ChainHash[0] ^= 1 }},
 	{checker.DurableReceipt, "receipt of another entry", func(h *history.Shard) { listReceipts(h)[0].Result = listReceipts(h)[1].Result }},
@@ -88,6 +94,13 @@ var mutations = []mutation{
 	{checker.ExactlyOnce, "entries that were never sent", func(h *history.Shard) {
 		h.Appends = slices.DeleteFunc(h.Appends, func(a history.Append) bool { return a.Writer == h.Writers[0].ID })
 	}},
+
+	{checker.Conditions, "entry saved against its condition", func(h *history.Shard) { findFirst(h.Appends, hasMetCondition).IfLastPosition-- }},
+	{checker.Conditions, "refusal of a true condition", func(h *history.Shard) {
+		refused := findFirst(h.Appends, hasFailedCondition)
+		refused.IfLastPosition = refused.ActualPosition
+	}},
+	{checker.Conditions, "refusal with a position that has no event of the key", func(h *history.Shard) { findFirst(h.Appends, hasFailedCondition).ActualPosition = 1 << 40 }},
 
 	{checker.RealTimeOrder, "later append at an earlier position", func(h *history.Shard) { listReceipts(h)[0].SentAt = listReceipts(h)[1].DoneAt + 1 }},
 	{checker.RealTimeOrder, "writer's entries out of order", func(h *history.Shard) {
@@ -191,13 +204,14 @@ func recordValidHistory(t *testing.T) []byte {
 	f.startLoad(load)
 	f.MustRun("", "checkpoint", string(mainShard), "--wait-attested")
 	h := history.History{}
-	harness.WaitUntil(t, "a view has shown a row, and a key's history has shown an erasure", func() bool {
+	harness.WaitUntil(t, "conditions have held and failed, a view has shown a row, and a key's history has shown an erasure", func() bool {
 		h.Merge(f.recorder.TakeHistory())
 		shard := h[string(mainShard)]
 		hasStub := func(read history.KeyRead) bool {
 			return slices.ContainsFunc(read.Events, func(event history.Stub) bool { return event.ErasedBy != 0 && event.ErasedBy <= read.ToPosition })
 		}
 		return slices.ContainsFunc(shard.KeyReads, hasStub) &&
+			slices.ContainsFunc(shard.Appends, hasMetCondition) && slices.ContainsFunc(shard.Appends, hasFailedCondition) &&
 			slices.ContainsFunc(shard.Erasures, func(erasure history.Erasure) bool { return erasure.Outcome == history.Saved }) &&
 			slices.ContainsFunc(shard.ViewReads, func(read history.ViewRead) bool { return read.Row.EventCount > 0 })
 	})

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
 // clients is the name of every endpoint that is not a node.

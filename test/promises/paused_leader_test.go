@@ -9,9 +9,9 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
 )
@@ -24,13 +24,12 @@ const overlapDuration = 300 * time.Millisecond
 type pauseSize struct{ pauseCount, rate, writerCount, pinnedWriterCount int }
 
 // The load's writers move to the successor. Pinned writers send to the old leader at the same rate,
-// so that each of the two leaders is offered the full rate throughout the overlap.
+// so that each of the two leaders is offered the full rate throughout the overlap. The test is not
+// parallel, because that load would delay the proxies and the object store that other tests run in this process.
 func TestLeaderThatResumesInItsSuccessorsTermForksNothing(t *testing.T) {
 	size := pauseSize{pauseCount: 3, rate: 1000, writerCount: 4, pinnedWriterCount: 2}
 	if *fullSizeFlag {
 		size = pauseSize{pauseCount: 20, rate: 40_000, writerCount: 32, pinnedWriterCount: 16}
-	} else {
-		t.Parallel()
 	}
 	f := startFixture(t, fixtureOptions{})
 	f.startLoad(recorder.LoadOptions{
@@ -42,7 +41,7 @@ func TestLeaderThatResumesInItsSuccessorsTermForksNothing(t *testing.T) {
 	}
 	f.load.Stop(f.newContext())
 	duration := time.Since(startTime)
-	f.recorder.Finish(f.newContext(), nil)
+	f.recorder.Finish(harness.NewWholeLogContext(t), nil)
 	h := f.recorder.TakeHistory()
 	requireNoViolation(t, h, "saved", "delivered")
 

@@ -108,9 +108,7 @@ func TestShardRefusesAppendsWhenEveryRunningMachineGetsAnOldImage(t *testing.T) 
 	r := rollBackEveryReplica(t, false)
 	r.MustStart(r.Nodes...)
 	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(r.Run("", "status").Stdout, "chainlog recover") })
-	if result := r.Run(`{"key":"k","type":"t","payload":0}`, "append", string(mainShard), "--timeout", outageDuration.String()); result.ExitCode != 3 {
-		t.Fatalf("expected a refusal: %s", result)
-	}
+	r.RequireFailureAtTimeout(outageDuration, harness.Failure{ExitCode: 3}, `{"key":"k","type":"t","payload":0}`, "append", string(mainShard))
 	r.MustRun("", "recover", "nl/*")
 	r.requireConflict(r.consumer)
 }

@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/internal/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -23,7 +23,7 @@ var storageFaults = []fault{
 	{"damage any file", func(c *campaign) { c.damageFile(``, chooseElement(c, []damageFunc{flipBit, truncateContent})) }},
 }
 
-// diskFailures need the instrumented build, whose disk testdata/overlay/internal/wal describes.
+// diskFailures need the instrumented build, whose disk testdata/overlay/internal/server/wal describes.
 var diskFailures = []fault{
 	{"cut the power of every node", func(c *campaign) { c.cutPower(c.Nodes...) }},
 	{"cut the power of one node while another is paused", (*campaign).cutPowerDuringPause},
@@ -43,7 +43,7 @@ func (c *campaign) rejoinNodes(targets ...*devcluster.Process) {
 	for _, shard := range c.recorder.ListShards() {
 		for _, replica := range c.listReplicas(shard.Name) {
 			if slices.Contains(targets, replica) {
-				c.requireNoError("read the rejoined replica of "+string(shard.Name), shard.ReadReplica(c.newContext(), replica.Name))
+				c.requireNoError("read the rejoined replica of "+string(shard.Name), shard.ReadReplica(harness.NewWholeLogContext(c.t), replica.Name))
 			}
 		}
 	}

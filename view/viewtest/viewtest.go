@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -32,7 +32,7 @@ type Tester struct {
 
 	t          testing.TB
 	definition view.Definition
-	shard      *memorysource.Shard
+	shard      *memorysource.Source
 	writers    map[string]*logtest.Writer
 
 	mutex      sync.Mutex

@@ -1,4 +1,5 @@
 import { z } from "zod";
+import { HASH_SIZE } from "./encoding.js";
 import { bytesSchema } from "./schemas.js";
 
 // The responses of proto/chainlog/v1/log.proto in protobuf's JSON mapping, which omits zero values.
@@ -7,11 +8,21 @@ const uint64 = z
   .regex(/^\d{1,20}$/)
   .transform(BigInt)
   .default(0n);
+const int64 = uint64.refine((value) => value < 1n << 63n);
+const hash = bytesSchema.refine((value) => value.length === HASH_SIZE);
 const uint32 = z.int().nonnegative().default(0);
 const text = z.string().default("");
 const bytes = bytesSchema.default(Buffer.alloc(0));
 const note = bytes.transform((value) => value.toString());
 const listOf = <T extends z.ZodType>(item: T) => z.array(item).default([]);
+const provedRecord = z
+  .object({ position: uint64, timestamp: int64, entry: bytes, previousChainHash: hash, inclusionProof: listOf(hash) })
+  .transform(({ entry, previousChainHash, inclusionProof, ...record }) => ({
+    ...record,
+    data: entry,
+    previous_chain_hash: previousChainHash,
+    inclusion_path: inclusionProof,
+  }));
 
 /** The response of each method that this client calls. */
 export const responseSchemas = {
@@ -19,12 +30,18 @@ export const responseSchemas = {
     results: z.tuple([
       z.object({
         outcome: text,
-        position: uint64,
+        position: int64,
         chainHash: bytes,
-        error: z.object({ code: text, message: text, retryAfterMs: uint32 }).optional(),
+        timestamp: int64,
+        previousChainHash: bytes,
+        signatures: bytes,
+        error: z.object({ code: text, message: text, retryAfterMs: uint32, lastPosition: uint64 }).optional(),
         leader: z.object({ node: text }).optional(),
       }),
     ]),
+    proof: z
+      .object({ headSize: uint64, headSignatures: bytes, subtreeHashes: bytes, registryPosition: uint64 })
+      .optional(),
   }),
   "AppendService/GetWriterState": z.object({
     grants: listOf(
@@ -35,8 +52,17 @@ export const responseSchemas = {
         streams: listOf(z.object({ stream: uint32, nextSequence: uint64 })),
       }),
     ),
+    nextGrant: uint64,
   }),
   "ReadService/GetHead": z.object({ head: note, confirmed: z.boolean().default(false), registryPosition: uint64 }),
+  "ReadService/FindPositions": z.object({
+    positions: listOf(uint64),
+    lastPosition: uint64,
+    root: hash,
+    signature: bytes,
+    registryPosition: uint64,
+  }),
+  "ReadService/GetRecords": z.object({ head: note, registryPosition: uint64, records: listOf(provedRecord) }),
   "ReadService/Read": z.object({
     page: z.object({ records: bytes, head: note, consistencyProof: listOf(bytesSchema), registryPosition: uint64 }),
   }),
@@ -50,4 +76,6 @@ export type Method = keyof typeof responseSchemas;
 /** The decoded response of a method. */
 export type Response<M extends Method> = z.infer<(typeof responseSchemas)[M]>;
 /** The fields of a request. */
-export type Request = Record<string, string | boolean | bigint | string[]>;
+export interface Request {
+  [field: string]: string | boolean | number | bigint | string[] | bigint[] | Request[] | undefined;
+}

@@ -3,13 +3,14 @@ import { ensure } from "./errors.js";
 import { type Head, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
 import { getCountry, SHARD_NAME_PATTERN } from "./names.js";
-import { decodePage, type HashedRecord } from "./record.js";
+import { type DecodedRecord, decodePage, type HashedRecord } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Replay } from "./replay.js";
+import { type Query, Search } from "./search.js";
 import { createInitialState } from "./state.js";
 import { getRegistryId, type Trust } from "./trust.js";
 import type { JudgedRecord } from "./verifier.js";
-import { type AppendResult, submitEntry, Writer } from "./writer.js";
+import { type AppendResult, hasUsedSequence, submitEntry, Writer } from "./writer.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 
@@ -47,23 +48,30 @@ export class Client {
   async submitEntry(shard: string, entry: Buffer): Promise<AppendResult> {
     const result = await submitEntry(this.getCountry(shard), shard, entry, this.createDeadline());
     // The earlier attempt is unanswered, so a refusal of this one settles nothing.
-    return result.outcome === "refused" ? { outcome: "unknown", error: result.error, entry } : result;
+    // A failed condition does, because another entry then has the sequence number.
+    if (result.outcome !== "refused" || hasUsedSequence(result)) return result;
+    return { outcome: "unknown", error: result.error, entry };
   }
 
   /** Returns a valid head that covers every entry acknowledged before the call. It needs a majority. */
   async getHead(shard: string): Promise<Head> {
-    const country = this.getCountry(shard);
-    const signal = this.createDeadline();
-    // One replica could pass off an old head, so the result is the largest that a majority confirm.
-    const heads = new Map<number, Head>();
-    return country.callReplicas(shard, signal, async (endpoint, node) => {
-      const detail = `no majority confirmed the head of ${shard}`;
-      const response = await endpoint.callMethod("ReadService/GetHead", { shard, confirm: true }, signal);
-      ensure(response.confirmed, "no_quorum", detail);
-      heads.set(node.number, await country.verifyServedHead(shard, response, signal));
-      ensure((await country.getRegistry(shard, signal)).hasMajority(shard, [...heads.keys()]), "no_quorum", detail);
-      return [...heads.values()].reduce((largest, head) => (head.size > largest.size ? head : largest));
-    });
+    return this.getCountry(shard).getConfirmedHead(shard, this.createDeadline());
+  }
+
+  /**
+   * Yields all accepted records that match `query` up to the head of `getHead`, in order. A majority signs the list of
+   * their positions, each record is proved into a signed head, and each stub is checked against its tombstone.
+   */
+  async *findRecords(shard: string, query: Query): AsyncGenerator<DecodedRecord, void> {
+    const registered = (await this.getRegistry(shard)).getShard(shard);
+    yield* new Search(this.getCountry(shard), registered, () => this.createDeadline()).findRecords(query);
+  }
+
+  /** Returns all records that `findRecords` yields for `key`. */
+  async getHistory(shard: string, key: string | Uint8Array): Promise<DecodedRecord[]> {
+    const records = [];
+    for await (const record of this.findRecords(shard, { key })) records.push(record);
+    return records;
   }
 
   /**

@@ -5,10 +5,10 @@ import { ChainlogError, ensure } from "./errors.js";
 import { type Head, parseHead, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
 import { getRegistryName } from "./names.js";
-import { decodePage, type LogRecord } from "./record.js";
+import { decodePage } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Endpoint } from "./transport.js";
-import { type Trust, verifyRegistry } from "./trust.js";
+import { type RegistryLog, type Trust, verifyRegistry } from "./trust.js";
 
 /** The codes of a request that can succeed later or on another replica. */
 const TRANSIENT_CODES = new Set([
@@ -16,11 +16,20 @@ const TRANSIENT_CODES = new Set([
   ...["position_not_reached", "outcome_unknown", "timeout", "canceled", "closed", "internal"],
 ]);
 /** The codes of a response that fails verification. Each other replica is asked once. */
-const FAULTY_SOURCE_CODES = new Set(["invalid_head", "chain_mismatch", "corrupt_data"]);
+const FAULTY_SOURCE_CODES = new Set([
+  "invalid_head",
+  "invalid_proof",
+  "invalid_stub",
+  "chain_mismatch",
+  "corrupt_data",
+]);
 const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 500;
 /** Bounds the memory that an unauthenticated seed can consume. */
 const MAX_REGISTRY_SIZE = 64 << 20;
+
+/** Reports whether `Country.callReplicas` asks another replica after an error with `code`. */
+export const isRetriable = (code: string): boolean => TRANSIENT_CODES.has(code) || FAULTY_SOURCE_CODES.has(code);
 
 /** Waits for `durationMs`, or until `signal` aborts. */
 export async function sleepUntilAborted(durationMs: number, signal: AbortSignal): Promise<void> {
@@ -29,8 +38,9 @@ export async function sleepUntilAborted(durationMs: number, signal: AbortSignal)
 
 /** A country's verified registry, and the connections to its nodes. */
 export class Country {
+  /** The records behind the latest result of `getRegistry`. */
+  registryLog: RegistryLog = { records: [], head: "" };
   private registry: Registry | undefined;
-  private records: readonly LogRecord[] = [];
   private readonly endpoints = new Map<string, Endpoint>();
   /** The name of the node to call first, by shard. */
   private readonly preferredNodes = new Map<string, string>();
@@ -48,10 +58,14 @@ export class Country {
       const { registry } = this;
       ensure(registry, "unavailable", `no node served the registry of ${this.name}`);
       registry.getShard(shard);
-      ensure(this.records.length >= minPosition, "not_ready", `no node served registry position ${minPosition}`);
+      ensure(
+        this.registryLog.records.length >= minPosition,
+        "not_ready",
+        `no node served registry position ${minPosition}`,
+      );
       return registry;
     };
-    if (this.registry?.hasShard(shard) && this.records.length >= minPosition) return this.registry;
+    if (this.registry?.hasShard(shard) && this.registryLog.records.length >= minPosition) return this.registry;
     for (;;) {
       try {
         return await this.fetchFromAnySource(signal, getSufficientRegistry);
@@ -71,6 +85,20 @@ export class Country {
   ): Promise<Head> {
     const registry = await this.getRegistry(shard, signal, served.registryPosition);
     return verifyHead(served.head, registry.getShard(shard));
+  }
+
+  /** Returns a valid head that covers every entry acknowledged before the call. */
+  async getConfirmedHead(shard: string, signal: AbortSignal): Promise<Head> {
+    // One replica could pass off an old head, so the result is the largest that a majority confirm.
+    const heads = new Map<number, Head>();
+    return this.callReplicas(shard, signal, async (endpoint, node) => {
+      const detail = `no majority confirmed the head of ${shard}`;
+      const response = await endpoint.callMethod("ReadService/GetHead", { shard, confirm: true }, signal);
+      ensure(response.confirmed, "no_quorum", detail);
+      heads.set(node.number, await this.verifyServedHead(shard, response, signal));
+      ensure((await this.getRegistry(shard, signal)).hasMajority(shard, [...heads.keys()]), "no_quorum", detail);
+      return [...heads.values()].reduce((largest, head) => (head.size > largest.size ? head : largest));
+    });
   }
 
   /** Makes the next attempt for `shard` go to `nodeName`, if that node is a replica. */
@@ -154,21 +182,25 @@ export class Country {
   /** Fetches the records after the known ones, so that the registry can neither shrink nor fork. */
   private async fetchRegistry(endpoint: Endpoint, signal: AbortSignal): Promise<void> {
     const shard = getRegistryName(this.name);
-    let records = this.records;
+    let records = this.registryLog.records;
     for (let fetchedSize = 0; ;) {
       const fromPosition = BigInt(records.length + 1);
       const { page } = await endpoint.callMethod("ReadService/Read", { shard, fromPosition }, signal);
       const { size } = parseHead(page.head);
-      if (this.registry && size <= this.records.length) return;
+      if (this.registry && size <= this.registryLog.records.length) return;
       fetchedSize += page.records.length;
       ensure(page.records.length > 0, "chain_mismatch", `${shard} has no record below its head`, fromPosition);
       ensure(fetchedSize <= MAX_REGISTRY_SIZE, "limit_exceeded", `${shard} exceeds ${MAX_REGISTRY_SIZE} bytes`);
       records = records.concat(decodePage(page.records, fromPosition));
       if (records.length < size) continue;
-      const isExtension = isDeepStrictEqual(records.slice(0, this.records.length), this.records);
+      const isExtension = isDeepStrictEqual(
+        records.slice(0, this.registryLog.records.length),
+        this.registryLog.records,
+      );
       ensure(isExtension, "fork_detected", `two sources serve different records of ${shard}`);
-      this.registry = verifyRegistry(this.trust, shard, { records, head: page.head });
-      this.records = records;
+      const registryLog = { records, head: page.head };
+      this.registry = verifyRegistry(this.trust, shard, registryLog);
+      this.registryLog = registryLog;
       return;
     }
   }

@@ -93,6 +93,14 @@ export class Decoder {
   }
 }
 
+/** Splits `data` into items of `itemSize` bytes, or throws a ChainlogError with `errorCode`. */
+export function splitFixed(data: Buffer, itemSize: number, errorCode: string): Buffer[] {
+  const decoder = new Decoder(data, errorCode);
+  const items: Buffer[] = [];
+  while (!decoder.isAtEnd) items.push(decoder.readFixed(itemSize));
+  return items;
+}
+
 /** Encodes a `u8`. */
 export function encodeUint8(value: number): Buffer {
   const bytes = Buffer.alloc(1);

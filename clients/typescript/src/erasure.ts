@@ -1,4 +1,4 @@
-import { isStub } from "./entry.js";
+import { isStub, type Target } from "./entry.js";
 import { ChainlogError } from "./errors.js";
 import type { HashedRecord } from "./record.js";
 
@@ -9,6 +9,10 @@ export interface ErasureClaim {
   keyHash: Buffer;
   erasedBy: bigint;
 }
+
+/** Returns a text that identifies a target. */
+export const formatTarget = ({ keyHash, position, index }: Target): string =>
+  `${keyHash.toString("hex")} ${position} ${index}`;
 
 /** Returns the claims of a record's stubs. */
 export function getErasureClaims({ entry, position }: HashedRecord): ErasureClaim[] {
@@ -31,12 +35,11 @@ export function checkErasureClaims(claims: readonly ErasureClaim[], tombstone: H
   if (!firstClaim) return;
   const fields = tombstone.entry?.fields;
   if (fields?.kind !== "tombstone") throw createStubError(firstClaim);
-  const formatTarget = (keyHash: Buffer, position: bigint, index: number) =>
-    `${keyHash.toString("hex")} ${position} ${index}`;
-  const targets = new Set(fields.targets.map((target) => formatTarget(target.keyHash, target.position, target.index)));
+  const targets = new Set(fields.targets.map(formatTarget));
   for (const claim of claims) {
-    const { keyHash, position, index } = claim;
-    const isTargeted = targets.has(formatTarget(keyHash, 0n, 0)) || targets.has(formatTarget(keyHash, position, index));
+    const { keyHash, position } = claim;
+    const isTargeted =
+      targets.has(formatTarget({ keyHash, position: 0n, index: 0 })) || targets.has(formatTarget(claim));
     if (!isTargeted || position >= tombstone.position) throw createStubError(claim);
   }
 }

@@ -1,5 +1,5 @@
 import type { Witness } from "./changes.js";
-import { computeHash, decodeBase64, HASH_SIZE, KEY_SIZE } from "./encoding.js";
+import { computeHash, decodeBase64, HASH_SIZE, KEY_SIZE, splitFixed } from "./encoding.js";
 import { ensure } from "./errors.js";
 import type { Tree } from "./merkle.js";
 import type { Registry, Shard } from "./registry.js";
@@ -56,10 +56,20 @@ function findSignatures(head: Head, name: string, algorithm: string, key: Buffer
   return head.signatures.filter((line) => line.name === name && line.keyId.equals(keyId)).map((line) => line.signature);
 }
 
+const formatOrigin = (shard: Shard) => `chainlog/${shard.name}/${shard.id.toString("hex")}`;
+
+/** Returns the unverified note of `tree`. `signatures` has each replica's key ID and signature, concatenated. */
+export function encodeReplicaHead(shard: Shard, { size, root }: Tree, signatures: Buffer): string {
+  const origin = formatOrigin(shard);
+  const values = splitFixed(signatures, KEY_ID_SIZE + SIGNATURE_SIZE, "invalid_head");
+  const lines = values.map((value) => `— ${origin} ${value.toString("base64")}\n`);
+  return `${origin}\n${size}\n${root.toString("base64")}\n\n${lines.join("")}`;
+}
+
 /** Parses a head, and throws `invalid_head` unless a majority of one of the shard's covering replica sets signed it. */
 export function verifyHead(note: string, shard: Shard): Head {
   const head = parseHead(note);
-  const origin = `chainlog/${shard.name}/${shard.id.toString("hex")}`;
+  const origin = formatOrigin(shard);
   ensure(head.origin === origin, "invalid_head", `the origin is ${JSON.stringify(head.origin)}, expected ${origin}`);
   const hasSigned = ({ key }: { key: Buffer }) =>
     findSignatures(head, origin, Algorithm.replica, key).some((signature) =>

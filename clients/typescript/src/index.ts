@@ -4,10 +4,14 @@ export { type Entry, type EventBody, type EventStub, type Fields, isStub } from 
 export { ChainlogError } from "./errors.js";
 export { auditExport, type AuditOptions, type AuditReport } from "./export.js";
 export type { Head, WitnessPolicy } from "./head.js";
+export { type HistoryEvent, type HistoryOptions, type VerifiedHistory, verifyHistory } from "./history.js";
 export { SigningKey } from "./keys.js";
 export { type ProvedEntry, type VerifiedProof, verifyForkEvidence, verifyProof } from "./proof.js";
+export { type Receipt, type VerifiedReceipt, verifyReceipt } from "./receipt.js";
+export type { DecodedRecord } from "./record.js";
 export type { Registry } from "./registry.js";
+export type { Query } from "./search.js";
 export type { Grant } from "./state.js";
 export { loadTrust, type Trust } from "./trust.js";
 export type { JudgedRecord } from "./verifier.js";
-export type { AppendResult, NewEvent, Writer } from "./writer.js";
+export type { AppendOptions, AppendResult, NewEvent, Writer } from "./writer.js";

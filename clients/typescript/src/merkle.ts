@@ -73,6 +73,29 @@ export function verifyInclusion(leaf: Buffer, index: bigint, tree: Tree, path: r
   return foldPath(hashLeaf(leaf), index, tree.size - 1n, path)?.root.equals(tree.root) ?? false;
 }
 
+/**
+ * Returns the root of a tree of `size` that has `leaf` at `index`, and the leaf's inclusion path. `subtreeRoots` are those
+ * of the largest subtrees without the leaf, from left to right. Returns undefined if `index` or their count is wrong.
+ */
+export function computeLeafProof(
+  leaf: Buffer,
+  index: bigint,
+  size: bigint,
+  subtreeRoots: readonly Buffer[],
+): { root: Buffer; path: Buffer[] } | undefined {
+  if (index < 0n || index >= size) return undefined;
+  const remaining = [...subtreeRoots];
+  const path: Buffer[] = [];
+  for (let height = 63n; height >= 0n; height--) {
+    const ancestor = index >> height;
+    if ((ancestor ^ 1n) << height >= size) continue; // This ancestor has no sibling.
+    const sibling = isOdd(ancestor) ? remaining.shift() : remaining.pop();
+    if (sibling) path.unshift(sibling);
+  }
+  const folded = foldPath(hashLeaf(leaf), index, size - 1n, path);
+  return folded && remaining.length === 0 ? { root: folded.root, path } : undefined;
+}
+
 /** Reports whether `path` proves that the non-empty `oldTree` is a prefix of `newTree`. */
 export function verifyConsistency(oldTree: Tree, newTree: Tree, path: readonly Buffer[]): boolean {
   if (oldTree.size < 1n || oldTree.size > newTree.size) return false;

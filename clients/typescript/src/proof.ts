@@ -4,15 +4,16 @@ import { checkErasureClaims, getErasureClaims } from "./erasure.js";
 import { ensure } from "./errors.js";
 import { type Head, verifyHead, type WitnessPolicy } from "./head.js";
 import { type Tree, verifyConsistency, verifyInclusion } from "./merkle.js";
-import { type HashedRecord, hashRecord } from "./record.js";
+import { comparePositions, type DecodedRecord, type HashedRecord, hashRecord } from "./record.js";
 import type { Shard } from "./registry.js";
 import { bytesSchema, fileSchema, hashSchema, parseJson, positionSchema, recordSchema } from "./schemas.js";
-import { createInitialState, decodeGrantState, encodeGrantState, getGrantPath, type Grant } from "./state.js";
+import { copyGrantPath, createInitialState, decodeGrantState, encodeGrantState, type Grant } from "./state.js";
 import { type Trust, verifyFileHead, verifyRegistry } from "./trust.js";
 import { type JudgedRecord, Verifier } from "./verifier.js";
 
 const pathSchema = z.array(hashSchema);
-const provedRecordSchema = recordSchema.extend({ previous_chain_hash: hashSchema, inclusion_path: pathSchema });
+/** A `proved_record`. */
+export const provedRecordSchema = recordSchema.extend({ previous_chain_hash: hashSchema, inclusion_path: pathSchema });
 const provedGrantSchema = z.strictObject({
   state: bytesSchema,
   leaf_index: positionSchema,
@@ -41,6 +42,9 @@ const forkSchema = fileSchema.extend({
   consistency_path: pathSchema,
 });
 
+/** A record with the proof that ties it to a head. */
+export type ProvedRecord = z.infer<typeof provedRecordSchema>;
+
 /** An entry that a proof file proves. */
 export interface ProvedEntry {
   record: JudgedRecord;
@@ -60,7 +64,8 @@ function ensureProved(condition: unknown, detail: string, position: bigint): ass
   ensure(condition, "invalid_proof", detail, position);
 }
 
-function verifyRecord(shard: Shard, head: Head, proved: z.infer<typeof provedRecordSchema>) {
+/** Throws `invalid_proof` unless the record decodes and is included in `head`. It checks no signature. */
+export function verifyRecord(shard: Shard, head: Head, proved: ProvedRecord): DecodedRecord {
   const { entry, ...record } = hashRecord(shard.id, proved.previous_chain_hash, proved);
   ensureProved(entry, "the entry is malformed", record.position);
   const isIncluded = verifyInclusion(record.chainHash, record.position - 1n, head, proved.inclusion_path);
@@ -68,7 +73,8 @@ function verifyRecord(shard: Shard, head: Head, proved: z.infer<typeof provedRec
   return { ...record, entry };
 }
 
-function acceptRecord(verifier: Verifier, record: HashedRecord): JudgedRecord {
+/** Applies `record`, and throws `invalid_proof` if it is rejected. */
+export function acceptRecord(verifier: Verifier, record: HashedRecord): JudgedRecord {
   const judged = verifier.applyRecord(record);
   ensureProved(judged.verdict === "accepted", `the entry is rejected with ${judged.verdict}`, record.position);
   return judged;
@@ -109,10 +115,7 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
     previousPosition = proved.position;
   }
   // The copies keep the state before the entry, which may itself revoke or rotate a grant of the path.
-  const path = getGrantPath(verifier.state, getPathStart(entry)).map((grant) => ({
-    ...grant,
-    rotations: [...grant.rotations],
-  }));
+  const path = copyGrantPath(verifier.state, getPathStart(entry));
   const judged = acceptRecord(verifier, record);
   const pathPositions = new Set([1n, ...path.flatMap((grant) => [grant.position, ...grant.rotations])]);
   for (const proved of proof.authority_records) {
@@ -139,7 +142,7 @@ export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = 
   const { position } = proved.record;
 
   const claims = getErasureClaims(proved.record).filter(({ erasedBy }) => erasedBy !== position);
-  const cited = [...new Set(claims.map(({ erasedBy }) => erasedBy))].sort((first, second) => Number(first - second));
+  const cited = [...new Set(claims.map(({ erasedBy }) => erasedBy))].sort(comparePositions);
   const given = file.tombstones.map(({ record }) => record.position);
   ensureProved(
     given.join() === cited.join(),

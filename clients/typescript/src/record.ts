@@ -37,6 +37,12 @@ export interface HashedRecord extends LogRecord {
   chainHash: Buffer;
 }
 
+/** A record whose entry is not malformed. */
+export type DecodedRecord = HashedRecord & { entry: Entry };
+
+/** Orders positions ascending. */
+export const comparePositions = (first: bigint, second: bigint): number => Number(first - second);
+
 /** Returns the ID of the shard that starts with the encoded entry `genesis`. */
 export const computeShardId = (genesis: Buffer): Buffer => computeHash("CL1G", genesis);
 
@@ -44,16 +50,18 @@ export const computeShardId = (genesis: Buffer): Buffer => computeHash("CL1G", g
 export const computeKeyHash = (shardId: Buffer, key: Buffer): Buffer =>
   computeHash("CL1K", shardId, key).subarray(0, KEY_HASH_SIZE);
 
+/** Returns the key hash of a body or a stub. */
+export const getKeyHash = (shardId: Buffer, event: EventBody | EventStub): Buffer =>
+  isStub(event) ? event.keyHash : computeKeyHash(shardId, event.key);
+
 /** Returns the permanent hash of an event's content. */
 export const computeCommitment = (event: EventBody): Buffer =>
   computeHash("CL1B", event.salt, encodeBytes(event.key), event.payload);
 
 function encodePermanentFields(shardId: Buffer, events: readonly (EventBody | EventStub)[]): Buffer {
   const encodeEvent = (event: EventBody | EventStub) => {
-    const hashes = isStub(event)
-      ? [event.keyHash, event.commitment]
-      : [computeKeyHash(shardId, event.key), computeCommitment(event)];
-    return Buffer.concat([encodeBytes(event.type), ...hashes]);
+    const commitment = isStub(event) ? event.commitment : computeCommitment(event);
+    return Buffer.concat([encodeBytes(event.type), getKeyHash(shardId, event), commitment]);
   };
   return encodeList(events.map(encodeEvent));
 }

@@ -1,13 +1,18 @@
 import { z } from "zod";
-import { decodeBase64 } from "./encoding.js";
+import { decodeBase64, HASH_SIZE } from "./encoding.js";
 import { ChainlogError } from "./errors.js";
 import { SHARD_NAME_PATTERN } from "./names.js";
 
+/** Returns the schema of `size` bytes in lowercase hex. */
+export const createHexSchema = (size: number) =>
+  z
+    .string()
+    .regex(/^[0-9a-f]*$/)
+    .length(2 * size)
+    .transform((text): Buffer => Buffer.from(text, "hex"));
+
 /** A hash in lowercase hex. */
-export const hashSchema = z
-  .string()
-  .regex(/^[0-9a-f]{64}$/)
-  .transform((text): Buffer => Buffer.from(text, "hex"));
+export const hashSchema = createHexSchema(HASH_SIZE);
 
 /** Bytes in canonical base64. */
 export const bytesSchema = z

@@ -74,6 +74,11 @@ export function getGrantPath(state: State, position: bigint): Grant[] {
   return position === 0n ? [grant] : [grant, ...getGrantPath(state, grant.parent)];
 }
 
+/** Returns a copy of `getGrantPath` that later revocations and rotations do not change. */
+export function copyGrantPath(state: State, position: bigint): Grant[] {
+  return getGrantPath(state, position).map((grant) => ({ ...grant, rotations: [...grant.rotations] }));
+}
+
 /** Encodes a `grant_state`. */
 export function encodeGrantState(grant: Grant): Buffer {
   const fields =

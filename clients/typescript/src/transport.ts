@@ -39,7 +39,7 @@ export class Endpoint {
   private readonly agent: Agent;
 
   private constructor(
-    private readonly address: string,
+    readonly address: string,
     options: AgentOptions,
   ) {
     // A resumed session would skip checkServerIdentity.

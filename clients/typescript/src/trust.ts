@@ -12,6 +12,12 @@ import { Verifier } from "./verifier.js";
 /** The shard ID of each country's registry. */
 export type Trust = ReadonlyMap<string, Buffer>;
 
+/** A registry's records from its genesis, and the signed head at the last of them. */
+export interface RegistryLog {
+  records: readonly LogRecord[];
+  head: string;
+}
+
 const trustSchema = z.strictObject({
   version: z.literal(1),
   countries: z.record(z.string().regex(/^[a-z]{2}$/), hashSchema),
@@ -31,11 +37,7 @@ export function getRegistryId(trust: Trust, shard: string): Buffer {
 }
 
 /** Replays the complete registry of `shard`'s country from its pinned genesis, and checks it against its head. */
-export function verifyRegistry(
-  trust: Trust,
-  shard: string,
-  { records, head: note }: { records: readonly LogRecord[]; head: string },
-): Registry {
+export function verifyRegistry(trust: Trust, shard: string, { records, head: note }: RegistryLog): Registry {
   const name = getRegistryName(shard);
   const verifier = new Verifier(createInitialState(getRegistryId(trust, shard)));
   for (const record of verifier.hashRecords(records)) verifier.applyRecord(record);

@@ -14,7 +14,14 @@ import { decodeEntry, type Entry, type Fields } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { Frontier } from "./merkle.js";
 import { getRegistryName } from "./names.js";
-import { computeShardId, type HashedRecord, hashRecord, hasValidSignatures, type LogRecord } from "./record.js";
+import {
+  computeShardId,
+  type DecodedRecord,
+  type HashedRecord,
+  hashRecord,
+  hasValidSignatures,
+  type LogRecord,
+} from "./record.js";
 import { checkGenesisKeys, Registry } from "./registry.js";
 import { isValidKey } from "./signature.js";
 import { createGrant, encodeGrantState, encodeState, getGrantPath, type Grant, type State } from "./state.js";
@@ -29,8 +36,6 @@ export interface JudgedRecord extends HashedRecord {
   /** The subject of the grant that authorized the entry; empty for a checkpoint or a rejected entry. */
   subject: string;
 }
-
-type DecodedRecord = HashedRecord & { entry: Entry };
 
 function checkPermission(grant: Grant, name: keyof typeof Permission): void {
   ensure(grant.permissions & Permission[name], "permission_denied", `grant ${grant.position} lacks ${name}`);

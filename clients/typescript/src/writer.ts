@@ -1,11 +1,12 @@
 import { randomBytes } from "node:crypto";
 import { allowsType, Permission } from "./authority.js";
 import type { Response } from "./api.js";
-import { type Country, sleepUntilAborted } from "./country.js";
-import { HASH_SIZE } from "./encoding.js";
+import { buildAppendRequest, packEntry, unpackEntry } from "./condition.js";
+import { type Country, isRetriable, sleepUntilAborted } from "./country.js";
 import { type EventBody, SALT_SIZE } from "./entry.js";
 import { ChainlogError, ensure } from "./errors.js";
 import type { SigningKey } from "./keys.js";
+import { type Receipt, verifySavedResponse } from "./receipt.js";
 import { signEvents } from "./record.js";
 import { ConnectionError } from "./transport.js";
 
@@ -18,54 +19,88 @@ export interface NewEvent {
   payload: string | Uint8Array;
 }
 
+/** The options of one append. */
+export interface AppendOptions {
+  /**
+   * Saves the entry only if the latest event with the key of its first event is at this position, or with 0n if
+   * that key has none. Erased events count.
+   */
+  ifLastPosition?: bigint;
+}
+
 /** The outcome of an append. */
 export type AppendResult =
-  /** A majority has synced the entry. */
-  | { outcome: "saved"; position: bigint; chainHash: Buffer }
-  /** The entry is not in the log, and never will be. */
-  | { outcome: "refused"; error: ChainlogError }
+  /** The client has checked the entry into a head that a majority signed. */
+  | { outcome: "saved"; position: bigint; chainHash: Buffer; receipt: Receipt }
+  /** The entry is not in the log, and never will be. After `condition_failed`, `lastPosition` is the actual position. */
+  | { outcome: "refused"; error: ChainlogError; lastPosition?: bigint }
   /** The entry is in the log at most once. Passing `entry` to `Client.submitEntry` is safe, and can settle it. */
   | { outcome: "unknown"; error: ChainlogError; entry: Buffer };
 
-/** Sends the same bytes to the shard's leader until they are saved or refused, or `signal` aborts. */
+/** Reports whether the entry, or the fallback of its failed condition, is saved. */
+export function hasUsedSequence(result: AppendResult): boolean {
+  return result.outcome === "saved" || (result.outcome === "refused" && result.lastPosition !== undefined);
+}
+
+/** A refusal on which a majority of the replicas agree. */
+class ConfirmedRefusal extends ChainlogError {}
+
+/** Sends the same bytes to the shard's replicas until they are saved, a majority refuses them, or `signal` aborts. */
 export async function submitEntry(
   country: Country,
   shard: string,
-  entry: Buffer,
+  data: Buffer,
   signal: AbortSignal,
 ): Promise<AppendResult> {
-  const request = { shard, entries: [entry.toString("base64")] };
+  const { entry, condition } = unpackEntry(data);
+  const request = buildAppendRequest(shard, entry, condition);
   // A refusal speaks only for its own attempt, so it is final only if no other attempt can still take a position.
   let unsettledCount = 0;
+  // A faulty replica can refuse an entry that it has saved. This holds each node's verdict, by node number.
+  const verdicts = new Map<number, string>();
   try {
-    return await country.callReplicas(shard, signal, async (endpoint) => {
+    return await country.callReplicas(shard, signal, async (endpoint, node): Promise<AppendResult> => {
       unsettledCount++;
-      const { results } = await endpoint.callMethod("AppendService/Append", request, signal).catch((error: unknown) => {
+      const response = await endpoint.callMethod("AppendService/Append", request, signal).catch((error: unknown) => {
         if (error instanceof ConnectionError) unsettledCount--;
         throw error;
       });
-      const [{ outcome, position, chainHash, error, leader }] = results;
+      const [{ outcome, error, leader }] = response.results;
       if (outcome === "OUTCOME_SAVED") {
-        ensure(position > 0n && chainHash.length === HASH_SIZE, "outcome_unknown", "the receipt is incomplete");
-        return { outcome: "saved", position, chainHash };
+        return { outcome: "saved", ...(await verifySavedResponse(country, shard, entry, response, signal)) };
+      }
+      if (condition && error?.code === "condition_failed") {
+        await verifySavedResponse(country, shard, condition.fallback, response, signal);
+        const { code, message, lastPosition } = error;
+        return { outcome: "refused", error: new ChainlogError(code, message), lastPosition };
       }
       const isRefused = outcome === "OUTCOME_REFUSED" && error !== undefined;
       if (isRefused) unsettledCount--;
       if (leader?.node) country.preferNode(shard, leader.node);
       if (error?.retryAfterMs) await sleepUntilAborted(error.retryAfterMs, signal);
-      throw new ChainlogError(isRefused ? error.code : "outcome_unknown", error?.message ?? outcome);
+      if (!isRefused) throw new ChainlogError("outcome_unknown", error?.message ?? outcome);
+      if (isRetriable(error.code)) throw new ChainlogError(error.code, error.message);
+      verdicts.set(node.number, error.code);
+      const agreeingNodes = [...verdicts.keys()].filter((number) => verdicts.get(number) === error.code);
+      const isConfirmed = (await country.getRegistry(shard, signal)).hasMajority(shard, agreeingNodes);
+      ensure(isConfirmed, "no_quorum", `no majority confirmed the refusal ${error.code}: ${error.message}`);
+      throw new ConfirmedRefusal(error.code, error.message);
     });
   } catch (error) {
     if (!(error instanceof ChainlogError)) throw error;
-    return unsettledCount > 0 ? { outcome: "unknown", error, entry } : { outcome: "refused", error };
+    const isUnsettled = unsettledCount > 0 || (verdicts.size > 0 && !(error instanceof ConfirmedRefusal));
+    return isUnsettled ? { outcome: "unknown", error, entry: data } : { outcome: "refused", error };
   }
 }
+
+// Limits what a faulty node can make the client hold.
+const MAX_GRANT_PAGES = 512;
 
 type WriterGrant = Response<"AppendService/GetWriterState">["grants"][number] & { nextSequence: bigint };
 
 /** Appends to one stream of a shard, one entry at a time and in the order of the calls. */
 export class Writer {
-  /** The key's live grants that may append, newest first. It is undefined after any outcome but `saved`. */
+  /** The key's live grants that may append, newest first. It is undefined after any outcome that uses no sequence number. */
   private grants: WriterGrant[] | undefined;
   private lastAppend: Promise<unknown> = Promise.resolve();
   private queueLength = 0;
@@ -83,7 +118,14 @@ export class Writer {
   }
 
   /** Appends `events` atomically as one entry. The timeout covers the wait for earlier calls and every retry. */
-  async appendEvents(events: readonly NewEvent[]): Promise<AppendResult> {
+  async appendEvents(events: readonly NewEvent[], options: AppendOptions = {}): Promise<AppendResult> {
+    const { ifLastPosition } = options;
+    // A member that is present and undefined is a position that the caller failed to read.
+    const isPosition = typeof ifLastPosition === "bigint" && BigInt.asUintN(64, ifLastPosition) === ifLastPosition;
+    if ("ifLastPosition" in options && !(isPosition && events.length > 0)) {
+      const detail = `ifLastPosition is ${String(ifLastPosition)} for ${events.length} events, expected a bigint from 0n and an event`;
+      return { outcome: "refused", error: new ChainlogError("invalid_argument", detail) };
+    }
     if (this.queueLength >= MAX_QUEUE_LENGTH) {
       const error = new ChainlogError("overloaded", `${MAX_QUEUE_LENGTH} appends are queued; await earlier ones`);
       return { outcome: "refused", error };
@@ -96,32 +138,43 @@ export class Writer {
       payload: Buffer.from(payload),
     }));
     this.queueLength++;
-    const result = this.lastAppend.then(() => this.appendBodies(bodies, signal));
+    const result = this.lastAppend.then(() => this.appendBodies(bodies, ifLastPosition, signal));
     this.lastAppend = result.catch(() => undefined).then(() => this.queueLength--);
     return result;
   }
 
-  private async appendBodies(events: EventBody[], signal: AbortSignal): Promise<AppendResult> {
+  private async appendBodies(
+    events: EventBody[],
+    lastPosition: bigint | undefined,
+    signal: AbortSignal,
+  ): Promise<AppendResult> {
     for (;;) {
       const usesCachedGrants = this.grants !== undefined;
-      const result = await this.signAndSubmit(events, signal);
-      if (result.outcome === "saved") return result;
+      const result = await this.signAndSubmit(events, lastPosition, signal);
+      if (hasUsedSequence(result)) return result;
       this.grants = undefined;
       // Only a refused entry may be signed again. Its grant or sequence number may have been stale.
-      const isStale = usesCachedGrants || result.error.code === "sequence_conflict";
+      const isStale = usesCachedGrants || (result.outcome === "refused" && result.error.code === "sequence_conflict");
       if (result.outcome === "unknown" || !isStale || signal.aborted) return result;
     }
   }
 
-  private async signAndSubmit(events: EventBody[], signal: AbortSignal): Promise<AppendResult> {
+  private async signAndSubmit(
+    events: EventBody[],
+    lastPosition: bigint | undefined,
+    signal: AbortSignal,
+  ): Promise<AppendResult> {
     try {
       const registry = await this.country.getRegistry(this.shard, signal);
       const grant = await this.selectGrant(events, signal);
       const header = { grant: grant.position, stream: this.stream, sequence: grant.nextSequence };
       const shardId = registry.getShard(this.shard).id;
-      const entry = signEvents(this.key, shardId, { ...header, session: 0, continues: false }, events);
-      const result = await submitEntry(this.country, this.shard, entry, signal);
-      if (result.outcome === "saved") grant.nextSequence++;
+      const signEntry = (bodies: EventBody[]) =>
+        signEvents(this.key, shardId, { ...header, session: 0, continues: false }, bodies);
+      const entry = signEntry(events);
+      const data = lastPosition === undefined ? entry : packEntry(entry, { lastPosition, fallback: signEntry([]) });
+      const result = await submitEntry(this.country, this.shard, data, signal);
+      if (hasUsedSequence(result)) grant.nextSequence++;
       return result;
     } catch (error) {
       if (!(error instanceof ChainlogError)) throw error;
@@ -138,9 +191,18 @@ export class Writer {
 
   private async fetchGrants(signal: AbortSignal): Promise<WriterGrant[]> {
     const { shard } = this;
-    const { grants } = await this.country.callReplicas(shard, signal, (endpoint) =>
-      endpoint.callMethod("AppendService/GetWriterState", { shard }, signal),
-    );
+    const grants = await this.country.callReplicas(shard, signal, async (endpoint) => {
+      const pages = [];
+      let fromGrant = 0n;
+      do {
+        ensure(pages.length < MAX_GRANT_PAGES, "limit_exceeded", `more than ${MAX_GRANT_PAGES} pages of grants`);
+        const request = { shard, fromGrant: String(fromGrant) };
+        const page = await endpoint.callMethod("AppendService/GetWriterState", request, signal);
+        pages.push(page.grants);
+        fromGrant = page.nextGrant;
+      } while (fromGrant !== 0n);
+      return pages.flat();
+    });
     const holder = `key ${this.key.publicKey.toString("hex")}`;
     ensure(grants.length > 0, "unknown_grant", `${holder} has no live grant in ${shard}`);
     const appendGrants = grants.filter(({ permissions }) => permissions & Permission.append).reverse();

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { writeFile } from "node:fs/promises";
 import { createServer } from "node:https";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -7,7 +8,7 @@ import { after, test } from "node:test";
 import { createCertificate } from "../src/certificate.js";
 import { type AppendResult, type Client, isStub, type JudgedRecord, SigningKey } from "../src/index.js";
 import { ConnectionError, Endpoint } from "../src/transport.js";
-import { Cluster, SHARD, TIMEOUT_MS } from "./cluster.js";
+import { alterResponses, Cluster, getReceipt, SHARD, TIMEOUT_MS } from "./cluster.js";
 
 const cluster = await Cluster.start();
 after(() => cluster.stop());
@@ -17,11 +18,6 @@ const createEvent = (key: string, type = "gate_in") => ({ type, key, payload: '{
 const getEvents = ({ entry }: JudgedRecord) => (entry?.fields.kind === "events" ? entry.fields.events : []);
 const getOutcome = (result: AppendResult) =>
   result.outcome === "saved" ? "saved" : `${result.outcome} ${result.error.code}`;
-
-function getReceipt(result: AppendResult) {
-  if (result.outcome !== "saved") assert.fail(`${result.outcome}: ${result.error.message}`);
-  return result;
-}
 
 async function readAll(client: Client, knownHeads: string[] = []): Promise<JudgedRecord[]> {
   const records = [];
@@ -48,7 +44,7 @@ test("both implementations read the same log, across pages and a checkpoint", as
   }
   const records = await readAll(client, [earlierHead.note]);
   assert.deepEqual(
-    findRecords(records, "B").map(({ position, chainHash }) => ({ outcome: "saved", position, chainHash })),
+    findRecords(records, "B").map(({ position, chainHash }) => ({ position, chainHash })),
     [receipt],
   );
   const history = await cluster.runCommand<{ chain_hash: string; payload: unknown }>("history", SHARD, "B");
@@ -61,6 +57,18 @@ test("both implementations read the same log, across pages and a checkpoint", as
     findRecords(records, "large").map(({ subject }) => subject),
     Array(4).fill("scanner"),
   );
+});
+
+test("a writer finds its grant beyond the first page", async () => {
+  const key = SigningKey.generate();
+  const lines = Array.from({ length: 300 }, (_, index) => {
+    const types = Array.from({ length: 64 }, (_, prefixIndex) => `${index}.${prefixIndex}.`.padEnd(128, "t"));
+    return JSON.stringify({ public_key: key.publicKey.toString("hex"), subject: "paged", allow: ["append"], types });
+  });
+  await writeFile(join(cluster.directory, "grants.jsonl"), lines.join("\n"));
+  await cluster.appendByCommand("grant", "--from-file", "grants.jsonl");
+  const writer = cluster.createClient({ key }).createWriter(SHARD);
+  getReceipt(await writer.appendEvents([createEvent("paged", "299.0.".padEnd(128, "t"))]));
 });
 
 test("erased events become stubs that their tombstone covers", async () => {
@@ -135,21 +143,44 @@ test("no request reaches a server without the node's key or without the country'
 });
 
 test("an altered page is discarded, and the read fails only if every replica alters it", async (context) => {
-  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
   let remainingFaultCount = 2;
-  context.mock.method(
-    Endpoint.prototype,
-    "callMethod",
-    async function (this: Endpoint, ...call: Parameters<typeof callMethod>) {
-      const response = await callMethod.apply(this, call);
-      if ("page" in response && call[1].shard === SHARD && remainingFaultCount-- > 0)
-        response.page.records.fill(0xff, 7, 9);
-      return response;
-    },
-  );
+  alterResponses(context, (response, _address, { shard }) => {
+    if ("page" in response && shard === SHARD && remainingFaultCount-- > 0) response.page.records.fill(0xff, 7, 9);
+  });
   await readAll(admin);
   remainingFaultCount = 3;
   await assert.rejects(admin.readShard(SHARD).next(), { code: /chain_mismatch|corrupt_data/ });
+});
+
+test("one of the appends with one condition is saved, and the others name its position", async () => {
+  const writers = [20, 21, 22, 23].map((stream) => admin.createWriter(SHARD, stream));
+  const events = [createEvent("contested")];
+  let ifLastPosition = 0n;
+  for (let round = 0; round < 3; round++) {
+    const results = await Promise.all(writers.map((writer) => writer.appendEvents(events, { ifLastPosition })));
+    const { position } = getReceipt(results.find(({ outcome }) => outcome === "saved") ?? assert.fail("none is saved"));
+    const actualPositions = results.flatMap((result) => (result.outcome === "refused" ? [result.lastPosition] : []));
+    assert.deepEqual(actualPositions, Array(3).fill(position));
+    ifLastPosition = position;
+  }
+  const invalid = await admin.createWriter(SHARD, 20).appendEvents(events, { ifLastPosition: -1n });
+  assert.equal(getOutcome(invalid), "refused invalid_argument");
+  assert.equal(findRecords(await readAll(admin), "contested").length, 3);
+});
+
+test("a failed condition needs its proof, and an unknown entry keeps its condition", async (context) => {
+  const writer = cluster.createClient({ timeoutMs: 3000 }).createWriter(SHARD, 24);
+  const events = [createEvent("unproved")];
+  const { position } = getReceipt(await admin.createWriter(SHARD, 25).appendEvents(events));
+  alterResponses(context, (response) => {
+    if ("results" in response) response.proof = undefined;
+  });
+  const result = await writer.appendEvents(events, { ifLastPosition: 0n });
+  assert.ok(result.outcome === "unknown", getOutcome(result));
+  context.mock.restoreAll();
+  const settled = await admin.submitEntry(SHARD, result.entry);
+  assert.ok(settled.outcome === "refused", getOutcome(settled));
+  assert.equal(settled.lastPosition, position);
 });
 
 test("an unanswered append is unknown, and the same bytes later return its one receipt", async () => {
@@ -161,7 +192,7 @@ test("an unanswered append is unknown, and the same bytes later return its one r
   });
   assert.ok(result.outcome === "unknown");
   const receipt = getReceipt(await admin.submitEntry(SHARD, result.entry));
-  assert.deepEqual(await admin.submitEntry(SHARD, result.entry), receipt);
+  assert.deepEqual(getReceipt(await admin.submitEntry(SHARD, result.entry)), receipt);
   assert.deepEqual(
     findRecords(await readAll(admin), "paused").map(({ position }) => position),
     [receipt.position],

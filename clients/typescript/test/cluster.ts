@@ -5,8 +5,11 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import type { TestContext } from "node:test";
 import { promisify } from "node:util";
-import { Client, type ClientOptions, loadTrust, SigningKey, type Trust } from "../src/index.js";
+import type { Method, Request, Response } from "../src/api.js";
+import { type AppendResult, Client, type ClientOptions, loadTrust, SigningKey, type Trust } from "../src/index.js";
+import { Endpoint } from "../src/transport.js";
 
 /** The only shard of a test cluster. */
 export const SHARD = "nl/rtm";
@@ -17,12 +20,33 @@ export const TIMEOUT_MS = 120_000;
 export interface NodeProcess {
   name: string;
   address: string;
+  data_directory: string;
   pid: number;
 }
 
 /** Reads a JSON file that a chainlog command wrote. */
 export async function readJson<T>(path: string): Promise<T> {
   return JSON.parse(await readFile(path, "utf8")) as T;
+}
+
+/** Returns the position and chain hash of a result, which must be saved. */
+export function getReceipt(result: AppendResult): { position: bigint; chainHash: Buffer } {
+  if (result.outcome !== "saved") assert.fail(`${result.outcome}: ${result.error.message}`);
+  return { position: result.position, chainHash: result.chainHash };
+}
+
+/** Lets `alter` modify each response that a client receives, until the test's mocks are restored. */
+export function alterResponses(
+  context: TestContext,
+  alter: (response: Response<Method>, address: string, request: Request) => void,
+): void {
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  async function callAndAlter(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+    const response = await callMethod.apply(this, call);
+    alter(response, this.address, call[1]);
+    return response;
+  }
+  context.mock.method(Endpoint.prototype, "callMethod", callAndAlter);
 }
 
 /** A `chainlog dev` cluster on free ports, built from this checkout. */

@@ -5,7 +5,7 @@ import { after, test, type TestContext } from "node:test";
 import { encodeBytes, encodeInt64, encodeList, encodeVarint } from "../src/encoding.js";
 import { decodeEntry } from "../src/entry.js";
 import { decodePageFile, getPagePath, getStatePath, type PageFile } from "../src/export.js";
-import { auditExport, ChainlogError, SigningKey, verifyProof } from "../src/index.js";
+import { auditExport, ChainlogError, SigningKey, verifyHistory, verifyProof, verifyReceipt } from "../src/index.js";
 import { decodePage, type LogRecord } from "../src/record.js";
 import { decodeState } from "../src/state.js";
 import { Cluster, readJson, SHARD } from "./cluster.js";
@@ -111,6 +111,10 @@ function* mutateJsonFile(value: Json): Generator<Case> {
   for (const [description, altered] of mutateJson(value)) yield [description, JSON.stringify(altered)];
 }
 
+async function checkProofRejections(context: TestContext, verify: () => Promise<unknown>) {
+  await checkRejections(context, proofPath, mutateJsonFile(await readJson(proofPath)), ["verify", proofPath], verify);
+}
+
 function* mutatePageFile(file: PageFile): Generator<Case> {
   const { firstPosition, chainHashes, consistencyProof } = file;
   const encodeWith = (fields: Partial<PageFile>) => encodePageFile({ ...file, ...fields });
@@ -182,17 +186,30 @@ test("both implementations count an export alike, from the genesis and from a ch
   await assert.rejects(auditExport(exportDirectory, cluster.trust, { knownHeads }), { code: "truncated" });
 });
 
+test("both implementations reject every alteration of a history", async (context) => {
+  await cluster.runCommand("prove", SHARD, "--key", "kept", "--output", proofPath);
+  const verifyFile = async () => verifyHistory(await readFile(proofPath, "utf8"), cluster.trust);
+  assert.equal((await verifyFile()).events.length, 2);
+  await checkProofRejections(context, verifyFile);
+});
+
+test("both implementations reject every alteration of a receipt", async (context) => {
+  const result = await cluster
+    .createClient()
+    .createWriter(SHARD)
+    .appendEvents([{ type: "gate_in", key: "receipt", payload: "{}" }]);
+  assert.ok(result.outcome === "saved");
+  await writeFile(proofPath, result.receipt.encodeFile());
+  const verifyFile = async () => verifyReceipt(await readFile(proofPath, "utf8"), cluster.trust);
+  await Promise.all([verifyFile(), cluster.runCommand("verify", proofPath)]);
+  await checkProofRejections(context, verifyFile);
+});
+
 test("both implementations reject every alteration of a proof", async (context) => {
   await rm(proofPath, { force: true });
   await cluster.runCommand("prove", SHARD, String(positions.events), "--output", proofPath);
   const verify = async () => verifyProof(await readFile(proofPath, "utf8"), cluster.trust);
-  await checkRejections(
-    context,
-    proofPath,
-    mutateJsonFile(await readJson<Json>(proofPath)),
-    ["verify", proofPath],
-    verify,
-  );
+  await checkProofRejections(context, verify);
 });
 
 test("both implementations reject every alteration of export.json", async (context) => {

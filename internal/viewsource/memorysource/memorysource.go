@@ -2,20 +2,23 @@
 package memorysource
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// Shard stands in for the honest replicas of one shard. It is a Source whose key cannot attest.
-type Shard struct {
+// Source stands in for the honest replicas of one shard. It is a Source whose key cannot attest.
+type Source struct {
 	Log *logtest.Log
 
 	mutex sync.Mutex
@@ -26,12 +29,12 @@ type Shard struct {
 }
 
 // NewShard serves log. Call Publish after appending to it.
-func NewShard(log *logtest.Log) *Shard {
-	return &Shard{Log: log, published: make(chan struct{}), blobs: map[entry.Hash][]byte{}}
+func NewShard(log *logtest.Log) *Source {
+	return &Source{Log: log, published: make(chan struct{}), blobs: map[entry.Hash][]byte{}}
 }
 
 // Publish wakes the streams that wait for new records.
-func (s *Shard) Publish() {
+func (s *Source) Publish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(s.published)
@@ -39,7 +42,7 @@ func (s *Shard) Publish() {
 }
 
 // Compact stubs the erased events of the log and the erased rows of all snapshots.
-func (s *Shard) Compact() {
+func (s *Source) Compact() {
 	s.Log.Compact()
 	var erasures snapshot.Erasures
 	for _, record := range s.findRecords(entry.KindTombstone, 1, s.Log.GetPosition()) {
@@ -55,26 +58,26 @@ func (s *Shard) Compact() {
 }
 
 // findRecords returns the accepted records of a kind from one position to another, inclusive.
-func (s *Shard) findRecords(kind entry.Kind, from, to uint64) []client.Record {
+func (s *Source) findRecords(kind entry.Kind, from, to uint64) []client.Record {
 	var found []client.Record
 	for _, record := range s.Log.ListRecords(from, to) {
 		verdict := s.Log.GetVerdict(record.Position)
 		if decoded, err := entry.Decode(record.Data); err == nil && verdict.Err == nil && decoded.Kind == kind {
 			decoded.ComputeDigest(s.Log.ID)
-			found = append(found, client.Record{Record: record, Entry: decoded, Subject: verdict.Subject})
+			found = append(found, client.Record{Record: record, Entry: decoded, Subject: verdict.Subject, Issuers: verdict.Issuers})
 		}
 	}
 	return found
 }
 
 // GetShardID implements viewsource.Source.
-func (s *Shard) GetShardID() entry.Hash { return s.Log.ID }
+func (s *Source) GetShardID() entry.Hash { return s.Log.ID }
 
 // GetHeadPosition implements viewsource.Source.
-func (s *Shard) GetHeadPosition(context.Context) (uint64, error) { return s.Log.GetPosition(), nil }
+func (s *Source) GetHeadPosition(context.Context) (uint64, error) { return s.Log.GetPosition(), nil }
 
 // GetRecords implements viewsource.Source.
-func (s *Shard) GetRecords(_ context.Context, positions []uint64) ([]entry.Record, error) {
+func (s *Source) GetRecords(_ context.Context, positions []uint64) ([]entry.Record, error) {
 	records := make([]entry.Record, len(positions))
 	for index, position := range positions {
 		records[index] = s.Log.GetRecord(position)
@@ -82,8 +85,16 @@ func (s *Shard) GetRecords(_ context.Context, positions []uint64) ([]entry.Recor
 	return records, nil
 }
 
+// GetChainHash implements viewsource.Source.
+func (s *Source) GetChainHash(_ context.Context, position uint64) (entry.Hash, error) {
+	return s.Log.GetVerdict(position).ChainHash, nil
+}
+
+// DeriveSecret implements viewsource.Source. The Source has no key, so the result is no secret.
+func (s *Source) DeriveSecret(purpose string) []byte { return []byte(purpose) }
+
 // GetTombstone implements viewsource.Source. Like a proof, it does not show the verdict.
-func (s *Shard) GetTombstone(_ context.Context, position uint64) (*entry.Tombstone, error) {
+func (s *Source) GetTombstone(_ context.Context, position uint64) (*entry.Tombstone, error) {
 	if position <= s.Log.GetPosition() {
 		if decoded, err := entry.Decode(s.Log.GetRecord(position).Data); err == nil && decoded.Kind == entry.KindTombstone {
 			return decoded.Tombstone, nil
@@ -93,12 +104,25 @@ func (s *Shard) GetTombstone(_ context.Context, position uint64) (*entry.Tombsto
 }
 
 // ReadHistory implements viewsource.Source.
-func (s *Shard) ReadHistory(_ context.Context, keyHash entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+func (s *Source) ReadHistory(_ context.Context, keyHash entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
 	return consume(NewHistory(s.ListHistory(keyHash, from, to)))
 }
 
+// FindKeyRecords implements viewsource.Source.
+func (s *Source) FindKeyRecords(_ context.Context, keys [][]byte, to uint64) iter.Seq2[*client.Record, error] {
+	var keyHashes []entry.KeyHash
+	for _, key := range keys {
+		keyHashes = append(keyHashes, entry.HashKey(s.Log.ID, key))
+	}
+	selector := proof.NewKeySetSelector(keyHashes)
+	records := slices.Concat(s.findRecords(entry.KindEvents, 1, to), s.findRecords(entry.KindTombstone, 1, to))
+	records = slices.DeleteFunc(records, func(record client.Record) bool { return !selector.MatchesEntry(record.Entry) })
+	slices.SortFunc(records, func(a, b client.Record) int { return cmp.Compare(a.Position, b.Position) })
+	return NewHistory(records)
+}
+
 // ListHistory returns the records of a viewsource.History.
-func (s *Shard) ListHistory(keyHash entry.KeyHash, from, to uint64) []client.Record {
+func (s *Source) ListHistory(keyHash entry.KeyHash, from, to uint64) []client.Record {
 	events := slices.DeleteFunc(s.findRecords(entry.KindEvents, from, to), func(record client.Record) bool {
 		return !slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return event.KeyHash == keyHash })
 	})
@@ -119,8 +143,10 @@ func NewHistory(records []client.Record) viewsource.History {
 }
 
 // OpenStream implements viewsource.Source. The stream verifies every record again.
-func (s *Shard) OpenStream(_ context.Context, options viewsource.StreamOptions) (viewsource.Stream, error) {
-	if options.Checkpoint == 0 {
+func (s *Source) OpenStream(_ context.Context, options viewsource.StreamOptions) (viewsource.Stream, error) {
+	if options.Start != nil {
+		return s.NewStream(options.Start), nil
+	} else if options.Checkpoint == 0 {
 		return s.NewStream(verifier.New(s.Log.ID)), nil
 	}
 	state := s.Log.GetVerdict(options.Checkpoint).State
@@ -135,12 +161,12 @@ func (s *Shard) OpenStream(_ context.Context, options viewsource.StreamOptions) 
 }
 
 // NewStream returns a stream of the records after the position of start.
-func (s *Shard) NewStream(start *verifier.Verifier) viewsource.Stream {
+func (s *Source) NewStream(start *verifier.Verifier) viewsource.Stream {
 	return &stream{shard: s, verifier: start}
 }
 
 type stream struct {
-	shard    *Shard
+	shard    *Source
 	mutex    sync.Mutex
 	verifier *verifier.Verifier
 }
@@ -169,7 +195,7 @@ func (s *stream) applyRecords(records []entry.Record) []client.Record {
 	verified := make([]client.Record, len(records))
 	for index, record := range records {
 		verdict := s.verifier.Apply(&prepared[index], record.Timestamp)
-		verified[index] = client.Record{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[index].Entry, Subject: verdict.Subject, Rejected: verdict.Err}
+		verified[index] = client.Record{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[index].Entry, Subject: verdict.Subject, Issuers: verdict.Issuers, Rejected: verdict.Err}
 	}
 	return verified
 }

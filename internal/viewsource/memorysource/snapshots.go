@@ -1,24 +1,25 @@
 package memorysource
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
 // PutBlob stores a manifest or a chunk under any hash. Nil data removes it.
-func (s *Shard) PutBlob(hash entry.Hash, data []byte) {
+func (s *Source) PutBlob(hash entry.Hash, data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.blobs[hash] = data
 }
 
 // GetBlob returns the manifest or chunk stored under hash.
-func (s *Shard) GetBlob(hash entry.Hash) ([]byte, error) {
+func (s *Source) GetBlob(hash entry.Hash) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.blobs[hash] == nil {
@@ -28,12 +29,12 @@ func (s *Shard) GetBlob(hash entry.Hash) ([]byte, error) {
 }
 
 // FindRecords implements viewsource.Source.
-func (s *Shard) FindRecords(_ context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
+func (s *Source) FindRecords(_ context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
 	return s.findRecords(kind, from, to), nil
 }
 
 // GetManifest implements viewsource.Source.
-func (s *Shard) GetManifest(_ context.Context, hash entry.Hash) (*snapshot.Manifest, error) {
+func (s *Source) GetManifest(_ context.Context, hash entry.Hash) (*snapshot.Manifest, error) {
 	data, err := s.GetBlob(hash)
 	if err != nil {
 		return nil, err
@@ -41,11 +42,22 @@ func (s *Shard) GetManifest(_ context.Context, hash entry.Hash) (*snapshot.Manif
 	return viewsource.DecodeManifest(data, hash)
 }
 
+// EnsureCheckpoint implements viewsource.Source. Only the log's owner appends to it.
+func (s *Source) EnsureCheckpoint(context.Context, uint64) (uint64, error) {
+	return 0, entry.Errorf(entry.CodeUnavailable, "a log in memory appends no checkpoint on request")
+}
+
+// AwaitSnapshot implements viewsource.Source. The Source has no uploads in progress.
+func (s *Source) AwaitSnapshot(context.Context, entry.Hash, uint64) (uint64, error) { return 0, nil }
+
+// GetAwaitedCheckpoint implements viewsource.Upload.
+func (s *Source) GetAwaitedCheckpoint() uint64 { return 0 }
+
 // OpenDownload implements viewsource.Source.
-func (s *Shard) OpenDownload(entry.Hash) viewsource.Download { return s }
+func (s *Source) OpenDownload(entry.Hash) viewsource.Download { return s }
 
 // FetchChunk implements viewsource.Download.
-func (s *Shard) FetchChunk(_ context.Context, hash entry.Hash, check func([]byte) error) ([]byte, error) {
+func (s *Source) FetchChunk(_ context.Context, hash entry.Hash, check func([]byte) error) ([]byte, error) {
 	data, err := s.GetBlob(hash)
 	if err != nil {
 		return nil, err
@@ -54,13 +66,27 @@ func (s *Shard) FetchChunk(_ context.Context, hash entry.Hash, check func([]byte
 }
 
 // GetPublicKey implements viewsource.Source.
-func (s *Shard) GetPublicKey() entry.PublicKey { return entry.PublicKey{} }
+func (s *Source) GetPublicKey() entry.PublicKey { return entry.PublicKey{} }
 
 // ListOwnGrants implements viewsource.Source.
-func (s *Shard) ListOwnGrants(context.Context) ([]entry.Grant, error) { return nil, nil }
+func (s *Source) ListOwnGrants(context.Context) ([]entry.Grant, error) { return nil, nil }
+
+// OpenUpload implements viewsource.Source.
+func (s *Source) OpenUpload(context.Context, *snapshot.Manifest) (viewsource.Upload, error) {
+	return s, nil
+}
+
+// StageChunk implements viewsource.Upload.
+func (s *Source) StageChunk(_ context.Context, reference snapshot.ChunkReference, data []byte, _ int64) (sentBytes int, _ error) {
+	if stored, _ := s.GetBlob(reference.Hash); stored != nil {
+		return 0, nil
+	}
+	s.PutBlob(reference.Hash, bytes.Clone(data))
+	return len(data), nil
+}
 
 // PublishSnapshot implements viewsource.Source. It stores the snapshot and attests nothing.
-func (s *Shard) PublishSnapshot(_ context.Context, _ uint64, manifest *snapshot.Manifest, encodeChunks viewsource.ChunkEncoder) error {
+func (s *Source) PublishSnapshot(_ context.Context, _ uint64, manifest *snapshot.Manifest, encodeChunks viewsource.ChunkEncoder) error {
 	missing := map[entry.Hash]bool{}
 	for _, reference := range manifest.Chunks {
 		if _, err := s.GetBlob(reference.Hash); err != nil {
@@ -81,9 +107,9 @@ func (s *Shard) PublishSnapshot(_ context.Context, _ uint64, manifest *snapshot.
 	return nil
 }
 
-// Attester is a Shard seen with a key that attests.
+// Attester is a Source seen with a key that attests.
 type Attester struct {
-	*Shard
+	*Source
 	Writer *logtest.Writer
 }
 
@@ -98,7 +124,7 @@ func (a *Attester) ListOwnGrants(context.Context) ([]entry.Grant, error) {
 
 // PublishSnapshot implements viewsource.Source.
 func (a *Attester) PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks viewsource.ChunkEncoder) error {
-	if err := a.Shard.PublishSnapshot(ctx, grant, manifest, encodeChunks); err != nil {
+	if err := a.Source.PublishSnapshot(ctx, grant, manifest, encodeChunks); err != nil {
 		return err
 	}
 	a.Writer.Append(viewsource.NewAttestation(manifest))

@@ -21,6 +21,7 @@ type Promise string
 const (
 	DurableReceipt Promise = "durable-receipt"
 	ExactlyOnce    Promise = "exactly-once"
+	Conditions     Promise = "conditions"
 	RealTimeOrder  Promise = "real-time-order"
 	SingleOrder    Promise = "single-order"
 	VerifiedChain  Promise = "verified-chain"
@@ -36,7 +37,7 @@ const (
 
 // Promises lists every Promise.
 var Promises = []Promise{
-	DurableReceipt, ExactlyOnce, RealTimeOrder, SingleOrder, VerifiedChain, MajorityOnly, Authority,
+	DurableReceipt, ExactlyOnce, Conditions, RealTimeOrder, SingleOrder, VerifiedChain, MajorityOnly, Authority,
 	ReadYourWrites, ExactViews, Erasure, Checkpoints, Residency, Progress,
 }
 
@@ -98,6 +99,7 @@ func (c *shardChecker) checkShard() {
 	c.replayLog()
 	c.checkHeads()
 	c.checkAppends()
+	c.checkConditions()
 	c.checkAppendTimes()
 	c.checkConsumers()
 	c.checkViewReads()

@@ -11,9 +11,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 )
 
-// expiringType is the only event type after which the custody view drops a row by itself.
-const expiringType = "delivered"
-
 type appendID struct{ writer, number uint64 }
 
 // log is what the checker derives from the final log.
@@ -27,9 +24,8 @@ type log struct {
 	checkpoints []uint64
 	// positions locates the appends of the history's writers.
 	positions map[appendID]uint64
-	// rowCount is the number of keys with an event that is not erased.
-	rowCount          uint32
-	hasExpiringEvents bool
+	// rowCount is the number of keys with an event that is neither erased nor expired.
+	rowCount uint32
 }
 
 type logRecord struct {
@@ -47,6 +43,8 @@ type logEvent struct {
 	keyHash spec.KeyHash
 	// erasedAt is the position of the first tombstone that covers the event, or 0.
 	erasedAt uint64
+	// expiredAt is the position of the checkpoint that removed the event's row, or 0.
+	expiredAt uint64
 	// stubErasedBy is the position that the event's stub in the final log cites, or 0 for a body.
 	stubErasedBy uint64
 }
@@ -57,6 +55,7 @@ func (e *logEvent) isErasedAt(position uint64) bool { return e.erasedAt != 0 && 
 type keyState struct {
 	eventIndexes []int
 	liveCount    int
+	retention    rowRetention
 }
 
 func (l *log) getSize() uint64 { return uint64(len(l.records) - 1) }
@@ -153,11 +152,12 @@ func (c *shardChecker) applyEntry(e *spec.Entry, position uint64, timestamp int6
 	l := &c.log
 	switch e.Kind {
 	case spec.KindEvents:
-		c.applyEvents(e.Events, position)
+		c.applyEvents(e.Events, position, timestamp)
 	case spec.KindTombstone:
 		l.applyTombstone(e.Targets, position)
 	case spec.KindCheckpoint:
 		l.checkpoints = append(l.checkpoints, position)
+		l.expireRows(position, timestamp)
 	}
 	previous := l.records[position-1]
 	chainHash := e.ComputeChainHash(previous.chainHash, position, timestamp)
@@ -168,7 +168,7 @@ func (c *shardChecker) applyEntry(e *spec.Entry, position uint64, timestamp int6
 	})
 }
 
-func (c *shardChecker) applyEvents(events []spec.Event, position uint64) {
+func (c *shardChecker) applyEvents(events []spec.Event, position uint64, timestamp int64) {
 	if len(events) == 0 {
 		return
 	}
@@ -196,7 +196,7 @@ func (c *shardChecker) applyEvents(events []spec.Event, position uint64) {
 		l.events = append(l.events, logEvent{
 			appendID: id, Address: history.Address{Position: position, Index: index}, keyHash: event.KeyHash, stubErasedBy: event.ErasedBy,
 		})
-		l.hasExpiringEvents = l.hasExpiringEvents || event.Type == expiringType
+		key.retention.applyEvent(event.Type, timestamp)
 	}
 }
 
@@ -211,12 +211,17 @@ func (c *shardChecker) hashKey(key string) spec.KeyHash {
 func (l *log) applyTombstone(targets []spec.Target, position uint64) {
 	l.tombstones[position] = targets
 	for _, target := range targets {
+		key := l.keys[target.KeyHash]
+		if key != nil && target.Position == 0 {
+			key.retention = rowRetention{}
+		}
 		for _, event := range l.listEvents(target.KeyHash, position) {
 			if event.erasedAt != 0 || !target.Covers(position, event.Position, event.Index, event.keyHash) {
 				continue
 			}
-			event.erasedAt = position
-			key := l.keys[target.KeyHash]
+			if event.erasedAt = position; event.expiredAt != 0 {
+				continue
+			}
 			if key.liveCount--; key.liveCount == 0 {
 				l.rowCount--
 			}

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 )
 
@@ -37,7 +39,12 @@ func (c *shardChecker) checkViewReads() {
 // recorder of the last event was killed before it stored the writer.
 func (c *shardChecker) computeRow(key string, position uint64) (row history.Row, isKnown bool) {
 	var last *logEvent
-	for _, event := range c.log.listEvents(c.hashKey(key), position) {
+	events := c.log.listEvents(c.hashKey(key), position)
+	// While a key has a row, its answer covers the events of its expired rows too.
+	if !slices.ContainsFunc(events, func(event *logEvent) bool { return event.expiredAt == 0 || position < event.expiredAt }) {
+		return row, true
+	}
+	for _, event := range events {
 		if !event.isErasedAt(position) {
 			row.EventCount++
 			last = event
@@ -68,7 +75,7 @@ func (c *shardChecker) checkDigests() {
 		if digest.RestoredFrom != 0 {
 			c.report.Counts["restored_digests"]++
 		}
-		if expected := c.log.records[digest.Position].rowCount; digest.RowCount != uint64(expected) && !c.log.hasExpiringEvents {
+		if expected := c.log.records[digest.Position].rowCount; digest.RowCount != uint64(expected) {
 			c.reportViolation(ExactViews, "view %s has %d rows at position %d, expected %d", digest.View, digest.RowCount, digest.Position, expected)
 		}
 		first, found := firstDigests[digest.Position]

@@ -25,6 +25,8 @@ type Writer struct {
 	// KeyCount is the number of event keys, which the writers of one Clock share.
 	KeyCount     int
 	PayloadBytes int
+	// IsConditional means that each entry has a condition on the key of its first event.
+	IsConditional bool
 	// Forgery, if set, names the reason for which none of the writer's entries may be saved.
 	Forgery string
 }

@@ -58,6 +58,8 @@ type Append struct {
 	Writer, Number uint64
 	SentAt, DoneAt int64
 	Result
+	// IfLastPosition is the condition, if Writer.IsConditional. ActualPosition is what its failure named.
+	IfLastPosition, ActualPosition uint64
 }
 
 // Erasure is a request for a tombstone with one target.

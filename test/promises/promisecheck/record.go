@@ -94,6 +94,7 @@ func newRecordCommand() *cobra.Command {
 	flags.BoolVar(&options.ConsumeReplicas, "consume-replicas", true, "tail each replica of each shard")
 	flags.DurationVar(&options.ConsumerLifetime, "consumer-lifetime", 5*time.Second, "lifetime of a consumer that chooses its source; 0 disables it")
 	flags.StringSliceVar(&options.Relays, "relay", nil, "`ADDRESS` of a relay for that consumer; repeatable")
+	flags.IntVar(&options.ConditionalRate, "conditional-rate", 30, "further entries a second for each shard, which have conditions and compete for a few keys")
 	flags.DurationVar(&options.ReadInterval, "read-interval", 100*time.Millisecond, "time between reads of views, heads and keys; 0 disables them")
 	flags.DurationVar(&options.EraseInterval, "erase-interval", 500*time.Millisecond, "time between tombstones; 0 disables them")
 	flags.DurationVar(&options.CheckpointInterval, "checkpoint-interval", 15*time.Second, "time between checkpoints; 0 disables them")

@@ -21,6 +21,8 @@ type LoadOptions struct {
 	Seed uint64
 	// WriterCount writers together append Rate entries a second, to KeyCount event keys.
 	WriterCount, Rate, KeyCount, PayloadBytes int
+	// ConditionalRate further entries a second have conditions, and compete for a few of those keys.
+	ConditionalRate int
 	// AppendTimeout bounds the retries of one entry.
 	AppendTimeout time.Duration
 	// ConsumeReplicas tails each replica.
@@ -96,6 +98,11 @@ func (l *Load) startShard(ctx context.Context, s *Shard, seed uint64) error {
 		}
 		writer := s.newWriter(keyClient, options)
 		l.operations.Go(func() { writer.appendAtRate(l.operations.ctx, float64(options.Rate)/float64(options.WriterCount)) })
+	}
+	if options.ConditionalRate > 0 {
+		if err := l.startConditionalWriters(ctx, s); err != nil {
+			return err
+		}
 	}
 	if options.ConsumeReplicas {
 		l.consumers.Go(func() { s.consumeReplicas(l.consumers.ctx, head.Size) })

@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/api"
-	"github.com/ridgeway-exchange/chainlog/internal/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
@@ -24,8 +24,15 @@ type PinnedWriter struct {
 	receiver    sync.WaitGroup
 
 	mutex sync.Mutex
-	// pending holds when each unanswered entry was sent, by number.
-	pending map[uint64]int64
+	// pending holds the unanswered entries by number.
+	pending map[uint64]pinnedEntry
+	// lastSavedSendTime is when the last saved entry was sent.
+	lastSavedSendTime int64
+}
+
+type pinnedEntry struct {
+	sendTime int64
+	data     []byte
 }
 
 // ConnectPinnedWriter opens an append stream to a node under a new grant. Start and Stop must follow.
@@ -43,7 +50,7 @@ func (s *Shard) ConnectPinnedWriter(ctx context.Context, nodeName string) (*Pinn
 	if err != nil {
 		return nil, err
 	}
-	return &PinnedWriter{shard: s, signer: keyClient.GetSigner(), grant: grant, conn: conn, pending: map[uint64]int64{}}, nil
+	return &PinnedWriter{shard: s, signer: keyClient.GetSigner(), grant: grant, conn: conn, pending: map[uint64]pinnedEntry{}}, nil
 }
 
 // Start begins to append rate entries a second.
@@ -57,7 +64,7 @@ func (w *PinnedWriter) Start(rate, payloadBytes int) {
 			e := entry.Entry{Kind: entry.KindEvents, Grant: w.grant, Sequence: number + 1, Events: buildEvents(w.description, number)}
 			e.Sign(s.id, w.signer)
 			w.mutex.Lock()
-			w.pending[number] = s.GetTime()
+			w.pending[number] = pinnedEntry{s.GetTime(), e.Encode()}
 			w.mutex.Unlock()
 			request := &api.AppendRequest{Shard: string(s.Name), FirstId: number, Entries: [][]byte{e.Encode()}}
 			return w.conn.WriteMessage(transport.FrameAppendRequest, request) == nil
@@ -72,11 +79,14 @@ func (w *PinnedWriter) receiveResults() {
 		if w.conn.ReadMessage(transport.FrameAppendResponse, &response) != nil {
 			break
 		}
+		var chainHash spec.Hash
 		for _, answer := range response.Results {
 			result := history.Result{Outcome: history.Unknown, Code: answer.GetError().GetCode(), Position: answer.Position}
 			switch answer.Outcome {
 			case api.Outcome_OUTCOME_SAVED:
-				result.Outcome, result.ChainHash = history.Saved, spec.Hash(answer.ChainHash)
+				copy(chainHash[:], answer.PreviousChainHash)
+				chainHash = w.computeChainHash(chainHash, answer)
+				result.Outcome, result.ChainHash = history.Saved, chainHash
 			case api.Outcome_OUTCOME_REFUSED:
 				result.Outcome = history.Refused
 			}
@@ -91,11 +101,32 @@ func (w *PinnedWriter) receiveResults() {
 	w.shard.closeWriter(w.description)
 }
 
+// computeChainHash returns the zero hash, which no log has, for an answer to no pending entry.
+func (w *PinnedWriter) computeChainHash(previous spec.Hash, answer *api.AppendResult) spec.Hash {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	sent, err := spec.DecodeEntry(w.shard.id, w.pending[answer.Id].data)
+	if err != nil {
+		return spec.Hash{}
+	}
+	return sent.ComputeChainHash(previous, answer.Position, answer.Timestamp)
+}
+
 func (w *PinnedWriter) completeEntry(number uint64, result history.Result) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.shard.recordAppend(w.description, number, w.pending[number], result)
+	w.shard.recordAppend(w.description, number, w.pending[number].sendTime, result)
+	if result.Outcome == history.Saved {
+		w.lastSavedSendTime = max(w.lastSavedSendTime, w.pending[number].sendTime)
+	}
 	delete(w.pending, number)
+}
+
+// HasSavedEntrySentAfter reports whether an entry that was sent after a result of GetTime has a receipt.
+func (w *PinnedWriter) HasSavedEntrySentAfter(sendTime int64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lastSavedSendTime > sendTime
 }
 
 // CountPending returns the number of entries that were sent and have no result.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
@@ -53,13 +53,18 @@ func buildEvents(writer *history.Writer, number uint64) []entry.Event {
 }
 
 func (s *Shard) recordAppend(writer *history.Writer, number uint64, sentAt int64, result history.Result) {
-	doneAt := s.GetTime()
+	s.addAppend(writer, history.Append{Number: number, SentAt: sentAt, Result: result})
+}
+
+// addAppend sets the Writer and DoneAt of finished, and records it.
+func (s *Shard) addAppend(writer *history.Writer, finished history.Append) {
+	finished.Writer, finished.DoneAt = writer.ID, s.GetTime()
 	s.Record(func(h *history.Shard) {
-		h.Appends = append(h.Appends, history.Append{Writer: writer.ID, Number: number, SentAt: sentAt, DoneAt: doneAt, Result: result})
-		if result.Outcome != history.Saved {
+		h.Appends = append(h.Appends, finished)
+		if finished.Outcome != history.Saved {
 			return
 		}
-		saved := savedAppend{writer, number, result.Position}
+		saved := savedAppend{writer, finished.Number, finished.Position}
 		if saved.position > s.latest.position {
 			s.latest = saved
 		}
@@ -67,7 +72,7 @@ func (s *Shard) recordAppend(writer *history.Writer, number uint64, sentAt int64
 			s.samples[index] = saved
 		}
 		if _, isLoadWriter := s.savedSentAt[writer.ID]; isLoadWriter {
-			s.savedSentAt[writer.ID] = sentAt
+			s.savedSentAt[writer.ID] = finished.SentAt
 		}
 	})
 }
@@ -102,6 +107,10 @@ func (w *loadWriter) appendAtRate(ctx context.Context, rate float64) {
 			w.recordAppend(w.description, number, sentAt, convertResult(result))
 		})
 	})
+	w.flushAndClose()
+}
+
+func (w *loadWriter) flushAndClose() {
 	flushContext, cancel := context.WithTimeout(context.Background(), flushTimeout)
 	defer cancel()
 	_ = w.writer.Flush(flushContext) // Close reports what is still pending.

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
+
+// AppendIf is Append that saves events only if the latest event with the key of the first is at
+// lastPosition, or with 0 if that key has none. Erased events count. Of concurrent calls with one
+// condition, at most one succeeds.
+//
+// Otherwise the error is an *entry.Error with entry.CodeConditionFailed, whose LastPosition is the
+// actual position. The log then has an entry without events instead, and later appends are not delayed.
+func (w *Writer) AppendIf(ctx context.Context, lastPosition uint64, events ...entry.Event) (Receipt, error) {
+	result := w.appendAndWait(ctx, newConditionalEntry(lastPosition, events))
+	return result.Receipt, result.Err
+}
+
+// AppendIfAsync is to AppendIf what AppendAsync is to Append.
+func (w *Writer) AppendIfAsync(ctx context.Context, lastPosition uint64, events []entry.Event, callback func(Result)) error {
+	pending := newConditionalEntry(lastPosition, events)
+	pending.callback = callback
+	return w.enqueue(ctx, pending)
+}
+
+func newConditionalEntry(lastPosition uint64, events []entry.Event) *pendingEntry {
+	if len(events) == 0 {
+		return &pendingEntry{result: newFailedResult(entry.Errorf(entry.CodeInvalidArgument, "a condition applies to the key of the first event, and events is empty"), false)}
+	}
+	pending := newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: events})
+	pending.ifLastPosition = &lastPosition
+	return pending
+}
+
+// signedCondition is the condition of a signed entry. A failed one has the shard save the entry's
+// fallback under its sequence number, whose receipt proves that the entry can never be saved.
+type signedCondition struct {
+	lastPosition      uint64
+	fallbackSignature entry.Signature
+	fallbackDigest    entry.Hash
+}
+
+// signCondition returns the condition for conditional, which has its header.
+func signCondition(shardID entry.Hash, signer *entry.Signer, conditional *entry.Entry, lastPosition uint64) *signedCondition {
+	fallback := conditional.DeriveFallback()
+	digest := fallback.Sign(shardID, signer)
+	return &signedCondition{lastPosition: lastPosition, fallbackSignature: fallback.Signatures[0], fallbackDigest: digest}
+}
+
+// signedEntry is an encoded entry, and its condition or nil.
+type signedEntry struct {
+	data      []byte
+	condition *signedCondition
+}
+
+// setRequestEntries puts entries into request, and reuses its memory.
+func setRequestEntries(request *api.AppendRequest, entries []signedEntry) {
+	request.Entries, request.ConditionalEntries = request.Entries[:0], nil
+	hasConditions := false
+	for _, signed := range entries {
+		request.Entries, hasConditions = append(request.Entries, signed.data), hasConditions || signed.condition != nil
+	}
+	if !hasConditions {
+		return
+	}
+	messages := make([]api.ConditionalEntry, len(entries))
+	request.Entries, request.ConditionalEntries = request.Entries[:0], make([]*api.ConditionalEntry, len(entries))
+	for i, signed := range entries {
+		if request.ConditionalEntries[i], messages[i].Entry = &messages[i], signed.data; signed.condition != nil {
+			messages[i].IfLastPosition, messages[i].FallbackSignature = &signed.condition.lastPosition, signed.condition.fallbackSignature.Value[:]
+		}
+	}
+}
+
+// hasUsedSequence reports whether the result, which verifyResponse returned, proves that the entry
+// or its fallback is saved.
+func (r Result) hasUsedSequence() bool {
+	return r.Outcome == Saved || r.Outcome == Refused && entry.GetCode(r.Err) == entry.CodeConditionFailed
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"runtime/debug"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// outboxDatabase is a bbolt file whose damage gives errors, where bbolt panics.
+type outboxDatabase struct{ *bbolt.DB }
+
+func newOutboxDamageError(cause any) error {
+	return entry.Errorf(entry.CodeCorruptData, "the file is damaged (%v); keep it, and compare its input with the shard before you send that through another outbox", cause)
+}
+
+// catchDamage calls access, and converts a panic or a fault in the mapped file to an error.
+func catchDamage(access func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = newOutboxDamageError(cause)
+		}
+	}()
+	return access()
+}
+
+func openOutboxDatabase(path string) (database outboxDatabase, err error) {
+	err = catchDamage(func() (err error) {
+		if err = checkOutboxLength(path); err == nil {
+			database.DB, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, FreelistType: bbolt.FreelistMapType})
+		}
+		return err
+	})
+	return database, err
+}
+
+// checkOutboxLength refuses a truncated file, which a write would extend with zeros.
+func checkOutboxLength(path string) error {
+	info, _ := os.Stat(path)
+	if info == nil || info.Size() == 0 {
+		return nil // bbolt creates the file, or reports why it cannot.
+	}
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, ReadOnly: true})
+	// bbolt has no error value for a file that ends before its two meta pages do.
+	if _, isAccessError := errors.AsType[*fs.PathError](err); err != nil && !isAccessError && !errors.Is(err, bolterrors.ErrTimeout) && info.Size() < int64(2*os.Getpagesize()) {
+		return newOutboxDamageError("it is truncated")
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(database.View(func(tx *bbolt.Tx) error {
+		info, err := os.Stat(path)
+		if err == nil && info.Size() < tx.Size() {
+			return newOutboxDamageError("it is truncated")
+		}
+		return err
+	}), database.Close())
+}
+
+func (d outboxDatabase) Update(write func(*bbolt.Tx) error) error {
+	return catchDamage(func() error { return d.DB.Update(write) })
+}
+
+func (d outboxDatabase) View(read func(*bbolt.Tx) error) error {
+	return catchDamage(func() error { return d.DB.View(read) })
+}

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// connectTimeout bounds a first attempt to connect to a replica.
+	connectTimeout = time.Second
+	// maxScaledTimeout bounds the result of scaleTimeout, before its jitter.
+	maxScaledTimeout = 8 * time.Second
+	// failureRetention is how long a failure lengthens the timeouts.
+	failureRetention = 15 * time.Second
+)
+
+// replicaSelector chooses the one replica through which a caller appends. Any replica will do, so
+// it knows nothing of leaders.
+type replicaSelector struct {
+	// nodeName is the replica in use, or "".
+	nodeName string
+	// failedNames are not chosen again until every replica has failed.
+	failedNames  []string
+	failureCount int
+	failureTime  time.Time
+	// jitter, from 0 to 1, keeps the callers that failed together from timing out together.
+	jitter float64
+}
+
+// selectNode returns the replica in use, or else a random one.
+func (s *replicaSelector) selectNode(replicas []node) node {
+	moveToFront(shuffleNodes(replicas), s.nodeName)
+	index := slices.IndexFunc(replicas, func(replica node) bool { return !slices.Contains(s.failedNames, replica.Name) })
+	if index < 0 {
+		s.failedNames = s.failedNames[1:]
+		return s.selectNode(replicas)
+	}
+	s.nodeName = replicas[index].Name
+	return replicas[index]
+}
+
+func (s *replicaSelector) reportFailure(now time.Time) {
+	if now.Sub(s.failureTime) > failureRetention {
+		s.failedNames, s.failureCount = nil, 0
+	}
+	s.nodeName, s.failedNames, s.failureTime = "", append(s.failedNames, s.nodeName), now
+	s.failureCount, s.jitter = s.failureCount+1, rand.Float64()
+}
+
+// scaleTimeout at least doubles timeout for each recent failure. Changing replicas costs a handshake, and
+// helps nothing if they are all overloaded or the caller's own link is slow.
+func (s *replicaSelector) scaleTimeout(timeout time.Duration, now time.Time) time.Duration {
+	for i := 0; i < s.failureCount && timeout < maxScaledTimeout && now.Sub(s.failureTime) <= failureRetention; i++ {
+		timeout = time.Duration(float64(timeout) * (2 + s.jitter))
+	}
+	return min(timeout, time.Duration(float64(maxScaledTimeout)*(1+s.jitter)))
+}
+
+// findResponsiveNode returns the name of a node that has answered about shard or its registry, or "".
+func (c *Client) findResponsiveNode(shard entry.ShardName) string {
+	return cmp.Or(c.endpoints.getPreferredNode(shard), c.cluster.root.endpoints.getPreferredNode(entry.GetRegistryName(shard.GetCountry())))
+}
+
+// callOneReplica runs call on a replica of shard. After a transient error, or if the replica stops
+// answering, it runs call on another, so call must be idempotent. Calls do not overlap.
+func callOneReplica[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (value T, _ error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	var selector replicaSelector
+	var failure *entry.Error
+	for delays := (retry.Backoff{}); ctx.Err() == nil; {
+		route, err := c.cluster.resolveShard(ctx, shard)
+		if err != nil {
+			return value, err
+		}
+		if failure == nil {
+			selector.nodeName = c.findResponsiveNode(shard)
+		}
+		endpoint := c.endpoints.getEndpoint(selector.selectNode(route.listReplicas()))
+		// With the first probe, a failure to connect leaves no outcome unknown.
+		if err = probeReplica(ctx, endpoint, shard, selector.scaleTimeout(retry.HedgeDelay, time.Now())); err == nil {
+			attemptCtx, cancelAttempt := context.WithCancelCause(ctx)
+			go func(timeout time.Duration) {
+				for wait.Sleep(attemptCtx, retry.HedgeDelay) {
+					if err := probeReplica(attemptCtx, endpoint, shard, timeout); err != nil {
+						cancelAttempt(err)
+					}
+				}
+			}(selector.scaleTimeout(connectTimeout, time.Now()))
+			value, err = call(attemptCtx, endpoint)
+			cancelAttempt(nil)
+		}
+		if err == nil {
+			c.endpoints.setPreferredNode(shard, endpoint.Node.Name)
+			return value, nil
+		}
+		latest := retry.ConvertError(err)
+		if !retry.IsRetriable(latest.Code) {
+			return value, latest
+		}
+		failure = retry.SelectFailure(failure, latest)
+		selector.reportFailure(time.Now())
+		c.endpoints.setPreferredNode(shard, selector.selectNode(route.listReplicas()).Name)
+		wait.Sleep(ctx, delays.GetNextDelay(latest))
+	}
+	return value, explainContextError(ctx, shard, failure)
+}
+
+func probeReplica(ctx context.Context, endpoint Endpoint, shard entry.ShardName, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := endpoint.newAppendService().GetLeader(ctx, connect.NewRequest(&api.GetLeaderRequest{Shard: string(shard)}))
+	return err
+}

@@ -1,0 +1,187 @@
+import { z } from "zod";
+import { KEY_SIZE } from "./encoding.js";
+import { type EventBody, type EventStub, isStub, KEY_HASH_SIZE } from "./entry.js";
+import { formatTarget } from "./erasure.js";
+import { ensure } from "./errors.js";
+import type { Head, WitnessPolicy } from "./head.js";
+import { isAscending } from "./authority.js";
+import { checkListBounds, computeListDigest, matchesSelector, type PositionList } from "./positions.js";
+import { acceptRecord, type ProvedEntry, provedRecordSchema, verifyRecord } from "./proof.js";
+import { comparePositions, computeKeyHash, getKeyHash } from "./record.js";
+import type { Shard } from "./registry.js";
+import { bytesSchema, createHexSchema, fileSchema, parseJson, positionSchema } from "./schemas.js";
+import { verifySignature } from "./signature.js";
+import { copyGrantPath, createInitialState } from "./state.js";
+import { type Trust, verifyFileHead } from "./trust.js";
+import { Verifier } from "./verifier.js";
+
+const MAX_KEY_COUNT = 64;
+
+const signaturesSchema = z.array(z.strictObject({ public_key: createHexSchema(KEY_SIZE), signature: bytesSchema }));
+const keyHistorySchema = z.strictObject({
+  key: bytesSchema.optional(),
+  key_hash: createHexSchema(KEY_HASH_SIZE),
+  lists: z.array(
+    z.strictObject({ last_position: positionSchema, positions: z.array(positionSchema), signatures: signaturesSchema }),
+  ),
+});
+const historySchema = fileSchema.extend({
+  format: z.literal("chainlog-history"),
+  head: z.string(),
+  keys: z.array(keyHistorySchema).min(1).max(MAX_KEY_COUNT),
+  records: z.array(provedRecordSchema),
+  authority_records: z.array(provedRecordSchema).min(1),
+});
+type HistoryFile = z.infer<typeof historySchema>;
+
+/** The event at `index` of a proved entry. A stub that cites the entry's own position is omitted content. */
+export interface HistoryEvent extends ProvedEntry {
+  index: number;
+  event: EventBody | EventStub;
+}
+
+/** What a history file shows. */
+export interface VerifiedHistory {
+  shard: string;
+  head: Head;
+  /** `key` is undefined if the file omits content. */
+  keys: { key: Buffer | undefined; keyHash: Buffer }[];
+  /** All events of the keys up to the head, in order. */
+  events: HistoryEvent[];
+  /** All tombstones up to the head that name one of the keys. */
+  tombstones: ProvedEntry[];
+}
+
+/** What a history file must satisfy beyond its format. */
+export interface HistoryOptions extends WitnessPolicy {
+  /** An event key whose history the file must have. */
+  key?: string | Uint8Array;
+}
+
+function verifyListSignatures(shard: Shard, list: PositionList, signatures: z.infer<typeof signaturesSchema>): void {
+  const digest = computeListDigest(list);
+  const name = `the list of positions ${list.firstPosition} to ${list.lastPosition}`;
+  const signers = signatures.map((line) => line.public_key);
+  const areValid =
+    isAscending(signers) && signatures.every((line) => verifySignature(line.public_key, digest, line.signature));
+  ensure(areValid, "invalid_proof", `a signature of ${name} is invalid or out of order: an event may be missing`);
+  const hasSigned = ({ key }: { key: Buffer }) => signers.some((signer) => signer.equals(key));
+  const hasMajority = shard.replicaSets.some(
+    ({ nodes, end }) => list.treeSize <= (end ?? list.treeSize) && nodes.filter(hasSigned).length * 2 > nodes.length,
+  );
+  ensure(hasMajority, "invalid_proof", `no majority of a replica set signed ${name}`);
+}
+
+function verifyKeyHistory(shard: Shard, head: Head, history: z.infer<typeof keyHistorySchema>): void {
+  const { key, key_hash: keyHash, lists } = history;
+  const name = `key hash ${keyHash.toString("hex")}`;
+  ensure(!key || computeKeyHash(shard.id, key).equals(keyHash), "invalid_proof", `the key does not have the ${name}`);
+  const scope = { shardId: shard.id, treeSize: head.size, root: head.root, selector: { keyHash } };
+  let endPosition = 0n;
+  for (const { last_position: lastPosition, positions, signatures } of lists) {
+    const list = { ...scope, firstPosition: endPosition + 1n, lastPosition, positions };
+    checkListBounds(list);
+    verifyListSignatures(shard, list, signatures);
+    endPosition = lastPosition;
+  }
+  ensure(
+    endPosition === head.size,
+    "invalid_proof",
+    `the lists of ${name} end at ${endPosition}, expected ${head.size}`,
+  );
+}
+
+function checkRecordPositions({ keys, records }: HistoryFile): void {
+  const listed = new Set(keys.flatMap(({ lists }) => lists.flatMap(({ positions }) => positions)));
+  for (const [index, position] of [...listed].sort(comparePositions).entries()) {
+    ensure(records[index]?.position === position, "invalid_proof", "the entry is missing or out of order", position);
+  }
+  const extraPosition = records[listed.size]?.position;
+  ensure(extraPosition === undefined, "invalid_proof", "the record is repeated or in no list", extraPosition);
+}
+
+/** Returns the file's records, after checking their inclusion and their signers' authority. */
+function verifyRecords(shard: Shard, head: Head, file: HistoryFile): ProvedEntry[] {
+  let previousPosition = 0n;
+  for (const { position } of file.authority_records) {
+    ensure(position > previousPosition, "invalid_proof", "the authority record is out of order", position);
+    previousPosition = position;
+  }
+  const verifier = new Verifier(createInitialState(shard.id), true);
+  const authorityRecords = new Set(file.authority_records);
+  const entries: ProvedEntry[] = [];
+  for (const proved of [...authorityRecords, ...file.records].sort((a, b) =>
+    comparePositions(a.position, b.position),
+  )) {
+    const record = verifyRecord(shard, head, proved);
+    const { entry, position } = record;
+    const isExpected = authorityRecords.has(proved)
+      ? ["genesis", "grant", "rotate"].includes(entry.fields.kind)
+      : file.keys.some((key) => matchesSelector(shard.id, { keyHash: key.key_hash }, entry));
+    ensure(isExpected, "invalid_proof", "the entry neither gives authority nor concerns one of the keys", position);
+    const judged = acceptRecord(verifier, record);
+    if (!authorityRecords.has(proved))
+      entries.push({ record: judged, authority: copyGrantPath(verifier.state, entry.grant) });
+  }
+  return entries;
+}
+
+/** Returns the positions of the tombstones that have each target, in ascending order. */
+function indexTombstones(entries: readonly ProvedEntry[]): Map<string, bigint[]> {
+  const positionsByTarget = new Map<string, bigint[]>();
+  for (const { record } of entries) {
+    if (record.entry?.fields.kind !== "tombstone") continue;
+    for (const target of record.entry.fields.targets.map(formatTarget)) {
+      const positions = positionsByTarget.get(target) ?? [];
+      positions.push(record.position);
+      positionsByTarget.set(target, positions);
+    }
+  }
+  return positionsByTarget;
+}
+
+/** Returns the keys' events, after checking that exactly the erased and the omitted events are stubs. */
+function verifyEvents(shard: Shard, { keys }: HistoryFile, entries: readonly ProvedEntry[]): HistoryEvent[] {
+  const tombstones = indexTombstones(entries);
+  return entries.flatMap((proved) => {
+    const { entry, position } = proved.record;
+    return (entry?.fields.kind === "events" ? entry.fields.events : []).flatMap((event, index) => {
+      const keyHash = getKeyHash(shard.id, event);
+      const history = keys.find((key) => key.key_hash.equals(keyHash));
+      const [firstTombstone] = [
+        { keyHash, position: 0n, index: 0 },
+        { keyHash, position, index },
+      ]
+        .flatMap((target) => tombstones.get(formatTarget(target))?.find((later) => later > position) ?? [])
+        .sort(comparePositions);
+      const expected = firstTombstone ?? (history?.key ? 0n : position);
+      const actual = isStub(event) ? event.erasedBy : 0n;
+      ensure(
+        actual === expected,
+        "invalid_stub",
+        `event ${index} has erased_by ${actual}, expected ${expected}`,
+        position,
+      );
+      return history ? [{ ...proved, index, event }] : [];
+    });
+  });
+}
+
+/** Verifies the text of a file from `chainlog prove --key`, with no network. */
+export function verifyHistory(text: string, trust: Trust, options: HistoryOptions = {}): VerifiedHistory {
+  const file = parseJson(text, historySchema, "invalid_proof");
+  const { shard, head } = verifyFileHead(trust, file, options);
+  const keys = file.keys.map(({ key, key_hash: keyHash }) => ({ key, keyHash }));
+  ensure(isAscending(keys.map(({ keyHash }) => keyHash)), "invalid_proof", "the key hashes are out of order");
+  ensure(new Set(keys.map(({ key }) => !key)).size === 1, "invalid_proof", "only some keys are omitted");
+  if (options.key !== undefined) {
+    const expected = computeKeyHash(shard.id, Buffer.from(options.key));
+    const hasKey = keys.some(({ keyHash }) => keyHash.equals(expected));
+    ensure(hasKey, "invalid_proof", "the file does not have the history of options.key");
+  }
+  for (const history of file.keys) verifyKeyHistory(shard, head, history);
+  checkRecordPositions(file);
+  const entries = verifyRecords(shard, head, file);
+  const tombstones = entries.filter(({ record }) => record.entry?.fields.kind === "tombstone");
+  return { shard: shard.name, head, keys, events: verifyEvents(shard, file, entries), tombstones };
+}

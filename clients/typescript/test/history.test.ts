@@ -1,0 +1,108 @@
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { encodeVarint } from "../src/encoding.js";
+import { type Client, type DecodedRecord, isStub, type Query, SigningKey, verifyHistory } from "../src/index.js";
+import { computeListDigest } from "../src/positions.js";
+import { computeCommitment, computeKeyHash } from "../src/record.js";
+import { alterResponses, Cluster, SHARD } from "./cluster.js";
+
+const cluster = await Cluster.start();
+after(() => cluster.stop());
+const admin = cluster.createClient();
+const shardId = (await admin.getRegistry(SHARD)).getShard(SHARD).id;
+const keyHash = computeKeyHash(shardId, Buffer.from("A"));
+const { key, grant } = await cluster.createGrantedKey("scanner", "append");
+const writer = cluster.createClient({ key }).createWriter(SHARD);
+
+const expectedPositions: bigint[] = [];
+for (const keys of [["A", "B"], ["B"], ["A"], ["A"]]) {
+  const result = await writer.appendEvents(keys.map((key) => ({ type: "gate_in", key, payload: `payload of ${key}` })));
+  assert.ok(result.outcome === "saved");
+  if (keys.includes("A")) expectedPositions.push(result.position);
+}
+const tombstone = BigInt(await cluster.appendByCommand("erase", "--position", String(expectedPositions[1])));
+expectedPositions.push(tombstone);
+
+async function findPositions(client: Client, query: Query): Promise<bigint[]> {
+  const positions = [];
+  for await (const { position } of client.findRecords(SHARD, query)) positions.push(position);
+  return positions;
+}
+
+const getFirstEvent = (record?: DecodedRecord) =>
+  record?.entry.fields.kind === "events" ? record.entry.fields.events[0] : undefined;
+
+test("a search has a key's events and tombstones, or the entries of a kind", async () => {
+  assert.deepEqual(await findPositions(admin, { key: "A" }), expectedPositions);
+  assert.deepEqual(await admin.getHistory(SHARD, "unknown"), []);
+  assert.equal((await findPositions(admin, { kind: "grant" })).at(-1), BigInt(grant));
+  await assert.rejects(cluster.createClient({ key }).getHistory(SHARD, "A"), { code: "permission_denied" });
+});
+
+test("a history is complete while one replica signs a shortened list", async (context) => {
+  let alteredCount = 0;
+  for (const faulty of cluster.nodes) {
+    const nodeKey = await SigningKey.load(join(faulty.data_directory, "../node.key"));
+    alterResponses(context, (response, address) => {
+      if (address !== faulty.address || !("positions" in response)) return;
+      response.positions.shift();
+      const scope = { shardId, selector: { keyHash }, firstPosition: 1n, treeSize: response.lastPosition };
+      response.signature = nodeKey.signMessage(computeListDigest({ ...scope, ...response }));
+      alteredCount++;
+    });
+    assert.deepEqual(await findPositions(cluster.createClient(), { key: "A" }), expectedPositions);
+    context.mock.restoreAll();
+  }
+  assert.ok(alteredCount >= 2);
+});
+
+test("withheld content comes from another replica, and fails the read if all withhold it", async (context) => {
+  const original = (await admin.getHistory(SHARD, "A"))[2];
+  const event = getFirstEvent(original);
+  assert.ok(original && event && !isStub(event));
+  const { data } = original;
+  const before = data.subarray(0, data.indexOf(event.salt) - 1);
+  const signatures = data.subarray(data.indexOf(event.payload) + event.payload.length);
+  for (const citedPosition of [tombstone, original.position, 1n << 60n]) {
+    const withheld = Buffer.concat([
+      before,
+      encodeVarint(citedPosition),
+      keyHash,
+      computeCommitment(event),
+      signatures,
+    ]);
+    let remainingFaultCount = 2;
+    alterResponses(context, (response) => {
+      if ("records" in response && response.records[2] && remainingFaultCount-- > 0)
+        response.records[2].data = withheld;
+    });
+    assert.deepEqual(getFirstEvent((await admin.getHistory(SHARD, "A"))[2]), event);
+    remainingFaultCount = 3;
+    await assert.rejects(admin.getHistory(SHARD, "A"), { code: "invalid_stub" });
+    context.mock.restoreAll();
+  }
+});
+
+test("a history file of the command verifies, with and without content", async () => {
+  for (const flags of [[], ["--omit-content"]]) {
+    await cluster.runCommand("prove", SHARD, "--key", "A", "--output", "history.json", ...flags);
+    const text = await readFile(join(cluster.directory, "history.json"), "utf8");
+    const { events, tombstones } = verifyHistory(text, cluster.trust, { key: "A" });
+    assert.deepEqual(
+      [...events, ...tombstones].map(({ record }) => record.position),
+      expectedPositions,
+    );
+    assert.deepEqual(
+      events.map(({ event }) => (isStub(event) ? event.erasedBy : event.payload.toString())),
+      flags.length > 0 ? expectedPositions.slice(0, 3).with(1, tombstone) : ["payload of A", tombstone, "payload of A"],
+    );
+    assert.deepEqual(
+      events[0]?.authority.map(({ subject }) => subject),
+      ["scanner", "administrator", "root"],
+    );
+    assert.ok(!events.some(({ record }) => record.data.includes("payload of B")));
+    assert.throws(() => verifyHistory(text, cluster.trust, { key: "B" }), { code: "invalid_proof" });
+  }
+});

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+)
+
+// keyNormalizer gives GS1 identifiers their stored spelling. It is safe for concurrent use.
+type keyNormalizer struct {
+	mutex        sync.Mutex
+	changedCount int
+	lastSpelling string
+}
+
+func (n *keyNormalizer) normalizeKeys(events []entry.Event) {
+	for index := range events {
+		if bytes.IndexByte(events[index].Key, ':') < 0 {
+			continue // A key that is no URI needs no conversion to a string.
+		}
+		spelling := string(events[index].Key)
+		if key := epcis.NormalizeIdentifier(spelling); key != spelling {
+			events[index].Key = []byte(key)
+			n.mutex.Lock()
+			n.changedCount, n.lastSpelling = n.changedCount+1, spelling
+			n.mutex.Unlock()
+		}
+	}
+}
+
+func (n *keyNormalizer) printSummary(app *application) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.changedCount > 0 {
+		app.printNotice("GS1 identifiers are stored as canonical Digital Links, for example %q as %q (keys converted: %d)",
+			n.lastSpelling, epcis.NormalizeIdentifier(n.lastSpelling), n.changedCount)
+	}
+}

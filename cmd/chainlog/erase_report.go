@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
+)
+
+// erasureLine is a tombstone's result with the keys that it covers.
+type erasureLine struct {
+	resultLine
+	Targets []erasure.Match `json:"targets,omitempty"`
+	Copies  []erasure.Copy  `json:"remaining_copies,omitempty"`
+}
+
+// printErasurePlan prints the matches unless --json is set, and the warnings.
+func (app *application) printErasurePlan(shard entry.ShardName, plan erasure.Plan) {
+	if plan.SearchErr != nil {
+		app.printNotice("warning: the events in %s were not counted, so a mistyped key, an open hold or a copy goes unnoticed: %s", shard, describeError(plan.SearchErr))
+	}
+	for _, match := range plan.Matches {
+		suffix := ""
+		if match.ErasedCount > 0 {
+			suffix = fmt.Sprintf(", already erased: %d", match.ErasedCount)
+		}
+		app.printText("%s %q: events matched: %d%s", shard, match.Key, match.EventCount, suffix)
+		if match.ChangesPacking {
+			app.printNotice("warning: the event of key %q packs or unpacks a container; erasing it undoes that, which can change the contents' holder and customs holds", match.Key)
+		}
+		for _, name := range match.OpenHolds {
+			hold := "an open customs hold"
+			if name != "" {
+				hold = fmt.Sprintf("the open customs hold %q", name)
+			}
+			app.printNotice("warning: key %q has %s in %s, which erasing the key removes", match.Key, hold, shard)
+		}
+	}
+	for _, remaining := range plan.Copies {
+		app.printNotice("warning: key %q keeps a copy of the EPCIS event; erase it with 'chainlog erase %s --position %d --index %d'", remaining.Key, shard, remaining.Position, remaining.Index)
+	}
+}
+
+// printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
+func (app *application) printErasureResults(shard entry.ShardName, plan erasure.Plan, results []client.Result, tally *resultTally) {
+	for _, result := range results {
+		targetCount := min(len(plan.Matches), entry.MaxTargets)
+		line := erasureLine{newResultLine(shard, result), plan.Matches[:targetCount], plan.Copies}
+		plan.Matches, plan.Copies = plan.Matches[targetCount:], nil
+		app.printResult(line, "%s", line.resultLine)
+		tally.add(result)
+	}
+}

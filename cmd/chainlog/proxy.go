@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/proxy"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+)
+
+func newProxyCommand(app *application) *cobra.Command {
+	var listenAddress, stateDirectory string
+	command := &cobra.Command{
+		Use:   "proxy --listen ADDRESS",
+		Short: "Append, subscribe and read over plain HTTP, for a program on this machine",
+		Long: `Signs and verifies for a program that sends plain JSON over HTTP. It writes the files "url" and "token"
+to its state directory, and prints "ready". Each request needs "Authorization: Bearer TOKEN".
+
+  POST /v1/append?shard=S           one event or an array; an Idempotency-Key header makes retries safe;
+                                    the first event may have "if_last_position"
+  GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end
+  GET  /v1/read?shard=S             also from, to and min_position
+  GET  /v1/get?shard=S&key=K        also /v1/history, and /v1/holdings with party; all take min_position`,
+		Example: `  chainlog proxy --listen 127.0.0.1:7600
+  curl -H "Authorization: Bearer $(cat .chainlog-proxy/token)" 'http://127.0.0.1:7600/v1/get?shard=nl/rtm&key=CSQU3054383'`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.runProxy(command.Context(), listenAddress, stateDirectory)
+		},
+	}
+	command.Flags().StringVar(&listenAddress, "listen", "", "loopback `ADDRESS` on which to serve; port 0 selects a free one")
+	command.Flags().StringVar(&stateDirectory, "state-directory", ".chainlog-proxy", "`DIRECTORY` for the token and the idempotency keys")
+	requireFlags(command, "listen")
+	return command
+}
+
+// proxyHandler answers the requests of the proxy command.
+type proxyHandler struct {
+	app      *application
+	appender *proxy.Appender
+
+	viewMutex        sync.Mutex // guards the fields below
+	viewClient       *viewservice.Client
+	viewClientExpiry time.Time
+}
+
+func (app *application) runProxy(ctx context.Context, listenAddress, stateDirectory string) error {
+	if _, err := app.loadSigner(); err != nil {
+		return err
+	}
+	logClient, err := app.openClient()
+	if err != nil {
+		return err
+	}
+	server, err := proxy.Listen(listenAddress, stateDirectory)
+	if err != nil {
+		return asUsageError(err)
+	}
+	defer server.Close()
+	appender, err := proxy.OpenAppender(logClient, stateDirectory, outboxRetention)
+	if err != nil {
+		return err
+	}
+	defer appender.Close()
+	app.printNotice("serving %s; the token is in %s", server.URL, stateDirectory)
+	if err := app.printReady(); err != nil {
+		return err
+	}
+	return server.Serve(ctx, &proxyHandler{app: app, appender: appender})
+}
+
+func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	route, isRead := readRoutes[request.URL.Path]
+	switch {
+	case request.Method == http.MethodGet && isRead:
+		h.serveRead(writer, request, route)
+	case request.Method == http.MethodPost && request.URL.Path == "/v1/append":
+		h.serveAppend(writer, request)
+	default:
+		err := entry.Errorf(entry.CodeNotFound, "there is no %s %.80q; see 'chainlog proxy --help'", request.Method, request.URL.Path)
+		proxy.WriteJSON(writer, err.Code, err)
+	}
+}
+
+func (h *proxyHandler) serveAppend(writer http.ResponseWriter, request *http.Request) {
+	shard, content, err := parseAppendRequest(writer, request)
+	result := client.Result{Outcome: client.Refused, Err: err}
+	if err == nil {
+		var keys keyNormalizer
+		keys.normalizeKeys(content.Events)
+		keys.printSummary(&application{stderr: noticeWriter(writer.Header())})
+		// The append's own timeout comes first, and its result says more.
+		ctx, cancel := context.WithTimeout(request.Context(), h.app.timeout+time.Second)
+		defer cancel()
+		result = h.appender.AppendEvents(ctx, shard, request.Header.Get("Idempotency-Key"), content)
+	}
+	line := newResultLine(shard, result)
+	proxy.WriteJSON(writer, line.Code, line)
+}
+
+func parseAppendRequest(writer http.ResponseWriter, request *http.Request) (_ entry.ShardName, content proxy.Content, _ error) {
+	query, err := parseProxyQuery(request, []string{"shard"}, nil)
+	if err != nil {
+		return "", content, err
+	}
+	shard, err := entry.ParseShardName(query.Get("shard"))
+	if err != nil {
+		return "", content, err
+	}
+	if keys := request.Header.Values("Idempotency-Key"); len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
+		return shard, content, newUsageError("the Idempotency-Key header is empty or repeated")
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, jsonlines.MaxLineBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return shard, content, entry.Errorf(entry.CodeEntryTooLarge, "the body exceeds %d bytes; an entry holds at most %d", jsonlines.MaxLineBytes, entry.MaxEntryBytes)
+	} else if err != nil {
+		return shard, content, newUsageError("read the body: %v", err)
+	}
+	content.Events, content.IfLastPosition, err = jsonlines.ParseEvents(body)
+	return shard, content, err
+}

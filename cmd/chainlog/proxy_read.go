@@ -1,0 +1,154 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/proxy"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+)
+
+// viewClientLifetime bounds how long the proxy trusts a view whose key has lost its grant.
+const viewClientLifetime = 10 * time.Second
+
+// readRoute answers a request with the JSON output of a command.
+type readRoute struct {
+	newCommand func(*application) *cobra.Command
+	// arguments and flags name the query parameters that the command gets.
+	arguments, flags []string
+	isSubscription   bool
+}
+
+var readRoutes = map[string]readRoute{
+	"/v1/get":       {newGetCommand, []string{"shard", "key"}, []string{"min_position"}, false},
+	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position"}, false},
+	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after"}, false},
+	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "to"}, false},
+	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from"}, true},
+}
+
+// parseProxyQuery refuses unknown parameters, since a misspelled min_position would allow a stale answer.
+func parseProxyQuery(request *http.Request, required, optional []string) (url.Values, error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, newUsageError("the query does not parse: %v", err)
+	}
+	known := slices.Concat(required, optional)
+	for name, values := range query {
+		if len(values) > 1 || !slices.Contains(known, name) {
+			return nil, newUsageError("parameter %.40q is unknown or repeated; the parameters are %s", name, strings.Join(known, ", "))
+		}
+	}
+	for _, name := range required {
+		if !query.Has(name) {
+			return nil, newUsageError("parameter %s is required", name)
+		}
+	}
+	return query, nil
+}
+
+func (h *proxyHandler) getViewClient() *viewservice.Client {
+	h.viewMutex.Lock()
+	defer h.viewMutex.Unlock()
+	if now := time.Now(); now.After(h.viewClientExpiry) {
+		h.viewClient, h.viewClientExpiry = h.app.newViewClient(), now.Add(viewClientLifetime)
+	}
+	return h.viewClient
+}
+
+func (h *proxyHandler) serveRead(writer http.ResponseWriter, request *http.Request, route readRoute) {
+	body := &responseStream{writer: writer}
+	app := &application{
+		configFlag: h.app.configFlag, timeout: h.app.timeout, isJSON: true, logClient: h.app.logClient, sharedViewClient: h.getViewClient(),
+		stdout: bufio.NewWriter(body), stderr: noticeWriter(writer.Header()),
+	}
+	err := route.runCommand(app, request, body)
+	if err == nil {
+		_ = app.flushOutput() // It fails only if the caller has left.
+		return
+	}
+	described := describeError(err)
+	if !body.hasStarted {
+		proxy.WriteJSON(writer, described.Code, described)
+		return
+	}
+	// The status has been sent, so only a broken transfer shows that the answer is incomplete.
+	app.printError(err)
+	panic(http.ErrAbortHandler)
+}
+
+func (r readRoute) runCommand(app *application, request *http.Request, body *responseStream) error {
+	query, err := parseProxyQuery(request, r.arguments, r.flags)
+	if err != nil {
+		return err
+	}
+	command := r.newCommand(app)
+	command.SetContext(request.Context())
+	command.Flags().VisitAll(requireDecimalValue)
+	var arguments []string
+	for _, name := range r.arguments {
+		arguments = append(arguments, query.Get(name))
+		query.Del(name)
+	}
+	if r.isSubscription {
+		query.Set("follow", "true")
+	}
+	for name := range query {
+		if err := command.Flags().Set(strings.ReplaceAll(name, "_", "-"), query.Get(name)); err != nil {
+			return newUsageError("parameter %s is %.40q; expected a decimal number", name, query.Get(name))
+		}
+	}
+	if r.isSubscription {
+		if err := app.acceptSubscription(request.Context(), arguments[0], body); err != nil {
+			return err
+		}
+	}
+	return command.RunE(command, arguments)
+}
+
+// acceptSubscription sends the status at once, because the first entry may be hours away.
+func (app *application) acceptSubscription(ctx context.Context, shardText string, body *responseStream) error {
+	shard, err := app.resolveShard(ctx, shardText)
+	if err != nil {
+		return err
+	}
+	if err := app.logClient.CheckReadPermission(ctx, shard); entry.GetCode(err) == entry.CodePermissionDenied && !shard.IsRegistry() {
+		return err
+	}
+	_, err = body.Write(nil)
+	return err
+}
+
+// responseStream sends each write at once, within a deadline.
+type responseStream struct {
+	writer     http.ResponseWriter
+	hasStarted bool
+}
+
+func (s *responseStream) Write(data []byte) (int, error) {
+	s.hasStarted = true
+	controller := http.NewResponseController(s.writer)
+	if err := controller.SetWriteDeadline(time.Now().Add(proxy.TransferTimeout)); err != nil {
+		return 0, err
+	}
+	if count, err := s.writer.Write(data); err != nil {
+		return count, err
+	}
+	return len(data), controller.Flush()
+}
+
+// noticeWriter turns a command's standard error into response headers.
+type noticeWriter http.Header
+
+func (w noticeWriter) Write(line []byte) (int, error) {
+	http.Header(w).Add("Chainlog-Notice", strings.TrimSpace(string(line)))
+	return len(line), nil
+}

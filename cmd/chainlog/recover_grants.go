@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+)
+
+// reviewedGrant is an element of grants_to_review in `recover --json`.
+type reviewedGrant struct {
+	Position  uint64          `json:"position"`
+	Subject   string          `json:"subject"`
+	PublicKey entry.PublicKey `json:"public_key,omitzero"`
+	Roots     entry.Roots     `json:"roots,omitzero"`
+	Allow     []string        `json:"allow"`
+}
+
+// reviewGrants names, on standard error, the grants with which a shard without a leader would resume.
+func (app *application) reviewGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName) (grants []reviewedGrant, _ error) {
+	review, err := countryOperator.ReviewGrants(ctx, shard)
+	if err != nil || len(review.Grants) == 0 {
+		return []reviewedGrant{}, err
+	}
+	var text strings.Builder
+	for _, grant := range review.Grants {
+		grants = append(grants, reviewedGrant{grant.Position, grant.Subject, grant.PublicKey, grant.Roots, grant.Permissions.ListNames()})
+		if grant.Position == entry.RootGrant {
+			fmt.Fprintf(&text, "\n  %s", describeRoots(grant.Roots))
+		} else {
+			fmt.Fprintf(&text, "\n  %d: %s", grant.Position, describeGrant(&grant.Grant))
+		}
+	}
+	app.printNotice("%s may have lost the revocations, rotations and erasures after position %d. Review these grants, which are valid there, and repeat what is missing:%s",
+		shard, review.Position, text.String())
+	return grants, nil
+}

@@ -1,0 +1,277 @@
+package custody
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
+	"github.com/ridgeway-exchange/chainlog/view"
+	"github.com/ridgeway-exchange/chainlog/view/viewtest"
+)
+
+func TestRecreatedRowKeepsContainersAndTheirHolds(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(1, formatPacking("ADD", pallet, carton))
+	c.appendEPCISAt(2, formatPacking("ADD", container, pallet))
+	c.Append(epcis.NormalizeIdentifier(container), "customs_hold", `{"holder":"urn:terminal"}`)
+	c.AdvanceClock(31 * day)
+	if rowCount := testutil.Must(c.View.ComputeDigest(t.Context(), viewtest.Shard, 0)).RowCount; rowCount != 1 {
+		t.Errorf("RowCount = %d, expected only the container's row", rowCount)
+	}
+	c.requireNoShipment(carton)
+	c.Append(epcis.NormalizeIdentifier(carton), "scanned", `{}`)
+	c.requireHold(carton, true)
+	c.requireContainer(carton, pallet)
+	c.requireHoldings("urn:terminal", carton, container)
+	c.appendEPCISAt(3, formatPacking("DELETE", pallet, ""))
+	c.requireHold(carton, false)
+}
+
+func TestLateEventOfExpiredRowRestoresNoEarlierHolder(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(7, formatHandOver(carton, "urn:importer"))
+	c.appendEPCISAt(8, formatHandOver(carton, "urn:withdrawn")+errorDeclaration)
+	c.AdvanceClock(31 * day)
+	c.appendEPCISAt(5, formatHandOver(carton, "urn:carrier"))
+	c.requireHoldings("urn:importer", carton)
+	c.requireHoldings("urn:carrier")
+	c.appendEPCISAt(8, formatHandOver(carton, "urn:withdrawn"))
+	c.requireHoldings("urn:importer", carton)
+	c.requireHoldings("urn:withdrawn")
+}
+
+func TestExpiredRowOfOtherSpellingCounts(t *testing.T) {
+	c, link := newTester(t), epcis.NormalizeIdentifier(carton)
+	c.Append(carton, "delivered", formatHolder("importer", "2025-01-07T00:00:00Z"))
+	c.Append(link, "loaded", formatHolder("carrier", "2025-01-05T00:00:00Z"))
+	c.AdvanceClock(2 * day)
+	c.requireHoldings("importer", link)
+	c.requireHoldings("carrier")
+}
+
+func TestErasedEventsOfExpiredRowDoNotCount(t *testing.T) {
+	c := newTester(t)
+	c.Append("box", "loaded", `{"holder":"carrier"}`)
+	position := c.Append("box", "delivered", `{"holder":"importer"}`)
+	c.AdvanceClock(2 * day)
+	c.Append("box", "scanned", `{}`)
+	c.EraseEvent("box", position, 0)
+	c.requireHoldings("carrier", "box")
+	c.EraseKey("box")
+	c.Append("box", "scanned", `{}`)
+	c.requireHolder("box", "")
+}
+
+func TestExpiredContainerStillDecidesHolder(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(1, formatHandOver(carton, "urn:shipper"))
+	c.appendEPCISAt(2, formatPacking("ADD", "urn:tote", carton))
+	c.appendEPCISAt(3, formatHandOver("urn:tote", "urn:carrier"))
+	c.Append("urn:tote", "delivered", `{}`)
+	c.AdvanceClock(2 * day)
+	c.requireHoldings("urn:carrier", carton)
+	c.requireHoldings("urn:shipper")
+	c.Append("urn:tote", "customs_hold", `{"holder":"urn:next"}`)
+	c.requireHold(carton, true)
+	c.requireHoldings("urn:next", carton, "urn:tote")
+	c.requireContainer(carton, "urn:tote")
+	c.Append(epcis.NormalizeIdentifier(carton), "received", `{"holder":"urn:importer"}`)
+	c.requireHoldings("urn:importer", carton)
+}
+
+func TestRowWithOnlyErasedEventsIsNotHeld(t *testing.T) {
+	c := newTester(t)
+	c.Append("box", "delivered", `{"holder":"importer"}`)
+	c.AdvanceClock(2 * day)
+	c.EraseEvent("box", c.Append("box", "scanned", `{}`), 0)
+	c.requireNoShipment("box")
+	c.EraseEvent("box", c.Append("box", "customs_hold", `{}`), 0)
+	c.requireHold("box", true)
+	c.requireHolder("box", "")
+	c.requireHoldings("importer")
+	c.Append("box", "scanned", `{}`)
+	c.requireHoldings("importer", "box")
+}
+
+func TestHoldingsFollowSpellingThatExpiresAfterQuery(t *testing.T) {
+	link := epcis.NormalizeIdentifier(carton)
+	for expiring, remaining := range map[string]string{carton: link, link: carton} {
+		c := newTester(t)
+		c.AdvanceClock(2 * day)
+		c.Append(expiring, "delivered", `{"holder":"importer"}`)
+		c.Append(remaining, "scanned", `{}`)
+		for range 2 {
+			c.requireHolder(link, "importer")
+			if page := testutil.Must(ListHoldings(t.Context(), c.View, viewtest.Shard, "importer", 0, 10)); !slices.Equal(page.Keys, []string{remaining}) {
+				t.Errorf("Keys = %v, expected %s", page.Keys, remaining)
+			}
+			c.AdvanceClock(2 * day)
+		}
+	}
+}
+
+// countIndexedShipments returns the number of key hashes in the history index, without refreshing it.
+func (c custodyTester) countIndexedShipments() (count int) {
+	testutil.Must(c.View.ReadAt(c.t.Context(), view.Positions{viewtest.Shard: 0}, func(reader *view.Reader) error {
+		count = len(reader.GetIndex(viewtest.Shard).(*index).history.Load().shipments)
+		return nil
+	}))
+	return count
+}
+
+func TestHistoryIndexDropsErasedAndUnneededShipments(t *testing.T) {
+	c := newTester(t)
+	requireCount := func(expected int) {
+		t.Helper()
+		if count := c.countIndexedShipments(); count != expected {
+			t.Errorf("the history index has %d shipments, expected %d", count, expected)
+		}
+	}
+	c.appendEPCISAt(1, formatPacking("ADD", pallet, carton))
+	c.appendEPCISAt(2, formatHandOver(pallet, "urn:carrier"))
+	position := c.Append("box", "delivered", `{"holder":"urn:carrier"}`)
+	c.AdvanceClock(31 * day)
+	for _, key := range []string{"box", "new", epcis.NormalizeIdentifier(carton)} {
+		c.Append(key, "scanned", `{}`)
+	}
+	c.requireHoldings("urn:carrier", "box", carton)
+	requireCount(3)
+	c.EraseEvent("box", position, 0)
+	requireCount(2)
+	c.requireHoldings("urn:carrier", carton)
+	c.AdvanceClock(31 * day)
+	c.requireHoldings("urn:carrier")
+	requireCount(0)
+}
+
+func TestHoldingsPageIsExactDespiteExpiryDuringScan(t *testing.T) {
+	c := newTester(t)
+	c.Append("box", "delivered", formatHolder("urn:importer", "2025-01-07T00:00:00Z"))
+	c.AdvanceClock(2 * day)
+	c.appendEPCISAt(1, formatPacking("ADD", "urn:tote", carton))
+	c.Append("urn:tote", "delivered", `{"holder":"urn:carrier"}`)
+	scan := &holdingsScan{shard: viewtest.Shard, party: "urn:carrier", maxCount: 10}
+	testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0))
+	c.AdvanceClock(2 * day)
+	c.Append("box", "scanned", formatHolder("urn:carrier", "2025-01-05T00:00:00Z"))
+	page := testutil.Must(scan.confirmChanged(t.Context(), c.View, testutil.Must(runScan(t.Context(), c.View, 0, scan))))
+	if expected := []string{epcis.NormalizeIdentifier(carton)}; !slices.Equal(page.Keys, expected) {
+		t.Errorf("Keys = %v, expected %v", page.Keys, expected)
+	}
+}
+
+func TestIndexedKeysAndHoldingsCoverEveryPage(t *testing.T) {
+	testutil.SkipIfShort(t)
+	const entryCount, eventsPerEntry = 30, 300
+	c, expected := newTester(t), []string(nil)
+	for number := range entryCount * eventsPerEntry {
+		expected = append(expected, fmt.Sprintf("box-%05d", number))
+	}
+	appendAll := func(eventType, payload string) {
+		for keys := range slices.Chunk(expected, eventsPerEntry) {
+			var events []entry.Event
+			for _, key := range keys {
+				events = append(events, entry.NewEvent(eventType, []byte(key), []byte(payload)))
+			}
+			c.AppendEvents(viewtest.DefaultSubject, events...)
+		}
+	}
+	appendAll("scanned", `{}`)
+	var listed []string
+	for page := (IndexedKeys{}); listed == nil || page.NextPosition != 0; listed = append(listed, page.Keys...) {
+		page = testutil.Must(ListIndexedKeys(t.Context(), c.View, viewtest.Shard, page.NextPosition, 0, 20_000))
+	}
+	if slices.Sort(listed); !slices.Equal(listed, expected) {
+		t.Errorf("the pages have %d keys, expected %d", len(listed), len(expected))
+	}
+	expected = []string{expected[0], expected[len(expected)-1]}
+	appendAll("delivered", `{"holder":"importer"}`)
+	c.AdvanceClock(2 * day)
+	appendAll("scanned", `{}`)
+	c.requireHoldings("importer", expected...)
+}
+
+// countingSource counts the searches of key histories, and calls onSearch before each.
+type countingSource struct {
+	*memorysource.Source
+	searchCount atomic.Int64
+	onSearch    func()
+}
+
+func (s *countingSource) FindKeyRecords(ctx context.Context, keys [][]byte, to uint64) iter.Seq2[*client.Record, error] {
+	s.searchCount.Add(1)
+	s.onSearch()
+	return s.Source.FindKeyRecords(ctx, keys, to)
+}
+
+func TestInterruptedHoldingsContinueAndThenReadNoHistory(t *testing.T) {
+	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t))}
+	writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+	writer.AppendEvents(writer.NewEvent("delivered", "box", `{"holder":"importer"}`))
+	source.Log.AdvanceClock(2 * day)
+	source.Log.AppendCheckpoint()
+	position := writer.AppendEvents(writer.NewEvent("scanned", "box", `{}`), writer.NewEvent("scanned", "new", `{}`))
+	source.Publish()
+	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+		view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	ctx, cancel := context.WithCancel(t.Context())
+	source.onSearch = cancel
+	if _, err := ListHoldings(ctx, v, viewtest.Shard, "importer", position, 10); !errors.Is(err, ErrIndexIncomplete) {
+		t.Fatalf("error = %v, expected ErrIndexIncomplete", err)
+	}
+	source.searchCount.Store(0)
+	page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "importer", position, 10))
+	if shipment, _, err := GetShipment(t.Context(), v, viewtest.Shard, "new", position); shipment == nil {
+		t.Errorf("GetShipment returned no shipment; error: %v", err)
+	}
+	if searchCount := source.searchCount.Load(); !slices.Equal(page.Keys, []string{"box"}) || searchCount != 0 {
+		t.Errorf("Keys = %v after %d searches, expected box and 0", page.Keys, searchCount)
+	}
+}
+
+func TestErasureDuringRefreshReachesHistoryIndex(t *testing.T) {
+	c := newTester(t)
+	position := c.Append("box", "delivered", `{"holder":"importer"}`)
+	c.AdvanceClock(2 * day)
+	refresh := &historyRefresh{view: c.View, shard: viewtest.Shard, endPosition: c.Append("box", "scanned", `{}`)}
+	var batch *historyBatch
+	testutil.RequireNoError(t, refresh.updateFrozen(t.Context(), func(rows *shardRows) {
+		refresh.addNewRows(rows.reader)
+		batch = refresh.takeBatches(rows)[0]
+	}))
+	var err error
+	batch.merger, batch.rows, err = loadShipments(t.Context(), c.View, viewtest.Shard, batch.keys, 0)
+	testutil.RequireNoError(t, err)
+	c.EraseEvent("box", position, 0)
+	testutil.RequireNoError(t, refresh.updateFrozen(t.Context(), func(rows *shardRows) {
+		rows.history.storeBatch(batch, rows.history.concurrentChanges)
+	}))
+	if count := c.countIndexedShipments(); count != 0 {
+		t.Errorf("the history index has %d shipments, expected 0", count)
+	}
+	c.requireHoldings("importer")
+}
+
+func TestRowsOfOneRefreshMayBeCreatedDaysApart(t *testing.T) {
+	c := newTester(t)
+	c.Append("first", "scanned", `{}`)
+	c.Append("second", "scanned", `{}`)
+	c.Append("box", "delivered", `{"holder":"importer"}`)
+	c.AdvanceClock(2 * day)
+	c.Append("box", "scanned", `{}`)
+	c.requireHoldings("importer", "box")
+}

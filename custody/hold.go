@@ -1,0 +1,110 @@
+package custody
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// While a key has MaxHoldCount open holds, a further one opens the hold OverflowHoldName instead.
+const (
+	MaxHoldCount     = 128
+	OverflowHoldName = "overflow"
+)
+
+// Hold is an open customs hold.
+type Hold struct {
+	// Name is empty for the hold without a name.
+	Name string
+	// Key is the shipment, or the container around it, that the hold is on.
+	Key string
+	// The remaining fields are those of the entry that opened the hold. Time is the log's.
+	Shard    entry.ShardName
+	Position uint64
+	Time     time.Time
+	Grant    uint64
+	Subject  string
+	Issuers  []entry.Issuer
+}
+
+// HoldChange is the effect of an event type on a hold.
+type HoldChange uint8
+
+// The zero HoldChange means no effect.
+const (
+	HoldOpened HoldChange = iota + 1
+	HoldReleased
+)
+
+// ParseHoldType returns the name of the hold that an event type opens or releases.
+func ParseHoldType(eventType string) (name string, change HoldChange) {
+	switch eventType {
+	case "customs_hold", "hold":
+		return "", HoldOpened
+	case "customs_release", "release", "released":
+		return "", HoldReleased
+	}
+	// An empty suffix is the name ".", so a grant for the prefix "customs_release." cannot end the hold without a name.
+	if name, found := strings.CutPrefix(eventType, "customs_hold."); found {
+		return cmp.Or(name, "."), HoldOpened
+	}
+	if name, found := strings.CutPrefix(eventType, "customs_release."); found {
+		return cmp.Or(name, "."), HoldReleased
+	}
+	return "", 0
+}
+
+// applyHoldEvent returns the encoded holds after event, in the order in which they were opened.
+func applyHoldEvent(encoded []byte, event *view.Event) []byte {
+	name, change := ParseHoldType(event.Type)
+	if change == 0 {
+		return encoded
+	}
+	holds := decodeHolds(encoded, "")
+	hasName := func(hold Hold) bool { return hold.Name == name }
+	if change == HoldReleased {
+		return encodeHolds(slices.DeleteFunc(holds, hasName))
+	}
+	if len(holds) >= MaxHoldCount && !slices.ContainsFunc(holds, hasName) {
+		name = OverflowHoldName
+	}
+	if slices.ContainsFunc(holds, hasName) {
+		return encoded
+	}
+	return encodeHolds(append(holds, Hold{
+		Name: name, Position: event.Position, Time: event.Timestamp, Grant: event.Grant, Subject: event.Subject, Issuers: event.Issuers,
+	}))
+}
+
+func encodeHolds(holds []Hold) (buffer []byte) {
+	for _, hold := range holds {
+		buffer = binary.AppendUvarint(codec.AppendBytes(buffer, hold.Name), hold.Position)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(hold.Time.UnixMicro())), hold.Grant)
+		buffer = codec.AppendList(codec.AppendBytes(buffer, hold.Subject), hold.Issuers, func(buffer []byte, issuer entry.Issuer) []byte {
+			return codec.AppendBytes(binary.AppendUvarint(buffer, issuer.Grant), issuer.Subject)
+		})
+	}
+	return buffer
+}
+
+// decodeHolds decodes the holds of the row of key.
+func decodeHolds(encoded []byte, key string) (holds []Hold) {
+	for input := codec.NewReader(encoded); input.HasMore() && input.GetError() == nil; {
+		holds = append(holds, Hold{
+			Name: input.ReadString(), Key: key, Position: input.ReadUvarint(), Time: convertTime(int64(input.ReadUvarint())),
+			Grant: input.ReadUvarint(), Subject: input.ReadString(),
+			Issuers: codec.ReadList(&input, entry.MaxDepth+1, func(input *codec.Reader) entry.Issuer {
+				return entry.Issuer{Grant: input.ReadUvarint(), Subject: input.ReadString()}
+			}),
+		})
+	}
+	return holds
+}
+
+func convertTime(unixMicroseconds int64) time.Time { return time.UnixMicro(unixMicroseconds).UTC() }

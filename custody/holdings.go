@@ -1,0 +1,304 @@
+package custody
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// rowsPerStep is the number of a party's rows after which a scan lets the shard apply entries.
+const rowsPerStep = 256
+
+// Holdings is one page of what a party holds in one shard.
+type Holdings struct {
+	// Position is the position that the answer reflects.
+	Position uint64
+	// Keys are in ascending order, and include the contents of containers.
+	Keys []string
+	// HolderTimes has the Shipment.HolderTime of each key.
+	HolderTimes []time.Time
+	// IsTruncated reports that the party may hold keys after these.
+	IsTruncated bool
+}
+
+// ListHoldings returns the first page of [ListHoldingsAfter].
+func ListHoldings(ctx context.Context, v *view.View, shard entry.ShardName, party string, minPosition uint64, maxCount int) (Holdings, error) {
+	return ListHoldingsAfter(ctx, v, shard, party, "", minPosition, maxCount)
+}
+
+// ListHoldingsAfter returns the first keys after afterKey whose Shipment.Holder is party, up to
+// maxCount. It waits and is refused like [view.View.Get]. Each call visits all of the party's rows.
+//
+// Once the shard is older than EndedRetention, it first reads the histories of the rows that are new
+// since the last call, which needs a majority of the replicas. If ctx ends meanwhile, the error is
+// [ErrIndexIncomplete].
+func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
+	for {
+		scan := &holdingsScan{shard: shard, party: party, afterKey: afterKey, maxCount: maxCount}
+		page, err := runScan(ctx, v, minPosition, scan)
+		if err != nil || len(scan.changed) == 0 || len(page.Keys) == 0 {
+			return page, err
+		}
+		confirmed, err := scan.confirmChanged(ctx, v, page)
+		if err != nil || len(confirmed.Keys) != 0 || !confirmed.IsTruncated {
+			return confirmed, err
+		}
+		afterKey, minPosition = page.Keys[len(page.Keys)-1], page.Position
+	}
+}
+
+// confirmChanged returns page without those of the changed keys that the party does not hold.
+func (s *holdingsScan) confirmChanged(ctx context.Context, v *view.View, page Holdings) (Holdings, error) {
+	changedKeys := slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool {
+		_, isChanged := s.changed[epcis.NormalizeIdentifier(key)]
+		return !isChanged
+	})
+	for keys := range slices.Chunk(changedKeys, rowsPerStep) {
+		merger, _, err := loadShipments(ctx, v, s.shard, keys, page.Position)
+		if err != nil {
+			return Holdings{}, err
+		}
+		for _, key := range keys {
+			if shipment := merger.GetShipment(key); shipment != nil && shipment.Holder == s.party {
+				s.holderTimes[key] = shipment.HolderTime.UnixMicro()
+			} else {
+				delete(s.holderTimes, key)
+			}
+		}
+	}
+	return s.buildPage(page.Position), nil
+}
+
+// ListCandidatesAfter is [ListHoldingsAfter] for the keys that have any hand-over to party. What party
+// holds according to a [Merger] of several shards is among their candidates and the contents of those,
+// unless it depends on an expired row that is not among its shard's [ListIndexedKeys].
+func ListCandidatesAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
+	return runScan(ctx, v, minPosition, &holdingsScan{shard: shard, party: party, afterKey: afterKey, maxCount: maxCount, listsCandidates: true})
+}
+
+func runScan(ctx context.Context, v *view.View, minPosition uint64, scan *holdingsScan) (Holdings, error) {
+	scan.party, scan.maxCount = epcis.NormalizeIdentifier(scan.party), max(scan.maxCount, 0)
+	defer scan.stopScan()
+	for {
+		if scan.index == nil {
+			if err := scan.prepareScan(ctx, v, minPosition); err != nil {
+				return Holdings{}, err
+			}
+		}
+		positions, err := v.ReadAt(ctx, view.Positions{scan.shard: minPosition}, scan.runStep)
+		switch {
+		case err != nil:
+			return Holdings{}, err
+		case scan.isComplete():
+			scan.stopScan()
+			// A shard's first rows can expire during the scan.
+			if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, scan.shard, EndedRetention); err != nil || !mayHaveExpired || scan.history != nil {
+				return scan.buildPage(positions[scan.shard]), err
+			}
+		case ctx.Err() != nil:
+			return Holdings{}, entry.Errorf(entry.CodeTimeout, "the holdings of %q in shard %s still had %d rows to visit: %v", scan.party, scan.shard, len(scan.pending), ctx.Err())
+		case len(scan.holderTimes)/2 > scan.maxCount:
+			scan.truncatePage()
+		}
+	}
+}
+
+// holdingsScan computes one page in short steps, between which the shard advances. Each step first
+// visits the rows that have changed, so the page is exact at the position of the last step, but for
+// the keys in changed.
+type holdingsScan struct {
+	shard           entry.ShardName
+	party, afterKey string
+	maxCount        int
+	listsCandidates bool
+
+	// index is nil while the scan is stopped. It appends to changedKeys and removedKeys, never during a step.
+	index                    *index
+	changedKeys, removedKeys []string
+	// history is nil if no row can have expired. Otherwise it covers every change before those.
+	history *historyIndex
+	// changed has the normalized keys whose holders history may not give, because they or their ancestors
+	// have changed. The value is true after a removal, when any party may be the holder.
+	changed map[string]bool
+	// pending holds the unvisited rows that were handed to party, and their descendants.
+	pending []entry.KeyHash
+	// expandedParents are the keys whose children have been added to pending. It is nil before the first step.
+	expandedParents map[string]bool
+	// holderTimes has the held keys between afterKey and endKey, which is empty while all fit.
+	holderTimes map[string]int64
+	endKey      string
+}
+
+// prepareScan subscribes to the shard's changes, and then refreshes its history index.
+func (s *holdingsScan) prepareScan(ctx context.Context, v *view.View, minPosition uint64) error {
+	// Few changes accumulate during the second refresh, even if this one takes long.
+	history, err := refreshHistory(ctx, v, s.shard, minPosition)
+	if err != nil {
+		return err
+	}
+	positions, err := v.ReadAt(ctx, view.Positions{s.shard: minPosition}, func(reader *view.Reader) error {
+		s.index, s.history = reader.GetIndex(s.shard).(*index), history
+		s.changedKeys, s.removedKeys, s.changed, s.expandedParents = nil, nil, map[string]bool{}, nil
+		s.index.addScan(s)
+		return nil
+	})
+	if err == nil && history != nil {
+		_, err = refreshHistory(ctx, v, s.shard, positions[s.shard])
+	}
+	return err
+}
+
+func (s *holdingsScan) stopScan() {
+	if s.index != nil {
+		s.index.removeScan(s)
+		s.index = nil
+	}
+}
+
+func (s *holdingsScan) isComplete() bool {
+	return s.index != nil && s.expandedParents != nil && len(s.pending) == 0
+}
+
+func (s *holdingsScan) runStep(reader *view.Reader) error {
+	// A view that starts afresh has a new index.
+	if current := reader.GetIndex(s.shard).(*index); current != s.index || s.history != nil && s.history != current.history.Load() {
+		s.stopScan()
+		return nil
+	}
+	defer s.history.lockForReading()()
+	rows := &shardRows{reader: reader, shard: s.shard, history: s.history}
+	if s.expandedParents == nil {
+		s.startPage()
+	}
+	s.visitChanges(rows, s.removedKeys, true)
+	s.visitChanges(rows, s.changedKeys, false)
+	s.changedKeys, s.removedKeys = nil, nil
+	for count := 0; count < rowsPerStep && len(s.pending) != 0; count++ {
+		key, row := s.popRow(rows, &s.pending)
+		s.updatePage(rows, key, row)
+		s.pending = s.appendChildren(s.pending, key, s.expandedParents)
+	}
+	if len(s.pending) == 0 && len(s.holderTimes) == 0 && s.endKey != "" && s.maxCount != 0 {
+		// The party lost every key of the page during the scan, so it starts again.
+		s.stopScan()
+	}
+	return rows.err
+}
+
+func (s *holdingsScan) startPage() {
+	s.pending = s.index.appendListed(nil, s.history, holderPrefix+s.party)
+	if s.listsCandidates || s.index.aliasCount != 0 {
+		s.pending = s.index.appendListed(s.pending, nil, formerHolderPrefix+s.party)
+	}
+	s.expandedParents, s.holderTimes, s.endKey = map[string]bool{}, map[string]int64{}, ""
+}
+
+// visitChanges visits the rows of keys and their descendants.
+func (s *holdingsScan) visitChanges(rows *shardRows, keys []string, isRemoval bool) {
+	var stack []entry.KeyHash
+	expandedParents := map[string]bool{}
+	visitKey := func(key string, row view.Row) {
+		if s.history != nil {
+			s.changed[key] = s.changed[key] || isRemoval
+		}
+		s.updatePage(rows, key, row)
+		stack = s.appendChildren(stack, key, expandedParents)
+	}
+	for _, key := range keys {
+		// The row of an alias may be gone.
+		delete(s.holderTimes, key)
+		key = epcis.NormalizeIdentifier(key)
+		visitKey(key, rows.reader.Get(s.shard, []byte(key)))
+	}
+	for len(stack) != 0 {
+		visitKey(s.popRow(rows, &stack))
+	}
+}
+
+// popRow removes the last element of stack, and returns its normalized key and its row in memory.
+func (s *holdingsScan) popRow(rows *shardRows, stack *[]entry.KeyHash) (string, view.Row) {
+	key, row := rows.getByKeyHash((*stack)[len(*stack)-1])
+	*stack = (*stack)[:len(*stack)-1]
+	return s.index.normalizeKey(key), row
+}
+
+func (s *holdingsScan) appendChildren(stack []entry.KeyHash, key string, expandedParents map[string]bool) []entry.KeyHash {
+	if expandedParents[key] {
+		return stack
+	}
+	extended := s.index.appendListed(stack, s.history, parentPrefix+key)
+	if len(extended) != len(stack) {
+		expandedParents[key] = true
+	}
+	return extended
+}
+
+// updatePage adds or removes the shipment of a normalized key. It reads row only if key has no alias.
+func (s *holdingsScan) updatePage(rows *shardRows, normalizedKey string, row view.Row) {
+	var shipment *state
+	key := normalizedKey
+	if s.index.aliasCount != 0 {
+		if merged := rows.mergeAliases(key); merged != nil {
+			for _, address := range merged.addresses {
+				delete(s.holderTimes, address.Key)
+			}
+			key, shipment = merged.addresses[0].Key, &merged.state
+		}
+	}
+	if key <= s.afterKey || s.endKey != "" && key >= s.endKey {
+		return
+	}
+	if shipment == nil {
+		shipment = rows.decodeRow(row)
+	}
+	if complete := s.history.findShipment(normalizedKey); complete != nil {
+		shipment.facts = complete.facts
+	}
+	latest := s.findPossession(rows, shipment)
+	mayBeHeld := len(latest.holder) != 0 && string(latest.holder) == s.party || s.changed[normalizedKey]
+	// Another shard may have the row of a candidate.
+	if mayBeHeld && (shipment.eventCount != 0 || s.listsCandidates) {
+		s.holderTimes[key] = latest.order.time
+	} else {
+		delete(s.holderTimes, key)
+	}
+}
+
+func (s *holdingsScan) findPossession(rows *shardRows, shipment *state) possession {
+	if !s.listsCandidates {
+		return resolver{rows}.findPossession(shipment)
+	}
+	for f := range shipment.facts.listFacts(handOver) {
+		if string(f.getValue()) == s.party {
+			return possession{f.getValue(), f.getOrder()}
+		}
+	}
+	return possession{}
+}
+
+// truncatePage keeps the maxCount smallest keys, and returns them in ascending order.
+func (s *holdingsScan) truncatePage() []string {
+	keys := slices.Sorted(maps.Keys(s.holderTimes))
+	if len(keys) <= s.maxCount {
+		return keys
+	}
+	s.endKey = keys[s.maxCount]
+	for _, key := range keys[s.maxCount:] {
+		delete(s.holderTimes, key)
+	}
+	return keys[:s.maxCount]
+}
+
+func (s *holdingsScan) buildPage(position uint64) Holdings {
+	page := Holdings{Position: position, Keys: s.truncatePage()}
+	page.IsTruncated = s.endKey != ""
+	for _, key := range page.Keys {
+		page.HolderTimes = append(page.HolderTimes, convertTime(s.holderTimes[key]))
+	}
+	return page
+}

@@ -1,0 +1,185 @@
+package custody
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+)
+
+// RowAddress names a row.
+type RowAddress struct {
+	Shard entry.ShardName `json:"shard"`
+	Key   string          `json:"key"`
+}
+
+// Merger answers for shipments whose rows are in several shards or under several spellings. Their
+// hand-overs, packings and corrections count as those of one row. The zero value is empty.
+type Merger struct {
+	// shipments is indexed by normalized key.
+	shipments  map[string]*mergedRow
+	loadedKeys map[string]bool
+	// relatedKeys are the parents and children of the rows added since the last read.
+	relatedKeys []string
+}
+
+type mergedRow struct {
+	state
+	openHolds []Hold
+	// addresses starts with the row of the last event.
+	addresses []RowAddress
+	// isInMemory reports that a Merger has added a row whose IsExpired is false.
+	isInMemory bool
+}
+
+// LoadKeys adds the rows that read returns for keys, and then for their parents and listed children.
+func (m *Merger) LoadKeys(keys []string, read func(keys []string) ([]StoredRows, error)) error {
+	if m.loadedKeys == nil {
+		m.loadedKeys = map[string]bool{}
+	}
+	m.relatedKeys = slices.Clone(keys)
+	// An answer depends on the ancestors of a key's descendants.
+	for range 2*maxNestingDepth + 1 {
+		keys, m.relatedKeys = slices.DeleteFunc(m.relatedKeys, m.markLoaded), nil
+		if len(keys) == 0 {
+			break
+		}
+		results, err := read(keys)
+		for _, result := range results {
+			err = cmp.Or(err, m.AddRows(result))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Merger) markLoaded(key string) (wasLoaded bool) {
+	wasLoaded, m.loadedKeys[key] = m.loadedKeys[key], true
+	return wasLoaded
+}
+
+// AddRows adds those of rows that it does not have.
+func (m *Merger) AddRows(rows StoredRows) error {
+	for _, row := range rows.Rows {
+		added, err := decodeState(row.State)
+		if err != nil || !added.facts.isWellFormed() {
+			return fmt.Errorf("a custody row of %d bytes from shard %s does not decode", len(row.State), rows.Shard)
+		}
+		for _, child := range row.ChildKeys {
+			m.relatedKeys = append(m.relatedKeys, string(child))
+		}
+		for f := range added.facts.visitFacts {
+			if f.startsLink() {
+				m.relatedKeys = append(m.relatedKeys, string(f.getValue()))
+			}
+		}
+		if len(row.State) > 0 {
+			merged := m.getOrCreateRow(epcis.NormalizeIdentifier(row.Key))
+			merged.addState(RowAddress{rows.Shard, row.Key}, added)
+			merged.isInMemory = merged.isInMemory || !row.IsExpired
+		}
+	}
+	return nil
+}
+
+func (m *Merger) getOrCreateRow(key string) *mergedRow {
+	if m.shipments == nil {
+		m.shipments = map[string]*mergedRow{}
+	}
+	if m.shipments[key] == nil {
+		m.shipments[key] = &mergedRow{}
+	}
+	return m.shipments[key]
+}
+
+func (r *mergedRow) addState(address RowAddress, added state) {
+	if slices.Contains(r.addresses, address) {
+		return
+	}
+	for _, hold := range decodeHolds(added.holds, address.Key) {
+		hold.Shard = address.Shard
+		r.openHolds = append(r.openHolds, hold)
+	}
+	slices.SortStableFunc(r.openHolds, func(a, b Hold) int { return a.Time.Compare(b.Time) })
+	if r.addresses = append(r.addresses, address); len(r.addresses) == 1 {
+		r.state = added
+		return
+	}
+	if added.lastTime > r.lastTime || added.lastTime == r.lastTime && added.lastPosition > r.lastPosition {
+		r.state, added = added, r.state
+		r.addresses[0], r.addresses[len(r.addresses)-1] = address, r.addresses[0]
+	}
+	r.eventCount, r.facts = r.eventCount+added.eventCount, mergeFacts(r.facts, added.facts)
+}
+
+func (l factList) isWellFormed() bool {
+	for len(l) >= factHeaderSize && len(l) >= fact(l).getSize() {
+		l = l[fact(l).getSize():]
+	}
+	return len(l) == 0
+}
+
+// mergeFacts returns the facts of both lists, without repeated and withdrawn events.
+func mergeFacts(a, b factList) (merged factList) {
+	all := slices.Collect(slices.Concat(a, b).visitFacts)
+	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.getOrder(), x.getOrder()) })
+	for index, f := range all {
+		isRepeated := slices.ContainsFunc(all[index+1:], func(earlier fact) bool {
+			return earlier.getFingerprint() == f.getFingerprint() && earlier.getKind() == f.getKind() && bytes.Equal(earlier.getValue(), f.getValue())
+		})
+		isWithdrawn := f.getKind() != withdrawal && slices.ContainsFunc(all, func(other fact) bool {
+			return other.getFingerprint() == f.getFingerprint() && other.getKind() == withdrawal
+		})
+		if f.getFingerprint() == 0 || !isRepeated && !isWithdrawn {
+			merged = append(merged, f...)
+		}
+	}
+	return merged
+}
+
+// GetShipment returns the custody of a loaded key, or nil if its rows in memory have neither an
+// event nor a hold.
+func (m *Merger) GetShipment(key string) *Shipment {
+	row := m.findRow(key)
+	isLive := row.isInMemory && row.eventCount != 0
+	if !isLive && len(row.openHolds) == 0 {
+		return nil
+	}
+	shipment := resolver{m}.buildShipment(&row.state)
+	if !isLive {
+		// Erasure has removed the key from memory, so no list of holdings can have it.
+		shipment.Holder, shipment.HolderTime = "", time.Time{}
+	}
+	for _, ancestor := range (resolver{m}).listAncestry(epcis.NormalizeIdentifier(key), &row.state) {
+		shipment.Holds = append(shipment.Holds, m.findRow(ancestor).openHolds...)
+	}
+	shipment.Key, shipment.Shard, shipment.Rows, shipment.IsOnCustomsHold = row.addresses[0].Key, row.addresses[0].Shard, row.addresses, len(shipment.Holds) > 0
+	return shipment
+}
+
+// ListHeldKeys returns the Shipment.Key of each loaded shipment that party holds, in ascending order.
+func (m *Merger) ListHeldKeys(party string) (keys []string) {
+	party = epcis.NormalizeIdentifier(party)
+	for _, row := range m.shipments {
+		if row.isInMemory && string(resolver{m}.findPossession(&row.state).holder) == party {
+			keys = append(keys, row.addresses[0].Key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (m *Merger) findRow(key string) *mergedRow {
+	if row := m.shipments[epcis.NormalizeIdentifier(key)]; row != nil {
+		return row
+	}
+	return &mergedRow{}
+}
+
+func (m *Merger) getState(key string) *state { return &m.findRow(key).state }

@@ -1,0 +1,165 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+
+	"github.com/ridgeway-exchange/chainlog/view/viewtest"
+)
+
+// occurrence is one real-world event, which may be delivered any number of times.
+type occurrence struct {
+	id int
+	// eventTime is zero if the payload has none.
+	eventTime time.Time
+	holder    string
+	// eventClass is the EPCIS type, or empty for a plain payload.
+	eventClass, action, parent string
+	objects                    []string
+	hasEventID                 bool
+}
+
+// delivery is one event in the log.
+type delivery struct {
+	// occurrence is nil for an event that has only a type.
+	*occurrence
+	key, eventType          string
+	isDeclaration, isErased bool
+	// isExpired reports that the row with this event has left memory.
+	isExpired bool
+	position  uint64
+	index     int
+	logTime   time.Time
+	subject   string
+	grant     uint64
+	issuers   []entry.Issuer
+}
+
+func (d *delivery) getEffectiveTime() time.Time {
+	if d.eventTime.IsZero() || d.eventTime.After(d.logTime) {
+		return d.logTime
+	}
+	return d.eventTime
+}
+
+// model replays all deliveries forward in event time, and shares no logic with the view.
+type model struct {
+	deliveries []*delivery
+	effective  []*delivery
+	// handOvers maps a key to 1 plus the index, in effective, of the hand-over that decides its holder.
+	handOvers map[string]int
+	// parents maps a key and an EPCIS type to the key's parent.
+	parents map[[2]string]string
+}
+
+var relationClasses = []string{"AggregationEvent", "AssociationEvent"}
+
+func buildModel(deliveries []*delivery) *model {
+	m := &model{deliveries: deliveries, handOvers: map[string]int{}, parents: map[[2]string]string{}}
+	for _, d := range deliveries {
+		isCopy := func(other *delivery) bool {
+			return other.occurrence == d.occurrence && other.key == d.key && !other.isErased
+		}
+		isWithdrawn := slices.ContainsFunc(deliveries, func(other *delivery) bool { return isCopy(other) && other.isDeclaration })
+		if d.occurrence != nil && !d.isErased && !isWithdrawn && !slices.ContainsFunc(m.effective, isCopy) {
+			m.effective = append(m.effective, d)
+		}
+	}
+	slices.SortStableFunc(m.effective, func(a, b *delivery) int { return a.getEffectiveTime().Compare(b.getEffectiveTime()) })
+	for index, d := range m.effective {
+		if d.holder != "" {
+			m.handOvers[d.key] = index + 1
+		}
+		m.propagateHandOvers()
+		m.applyRelation(d)
+		m.propagateHandOvers()
+	}
+	return m
+}
+
+func (m *model) applyRelation(d *delivery) {
+	switch child := [2]string{d.key, d.eventClass}; {
+	case d.parent == "":
+	case d.key == d.parent:
+		for other, parent := range m.parents {
+			if d.action == "DELETE" && len(d.objects) == 0 && other[1] == d.eventClass && parent == d.key {
+				delete(m.parents, other)
+			}
+		}
+	case d.action != "DELETE":
+		m.parents[child] = d.parent
+	case m.parents[child] == d.parent:
+		delete(m.parents, child)
+	}
+}
+
+func (m *model) propagateHandOvers() {
+	for range len(m.parents) {
+		for child, parent := range m.parents {
+			m.handOvers[child[0]] = max(m.handOvers[child[0]], m.handOvers[parent])
+		}
+	}
+}
+
+func (m *model) listOwnHolds(key string) (holds []Hold) {
+	for _, d := range m.deliveries {
+		verb, name, _ := strings.Cut(d.eventType, ".")
+		switch index := slices.IndexFunc(holds, func(hold Hold) bool { return hold.Name == name }); {
+		case d.key != key:
+		case verb == "customs_hold" && index < 0:
+			holds = append(holds, Hold{name, key, viewtest.Shard, d.position, d.logTime, d.grant, d.subject, d.issuers})
+		case verb == "customs_release" && index >= 0:
+			holds = slices.Delete(holds, index, index+1)
+		}
+	}
+	return holds
+}
+
+// getShipment leaves ContainerTime and LastPayload zero, and sorts the holds by position.
+func (m *model) getShipment(key string) *Shipment {
+	shipment := &Shipment{Key: key, Shard: viewtest.Shard, Rows: []RowAddress{{viewtest.Shard, key}}, Container: cmp.Or(m.parents[[2]string{key, relationClasses[0]}], m.parents[[2]string{key, relationClasses[1]}])}
+	hasEventInMemory := false
+	for _, d := range m.deliveries {
+		hasEventInMemory = hasEventInMemory || d.key == key && !d.isExpired && !d.isErased
+		if d.key == key && !d.isErased {
+			shipment.EventCount++
+			shipment.LastPosition, shipment.LastTime, shipment.LastType = d.position, d.logTime, d.eventType
+		}
+	}
+	if !hasEventInMemory && len(m.listOwnHolds(key)) == 0 {
+		return nil
+	}
+	if number := m.handOvers[key]; number != 0 && hasEventInMemory {
+		shipment.Holder, shipment.HolderTime = m.effective[number-1].holder, m.effective[number-1].getEffectiveTime()
+	}
+	for ancestors, index := []string{key}, 0; index < len(ancestors); index++ {
+		shipment.Holds = append(shipment.Holds, m.listOwnHolds(ancestors[index])...)
+		for _, class := range relationClasses {
+			if parent := m.parents[[2]string{ancestors[index], class}]; parent != "" && !slices.Contains(ancestors, parent) {
+				ancestors = append(ancestors, parent)
+			}
+		}
+	}
+	sortHolds(shipment.Holds)
+	shipment.IsOnCustomsHold = len(shipment.Holds) != 0
+	return shipment
+}
+
+func sortHolds(holds []Hold) {
+	slices.SortFunc(holds, func(a, b Hold) int { return cmp.Compare(a.Position, b.Position) })
+}
+
+// isExpired reports whether a checkpoint at now removes the row of key.
+func (m *model) isExpired(key string, now time.Time) bool {
+	retentions := map[string]time.Duration{"delivered": day, "departing": 14 * day}
+	for _, d := range slices.Backward(m.deliveries) {
+		if d.key == key {
+			return len(m.listOwnHolds(key)) == 0 && now.Sub(d.logTime) >= cmp.Or(retentions[d.eventType], 30*day)
+		}
+	}
+	return false
+}

@@ -1,0 +1,78 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// listAliases returns the other spellings of a normalized key that have a row, in ascending order.
+func listAliases(reader *view.Reader, shard entry.ShardName, key string) (aliases []string) {
+	for hash := range reader.GetKeyIndex(shard).(*index).ListKeyHashes(aliasPrefix + key) {
+		aliases = append(aliases, string(reader.GetByKeyHash(shard, hash).Key))
+	}
+	slices.Sort(aliases)
+	return aliases
+}
+
+// shardRows is the rowSource of one shard, frozen at one position.
+type shardRows struct {
+	reader *view.Reader
+	shard  entry.ShardName
+	// history, if not nil, is locked for reading, and replaces the facts of the shipments that it has.
+	history *historyIndex
+	// parents caches the states of parents.
+	parents map[string]*state
+	// err is the first error in decoding a state.
+	err error
+}
+
+func (r *shardRows) decodeRow(row view.Row) *state {
+	decoded, err := decodeState(row.State)
+	r.err = cmp.Or(r.err, err)
+	return &decoded
+}
+
+// mergeAliases returns the merged rows of a normalized key, or nil if it has no alias.
+func (r *shardRows) mergeAliases(key string) *mergedRow {
+	aliases := listAliases(r.reader, r.shard, key)
+	if len(aliases) == 0 {
+		return nil
+	}
+	merged := &mergedRow{}
+	for _, spelling := range append(aliases, key) {
+		if row := r.reader.Get(r.shard, []byte(spelling)); len(row.State) != 0 {
+			merged.addState(RowAddress{r.shard, spelling}, *r.decodeRow(row))
+		}
+	}
+	return merged
+}
+
+func (r *shardRows) getState(key string) *state {
+	parent := r.parents[key]
+	if parent == nil {
+		if r.parents == nil || len(r.parents) >= maxParentCount {
+			r.parents = map[string]*state{}
+		}
+		if complete := r.history.findShipment(key); complete != nil {
+			parent = &state{facts: complete.facts}
+		} else if merged := r.mergeAliases(key); merged != nil {
+			parent = &merged.state
+		} else {
+			parent = r.decodeRow(r.reader.Get(r.shard, []byte(key)))
+		}
+		r.parents[key] = parent
+	}
+	return parent
+}
+
+// getByKeyHash returns the key and the row in memory, if any, of a key hash that an index lists.
+func (r *shardRows) getByKeyHash(keyHash entry.KeyHash) (string, view.Row) {
+	row := r.reader.GetByKeyHash(r.shard, keyHash)
+	if len(row.Key) == 0 && r.history != nil && r.history.shipments[keyHash] != nil {
+		return r.history.shipments[keyHash].key, row
+	}
+	return string(row.Key), row
+}

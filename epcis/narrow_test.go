@@ -1,0 +1,50 @@
+package epcis
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+func mapEventMembers(t *testing.T, members string) []LogEvent {
+	t.Helper()
+	document, err := ReadDocument(strings.NewReader(`{"type":"EPCISDocument","epcisBody":{"eventList":[{"eventTime":"2026-03-01T08:00:00Z",` + members + `}]}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.Collect(document.MapEvent(0))
+}
+
+func TestNarrowedTransformationsShareATransformationID(t *testing.T) {
+	const members = `"type":"TransformationEvent","inputEPCList":["urn:a","urn:b"],"outputEPCList":["urn:c","urn:d"]`
+	events := mapEventMembers(t, members)
+	wholeFacts, _ := ParseFacts(nil, events[0].Payload)
+	wholeHash, _ := HashSharedContent(events[0].Payload)
+	expectedID := gjson.GetBytes(events[1].Payload, "transformationID").Str
+	for _, event := range events[1:] {
+		facts, _ := ParseFacts(nil, event.Payload)
+		hash, isEvent := HashSharedContent(event.Payload)
+		if id := gjson.GetBytes(event.Payload, "transformationID").Str; id == "" || id != expectedID || facts != wholeFacts || !isEvent || hash != wholeHash {
+			t.Errorf("payload %s: expected transformationID %q, and the facts and content hash of the whole event", event.Payload, expectedID)
+		}
+	}
+	if other := mapEventMembers(t, strings.Replace(members, "urn:a", "urn:e", 1))[1]; strings.Contains(string(other.Payload), expectedID) {
+		t.Errorf("payload %s has the transformationID of another event", other.Payload)
+	}
+	if named := mapEventMembers(t, members+`,"transformationID":"urn:t"`)[1]; strings.Count(string(named.Payload), "transformationID") != 1 {
+		t.Errorf("payload %s: expected only the writer's transformationID", named.Payload)
+	}
+	// Outboxes store hashes of this encoding.
+	if expected := `{"eventTime":"2026-03-01T08:00:00Z","type":"TransformationEvent","outputEPCList":["urn:d"]}`; string(events[1].SourcePayload) != expected {
+		t.Errorf("SourcePayload = %s, expected %s", events[1].SourcePayload, expected)
+	}
+}
+
+func TestNarrowedEventWithoutObjectsKeepsItsEmptyList(t *testing.T) {
+	events := mapEventMembers(t, `"type":"ObjectEvent","action":"OBSERVE","epcList":[],"bizTransactionList":[{"bizTransaction":"urn:a"},{"bizTransaction":"urn:b"}]`)
+	if !gjson.GetBytes(events[1].Payload, "epcList").IsArray() {
+		t.Errorf("payload %s has no epcList", events[1].Payload)
+	}
+}

@@ -1,0 +1,55 @@
+package authority
+
+import "github.com/ridgeway-exchange/chainlog/entry"
+
+// Limits of admission, which keep a state below MaxAdmittedBytes. They are no part of a verdict.
+const (
+	// maxBytesForGrants is the size from which new grants are refused.
+	maxBytesForGrants = 256 << 20
+	// maxBytesForGrowth is the size from which a grant gets only its reserved streams and rotations.
+	maxBytesForGrowth     = 512 << 20
+	reservedStreamCount   = 8
+	reservedRotationCount = 4
+
+	maxStreamBytes   = 15
+	maxRotationBytes = 10
+
+	// MaxAdmittedBytes bounds the encoding of a state whose entries each passed CheckGrowth.
+	MaxAdmittedBytes = maxBytesForGrowth + MaxGrants*(reservedStreamCount*maxStreamBytes+reservedRotationCount*maxRotationBytes)
+)
+
+// computeMaxBytes bounds the grant's encoded size, whatever its sequence numbers and revocation become.
+func (g *Grant) computeMaxBytes() int64 {
+	const fixedBytes, prefixHeaderBytes = 96, 3
+	size := fixedBytes + len(g.Subject) + len(g.Roots.Keys)*len(entry.PublicKey{}) + len(g.Streams)*maxStreamBytes + len(g.Rotations)*maxRotationBytes
+	for _, prefix := range g.TypePrefixes {
+		size += prefixHeaderBytes + len(prefix)
+	}
+	return int64(size)
+}
+
+// CheckGrowth returns CodeLimitExceeded if an entry under grant would enlarge a state that is full.
+func (s *State) CheckGrowth(grant *Grant, e *entry.Entry) *entry.Error {
+	var addition string
+	switch {
+	case e.Kind == entry.KindGrant && s.maxEncodedBytes >= maxBytesForGrants:
+		addition = "grant"
+	case s.maxEncodedBytes < maxBytesForGrowth:
+		return nil
+	case len(grant.Streams) >= reservedStreamCount && grant.Position > entry.GenesisPosition && grant.GetStream(e.Stream).LastSequence == 0:
+		addition = "stream of this grant"
+	case e.Kind == entry.KindRotate && e.Rotate.Grant != entry.RootGrant && s.countRotations(e.Rotate.Grant) >= reservedRotationCount:
+		addition = "rotation of this grant"
+	default:
+		return nil
+	}
+	return entry.Errorf(entry.CodeLimitExceeded, "the shard's %d grants take %d MiB, too much for another %s: revoke some and write a checkpoint",
+		len(s.grants), s.maxEncodedBytes>>20, addition)
+}
+
+func (s *State) countRotations(position uint64) int {
+	if grant := s.grants[position]; grant != nil {
+		return len(grant.Rotations)
+	}
+	return 0
+}

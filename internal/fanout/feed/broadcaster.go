@@ -1,0 +1,160 @@
+package feed
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/code"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/stripe"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+// stripesPerReplica makes the code 4 of 6 with three replicas. See journal/striped-fan-out.md.
+const stripesPerReplica = 2
+
+// placement is a replica's part of a code that the stripes of any majority complete.
+type placement struct {
+	code.Layout
+	// firstStripe is negative if the replica has none.
+	firstStripe int
+}
+
+func getPlacement(replica Replica) placement {
+	index, count := replica.GetSetIndex()
+	return placement{code.Layout{NeededCount: (count/2 + 1) * stripesPerReplica, FragmentCount: count * stripesPerReplica}, index * stripesPerReplica}
+}
+
+// broadcaster sends a replica's stripes. Each replica has its own members, trees and epochs, so
+// replicas agree on nothing but the bytes of a page.
+type broadcaster struct {
+	feed        *Feed
+	memberCount atomic.Int64
+	// hasNewMembers wakes the goroutine that runs while there are members.
+	hasNewMembers wait.Signal
+
+	mutex     sync.Mutex
+	isRunning bool
+	memberSet memberSet
+}
+
+func (b *broadcaster) initialize(feed *Feed) {
+	b.feed, b.hasNewMembers = feed, wait.NewSignal()
+	b.memberSet = memberSet{shard: feed.shard, budget: feed.server.budget, members: map[uint64]*member{}}
+}
+
+// serveMember keeps conn's peer in the trees until it leaves or may no longer read.
+func (b *broadcaster) serveMember(ctx context.Context, conn *transport.Conn, offer *api.RelayOffer) error {
+	if b.feed.options.Replica == nil {
+		return entry.Errorf(entry.CodeInvalidArgument, "a relay of shard %s has no trees; join a replica's", b.feed.shard)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	joined := newMember(conn.Peer, offer, b.feed.getCounters().position+1, cancel)
+	b.changeMembers(func() { b.memberSet.addMember(joined) })
+	defer b.changeMembers(func() { b.memberSet.removeMember(joined) })
+	go func() {
+		defer cancel(nil)
+		for report := new(api.TreeReport); conn.ReadMessage(transport.FrameTreeReport, report) == nil; report = new(api.TreeReport) {
+			joined.report.Store(report)
+		}
+	}()
+	for {
+		select {
+		case <-joined.hasAssignment:
+			if err := conn.WriteMessage(transport.FrameTreeAssignment, joined.assignment.Load()); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (b *broadcaster) changeMembers(change func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	change()
+	b.memberCount.Store(int64(len(b.memberSet.members)))
+	if b.hasNewMembers.Notify(); !b.isRunning {
+		b.isRunning = true
+		go b.sendWhileMembersRemain(b.feed.getCounters().position + 1)
+	}
+}
+
+func (b *broadcaster) sendWhileMembersRemain(next uint64) {
+	trees := make([]*tree, stripesPerReplica)
+	for index := range trees {
+		trees[index] = &tree{id: rand.Uint64() | 1}
+		defer b.feed.server.Stripes.AddBuffer(stripe.Key{Shard: b.feed.shard, TreeID: trees[index].id}, &trees[index].buffer)()
+	}
+	var detector stallDetector
+	var group pageGroup
+	idleTimer := time.NewTimer(groupInterval)
+	defer idleTimer.Stop()
+	for isRunning, isIdle := true, false; isRunning; {
+		changed, own := b.feed.changed.GetChannel(), getPlacement(b.feed.options.Replica)
+		// The members are checked after the pages were chosen, so the epoch reflects every revocation in them.
+		pages := b.feed.listPages(next, math.MaxInt)
+		b.mutex.Lock()
+		b.memberSet.removeUnauthorized(func(peer transport.Peer) error { return b.feed.options.Authorize(b.feed.ctx, peer) })
+		// Lone pages use no tree, and tell nothing about one.
+		if slices.ContainsFunc(pages, func(added *page) bool { return added.isStriped }) {
+			if position, isDue := detector.getDuePosition(time.Now()); isDue {
+				b.memberSet.penalizeStalledMembers(trees, position)
+			}
+		}
+		b.memberSet.reshapeTrees(trees, own, next-1)
+		epoch := b.memberSet.epoch
+		isRunning = len(b.memberSet.members) > 0
+		b.isRunning = isRunning
+		b.mutex.Unlock()
+
+		send := func() {
+			// A group that does not encode reaches the subscribers by their repair.
+			if group.last > detector.position && own.firstStripe >= 0 && group.addFragments(trees, own, epoch) == nil {
+				detector.position = group.last
+			}
+		}
+		for _, added := range pages {
+			group.addPage(added, send)
+			next = added.last + 1
+		}
+		if len(pages) > 0 {
+			idleTimer.Reset(groupInterval)
+		} else if isIdle {
+			// The other replicas may not be idle, so the group stays open and is sent again if it grows.
+			send()
+		}
+		if isIdle = false; isRunning {
+			select {
+			case <-changed:
+			case <-b.hasNewMembers:
+			case <-idleTimer.C:
+				isIdle = true
+			}
+		}
+	}
+}
+
+// stallDetector tells when to check the members, and which position they should have by then.
+type stallDetector struct {
+	// position is the last one that was striped, and duePosition was that at checkedAt.
+	position, duePosition uint64
+	checkedAt             time.Time
+}
+
+func (d *stallDetector) getDuePosition(now time.Time) (position uint64, isDue bool) {
+	if now.Sub(d.checkedAt) < stallTimeout {
+		return 0, false
+	}
+	position, d.duePosition, d.checkedAt = d.duePosition, d.position, now
+	return position, true
+}

@@ -1,0 +1,190 @@
+package feed
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/stripe"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/topology"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// stallTimeout is how long a fragment may take to reach a member and be reported. The spare
+	// fragments hide a stalled relay meanwhile, so it need not be short.
+	stallTimeout = 3 * transport.TreeReportInterval
+	// penaltyDuration is how long a stalled or overloaded member is avoided as a relay.
+	penaltyDuration = 30 * time.Second
+	// maxChildCount bounds the machines that a relay feeds with one stripe.
+	maxChildCount = 64
+	// replicaStripeShare is the part of a replica's budget that goes to stripes. It is small, because
+	// the same link carries the commits. See journal/striped-fan-out.md.
+	replicaStripeShare = 0.25
+)
+
+// tree is one stripe of a replica.
+type tree struct {
+	topology.Tree
+	id     uint64
+	buffer stripe.Buffer
+}
+
+// member is a subscriber in a replica's trees.
+type member struct {
+	peer          transport.Peer
+	offer         *api.RelayOffer
+	relay         *api.Relay
+	machine       string
+	child         *api.TreeChild
+	disconnect    context.CancelCauseFunc
+	report        atomic.Pointer[api.TreeReport]
+	assignment    atomic.Pointer[api.TreeAssignment]
+	hasAssignment wait.Signal
+
+	// The rest belongs to the memberSet.
+	id, machineHash uint64
+	stalledAt       time.Time
+	load            loadEstimate
+	// paths identifies the member's ancestors in each tree. It is not expected to have the pages up
+	// to movedAt, where they last changed.
+	paths, movedAt [stripesPerReplica]uint64
+}
+
+func newMember(peer transport.Peer, offer *api.RelayOffer, firstPosition uint64, disconnect context.CancelCauseFunc) *member {
+	return &member{
+		peer: peer, offer: offer, relay: ResolveOffer(offer, peer), machine: IdentifyMachine(peer), disconnect: disconnect,
+		child: &api.TreeChild{PublicKey: peer.PublicKey[:], FirstPosition: firstPosition}, hasAssignment: wait.NewSignal(),
+	}
+}
+
+func (m *member) hasReceived(treeIndex int, position uint64) bool {
+	positions := m.report.Load().GetPositions()
+	return m.movedAt[treeIndex] >= position || treeIndex < len(positions) && positions[treeIndex] >= position
+}
+
+// memberSet holds a replica's members, and gives them their edges.
+type memberSet struct {
+	shard   entry.ShardName
+	budget  float64
+	members map[uint64]*member
+	lastID  uint64
+	// epoch counts the removals.
+	epoch        uint64
+	needsReshape bool
+}
+
+func (s *memberSet) addMember(added *member) {
+	sum := sha256.Sum256([]byte(string(s.shard) + " " + added.machine))
+	s.lastID++
+	added.id, added.machineHash = s.lastID, binary.BigEndian.Uint64(sum[:])
+	s.members[added.id], s.needsReshape = added, true
+}
+
+func (s *memberSet) removeMember(removed *member) {
+	if s.members[removed.id] != nil {
+		delete(s.members, removed.id)
+		s.epoch, s.needsReshape = s.epoch+1, true
+	}
+}
+
+func (s *memberSet) removeUnauthorized(authorize func(transport.Peer) error) {
+	for _, current := range s.members {
+		if err := authorize(current.peer); err != nil {
+			s.removeMember(current)
+			current.disconnect(err)
+		}
+	}
+}
+
+// penalizeStalledMembers penalizes both ends of each edge at which a stripe stops short of position. A member
+// that has a penalty causes none, so that one faulty member cannot displace every relay.
+func (s *memberSet) penalizeStalledMembers(trees []*tree, position uint64) {
+	now := time.Now()
+	s.updateLoads(now)
+	for _, current := range s.members {
+		wasUnpenalized := now.Sub(current.stalledAt) >= penaltyDuration
+		for index, checked := range trees {
+			parent := s.members[checked.Parents[current.id]]
+			if _, isAttached := checked.Parents[current.id]; !isAttached || current.hasReceived(index, position) || parent != nil && !parent.hasReceived(index, position) {
+				continue
+			}
+			// A member that reports nothing newer in any stripe is itself paused or cut off.
+			if current.stalledAt = now; wasUnpenalized && parent != nil && current.report.Load().GetNewestPosition() >= position {
+				parent.stalledAt = now
+			}
+		}
+	}
+	// Penalties also expire.
+	s.needsReshape = true
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// reshapeTrees sends each member its edges, if they or the epoch have changed. position is the last one that was sent.
+func (s *memberSet) reshapeTrees(trees []*tree, own placement, position uint64) {
+	if !s.needsReshape {
+		return
+	}
+	s.needsReshape = false
+	stripeBytesPerSecond := float64(peakBytesPerSecond) / float64(own.NeededCount)
+	rootCount := max(1, int(replicaStripeShare*s.budget/stripesPerReplica/stripeBytesPerSecond))
+	ids, now := slices.Sorted(maps.Keys(s.members)), time.Now()
+	assignments := map[uint64]*api.TreeAssignment{topology.Source: {}}
+	for _, id := range ids {
+		assignments[id] = &api.TreeAssignment{}
+	}
+	for index, reshaped := range trees {
+		stripeIndex := max(own.firstStripe, 0) + index
+		candidates := make([]topology.Member, len(ids))
+		for i, id := range ids {
+			current := s.members[id]
+			candidates[i] = topology.Member{ID: id, Machine: current.machine, Rank: current.getRank(index, stripeIndex, own.FragmentCount, now), Tiebreak: current.getTiebreak(stripeIndex, own.FragmentCount)}
+			if current.relay != nil {
+				candidates[i].Capacity = int(min(float64(current.offer.EgressBytesPerSecond)/stripeBytesPerSecond, maxChildCount))
+			}
+		}
+		reshaped.Tree = reshaped.Rebuild(candidates, rootCount)
+		for _, assignment := range assignments {
+			assignment.Trees = append(assignment.Trees, &api.TreeEdges{TreeId: reshaped.id, Stripe: uint32(stripeIndex)})
+		}
+		for _, id := range ids {
+			s.addEdge(assignments, index, reshaped.Parents[id], id)
+			s.members[id].updatePath(index, reshaped, position)
+		}
+		reshaped.buffer.SetChildren(s.epoch, assignments[topology.Source].Trees[index].Children)
+	}
+	for id, current := range s.members {
+		if !proto.Equal(current.assignment.Swap(assignments[id]), assignments[id]) {
+			current.hasAssignment.Notify()
+		}
+	}
+}
+
+func (s *memberSet) addEdge(assignments map[uint64]*api.TreeAssignment, treeIndex int, parentID, childID uint64) {
+	edges := assignments[parentID].Trees[treeIndex]
+	edges.Children, assignments[parentID].Epoch = append(edges.Children, s.members[childID].child), s.epoch
+	if parentID != topology.Source {
+		assignments[childID].Trees[treeIndex].Parent = s.members[parentID].relay
+	}
+}
+
+func (m *member) updatePath(treeIndex int, reshaped *tree, position uint64) {
+	var path uint64
+	for id := m.id; id != topology.Source; id = reshaped.Parents[id] {
+		path = maphash.Comparable(hashSeed, path^id)
+	}
+	if path != m.paths[treeIndex] {
+		m.paths[treeIndex], m.movedAt[treeIndex] = path, position
+	}
+}

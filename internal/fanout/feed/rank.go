@@ -1,0 +1,122 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+)
+
+// The ranks of candidates for relaying. Every replica derives a machine's own stripe alike, so a machine
+// normally relays just one.
+const (
+	rankOwnStripe = iota
+	rankUnused
+	// An overloaded member has rankOverloaded plus its load, which is at most 1, times loadStepCount.
+	rankOverloaded
+	// offTurnPenalty adds to the rank of a member that the tree may take only to fill a vacancy.
+	offTurnPenalty      = rankOverloaded + loadStepCount
+	rankRelaysElsewhere = rankOverloaded + loadStepCount + offTurnPenalty + 1
+	// stallPenalty adds to a rank, so that the others still order members that have all stalled.
+	stallPenalty = rankRelaysElsewhere + 1
+
+	loadStepCount = 10
+)
+
+const (
+	// A member is overloaded if its load exceeds both minOverload and overloadFactor times the members' median.
+	// All verify the same pages, so it has a slower or a shared processor, which relaying would saturate.
+	minOverload    = 0.25
+	overloadFactor = 1.4
+	// loadSmoothing is the weight of the latest sample in a load.
+	loadSmoothing = 0.4
+)
+
+// A member that was overloaded can displace a relay in one tree at a time. Otherwise, when its penalty ends, every tree
+// with an overloaded relay would take it at once, and saturate it until its next report (journal/striped-fan-out.md). The
+// stripes take turns of turnDuration, and the last turnPause of each lets a report arrive.
+const (
+	turnDuration = 2 * stallTimeout
+	turnPause    = 2 * transport.TreeReportInterval
+)
+
+// loadEstimate is the share of its time that a member spends verifying.
+type loadEstimate struct {
+	value float64
+	// peak is the highest value since the member became overloaded, and overloadedAt when it last was.
+	peak         float64
+	overloadedAt time.Time
+
+	busyMicroseconds uint64
+	sampledAt        time.Time
+}
+
+func (l *loadEstimate) addSample(busyMicroseconds uint64, now time.Time) {
+	if !l.sampledAt.IsZero() {
+		sample := float64(busyMicroseconds-l.busyMicroseconds) / float64(now.Sub(l.sampledAt).Microseconds())
+		l.value += loadSmoothing * (min(sample, 1) - l.value)
+	}
+	l.busyMicroseconds, l.sampledAt = busyMicroseconds, now
+}
+
+func (s *memberSet) updateLoads(now time.Time) {
+	values := make([]float64, 0, len(s.members))
+	for _, current := range s.members {
+		current.load.addSample(current.report.Load().GetBusyMicroseconds(), now)
+		values = append(values, current.load.value)
+	}
+	slices.Sort(values)
+	for _, current := range s.members {
+		if load := &current.load; load.value > max(minOverload, overloadFactor*values[len(values)/2]) {
+			load.peak, load.overloadedAt = max(load.peak, load.value), now
+		} else if now.Sub(load.overloadedAt) >= penaltyDuration {
+			load.peak = 0
+		}
+	}
+}
+
+// getDistance orders the stripes for a member. Its own is at distance 0.
+func (m *member) getDistance(stripe, stripeCount int) int {
+	return (int(m.machineHash%uint64(stripeCount)) + stripeCount - stripe) % stripeCount
+}
+
+// getTiebreak makes the trees that need a further relay prefer different members.
+func (m *member) getTiebreak(stripe, stripeCount int) uint64 {
+	return uint64(m.getDistance(stripe, stripeCount))<<56 | m.machineHash>>8
+}
+
+// hasTurn reports whether it is the turn of the stripe at distance from a member.
+func hasTurn(distance, stripeCount int, now time.Time) bool {
+	elapsed := time.Duration(now.UnixNano())
+	return int(elapsed/turnDuration%time.Duration(stripeCount)) == distance && elapsed%turnDuration < turnDuration-turnPause
+}
+
+func (m *member) getRank(treeIndex, stripe, stripeCount int, now time.Time) int {
+	trees, distance := m.assignment.Load().GetTrees(), m.getDistance(stripe, stripeCount)
+	// A member that was once overloaded displaces no healthy relay, since it would probably be so again.
+	wasOverloaded := !m.load.overloadedAt.IsZero()
+	isOwnStripe := distance == 0 && !wasOverloaded
+	hasClaim := isOwnStripe || len(trees) > 0 && len(trees[treeIndex].Children) > 0
+	relaysElsewhere := false
+	for other := range stripeCount {
+		// Of several trees that chose the member at once, the nearest keeps it.
+		isRelayed := other != stripe && m.report.Load().GetRelayedStripes()>>other&1 == 1
+		relaysElsewhere = relaysElsewhere || isRelayed && (!hasClaim || m.getDistance(other, stripeCount) < distance)
+	}
+	rank := rankUnused
+	switch {
+	case relaysElsewhere:
+		rank = rankRelaysElsewhere
+	case m.load.peak > 0:
+		rank = rankOverloaded + int(loadStepCount*m.load.peak)
+	case isOwnStripe:
+		rank = rankOwnStripe
+	}
+	if wasOverloaded && !relaysElsewhere && !hasClaim && !hasTurn(distance, stripeCount, now) {
+		rank += offTurnPenalty
+	}
+	if now.Sub(m.stalledAt) < penaltyDuration {
+		rank += stallPenalty
+	}
+	return rank
+}

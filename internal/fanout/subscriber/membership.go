@@ -1,0 +1,243 @@
+package subscriber
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/code"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/stripe"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// maxChildLag is the number of pages by which a relay expects its children to trail it.
+	maxChildLag = 2
+	// replicaListInterval is how often a member looks for a change of the replica set.
+	replicaListInterval = time.Second
+	// treeDialTimeout bounds a connection to a replica's trees, or to a parent.
+	treeDialTimeout = 5 * time.Second
+	// maxReportInterval keeps an idle member's connection from counting as abandoned.
+	maxReportInterval = time.Minute
+	// maxTreeCount bounds the trees that one replica can assign.
+	maxTreeCount = 8
+)
+
+// joinReplicas keeps a membership with every replica. It pauses the stripes while the Subscriber is far behind.
+func (r *stripeReceiver) joinReplicas() {
+	r.assemblies = map[string]*pageAssembly{}
+	r.goroutines.Go(r.repairWhenStalled)
+	var joinedNames sync.Map
+	for isLive := true; isLive; isLive = wait.Sleep(r.ctx, replicaListInterval) {
+		if isBehind := r.queue.hasReachedLimit(); r.isBehind.Swap(isBehind) != isBehind {
+			r.demandChanged.Fire()
+		}
+		// The stream of pages handles an error.
+		replicas, _ := r.options.ListReplicas(r.ctx)
+		for _, replica := range replicas {
+			if _, isJoined := joinedNames.LoadOrStore(replica.Name, true); !isJoined {
+				r.goroutines.Go(func() {
+					r.keepMembership(replica.Name)
+					joinedNames.Delete(replica.Name)
+				})
+			}
+		}
+	}
+}
+
+// keepMembership returns when the named node is no longer a replica.
+func (r *stripeReceiver) keepMembership(name string) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	r.reconnectUntilDone(ctx, name, func(ctx context.Context, _ context.CancelCauseFunc) error {
+		replicas, err := r.options.ListReplicas(ctx)
+		if index := slices.IndexFunc(replicas, func(replica Source) bool { return replica.Name == name }); index >= 0 {
+			return (&membership{stripeReceiver: r, replica: replicas[index], majorityCount: len(replicas)/2 + 1}).readAssignments(ctx)
+		}
+		cancel()
+		return err
+	})
+}
+
+// reconnectUntilDone calls connect again after each failure, until ctx ends.
+func (r *stripeReceiver) reconnectUntilDone(ctx context.Context, name string, connect func(context.Context, context.CancelCauseFunc) error) {
+	for backoff := (retry.Backoff{}); ctx.Err() == nil; {
+		startTime := time.Now()
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		cancel(connect(attemptContext, cancel))
+		failure := retry.ConvertError(context.Cause(attemptContext))
+		if failure.Code.IsIntegrityFailure() && ctx.Err() == nil {
+			r.options.OnAlarm(name, failure)
+		}
+		if time.Since(startTime) > failureMemory {
+			backoff.Reset()
+		}
+		// The stripe of a sender of bad data stalls, so that the replica replaces it.
+		if failure.Code.IsIntegrityFailure() || errors.Is(context.Cause(attemptContext), errRejected) {
+			wait.Sleep(ctx, failureMemory)
+		}
+		wait.Sleep(ctx, backoff.GetNextDelay(failure))
+	}
+}
+
+// membership is one connection to a replica's trees.
+type membership struct {
+	*stripeReceiver
+	replica       Source
+	majorityCount int
+	// trees are those of the first assignment.
+	trees []*treeNode
+	// ownStripes are this membership's bits of relayedStripes.
+	ownStripes uint64
+}
+
+// treeNode is the Subscriber's part in one tree.
+type treeNode struct {
+	id     uint64
+	buffer stripe.Buffer
+	// nextPosition follows the last fragment, and nextBufferedPosition the last in buffer.
+	nextPosition, nextBufferedPosition atomic.Uint64
+	// position ends the latest fragment that belonged to a complete page.
+	position atomic.Uint64
+	parent   Source
+	// leaveParent returns once the parent's connection adds no more fragments.
+	leaveParent func()
+}
+
+func (m *membership) readAssignments(ctx context.Context) error {
+	conn, err := m.openStream(ctx, m.replica, treeDialTimeout, &api.TailRequest{JoinsTrees: true, RelayOffer: m.options.Offer})
+	defer m.setRelayedStripes(0)
+	for err == nil {
+		var assignment api.TreeAssignment
+		if err := conn.ReadMessage(transport.FrameTreeAssignment, &assignment); err != nil {
+			return err
+		}
+		if m.trees == nil {
+			for _, edges := range assignment.Trees[:min(len(assignment.Trees), maxTreeCount)] {
+				node := &treeNode{id: edges.TreeId, leaveParent: func() {}}
+				context.AfterFunc(ctx, m.options.Stripes.AddBuffer(stripe.Key{Shard: m.options.Shard, TreeID: node.id}, &node.buffer))
+				m.trees = append(m.trees, node)
+			}
+			m.neededLinkCount.Store(int64(m.majorityCount * len(m.trees)))
+			m.goroutines.Go(func() { m.sendReports(ctx, conn) })
+		}
+		err = m.applyAssignment(ctx, &assignment)
+	}
+	return err
+}
+
+func (m *membership) applyAssignment(ctx context.Context, assignment *api.TreeAssignment) error {
+	if len(m.trees) == 0 || len(assignment.Trees) != len(m.trees) {
+		return entry.Errorf(entry.CodeMalformedFrame, "replica %s assigned %d trees, expected 1 to %d and always the same", m.replica.Name, len(assignment.Trees), maxTreeCount)
+	}
+	var relayedStripes uint64
+	for index, edges := range assignment.Trees {
+		node, parent := m.trees[index], m.replica
+		node.buffer.SetChildren(assignment.Epoch, edges.Children)
+		if len(edges.Children) > 0 {
+			relayedStripes |= 1 << edges.Stripe
+		}
+		if relay, isRelay := newRelaySource(edges.Parent); isRelay {
+			parent = relay
+		}
+		if parent == node.parent {
+			continue
+		}
+		node.leaveParent()
+		linkContext, cancel := context.WithCancel(ctx)
+		done := make(chan struct{})
+		node.parent, node.leaveParent = parent, func() { cancel(); <-done }
+		m.goroutines.Go(func() {
+			defer close(done)
+			m.reconnectUntilDone(linkContext, parent.Name, func(ctx context.Context, cancel context.CancelCauseFunc) error {
+				return m.readFragments(ctx, parent, &parentLink{sender: sender{parent.Name, cancel}, node: node})
+			})
+		})
+	}
+	m.setRelayedStripes(relayedStripes)
+	m.demandChanged.Fire()
+	return nil
+}
+
+func (m *membership) setRelayedStripes(stripes uint64) {
+	m.relayedStripes.And(^(m.ownStripes &^ stripes))
+	m.relayedStripes.Or(stripes)
+	m.ownStripes = stripes
+}
+
+func (m *membership) readFragments(ctx context.Context, parent Source, link *parentLink) error {
+	conn, err := m.openStream(ctx, parent, treeDialTimeout, &api.TailRequest{TreeId: link.node.id, FromPosition: m.getNextPosition(link.node)})
+	if err != nil {
+		return err
+	}
+	m.linkCount.Add(1)
+	defer m.linkCount.Add(-1)
+	m.goroutines.Go(func() { link.fail(m.sendDemands(ctx, conn, link.node)) })
+	for err == nil && ctx.Err() == nil {
+		var payload []byte
+		if payload, err = conn.ReadExpectedFrame(transport.FrameFragment); err == nil {
+			err = m.handleFragment(payload, link)
+		}
+	}
+	return err
+}
+
+// handleFragment checks a fragment before it forwards it, so that a bad one is always its sender's fault.
+func (m *membership) handleFragment(payload []byte, link *parentLink) error {
+	node := link.node
+	fragment, err := code.ParseFragment(payload)
+	if err != nil {
+		return err
+	}
+	m.newestPosition.Store(max(m.newestPosition.Load(), fragment.Last))
+	defer m.announcePosition(fragment.Last)
+	isForwarded := node.buffer.HasChildren()
+	if !isForwarded && m.isComplete(&fragment) {
+		node.nextPosition.Store(fragment.Last + 1)
+		node.position.Store(fragment.Last)
+		return nil
+	}
+	if err := fragment.CheckData(); err != nil {
+		return err
+	}
+	node.nextPosition.Store(fragment.Last + 1)
+	if isForwarded {
+		node.buffer.AddFragment(&fragment)
+		node.nextBufferedPosition.Store(fragment.Last + 1)
+	}
+	return m.addFragment(&fragment, link)
+}
+
+// sendReports leaves a failed write to the connection's reader.
+func (m *membership) sendReports(ctx context.Context, conn *transport.Conn) {
+	var sent *api.TreeReport
+	var sentAt time.Time
+	for wait.Sleep(ctx, transport.TreeReportInterval) {
+		report := &api.TreeReport{
+			NewestPosition:   max(m.queue.getState().position, m.newestPosition.Load()),
+			BusyMicroseconds: m.busyMicroseconds.Load(), RelayedStripes: m.relayedStripes.Load(),
+		}
+		for _, node := range m.trees {
+			position := node.position.Load()
+			if m.isPaused(node) {
+				position = max(report.NewestPosition, m.announcedPosition.Load())
+			}
+			report.Positions = append(report.Positions, position)
+		}
+		if proto.Equal(report, sent) && time.Since(sentAt) < maxReportInterval {
+			continue
+		}
+		if sent, sentAt = report, time.Now(); conn.WriteMessage(transport.FrameTreeReport, report) != nil {
+			return
+		}
+	}
+}

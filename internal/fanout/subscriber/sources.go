@@ -1,0 +1,141 @@
+package subscriber
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// maxRedirectCount is the number of redirects and failed relays without a page after which a
+	// Subscriber insists on a replica.
+	maxRedirectCount = 16
+	// maxFailedRelays bounds the relays that a Subscriber remembers as failed.
+	maxFailedRelays = 32
+	// maxTimeoutShift bounds the doubling of the silence timeout on a slow network or machine.
+	maxTimeoutShift = 4
+	// failureMemory is how long a failure counts towards a backoff.
+	failureMemory = 10 * time.Second
+)
+
+var (
+	errRestart  = errors.New("the stream must start again, without a fault of its source")
+	errRejected = errors.New("a page of the stream was rejected")
+)
+
+// sourceKind tells why a source was chosen.
+type sourceKind int
+
+const (
+	replicaSource sourceKind = iota
+	configuredRelay
+	// A redirectedRelay is used only until the Subscriber has caught up.
+	redirectedRelay
+)
+
+// sourceSelector is the goroutine that keeps a stream of pages open. It owns its fields.
+type sourceSelector struct {
+	*Subscriber
+	// relays are tried before any replica, in order.
+	relays       []Source
+	relayKind    sourceKind
+	failedRelays []string
+	// failureTimes holds when each replica last failed. The one that failed longest ago is next.
+	failureTimes map[string]time.Time
+	attempts
+}
+
+// attempts counts what has happened since the last verified page.
+type attempts struct {
+	refusingReplicas            []string
+	redirectCount, timeoutCount int
+	backoff                     retry.Backoff
+}
+
+func (s *sourceSelector) readSources() {
+	s.relays, s.relayKind, s.failureTimes = s.options.Relays, configuredRelay, map[string]time.Time{}
+	for s.ctx.Err() == nil {
+		replicas, err := s.options.ListReplicas(s.ctx)
+		if err != nil {
+			s.cancel(err)
+			return
+		}
+		source, kind := s.chooseSource(replicas)
+		startTime, startPosition := time.Now(), s.verifiedPosition.Load()
+		err = s.readSource(source, kind)
+		if s.verifiedPosition.Load() > startPosition || time.Since(startTime) > failureMemory {
+			s.attempts, s.relays = attempts{}, nil
+		}
+		if time.Since(startTime) > failureMemory {
+			s.failedRelays = nil
+		}
+		if redirect, ok := errors.AsType[redirectError](err); ok && s.redirectCount < maxRedirectCount {
+			s.relays = slices.DeleteFunc(redirect.relays, func(relay Source) bool { return slices.Contains(s.failedRelays, relay.Name) })
+			if kind == replicaSource {
+				s.relayKind = redirectedRelay
+			}
+			s.redirectCount++
+		} else if s.ctx.Err() == nil && !errors.Is(err, errRestart) {
+			s.handleFailure(source, kind, err, len(replicas))
+		}
+	}
+}
+
+func (s *sourceSelector) chooseSource(replicas []Source) (Source, sourceKind) {
+	if len(s.relays) > 0 {
+		relay := s.relays[0]
+		s.relays = s.relays[1:]
+		return relay, s.relayKind
+	}
+	return slices.MinFunc(replicas, func(a, b Source) int { return s.failureTimes[a.Name].Compare(s.failureTimes[b.Name]) }), replicaSource
+}
+
+// readSource queues the pages of one connection, and returns why it ended.
+func (s *sourceSelector) readSource(source Source, kind sourceKind) error {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	stream := &pageStream{Subscriber: s.Subscriber, sender: sender{source.Name, cancel}, kind: kind, timeoutShift: min(s.timeoutCount, maxTimeoutShift)}
+	// Publishing the stream before it reads the queue's position lets RejectPage restart it.
+	s.stream.Store(stream)
+	defer s.stream.Store(nil)
+	s.lag.changed.Fire()
+	cancel(stream.readFrames(ctx, source, &api.TailRequest{
+		RelayOffer: s.options.Offer, FailedRelays: s.failedRelays,
+		RefuseRedirect: s.options.IsPinned || s.redirectCount >= maxRedirectCount-1 && kind == replicaSource,
+	}))
+	return context.Cause(ctx)
+}
+
+func (s *sourceSelector) handleFailure(source Source, kind sourceKind, err error, replicaCount int) {
+	failure := retry.ConvertError(err)
+	if !errors.Is(err, errRejected) {
+		s.reportFailure(source.Name, failure)
+	}
+	if failure.Code == entry.CodeTimeout {
+		s.timeoutCount++
+	}
+	if kind != replicaSource {
+		s.failedRelays = append(s.failedRelays[max(0, len(s.failedRelays)+1-maxFailedRelays):], source.Name)
+		s.redirectCount++
+		return
+	}
+	switch failure.Code {
+	case entry.CodePermissionDenied, entry.CodeUnauthenticated, entry.CodeNetworkNotAllowed, entry.CodeWrongCountry:
+		if !slices.Contains(s.refusingReplicas, source.Name) {
+			s.refusingReplicas = append(s.refusingReplicas, source.Name)
+		}
+		if len(s.refusingReplicas) > replicaCount/2 {
+			s.cancel(failure)
+		}
+	}
+	// A replica that fails for the first time in a while is replaced without a delay.
+	if time.Since(s.failureTimes[source.Name]) < failureMemory {
+		wait.Sleep(s.ctx, s.backoff.GetNextDelay(failure))
+	}
+	s.failureTimes[source.Name] = time.Now()
+}

@@ -1,0 +1,160 @@
+package subscriber
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/code"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// A repair starts after repairCheckCount checks, repairCheckInterval apart, that find a page missing
+	// and no progress. One long timer would also expire when this process is paused.
+	repairCheckInterval = 25 * time.Millisecond
+	repairCheckCount    = 12
+	// These bound the pages whose fragments are tracked, and the memory of the incomplete ones.
+	maxAssemblyCount = 2048
+	maxAssemblyBytes = 64 << 20
+)
+
+// stripeReceiver rebuilds pages from the fragments of all stripes, and notices when they do not suffice.
+type stripeReceiver struct {
+	*Subscriber
+	joinOnce sync.Once
+
+	// isBehind reports that the queue could not hold the live pages.
+	isBehind      atomic.Bool
+	demandChanged wait.Event
+
+	// neededLinkCount is the number of stripes of a majority of the replicas, or 0 before an assignment.
+	neededLinkCount, linkCount atomic.Int64
+
+	// isDelivering is set while the stripes continue the queue without a gap, and cleared for a repair.
+	isDelivering    atomic.Bool
+	hasRepaired     atomic.Bool
+	deliveryChanged wait.Event
+	deliveredCount  atomic.Uint64
+	// announcedPosition is the highest that any sender has claimed since the last repair.
+	announcedPosition atomic.Uint64
+	announced         wait.Event
+	// newestPosition is the highest of any fragment.
+	newestPosition atomic.Uint64
+	// relayedStripes has a bit for each stripe in whose tree the Subscriber has children.
+	relayedStripes atomic.Uint64
+
+	mutex      sync.Mutex
+	assemblies map[string]*pageAssembly
+	// order has the assemblies, oldest first.
+	order     []*pageAssembly
+	byteCount int
+}
+
+// isComplete reports whether the fragment's page needs no more, so that checking it is not worthwhile.
+func (r *stripeReceiver) isComplete(fragment *code.Fragment) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	assembly := r.assemblies[string(fragment.Descriptor)]
+	return assembly != nil && assembly.isComplete
+}
+
+func (r *stripeReceiver) getAssemblyLocked(fragment *code.Fragment) *pageAssembly {
+	if assembly := r.assemblies[string(fragment.Descriptor)]; assembly != nil {
+		return assembly
+	}
+	for len(r.order) >= maxAssemblyCount || r.byteCount > maxAssemblyBytes {
+		delete(r.assemblies, r.order[0].descriptor)
+		r.byteCount -= r.order[0].byteCount
+		r.order[0], r.order = nil, r.order[1:]
+	}
+	added := &pageAssembly{descriptor: string(fragment.Descriptor), first: fragment.First}
+	r.assemblies[added.descriptor], r.order = added, append(r.order, added)
+	return added
+}
+
+// collectFragment returns the assembly that fragment completes, which the caller then owns, or nil.
+func (r *stripeReceiver) collectFragment(fragment *code.Fragment, link *parentLink) *pageAssembly {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	assembly := r.getAssemblyLocked(fragment)
+	if assembly.isComplete {
+		link.node.position.Store(fragment.Last)
+		return nil
+	}
+	if r.byteCount -= assembly.byteCount; !assembly.addFragment(fragment, link) {
+		assembly.byteCount = assembly.countBytes()
+		r.byteCount += assembly.byteCount
+		return nil
+	}
+	for _, contributor := range assembly.links {
+		contributor.node.position.Store(fragment.Last)
+	}
+	completed := *assembly
+	*assembly = pageAssembly{descriptor: assembly.descriptor, first: assembly.first, isComplete: true}
+	return &completed
+}
+
+// addFragment takes a fragment whose data is checked. It decodes outside the mutex, which the other stripes need for forwarding.
+func (r *stripeReceiver) addFragment(fragment *code.Fragment, link *parentLink) error {
+	completed := r.collectFragment(fragment, link)
+	if completed == nil {
+		return nil
+	}
+	page, err := completed.decodePage(fragment)
+	if err != nil {
+		return err
+	}
+	if r.queue.addPage(Page{page, &link.sender}) {
+		r.deliveredCount.Add(1)
+		r.startDelivery()
+	}
+	return nil
+}
+
+func (r *stripeReceiver) startDelivery() {
+	if !r.isDelivering.Swap(true) {
+		r.deliveryChanged.Fire()
+	}
+}
+
+// startDeliveryIfReady relies on the stripes before they have carried a page. Otherwise the first burst
+// after a quiet period would go from the replicas to every subscriber. It does not end the repair of a growing shard.
+func (r *stripeReceiver) startDeliveryIfReady(isShardIdle bool) {
+	neededCount := r.neededLinkCount.Load()
+	if (isShardIdle || !r.hasRepaired.Load()) && neededCount > 0 && r.linkCount.Load() >= neededCount && r.queue.getState().position >= r.announcedPosition.Load() {
+		if backlog, _ := r.getBacklog(); backlog == 0 {
+			r.startDelivery()
+		}
+	}
+}
+
+func (r *stripeReceiver) announcePosition(position uint64) {
+	if position > r.announcedPosition.Load() {
+		r.announcedPosition.Store(position)
+		r.announced.Fire()
+	}
+}
+
+// startRepair makes the stream of pages carry all of them, until the stripes deliver again.
+func (r *stripeReceiver) startRepair() {
+	if r.announcedPosition.Store(0); r.isDelivering.Swap(false) {
+		r.options.Logger.Info("repairing from a stream of pages", "shard", r.options.Shard, "position", r.queue.getState().position)
+		r.hasRepaired.Store(true)
+		r.deliveryChanged.Fire()
+	}
+}
+
+func (r *stripeReceiver) repairWhenStalled() {
+	isPageMissing := func() bool { return r.isDelivering.Load() && r.announcedPosition.Load() > r.queue.getState().position }
+	getProgress := func() uint64 { return r.deliveredCount.Load() + r.queue.getState().position }
+	for stallCount := 0; r.announced.WaitUntil(r.ctx, isPageMissing); {
+		progress := getProgress()
+		if !wait.Sleep(r.ctx, repairCheckInterval) || getProgress() != progress {
+			stallCount = 0
+		} else if stallCount++; stallCount == repairCheckCount {
+			stallCount = 0
+			r.startRepair()
+		}
+	}
+}

@@ -1,0 +1,152 @@
+// Package subscriber is the receiving side of the fan-out. It puts a shard's pages in order, and
+// leaves their verification to its caller.
+//
+// A Subscriber always has one stream of whole pages, from a replica or a relay. Where a replica advises
+// it, the Subscriber also joins the stripes. That stream then carries only lone pages, and repairs.
+package subscriber
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/stripe"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+)
+
+// Source is a replica, or a relay, whose Name is its address.
+type Source struct {
+	Name   string
+	Target transport.Target
+}
+
+func newRelaySource(relay *api.Relay) (source Source, isValid bool) {
+	source = Source{Name: relay.GetAddress(), Target: transport.Target{Address: relay.GetAddress()}}
+	return source, copy(source.Target.PublicKey[:], relay.GetPublicKey()) == len(source.Target.PublicKey)
+}
+
+// Options configures a Subscriber.
+type Options struct {
+	Shard entry.ShardName
+	// Position is the last one that the caller has.
+	Position uint64
+	// ListReplicas returns the replicas to read from, the preferred one first. An error stops the Subscriber.
+	ListReplicas func(ctx context.Context) ([]Source, error)
+	// IsPinned keeps the Subscriber on those replicas, without redirects and stripes.
+	IsPinned bool
+	// Relays are tried before the replicas.
+	Relays []Source
+	// Offer and Stripes are set if the caller's process relays.
+	Offer   *api.RelayOffer
+	Stripes *stripe.Table
+	// Dial opens a stream of transport.ProtocolTail.
+	Dial func(ctx context.Context, target transport.Target) (*transport.Conn, error)
+	// OnAlarm receives the name of each source whose data does not verify.
+	OnAlarm func(source string, err *entry.Error)
+	Logger  *slog.Logger
+}
+
+// Subscriber receives one shard's pages. Only one goroutine may call TakePages and RejectPage.
+type Subscriber struct {
+	options    Options
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	queue pageQueue
+	// stream is the current stream of pages, or nil.
+	stream  atomic.Pointer[pageStream]
+	stripes stripeReceiver
+	lag     lagDetector
+
+	// takenPosition is the last position of the latest TakePages, and verifiedPosition that of the one before.
+	takenPosition    uint64
+	verifiedPosition atomic.Uint64
+	// takenAt is when TakePages last returned pages. busyMicroseconds sums the times from then to its next call.
+	takenAt          time.Time
+	busyMicroseconds atomic.Uint64
+	// lastFailure is the most telling error since the last verified page.
+	lastFailure atomic.Pointer[entry.Error]
+}
+
+// Start receives pages in the background until ctx ends.
+func Start(ctx context.Context, options Options) *Subscriber {
+	s := &Subscriber{options: options, takenPosition: options.Position}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.queue.position, s.stripes.Subscriber = options.Position, s
+	s.verifiedPosition.Store(options.Position)
+	s.goroutines.Go((&sourceSelector{Subscriber: s}).readSources)
+	s.goroutines.Go(s.replaceLaggingSources)
+	return s
+}
+
+// Wait returns once the Subscriber's context has ended and its connections are closed.
+func (s *Subscriber) Wait() { s.goroutines.Wait() }
+
+// TakePages waits for the pages that follow those of the previous call, which thereby count as verified.
+// It fails only once the Subscriber has stopped.
+func (s *Subscriber) TakePages() (pages []Page, err error) {
+	if s.verifiedPosition.Swap(s.takenPosition) != s.takenPosition {
+		s.lastFailure.Store(nil)
+		s.busyMicroseconds.Add(uint64(time.Since(s.takenAt).Microseconds()))
+	}
+	if !s.queue.hasPages.WaitUntil(s.ctx, func() bool { pages = s.queue.takeReady(); return len(pages) > 0 }) {
+		return nil, context.Cause(s.ctx)
+	}
+	s.takenPosition, s.takenAt = transport.GetLastPosition(pages[len(pages)-1].Page), time.Now()
+	return pages, nil
+}
+
+// RejectPage reports that rejected, which follows the verified position, does not verify. The
+// Subscriber gets it and all later pages again, from another sender.
+func (s *Subscriber) RejectPage(position uint64, rejected Page, err *entry.Error) {
+	s.reportFailure(rejected.sender.name, err)
+	rejected.sender.fail(errRejected)
+	s.takenPosition = position
+	s.queue.discardAfter(position)
+	s.stripes.startRepair()
+	if stream := s.stream.Load(); stream != nil {
+		stream.fail(errRestart)
+	}
+}
+
+func (s *Subscriber) reportFailure(source string, failure *entry.Error) {
+	if failure.Code.IsIntegrityFailure() {
+		s.options.OnAlarm(source, failure)
+	} else {
+		s.options.Logger.Debug("changing source", "shard", s.options.Shard, "source", source, "error", failure)
+	}
+	if previous := s.lastFailure.Load(); previous == nil || retry.RankFailure(failure) >= retry.RankFailure(previous) {
+		s.lastFailure.Store(failure)
+	}
+}
+
+// GetLastFailure returns the most telling error since the last verified page, or nil.
+func (s *Subscriber) GetLastFailure() *entry.Error { return s.lastFailure.Load() }
+
+// GetSource returns the name of the source of whole pages, or "" while there is none.
+func (s *Subscriber) GetSource() string {
+	if stream := s.stream.Load(); stream != nil && stream.isConnected.Load() {
+		return stream.name
+	}
+	return ""
+}
+
+// openStream sends request to source. The connection closes when ctx ends.
+func (s *Subscriber) openStream(ctx context.Context, source Source, dialTimeout time.Duration, request *api.TailRequest) (*transport.Conn, error) {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := s.options.Dial(dialContext, source.Target)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	// On loopback, compression costs more CPU than the copies that it saves.
+	request.Shard, request.Compress = string(s.options.Shard), !conn.Peer.Address.IsLoopback()
+	return conn, conn.WriteMessage(transport.FrameTailRequest, request)
+}

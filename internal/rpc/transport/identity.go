@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Peer is the other end of a connection.
+type Peer struct {
+	// PublicKey is the Ed25519 key whose possession the handshake proved. It is
+	// zero if the peer presented no certificate, or one with another type of key.
+	PublicKey entry.PublicKey
+	// Certificates is the chain that the peer presented, leaf first and unverified.
+	Certificates []*x509.Certificate
+	// Address is the remote IP address.
+	Address netip.Addr
+
+	// caller is set if the peer connected to a Server.
+	caller *caller
+}
+
+func newPeer(state *tls.ConnectionState, remoteAddress string) Peer {
+	// The listeners and dialers are TCP, so the address always parses.
+	address, _ := netip.ParseAddrPort(remoteAddress)
+	peer := Peer{Certificates: state.PeerCertificates, Address: address.Addr().Unmap()}
+	if len(peer.Certificates) > 0 {
+		if key, ok := peer.Certificates[0].PublicKey.(ed25519.PublicKey); ok {
+			peer.PublicKey = entry.PublicKey(key)
+		}
+	}
+	return peer
+}
+
+// VerifyChain checks that the peer's certificate is valid now and chains to one of authorities.
+func (p Peer) VerifyChain(authorities *x509.CertPool) error {
+	if len(p.Certificates) == 0 {
+		return errors.New("the peer presented no certificate")
+	}
+	intermediates := x509.NewCertPool()
+	for _, certificate := range p.Certificates[1:] {
+		intermediates.AddCert(certificate)
+	}
+	_, err := p.Certificates[0].Verify(x509.VerifyOptions{
+		Roots:         authorities,
+		Intermediates: intermediates,
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+	})
+	return err
+}
+
+type peerContextKey struct{}
+
+// WithPeer returns a context from which GetPeer reads peer.
+func WithPeer(ctx context.Context, peer Peer) context.Context {
+	return context.WithValue(ctx, peerContextKey{}, peer)
+}
+
+// GetPeer returns the caller of the HTTP request whose context is ctx.
+func GetPeer(ctx context.Context) Peer {
+	peer, _ := ctx.Value(peerContextKey{}).(Peer)
+	return peer
+}
+
+// NewCertificate returns a self-signed certificate, with which a client or a
+// relay proves possession of key. Nothing but the key in it is ever checked.
+func NewCertificate(key ed25519.PrivateKey) (*tls.Certificate, error) {
+	template := newCertificateTemplate()
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("create a self-signed certificate: %w", err)
+	}
+	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
+}
+
+func newCertificateTemplate() *x509.Certificate {
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "chainlog"},
+		NotBefore: time.Unix(0, 0),
+		// RFC 5280 section 4.1.2.5 reserves this date for "no expiry".
+		NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+		KeyUsage: x509.KeyUsageDigitalSignature,
+	}
+}

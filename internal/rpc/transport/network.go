@@ -1,0 +1,27 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+)
+
+// Network opens the connections of this package, and a node's listener. Only a simulation replaces it,
+// before anything dials.
+var Network interface {
+	// Dial connects to address. certificate, which may be nil, tells a simulation which machine dials.
+	Dial(ctx context.Context, certificate *tls.Certificate, address string) (net.Conn, error)
+	Listen(ctx context.Context, address string) (net.Listener, error)
+} = tcpNetwork{}
+
+type tcpNetwork struct{}
+
+// Dial implements Network.
+func (tcpNetwork) Dial(ctx context.Context, _ *tls.Certificate, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// Listen implements Network.
+func (tcpNetwork) Listen(ctx context.Context, address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+}

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package transport
+
+import (
+	"errors"
+	"net"
+)
+
+// newPolledConn returns nil: without epoll, each connection's own goroutine reads it.
+func newPolledConn(*net.TCPConn) (*polledConn, error) { return nil, nil }
+
+func (*polledConn) closeDescriptor() error     { return errors.ErrUnsupported }
+func readDescriptor(int, []byte) (int, error)  { return 0, errors.ErrUnsupported }
+func writeDescriptor(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func hasEnded(net.Conn) bool { return false }

@@ -1,0 +1,174 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// flushBytes is how much of one write is encrypted before it is sent, so that the ciphertext is
+	// still in the processor's cache and the receiver starts early.
+	flushBytes = 128 << 10
+	// maxUnsentBytes bounds a socket's buffer. Only a peer that requests TLS key updates and reads
+	// nothing can reach it.
+	maxUnsentBytes = 2 * MaxMessageBytes
+)
+
+var socketBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// socket is the connection under TLS. crypto/tls makes one blocking write for each record of
+// 16 KiB. On a framed stream the socket collects the records instead, so that one system call sends
+// many, and so that a writer can decline to wait.
+type socket struct {
+	net.Conn
+	// polled or direct, once set, replaces Conn.
+	polled atomic.Pointer[polledConn]
+	direct atomic.Pointer[net.Conn]
+	// handshake is set on an accepted connection until its handshake has ended.
+	handshake atomic.Pointer[handshakeGate]
+	// caller is set on an accepted connection.
+	caller *caller
+
+	mutex sync.Mutex
+	// isBuffered is set when the connection becomes a framed stream.
+	isBuffered bool
+	// unsent is nil while it would be empty, so an idle connection holds no buffer.
+	unsent *[]byte
+}
+
+func (s *socket) getConn() net.Conn {
+	if polled := s.polled.Load(); polled != nil {
+		return polled
+	}
+	if direct := s.direct.Load(); direct != nil {
+		return *direct
+	}
+	return s.Conn
+}
+
+// Read implements net.Conn.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if gate := s.handshake.Load(); gate != nil {
+		return gate.readFrom(s.Conn, buffer)
+	}
+	count, err := s.getConn().Read(buffer)
+	if count > 0 {
+		s.caller.recordTraffic()
+	}
+	return count, err
+}
+
+// Close implements net.Conn.
+func (s *socket) Close() error {
+	s.caller.releaseConnection()
+	return s.getConn().Close()
+}
+
+// SetDeadline implements net.Conn.
+func (s *socket) SetDeadline(deadline time.Time) error { return s.getConn().SetDeadline(deadline) }
+
+// SetReadDeadline implements net.Conn.
+func (s *socket) SetReadDeadline(deadline time.Time) error {
+	return s.getConn().SetReadDeadline(deadline)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (s *socket) SetWriteDeadline(deadline time.Time) error {
+	return s.getConn().SetWriteDeadline(deadline)
+}
+
+// Write implements net.Conn. On a framed stream it never blocks.
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	if !s.isBuffered {
+		s.mutex.Unlock()
+		if gate := s.handshake.Load(); gate != nil {
+			gate.recordWrite()
+		}
+		return s.Conn.Write(data)
+	}
+	defer s.mutex.Unlock()
+	if s.unsent == nil {
+		s.unsent = socketBuffers.Get().(*[]byte)
+	}
+	if len(*s.unsent) > maxUnsentBytes {
+		return 0, fmt.Errorf("the peer has left %d bytes unread", len(*s.unsent))
+	}
+	*s.unsent = append(*s.unsent, data...)
+	return len(data), nil
+}
+
+// sendBuffered passes the buffered bytes to send, and keeps those that it did not take. It reports
+// whether it took all. Calls must not overlap.
+func (s *socket) sendBuffered(send func([]byte) (int, error)) (isEmpty bool, err error) {
+	s.mutex.Lock()
+	buffer := s.unsent
+	s.unsent = nil
+	s.mutex.Unlock()
+	if buffer == nil {
+		return true, nil
+	}
+	sentCount, err := send(*buffer)
+	if *buffer = append((*buffer)[:0], (*buffer)[sentCount:]...); len(*buffer) == 0 {
+		socketBuffers.Put(buffer)
+		return true, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unsent != nil {
+		*buffer = append(*buffer, *s.unsent...)
+	}
+	s.unsent = buffer
+	return false, err
+}
+
+// Write sends encoded frames, after any that TryWrite left unsent. Write(nil) sends only those.
+func (c *Conn) Write(frames []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	defer c.chargeUnsentBytes(0)
+	if len(frames) > MaxPolledBytes {
+		c.chargeUnsentBytes(len(frames))
+	}
+	for sentCount := 0; ; {
+		chunk := frames[sentCount:min(len(frames), sentCount+flushBytes)]
+		_, err := c.Conn.Write(chunk)
+		if err == nil {
+			_, err = c.socket.sendBuffered(c.socket.getConn().Write)
+		}
+		if err != nil {
+			// The stream may end inside a frame, so nothing can follow.
+			c.Close()
+			return sentCount, err
+		}
+		c.Peer.caller.recordTraffic()
+		c.sending.ExtendDeadline(len(chunk))
+		if sentCount += len(chunk); sentCount == len(frames) {
+			return sentCount, nil
+		}
+	}
+}
+
+// TryWrite is Write without waiting for the network, for a goroutine that serves many connections.
+// It takes all of frames, and reports whether they were sent. If not, the next TryWrite or
+// Write sends them first. It waits for a Write that is in progress.
+func (c *Conn) TryWrite(frames []byte) (isSent bool, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if _, err := c.Conn.Write(frames); err != nil {
+		return false, err
+	}
+	if isSent, err = c.socket.sendBuffered(c.sendWithoutBlocking); isSent || err != nil {
+		c.chargeUnsentBytes(0)
+	} else {
+		c.chargeUnsentBytes(c.socket.countUnsentBytes())
+	}
+	return isSent, err
+}
+
+// Close closes the TCP connection. It sends no TLS close alert: frames carry their length, so
+// truncation still shows.
+func (c *Conn) Close() error { return c.socket.Close() }

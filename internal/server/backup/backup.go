@@ -1,0 +1,162 @@
+// Package backup keeps a verified, incremental copy of a country's shards in a
+// directory, and restores replicas from it.
+//
+// A backup is a storage.Store that a client.Consumer fills, so it needs no access
+// to a node's disk, holds only verified records, and erases as a replica does.
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+const (
+	formatVersion = 1
+
+	manifestName     = "backup.json"
+	storageDirectory = "storage"
+	// HeadsDirectory has the signed head at which each shard's backup ends.
+	HeadsDirectory = "heads"
+	headSuffix     = ".head"
+)
+
+// manifest identifies a directory as the backup of one country.
+type manifest struct {
+	Version    int        `json:"version"`
+	Country    string     `json:"country"`
+	RegistryID entry.Hash `json:"registry_id"`
+	// Shards lists those that a run has completed, so that the loss of all files of one shows.
+	Shards []entry.ShardName `json:"shards,omitempty"`
+}
+
+// progress is the apply point of a shard in a backup.
+type progress struct {
+	// Head ends the last complete run. Later records are from an interrupted one, and are not restored.
+	Head *proof.Head `json:"head,omitempty"`
+	// LastCitedPosition is the last tombstone that a stub cites. A run does not end before it.
+	LastCitedPosition uint64 `json:"last_cited_position"`
+}
+
+// Backup is an open backup directory. Its methods may run concurrently for different shards.
+type Backup struct {
+	directory string
+	store     *storage.Store
+	logger    *slog.Logger
+	// manifestMutex is held while the manifest is rewritten.
+	manifestMutex sync.Mutex
+}
+
+func readManifest(directory string) (found manifest, err error) {
+	data, err := fileutil.ReadFile(filepath.Join(directory, manifestName), fileutil.MaxManifestBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return found, entry.Errorf(entry.CodeInvalidArgument, "%s is not a backup: it has no %s", directory, manifestName)
+	}
+	if err != nil {
+		return found, err
+	}
+	if err := json.Unmarshal(data, &found); err != nil {
+		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s does not decode: %v", manifestName, directory, err)
+	}
+	if found.Version != formatVersion {
+		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads version %d", directory, found.Version, formatVersion)
+	}
+	return found, nil
+}
+
+// Create is Open that first makes a missing or empty directory the backup of a country.
+func Create(directory, country string, registryID entry.Hash, logger *slog.Logger) (*Backup, error) {
+	if err := fileutil.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	isEmpty := true
+	for _, file := range files {
+		isEmpty = isEmpty && (strings.HasPrefix(file.Name(), ".") || file.Name() == "lost+found")
+	}
+	if isEmpty {
+		if err := fileutil.WriteJSON(filepath.Join(directory, manifestName), manifest{Version: formatVersion, Country: country, RegistryID: registryID}, 0o600); err != nil {
+			return nil, err
+		}
+	}
+	return Open(directory, country, registryID, logger)
+}
+
+// Open opens and locks the backup of the country whose registry has registryID.
+func Open(directory, country string, registryID entry.Hash, logger *slog.Logger) (*Backup, error) {
+	found, err := readManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	if found.RegistryID != registryID {
+		return nil, entry.Errorf(entry.CodeWrongCountry, "%s is the backup of country %s with registry %s, not of country %s with registry %s; use one directory for each country",
+			directory, found.Country, found.RegistryID, country, registryID)
+	}
+	store, err := storage.Open(filepath.Join(directory, storageDirectory), storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt})
+	if err != nil {
+		return nil, err
+	}
+	return &Backup{directory: directory, store: store, logger: logger}, nil
+}
+
+// Close releases the directory.
+func (b *Backup) Close() error { return b.store.Close() }
+
+func (b *Backup) openShard(name entry.ShardName, shardID entry.Hash) (*storage.ShardStore, progress, error) {
+	var saved progress
+	shard, err := b.store.OpenShard(name, shardID)
+	if err != nil {
+		return nil, saved, err
+	}
+	if data := shard.GetApplyPoint(); data != nil {
+		if err := json.Unmarshal(data, &saved); err != nil {
+			return nil, saved, errors.Join(err, shard.Close())
+		}
+	}
+	return shard, saved, nil
+}
+
+// describeDamage gives a storage corruption its error code, and advice.
+func (b *Backup) describeDamage(err error, advice string) error {
+	if storage.IsCorruption(err) {
+		return entry.Errorf(entry.CodeCorruptData, "the backup in %s is damaged: %v; %s", b.directory, err, advice)
+	}
+	return err
+}
+
+func getHeadPath(directory string, name entry.ShardName) string {
+	return filepath.Join(directory, HeadsDirectory, strings.ReplaceAll(string(name), "/", ".")+headSuffix)
+}
+
+// recordCompletion writes the head at which a shard's run ended, and adds the shard to the manifest.
+func (b *Backup) recordCompletion(name entry.ShardName, head proof.Head) error {
+	if err := fileutil.CreateDirectory(filepath.Join(b.directory, HeadsDirectory)); err != nil {
+		return err
+	}
+	if err := fileutil.WriteFile(getHeadPath(b.directory, name), head.Encode(), 0o644); err != nil {
+		return err
+	}
+	b.manifestMutex.Lock()
+	defer b.manifestMutex.Unlock()
+	current, err := readManifest(b.directory)
+	if err != nil || slices.Contains(current.Shards, name) {
+		return err
+	}
+	current.Shards = append(current.Shards, name)
+	return fileutil.WriteJSON(filepath.Join(b.directory, manifestName), current, 0o600)
+}

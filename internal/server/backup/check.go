@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// checker compares a backup's records with its heads.
+type checker struct {
+	directory string
+	// heads and headErrors hold the result of reading each shard's head file.
+	heads      map[entry.ShardName]proof.Head
+	headErrors map[entry.ShardName]error
+	// frontiers are those of each shard's records up to its head.
+	frontiers       map[entry.ShardName]*proof.Frontier
+	registryRecords []entry.Record
+}
+
+// Check verifies the backup in directory without changing it: its checksums and hash chains, and that
+// every shard which a run has copied is present and reaches a majority-signed head. It also returns
+// the registry's shards that no run has copied.
+func Check(ctx context.Context, directory string, onProgress func(recordCount int)) (reports []storage.Report, omitted []entry.ShardName, _ error) {
+	found, err := readManifest(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &checker{directory: directory, heads: map[entry.ShardName]proof.Head{}, headErrors: map[entry.ShardName]error{}, frontiers: map[entry.ShardName]*proof.Frontier{}}
+	if err := c.readHeads(); err != nil {
+		return nil, nil, err
+	}
+	if _, err := os.Stat(filepath.Join(directory, storageDirectory)); !errors.Is(err, fs.ErrNotExist) {
+		if reports, err = storage.CheckRecords(ctx, filepath.Join(directory, storageDirectory), storage.Options{}, onProgress, c.addRecord); err != nil {
+			return nil, nil, err
+		}
+	}
+	registryName := entry.GetRegistryName(found.Country)
+	isReported := func(name entry.ShardName) bool {
+		return slices.ContainsFunc(reports, func(report storage.Report) bool { return report.Shard == name })
+	}
+	for _, name := range slices.Concat(found.Shards, slices.Sorted(maps.Keys(c.heads)), []entry.ShardName{registryName}) {
+		if !isReported(name) {
+			reports = append(reports, storage.Report{Shard: name, StateError: "the shard's records are missing"})
+		}
+	}
+	log := verifier.RegistryLog{Records: c.registryRecords, Head: c.heads[registryName]}
+	state, registryErr := log.Verify(found.Country, verifier.Trust{RegistryIDs: map[string]entry.Hash{found.Country: found.RegistryID}})
+	if registryErr != nil {
+		state = nil
+		c.headErrors[registryName] = cmp.Or(c.headErrors[registryName], registryErr)
+	}
+	for i := range reports {
+		if err := c.checkHead(reports[i].Shard, state); err != nil && reports[i].IsIntact() {
+			reports[i].HeadError = err.Error()
+		}
+	}
+	if state != nil {
+		for _, definition := range state.ListShards() {
+			if !isReported(definition.Name) {
+				omitted = append(omitted, definition.Name)
+			}
+		}
+	}
+	return reports, omitted, nil
+}
+
+func (c *checker) readHeads() error {
+	files, err := os.ReadDir(filepath.Join(c.directory, HeadsDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, file := range files {
+		stem, isHead := strings.CutSuffix(file.Name(), headSuffix)
+		name := entry.ShardName(strings.Replace(stem, ".", "/", 1))
+		if !isHead || !name.IsValid() {
+			continue
+		}
+		note, err := fileutil.ReadFile(getHeadPath(c.directory, name), fileutil.MaxSettingsBytes)
+		head, parseErr := proof.ParseHead(note)
+		c.heads[name], c.headErrors[name], c.frontiers[name] = head, cmp.Or(err, parseErr), new(proof.Frontier)
+	}
+	return nil
+}
+
+func (c *checker) addRecord(name entry.ShardName, record entry.Record, chainHash entry.Hash) {
+	if record.Position > c.heads[name].Size {
+		return
+	}
+	if c.frontiers[name].Append(chainHash); name.IsRegistry() {
+		record.Data = bytes.Clone(record.Data)
+		c.registryRecords = append(c.registryRecords, record)
+	}
+}
+
+// checkHead skips the signatures if state is nil, which the registry's own report explains.
+func (c *checker) checkHead(name entry.ShardName, state *verifier.Registry) error {
+	head, found := c.heads[name]
+	if !found {
+		return fmt.Errorf("%s is missing", getHeadPath(c.directory, name))
+	}
+	err := c.headErrors[name]
+	if frontier := c.frontiers[name]; err == nil && (frontier.GetSize() != head.Size || frontier.ComputeRoot() != head.Root) {
+		err = fmt.Errorf("the first %d records do not give its root at size %d", frontier.GetSize(), head.Size)
+	}
+	if err == nil && state != nil {
+		err = state.VerifyHead(name, head)
+	}
+	if err != nil {
+		return fmt.Errorf("%s does not verify: %w", getHeadPath(c.directory, name), err)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// ReadShard calls read with the records of a shard, and the head at which its last
+// complete run ended. It verifies neither.
+func (b *Backup) ReadShard(name entry.ShardName, shardID entry.Hash, read func(records *storage.ShardStore, head proof.Head) error) (err error) {
+	defer func() { err = b.describeDamage(err, "restore from another copy") }()
+	missing := entry.Errorf(entry.CodeNotFound, "%s has no complete backup of shard %s", b.directory, name)
+	if names, err := b.store.ListShards(); err != nil {
+		return err
+	} else if !slices.Contains(names, name) {
+		return missing
+	}
+	shard, saved, err := b.openShard(name, shardID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, shard.Close()) }()
+	if saved.Head == nil {
+		return missing
+	}
+	return read(shard, *saved.Head)
+}
+
+// VerifyRegistry verifies the backup of a country's registry from the genesis with registryID.
+func (b *Backup) VerifyRegistry(ctx context.Context, country string, registryID entry.Hash) (state *registry.State, err error) {
+	err = b.ReadShard(entry.GetRegistryName(country), registryID, func(source *storage.ShardStore, head proof.Head) error {
+		replay := verifier.New(registryID)
+		copies := &batch.Copies{ShardID: registryID, Head: head, List: []batch.Copy{storage.Copy{Records: source}}}
+		if _, err := copies.NewReader().ReadRegistry(ctx, replay, head); err != nil {
+			return err
+		}
+		state = replay.GetRegistry()
+		return nil
+	})
+	return state, err
+}
+
+// RestoreShard fills target from the backup of a shard in state, which VerifyRegistry
+// returned. It trusts nothing in the backup: it checks the head's signatures, every
+// entry from the genesis, and every stub. It returns the verifier at that head.
+//
+// target must have no apply point, and gets none, so the caller's Sync completes the
+// restore. After an error, calling RestoreShard again continues.
+func (b *Backup) RestoreShard(ctx context.Context, state *registry.State, name entry.ShardName, target *storage.ShardStore, onProgress func(recordCount int)) (restored *verifier.Verifier, err error) {
+	err = b.ReadShard(name, target.GetShardID(), func(source *storage.ShardStore, head proof.Head) error {
+		if err := state.VerifyHead(name, head); err != nil {
+			return fmt.Errorf("the head of the backup of %s: %w", name, err)
+		}
+		start, err := source.GetStart(head.Size)
+		if err != nil {
+			return err
+		}
+		if root := start.Frontier.ComputeRoot(); root != head.Root {
+			return entry.Errorf(entry.CodeChainMismatch, "the backup of %s has root %s at position %d, but its signed head has %s", name, root, head.Size, head.Root)
+		}
+		if err := target.StartAt(start, nil); err != nil {
+			return err
+		}
+		restored, err = target.BackfillAndRestoreVerifier(ctx, head.Size, observedCopy{storage.Copy{Records: source}, onProgress})
+		return err
+	})
+	return restored, err
+}
+
+// observedCopy reports the number of records in each page that is read.
+type observedCopy struct {
+	batch.Copy
+	onProgress func(recordCount int)
+}
+
+// ReadPage implements batch.Copy.
+func (c observedCopy) ReadPage(ctx context.Context, from, to, treeSize uint64) ([]byte, []entry.Hash, error) {
+	page, consistencyPath, err := c.Copy.ReadPage(ctx, from, to, treeSize)
+	records, _ := entry.DecodeRecords(from, page) // The reader refuses a page that does not decode.
+	c.onProgress(len(records))
+	return page, consistencyPath, err
+}

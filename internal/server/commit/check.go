@@ -1,0 +1,78 @@
+package commit
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// checkAttempts finishes the attempts whose entries must not reach the log, and returns the others.
+// That includes an entry that is saved already, whose content may have been erased since.
+func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
+	data := make([][]byte, len(attempts))
+	for i, pending := range attempts {
+		data[i] = pending.data
+	}
+	prepared := verifier.Prepare(q.shardID, data)
+	var failed []*attempt
+	valid, timestamp := attempts[:0], time.Now().UnixMicro()+q.clockOffset.Load()
+	q.shard.UseVerifier(func(state *verifier.Verifier) {
+		for i, pending := range attempts {
+			result := &pending.result
+			if result.Prepared, result.Err = &prepared[i], prepared[i].CheckSubmission(); result.Err != nil {
+				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
+			} else if pending.condition != nil && len(result.Prepared.Entry.Events) == 0 {
+				pending.outcome, result.Err, failed = api.Outcome_OUTCOME_REFUSED, errConditionWithoutEvents, append(failed, pending)
+			} else if result.Err = state.CheckAuthority(result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
+				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
+				if result.Err.Code == entry.CodeSequenceUsed {
+					pending.outcome = outcomeRejected
+				}
+			} else {
+				valid = append(valid, pending)
+			}
+		}
+	})
+	finishAttempts(failed)
+	return q.observeConditions(valid)
+}
+
+// confirmRejections judges the attempts with outcomeUnconfirmed again, by a state and a time that a
+// majority has confirmed. This replica may have lagged, or its clock may be wrong.
+func (q *Queue) confirmRejections(attempts []*attempt) {
+	var unconfirmed []*attempt
+	for _, finished := range attempts {
+		if finished.outcome == outcomeUnconfirmed {
+			unconfirmed = append(unconfirmed, finished)
+		}
+	}
+	if len(unconfirmed) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), headTimeout)
+	defer cancel()
+	var timestamp int64
+	var err error
+	if !slices.ContainsFunc(unconfirmed, func(rejected *attempt) bool { return rejected.result.Err.Code == entry.CodeGrantExpired }) {
+		_, err = q.shard.ConfirmPosition(ctx)
+	} else if timestamp, err = q.shard.ConfirmTimestamp(ctx); err == nil {
+		q.clockOffset.Store(timestamp - time.Now().UnixMicro())
+	}
+	if err != nil {
+		markFailed(unconfirmed, api.Outcome_OUTCOME_REFUSED, entry.Errorf(entry.CodeNoQuorum, "this replica of shard %s cannot confirm the signer's authority: %v", q.name, err))
+		return
+	}
+	q.shard.UseVerifier(func(state *verifier.Verifier) {
+		for i, rejected := range unconfirmed {
+			rejected.outcome, rejected.result.Err = outcomeRejected, state.CheckAuthority(rejected.result.Prepared, max(timestamp, state.GetTimestamp()))
+			if rejected.result.Err == nil {
+				markFailed(unconfirmed[i:i+1], api.Outcome_OUTCOME_REFUSED,
+					entry.Errorf(entry.CodeNotReady, "this replica of shard %s has only now learned of the signer's authority; send the same entry again", q.name))
+			}
+		}
+	})
+}

@@ -1,0 +1,72 @@
+// Package commit is the path of an append through one replica, whether it leads or follows:
+//
+//	handlers   read the requests of streams and Connect calls
+//	queue      admits entries within the node's budget, and takes them in turns within the credit window
+//	check      verifies signatures and authority before anything is written
+//	condition  looks up the keys of conditional entries
+//	receipts   holds applied entries until a majority has signed their head
+//	response   proves them into that head
+package commit
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Target is the replica that a Queue feeds. Its methods are called concurrently.
+type Target interface {
+	// UseVerifier calls use with the applied state, which use must not change or keep.
+	UseVerifier(use func(*verifier.Verifier))
+	// ConfirmPosition returns once the applied state covers every entry acknowledged before the call.
+	ConfirmPosition(ctx context.Context) (uint64, error)
+	// ConfirmTimestamp commits and applies a proposal, and returns its timestamp.
+	ConfirmTimestamp(ctx context.Context) (int64, error)
+	// Submit hands entries to the replica without blocking. Each tag must come back exactly once
+	// through Queue.CompleteBatch or Queue.Complete.
+	Submit(submissions []replica.Submission)
+	// FindLastEvents returns the position of each key's latest event, or 0, among the size applied records.
+	FindLastEvents(keyHashes []entry.KeyHash) (positions []uint64, size uint64, err error)
+	// ResolveDuplicate turns a rejection into the original receipt if the same entry was saved
+	// before. It fails if it cannot tell.
+	ResolveDuplicate(result replica.Result, condition *replica.Condition) (replica.Result, error)
+	// OpenTree returns a reader of the stored tree of the given size.
+	OpenTree(size uint64) transport.ReceiptTree
+	// GetLeaderHint returns the replica's belief about the leader.
+	GetLeaderHint() *api.LeaderHint
+	// FindDestination returns the name of the node to which one append stream should move, or "".
+	FindDestination() string
+}
+
+// Statistics counts a queue's results by outcome. Overloaded refusals are part of RefusedCount.
+type Statistics struct {
+	SavedCount, RefusedCount, UnknownCount, OverloadedCount atomic.Uint64
+}
+
+// Stage is a part of a saved entry's time in the node.
+type Stage int
+
+// The stages, in order.
+const (
+	StageQueue Stage = iota
+	StageCheck
+	StageReplicate
+	StageApply
+	StageHead
+	StageRespond
+	StageCount
+)
+
+// String returns the stage's metric label.
+func (s Stage) String() string {
+	return [StageCount]string{"queue", "check", "replicate", "apply", "head", "respond"}[s]
+}
+
+// StageTimes holds the end of each stage, as the time since an entry's arrival.
+type StageTimes [StageCount]time.Duration

@@ -1,0 +1,261 @@
+package commit
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+)
+
+const (
+	// maxWriterBytes is the pending size at which a stream's next request is left unread, so that
+	// TCP slows a fast writer down before the budget refuses it.
+	maxWriterBytes = 6 << 20
+	// maxShareCost bounds the work of one delivering goroutine, in units of one encoded result,
+	// where a system call costs writeCost. It is about 0.2 ms.
+	maxShareCost = 768
+	writeCost    = 64
+	// maxInlineResults is how many results are sent sooner than a goroutine could be woken.
+	maxInlineResults = 2
+	// outcomeRejected marks a rejection that may yet turn out to be a duplicate of a saved entry.
+	outcomeRejected = api.Outcome_OUTCOME_UNSPECIFIED
+	// outcomeUnconfirmed marks a rejection by a state that may not be current.
+	outcomeUnconfirmed api.Outcome = -1
+	// outcomePing marks a request without entries, which gets a response without results.
+	outcomePing api.Outcome = -2
+)
+
+// attempt is one entry of one request.
+type attempt struct {
+	writer    *writer
+	id        uint64
+	data      []byte
+	condition *replica.Condition
+	arrivedAt time.Time
+	// chargedBytes is the attempt's part of the budget.
+	chargedBytes int64
+	eventCount   int
+	outcome      api.Outcome
+	result       replica.Result
+	// source, if not nil, proves a saved attempt.
+	source *receiptSource
+	// stageTimes is nil unless the attempt is its batch's sample.
+	stageTimes *StageTimes
+}
+
+func (a *attempt) endStage(stage Stage) {
+	if a.stageTimes != nil {
+		a.stageTimes[stage] = time.Since(a.arrivedAt)
+	}
+}
+
+// resultSink takes results to a client. Its calls do not overlap.
+type resultSink interface {
+	// send blocks only for an attempt that needsStorage. If it returns false, waitUntilSent is the next call.
+	send(finished []*attempt) (isSent bool)
+	waitUntilSent()
+}
+
+// writer is the unit of fairness: an append stream, or one Connect request.
+type writer struct {
+	queue *Queue
+	sink  resultSink
+	// waiting belongs to Queue.mutex.
+	waiting []*attempt
+	// admissionFilter belongs to the caller of admit, and queueFilter to Queue.SubmitNextBatch.
+	admissionFilter, queueFilter successorFilter
+
+	mutex sync.Mutex
+	// hasDelivered is signalled when pendingBytes falls.
+	hasDelivered sync.Cond
+	// pendingBytes counts the attempts whose results have not been delivered.
+	pendingBytes int64
+	finished     []*attempt
+	isDelivering bool
+}
+
+func newWriter(queue *Queue, sink resultSink) *writer {
+	created := &writer{queue: queue, sink: sink}
+	created.hasDelivered.L = &created.mutex
+	return created
+}
+
+// waitUntilBelow blocks while the writer has more than maxBytes pending.
+func (w *writer) waitUntilBelow(maxBytes int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.pendingBytes > maxBytes {
+		w.hasDelivered.Wait()
+	}
+}
+
+// admit queues a prefix of a request's entries and refuses the rest. It does not block, and returns
+// the bytes that the writer had pending with them.
+func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int64) {
+	queue, entries, now := w.queue, request.encodings, time.Now()
+	slab, attempts := make([]attempt, len(entries)), make([]*attempt, len(entries))
+	var requestBytes int64
+	for i, data := range entries {
+		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, arrivedAt: now, eventCount: countEvents(data)}
+		slab[i].chargedBytes = int64(len(data) + entryOverheadBytes + slab[i].eventCount*eventOverheadBytes)
+		if attempts[i] = &slab[i]; request.conditions != nil && request.conditions[i] != nil {
+			// A condition is a further element of the proposal.
+			slab[i].condition, slab[i].chargedBytes = request.conditions[i], slab[i].chargedBytes+entryOverheadBytes
+		}
+		requestBytes += slab[i].chargedBytes
+	}
+	w.mutex.Lock()
+	writerBytes := w.pendingBytes
+	w.pendingBytes += requestBytes
+	w.mutex.Unlock()
+
+	admittedCount, allowance := 0, queue.budget.computeAllowance(queue.pendingBytes.Load(), writerBytes)
+	for ; admittedCount < len(attempts) && !w.admissionFilter.isSuccessor(attempts[admittedCount].data, now) && allowance > 0; admittedCount++ {
+		allowance -= attempts[admittedCount].chargedBytes
+	}
+	// Refused attempts are charged too, until their results are encoded.
+	queue.charge(requestBytes)
+	if admittedCount > 0 {
+		queue.enqueue(w, attempts[:admittedCount:admittedCount])
+	}
+	if admittedCount < len(attempts) {
+		w.admissionFilter.recordRefusal(attempts[admittedCount].data, now)
+		refuseAll(attempts[admittedCount:], queue.newOverloadedError())
+	}
+	return writerBytes + requestBytes
+}
+
+// countEvents returns the number of events that an encoded entry declares, as far as its size allows, and at least 1.
+func countEvents(data []byte) int {
+	const fixedHeaderBytes, minEventBytes = 7, 21
+	header, err := entry.DecodeHeader(data)
+	if err != nil || header.Kind != entry.KindEvents {
+		return 1
+	}
+	count, _ := binary.Uvarint(data[fixedHeaderBytes+protowire.SizeVarint(header.Grant)+protowire.SizeVarint(header.Sequence):])
+	return int(max(1, min(count, entry.MaxEvents, uint64(len(data)/minEventBytes))))
+}
+
+// answerPing is admit for a request without entries.
+func (w *writer) answerPing() (pendingBytes int64) {
+	w.mutex.Lock()
+	w.pendingBytes += entryOverheadBytes
+	pendingBytes = w.pendingBytes
+	w.mutex.Unlock()
+	w.queue.charge(entryOverheadBytes)
+	finishAttempts([]*attempt{{writer: w, outcome: outcomePing, chargedBytes: entryOverheadBytes}})
+	return pendingBytes
+}
+
+func (q *Queue) charge(byteCount int64) {
+	q.pendingBytes.Add(byteCount)
+	q.budget.usedBytes.Add(byteCount)
+}
+
+// refuseAll finishes attempts that were never proposed.
+func refuseAll(attempts []*attempt, reason *entry.Error) {
+	finishAttempts(markFailed(attempts, api.Outcome_OUTCOME_REFUSED, reason))
+}
+
+// markFailed sets the outcome of attempts, and returns them.
+func markFailed(attempts []*attempt, outcome api.Outcome, reason *entry.Error) []*attempt {
+	for _, failed := range attempts {
+		failed.outcome, failed.result.Err = outcome, reason
+	}
+	return attempts
+}
+
+// finishAttempts hands attempts, which have their outcomes, to their writers. It does not block.
+// One goroutine delivers to many writers, because waking one for each would cost more than the write.
+func finishAttempts(attempts []*attempt) {
+	isSmall := len(attempts) <= maxInlineResults
+	var share []*writer
+	for shareCost := 0; len(attempts) > 0; {
+		target, count := attempts[0].writer, 1
+		for count < len(attempts) && attempts[count].writer == target {
+			count++
+		}
+		target.mutex.Lock()
+		target.finished = append(target.finished, attempts[:count]...)
+		if !target.isDelivering {
+			target.isDelivering = true
+			share = append(share, target)
+			shareCost += writeCost + count
+		}
+		target.mutex.Unlock()
+		if attempts = attempts[count:]; shareCost >= maxShareCost {
+			go deliverShare(share)
+			share, shareCost = nil, 0
+		}
+	}
+	if isSmall {
+		deliverShare(share)
+	} else if len(share) > 0 {
+		go deliverShare(share)
+	}
+}
+
+// deliverShare sends the results of writers in turn. A writer whose client is slow, or whose
+// results need the disk, continues on a goroutine of its own.
+func deliverShare(writers []*writer) {
+	for _, w := range writers {
+		attempts := w.takeFinished()
+		if slices.ContainsFunc(attempts, (*attempt).needsStorage) {
+			go w.deliverRest(attempts)
+			continue
+		}
+		if byteCount, isSent := w.sendResults(attempts); !isSent {
+			go func() {
+				w.sink.waitUntilSent()
+				w.deliverRest(w.completeDelivery(byteCount))
+			}()
+		} else if attempts = w.completeDelivery(byteCount); len(attempts) > 0 {
+			go w.deliverRest(attempts)
+		}
+	}
+}
+
+// deliverRest delivers attempts, and all that finish meanwhile.
+func (w *writer) deliverRest(attempts []*attempt) {
+	for len(attempts) > 0 {
+		byteCount, isSent := w.sendResults(attempts)
+		if !isSent {
+			w.sink.waitUntilSent()
+		}
+		attempts = w.completeDelivery(byteCount)
+	}
+}
+
+func (w *writer) takeFinished() []*attempt {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	attempts := w.finished
+	w.finished = nil
+	return attempts
+}
+
+// sendResults returns the budget of attempts, even if the client does not read their results.
+func (w *writer) sendResults(attempts []*attempt) (byteCount int64, isSent bool) {
+	for _, finished := range attempts {
+		byteCount += finished.chargedBytes
+	}
+	defer w.queue.charge(-byteCount)
+	return byteCount, w.sink.send(attempts)
+}
+
+// completeDelivery returns the attempts that have finished since, or ends the delivery.
+func (w *writer) completeDelivery(byteCount int64) []*attempt {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pendingBytes -= byteCount
+	w.hasDelivered.Signal()
+	attempts := w.finished
+	w.finished, w.isDelivering = nil, len(attempts) > 0
+	return attempts
+}

@@ -1,0 +1,238 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// archiveInterval follows a step without progress. It doubles after each failure, up to maxArchiveInterval.
+	archiveInterval    = 500 * time.Millisecond
+	maxArchiveInterval = 8 * time.Second
+	// takeoverDelay is how long the archive may stand still before followers upload too, and it is a problem.
+	takeoverDelay = 30 * time.Second
+	// archiveConcurrency hides the latency of a remote store. Each upload may buffer 64 MiB.
+	archiveConcurrency = 8
+	// maxReportedItems bounds the ranges or names in one problem.
+	maxReportedItems = 5
+)
+
+// ArchiveConfig connects an Archive to its replica.
+type ArchiveConfig struct {
+	Shard entry.ShardName
+	Store *storage.ShardStore
+	// ListMembers returns the reachable other nodes of the newest replica set, the size of that set,
+	// and whether this node is in it.
+	ListMembers func() (peers []RemotePeer, memberCount int, isMember bool)
+	IsLeader    func() bool
+	// ConfirmPosition succeeds once the replica has applied every acknowledged entry.
+	ConfirmPosition func(context.Context) (uint64, error)
+	// SyncTombstones makes the applied tombstones durable in Store.
+	SyncTombstones func() error
+	// ReportError receives each failure, which may be local damage.
+	ReportError     func(error)
+	ListingInterval time.Duration
+	Logger          *slog.Logger
+}
+
+// Archive runs a replica's storage.Archiver. It is safe for concurrent use.
+type Archive struct {
+	config   ArchiveConfig
+	archiver *storage.Archiver
+	requests wait.Signal
+
+	mutex   sync.Mutex
+	lastErr error
+	// advancedAt is the last time at which the archive made progress or had nothing to do.
+	advancedAt time.Time
+}
+
+// NewArchive must precede the replica's backfill. Call Run.
+func NewArchive(config ArchiveConfig) *Archive {
+	a := &Archive{config: config, requests: wait.NewSignal(), advancedAt: time.Now()}
+	a.archiver = config.Store.NewArchiver(storage.ArchiveConfig{
+		IsUploader: a.isUploader, HasCaughtUp: a.hasCaughtUp, IsConfirmed: a.isConfirmed, ReportLoss: a.reportLoss, ListingInterval: config.ListingInterval,
+		Concurrency: archiveConcurrency, SyncTombstones: config.SyncTombstones, ListCopies: a.listCopies,
+		GetMajority: func() int {
+			_, memberCount, _ := config.ListMembers()
+			return memberCount/2 + 1
+		},
+	})
+	return a
+}
+
+// RequestStep ends the wait of Run.
+func (a *Archive) RequestStep() { a.requests.Notify() }
+
+// GetStatus returns the Archiver's status.
+func (a *Archive) GetStatus() storage.ArchiveStatus { return a.archiver.GetStatus() }
+
+// Run uploads, verifies and evicts segments until ctx ends.
+func (a *Archive) Run(ctx context.Context) {
+	for delay := archiveInterval; ctx.Err() == nil; {
+		hasProgressed, err := a.archiver.RunStep(ctx)
+		if ctx.Err() == nil && !errors.Is(err, storage.ErrClosed) && !errors.Is(err, context.Canceled) {
+			a.recordStep(hasProgressed || a.GetStatus().PendingCount == 0, err)
+		}
+		if err != nil && !hasProgressed {
+			wait.Sleep(ctx, delay)
+			delay = min(2*delay, maxArchiveInterval)
+		} else if delay = archiveInterval; !hasProgressed {
+			select {
+			case <-a.requests:
+				// Replicas that wait for each other wake each other.
+				wait.Sleep(ctx, archiveInterval/10)
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (a *Archive) recordStep(hasAdvanced bool, err error) {
+	a.config.ReportError(err)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err != nil && a.lastErr == nil {
+		a.config.Logger.Warn("archiving failed and is retried", "error", err)
+	}
+	if a.lastErr = err; hasAdvanced {
+		a.advancedAt = time.Now()
+	}
+}
+
+func (a *Archive) getLastStep() (isStalled bool, _ error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return time.Since(a.advancedAt) > takeoverDelay, a.lastErr
+}
+
+// isUploader lets a follower take over from a leader that backfills or cannot reach the store.
+func (a *Archive) isUploader(ctx context.Context) bool {
+	isStalled, _ := a.getLastStep()
+	return (isStalled || a.config.IsLeader()) && a.hasCaughtUp(ctx)
+}
+
+func (a *Archive) hasCaughtUp(ctx context.Context) bool {
+	_, err := a.config.ConfirmPosition(ctx)
+	return err == nil
+}
+
+func (a *Archive) listCopies() (copies []storage.ArchivedCopy) {
+	peers, _, _ := a.config.ListMembers()
+	for _, peer := range peers {
+		copies = append(copies, peer)
+	}
+	return copies
+}
+
+// isConfirmed asks every reachable member, which also tells those that lack the object to look for it.
+func (a *Archive) isConfirmed(ctx context.Context, object storage.Object) bool {
+	peers, memberCount, isMember := a.config.ListMembers()
+	var confirmedCount atomic.Int64
+	if isConfirmed, _ := a.config.Store.ConfirmObject(object); isConfirmed && isMember {
+		confirmedCount.Add(1)
+	}
+	var calls sync.WaitGroup
+	for _, peer := range peers {
+		calls.Go(func() {
+			request := &api.ConfirmObjectRequest{Shard: string(peer.Shard), Reference: (&storage.Reference{Object: object}).Encode()}
+			if response, _ := callPeer(ctx, peer.Service.ConfirmObject, request); response.GetIsConfirmed() {
+				confirmedCount.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	return int(confirmedCount.Load()) > memberCount/2
+}
+
+func (a *Archive) reportLoss(ctx context.Context, position uint64) {
+	a.config.Logger.Error("the object store has no valid copy of an evicted segment", "first_position", position)
+	peers, _, _ := a.config.ListMembers()
+	for _, peer := range peers {
+		// A peer that misses this finds the loss by its own listing or scrub.
+		_, _ = callPeer(ctx, peer.Service.RecheckObject, &api.RecheckObjectRequest{Shard: string(peer.Shard), Position: position})
+	}
+}
+
+// ListReferences implements storage.ArchivedCopy.
+func (p RemotePeer) ListReferences(ctx context.Context, from uint64) ([]storage.Reference, uint64, error) {
+	response, err := callPeer(ctx, p.Service.ListReferences, &api.ListReferencesRequest{Shard: string(p.Shard), FromPosition: from})
+	references := make([]storage.Reference, len(response.GetReferences()))
+	for i := 0; i < len(references) && err == nil; i++ {
+		references[i], err = storage.DecodeReference(response.References[i])
+	}
+	return references, response.GetEvictedPosition(), err
+}
+
+// WaitUntilErased returns once no object holds content that a compacted tombstone up to position erases.
+func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
+	// The last listing may precede a late upload or a recovery.
+	a.archiver.RequestListing()
+	for a.RequestStep(); !a.archiver.HasErasedThrough(position); {
+		if problem := a.findObstacle(); problem != nil {
+			return entry.Errorf(entry.CodeUnavailable, "the object store may still hold erased content: %s", problem.Message)
+		}
+		if !wait.Sleep(ctx, archiveInterval/10) {
+			return ctx.Err()
+		}
+	}
+	if unknown := a.GetStatus().FirstUnknown; unknown != nil && unknown.First < position {
+		return entry.Errorf(entry.CodeAlreadyExists, "object %s is not of this shard's history, and may hold erased content; move or delete it", unknown)
+	}
+	return nil
+}
+
+func (a *Archive) findObstacle() *api.Problem {
+	status := a.GetStatus()
+	switch isStalled, err := a.getLastStep(); {
+	case status.UncoveredStub != nil:
+		stub := status.UncoveredStub
+		return &api.Problem{
+			Code:    "object_lost",
+			Message: fmt.Sprintf("the object store has erased event %d at position %d, but the log has no tombstone for it", stub.Index, stub.Position),
+			Remedy: fmt.Sprintf("if a recovery lost that erasure, repeat it, or run `chainlog erase %s --position %d --index %d --key-hash %s`; otherwise restore one node from a backup",
+				a.config.Shard, stub.Position, stub.Index, stub.KeyHash),
+		}
+	case len(status.LostRanges) > 0:
+		return &api.Problem{
+			Code:    "object_lost",
+			Message: fmt.Sprintf("the object store has no valid copy of %d evicted segments, such as positions %v", len(status.LostRanges), status.LostRanges[:min(len(status.LostRanges), maxReportedItems)]),
+			Remedy:  "check that object_store is the right one and is mounted; otherwise restore one node from a backup, from which they are uploaded again",
+		}
+	case err != nil:
+		return &api.Problem{Code: "archive_failed", Message: err.Error(), Remedy: "repair the object store before this node's disk fills; the replica retries by itself"}
+	case isStalled && status.PendingCount > 0:
+		return &api.Problem{
+			Code:    "archive_stalled",
+			Message: fmt.Sprintf("%d segments have waited more than %s for the object store, or for a majority to read them back", status.PendingCount, takeoverDelay),
+			Remedy:  "check that a majority of the replicas runs, with the same object_store, and that it responds",
+		}
+	}
+	return nil
+}
+
+// ListProblems returns what an operator should know about the shard's objects.
+func (a *Archive) ListProblems() (problems []*api.Problem) {
+	if problem := a.findObstacle(); problem != nil {
+		problems = append(problems, problem)
+	}
+	if names := a.GetStatus().UnknownNames; len(names) > 0 {
+		problems = append(problems, &api.Problem{
+			Code:    "object_unknown",
+			Message: fmt.Sprintf("%d objects are not of this shard's history, such as %q", len(names), names[:min(len(names), maxReportedItems)]),
+			Remedy:  "no erasure reaches them; if a recovery gave up their entries, move or delete them",
+		})
+	}
+	return problems
+}

@@ -1,0 +1,131 @@
+// Package history gets a replica the records that it does not apply itself: those that the leader's
+// Raft log no longer holds (catch-up), those before the checkpoint from which it started (backfill),
+// and those that its disk has damaged (repair). It trusts no peer's answer.
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Peer is another replica of the shard.
+type Peer interface {
+	batch.Copy
+	// FetchCheckpoint returns the verifier state before the last checkpoint entry from position from to
+	// position to, or nil if there is none.
+	FetchCheckpoint(ctx context.Context, from, to uint64) ([]byte, error)
+}
+
+func listCopies(peers []Peer) []batch.Copy {
+	copies := make([]batch.Copy, len(peers))
+	for i, peer := range peers {
+		copies[i] = peer
+	}
+	return copies
+}
+
+// CatchUp brings a replica to a committed position.
+type CatchUp struct {
+	// Target has that position and its Merkle root, as the leader states them.
+	Target proof.Head
+	// Peers are asked in order.
+	Peers []Peer
+	// MaxReplayedRecords is the lag above which Run starts from a checkpoint. With math.MaxUint64 it never does.
+	MaxReplayedRecords uint64
+	// StoreBatch receives the replayed records.
+	StoreBatch func(batch.Verified) error
+	Logger     *slog.Logger
+}
+
+// Run takes ownership of state, and returns the verifier at the target. If hasSkipped, it started from
+// a checkpoint and stored nothing, and the caller must backfill.
+//
+// A stub is accepted only if its tombstone is at or below the target. If every peer has compacted a
+// later one, Run fails, and succeeds with the leader's next target.
+func (c CatchUp) Run(ctx context.Context, state *verifier.Verifier) (_ *verifier.Verifier, hasSkipped bool, _ error) {
+	if c.shouldSkip(ctx, state.GetPosition()) {
+		if skipped, err := c.skipRecords(ctx, state); skipped != nil || err != nil {
+			return skipped, true, err
+		}
+	}
+	return state, false, c.replayRecords(ctx, state)
+}
+
+// shouldSkip also holds if a peer has evicted the next record, so that a vote does not wait for the object store.
+func (c CatchUp) shouldSkip(ctx context.Context, position uint64) bool {
+	return c.Target.Size-position > c.MaxReplayedRecords || c.MaxReplayedRecords != math.MaxUint64 && slices.ContainsFunc(c.Peers[:min(1, len(c.Peers))], func(peer Peer) bool {
+		archived, isArchived := peer.(storage.ArchivedCopy)
+		if !isArchived {
+			return false
+		}
+		_, evictedPosition, err := archived.ListReferences(ctx, c.Target.Size+1)
+		return err == nil && evictedPosition > position
+	})
+}
+
+func (c CatchUp) newCopies(state *verifier.Verifier) *batch.Copies {
+	return &batch.Copies{ShardID: state.GetShardID(), Head: c.Target, List: listCopies(c.Peers), OnRefusal: batch.LogRefusals(c.Logger)}
+}
+
+// skipRecords verifies from a peer's checkpoint after current to the target. It returns nil if there is none.
+func (c CatchUp) skipRecords(ctx context.Context, current *verifier.Verifier) (*verifier.Verifier, error) {
+	var failures []error
+	for _, peer := range c.Peers {
+		state, err := c.replayFromCheckpoint(ctx, peer, current)
+		if err == nil {
+			return state, nil
+		}
+		failures = append(failures, fmt.Errorf("start from the checkpoint of %s: %w", peer, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c CatchUp) replayFromCheckpoint(ctx context.Context, peer Peer, current *verifier.Verifier) (*verifier.Verifier, error) {
+	encoded, err := peer.FetchCheckpoint(ctx, current.GetPosition()+2, c.Target.Size)
+	if err != nil || len(encoded) == 0 {
+		return nil, err
+	}
+	state, err := verifier.Restore(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if state.GetPosition() <= current.GetPosition() {
+		return nil, entry.Errorf(entry.CodeInvalidState, "received a state at position %d, expected one after position %d", state.GetPosition(), current.GetPosition())
+	}
+	return state, c.newCopies(current).ReplayFromCheckpoint(ctx, state, c.Target.Size, checkVerdicts)
+}
+
+func (c CatchUp) replayRecords(ctx context.Context, state *verifier.Verifier) error {
+	for verified, err := range c.newCopies(state).NewReader().Advance(ctx, state, c.Target.Size) {
+		if err == nil {
+			err = checkVerdicts(verified)
+		}
+		if err == nil {
+			err = c.StoreBatch(verified)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkVerdicts fails for an invalid entry, to which an honest replica gives no position.
+func checkVerdicts(verified batch.Verified) error {
+	for _, record := range verified.GetRecords() {
+		if record.Rejected != nil {
+			return entry.Errorf(entry.CodeRejectedEntry, "the fetched entry at position %d is invalid: %v", record.Position, record.Rejected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// testPeer serves a log, and checkpointState as its last checkpoint.
+type testPeer struct {
+	batch.Copy
+	checkpointState []byte
+}
+
+func (p testPeer) FetchCheckpoint(context.Context, uint64, uint64) ([]byte, error) {
+	return p.checkpointState, nil
+}
+
+// testLog has an event that is kept, an erased one, a checkpoint, and the tombstone after it.
+type testLog struct {
+	*logtest.Log
+	kept, checkpoint, tombstone uint64
+}
+
+func newTestLog(t *testing.T) testLog {
+	log := testLog{Log: logtest.NewLog(t)}
+	log.kept = log.Admin.AppendEvent("scan", "kept", "kept payload")
+	log.Admin.AppendEvent("scan", "erased", "erased payload")
+	for range 40 {
+		log.Admin.AppendEvent("scan", "other", "other payload")
+	}
+	log.checkpoint = log.AppendCheckpoint()
+	log.tombstone = log.Admin.EraseKey("erased")
+	log.Compact()
+	return log
+}
+
+func (l testLog) newHonestPeer() Peer {
+	return testPeer{logtest.Copy{Log: l.Log}, l.GetVerdict(l.checkpoint).State}
+}
+
+func (l testLog) newWithholdingPeer() Peer {
+	return testPeer{Copy: l.WithholdEvents(l.kept, l.tombstone)}
+}
+
+// runCatchUp brings an empty replica to position, and returns the records that it stored.
+func (l testLog) runCatchUp(t *testing.T, position, maxReplayedRecords uint64, peers ...Peer) (stored []entry.Record, hasSkipped bool, _ error) {
+	catchUp := CatchUp{Target: l.SignHead(position), Peers: peers, MaxReplayedRecords: maxReplayedRecords, Logger: discardLogger}
+	catchUp.StoreBatch = func(verified batch.Verified) error {
+		for _, record := range verified.GetRecords() {
+			stored = append(stored, record.Record)
+		}
+		return nil
+	}
+	state, hasSkipped, err := catchUp.Run(t.Context(), verifier.New(l.ID))
+	if err == nil && !bytes.Equal(state.EncodeState(), l.Fork(position).CopyVerifier().EncodeState()) {
+		t.Fatalf("the verifier after the catch-up differs from the log's at position %d", position)
+	}
+	return stored, hasSkipped, err
+}
+
+func TestCatchUpRefusesAStubWithoutATombstoneAndAsksAnotherPeer(t *testing.T) {
+	log := newTestLog(t)
+	stored, _, err := log.runCatchUp(t, log.tombstone, math.MaxUint64, log.newWithholdingPeer())
+	if entry.GetCode(err) != entry.CodeInvalidStub || len(stored) > 0 {
+		t.Fatalf("the catch-up stored %d records and returned %v, expected none and code %s", len(stored), err, entry.CodeInvalidStub)
+	}
+	stored, _, err = log.runCatchUp(t, log.tombstone, math.MaxUint64, log.newWithholdingPeer(), log.newHonestPeer())
+	if err != nil || !reflect.DeepEqual(stored, log.ListRecords(1, log.tombstone)) {
+		t.Fatalf("the catch-up returned %v and stored %d records, expected the log's", err, len(stored))
+	}
+}
+
+func TestCatchUpNeedsATargetThatIncludesTheCompactedTombstones(t *testing.T) {
+	log := newTestLog(t)
+	_, _, err := log.runCatchUp(t, log.tombstone-1, math.MaxUint64, log.newHonestPeer())
+	testutil.RequireCode(t, err, entry.CodeInvalidStub)
+}
+
+func TestCatchUpSkipsOnlyFromAStateThatACheckpointHashes(t *testing.T) {
+	log := newTestLog(t)
+	// This state is genuine, but no entry vouches for its grants.
+	unhashed := testPeer{logtest.Copy{Log: log.Log}, log.Fork(log.checkpoint).CopyVerifier().EncodeState()}
+	_, _, err := log.runCatchUp(t, log.tombstone, 10, unhashed)
+	testutil.RequireCode(t, err, entry.CodeInvalidState)
+	if stored, hasSkipped, err := log.runCatchUp(t, log.tombstone, 10, unhashed, log.newHonestPeer()); err != nil || !hasSkipped || len(stored) > 0 {
+		t.Fatalf("the catch-up stored %d records and returned hasSkipped %t and %v", len(stored), hasSkipped, err)
+	}
+}
+
+// repairFixture is a Repairer whose steps the test runs.
+type repairFixture struct {
+	*Repairer
+	directory              string
+	peers                  []Peer
+	backfillErr, damageErr error
+}
+
+func newRepairFixture(t *testing.T, log testLog) *repairFixture {
+	f := &repairFixture{directory: t.TempDir(), peers: []Peer{log.newWithholdingPeer()}}
+	store := testutil.Must(storage.Open(f.directory, storage.Options{Logger: discardLogger}))
+	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
+	f.Repairer = NewRepairer(RepairConfig{
+		Store: testutil.Must(store.OpenShard(log.Name, log.ID)), ListPeers: func() []Peer { return f.peers }, ScrubInterval: time.Hour, Logger: discardLogger,
+		OnBackfill: func(err error) { f.backfillErr = err }, OnDamage: func(err error) { f.damageErr = err },
+		OnScrubProgress: func() {}, OnBeyondRepair: func() { t.Error("the store was reported as beyond repair") },
+	}, ScrubProgress{})
+	return f
+}
+
+// finishWithHonestPeer runs steps until no work is left, and compares the store with log.
+func (f *repairFixture) finishWithHonestPeer(t *testing.T, log testLog) {
+	f.peers = append(f.peers, log.newHonestPeer())
+	for hasWorked := true; hasWorked; {
+		hasWorked = testutil.Must(f.performStep(t.Context()))
+	}
+	page, _, err := f.config.Store.ReadRecords(1, log.tombstone, math.MaxInt)
+	testutil.RequireNoError(t, errors.Join(err, f.backfillErr, f.damageErr))
+	if !bytes.Equal(page, log.EncodePage(1, log.tombstone)) || f.GetScrubProgress().CompletedAt == 0 {
+		t.Fatalf("the store differs from the log, or its scrub is at %+v", f.GetScrubProgress())
+	}
+}
+
+func TestBackfillChecksStubsAgainstTheTombstonesAfterItsStart(t *testing.T) {
+	log := newTestLog(t)
+	f, chain := newRepairFixture(t, log), log.Fork(log.checkpoint).CopyVerifier().GetChain()
+	store := f.config.Store
+	testutil.RequireNoError(t, store.StartAt(storage.Start{Position: log.checkpoint, ChainHash: chain.GetChainHash(), Frontier: chain.GetFrontier()}, nil))
+	testutil.RequireNoError(t, errors.Join(store.Append(log.GetBatch(log.tombstone, log.tombstone)), store.Sync(log.tombstone, nil)))
+	_, _ = f.performStep(t.Context()) // OnBackfill receives the error.
+	testutil.RequireCode(t, f.backfillErr, entry.CodeInvalidStub)
+	f.finishWithHonestPeer(t, log)
+}
+
+func TestDamageStaysReportedUntilAPeerSuppliesTheContent(t *testing.T) {
+	log := newTestLog(t)
+	f := newRepairFixture(t, log)
+	store := f.config.Store
+	testutil.RequireNoError(t, errors.Join(store.Append(log.GetBatch(1, log.tombstone)), store.Sync(log.tombstone, nil)))
+	path := testutil.Must(filepath.Glob(filepath.Join(f.directory, "shards", "*", "*", "*.records")))[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(testutil.Must(os.ReadFile(path)), []byte("kept payload"), []byte("lost payload"), 1), 0o600))
+	_, err := store.GetRecord(log.kept)
+	if f.ReportError(err); !storage.IsCorruption(f.damageErr) {
+		t.Fatalf("the read returned %v, and the reported damage is %v", err, f.damageErr)
+	}
+	_, _ = f.performStep(t.Context()) // OnDamage receives the error.
+	testutil.RequireCode(t, f.damageErr, entry.CodeInvalidStub)
+	f.finishWithHonestPeer(t, log)
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/peer"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
+)
+
+// transferTimeout bounds the wait for a requested leader.
+const transferTimeout = 10 * time.Second
+
+// adminService is a Node as an apiconnect.AdminServiceHandler.
+type adminService Node
+
+// authorizeOperator returns the named replica, and fails unless the caller holds `configure` in
+// the registry or one of shardPermissions in the shard.
+func (s *adminService) authorizeOperator(ctx context.Context, name string, shardPermissions ...entry.Permissions) (*hostedShard, error) {
+	hosted, err := (*Node)(s).findShard(name)
+	if err != nil {
+		return nil, err
+	}
+	caller := transport.GetPeer(ctx)
+	if slices.ContainsFunc(shardPermissions, func(permission entry.Permissions) bool { return hosted.HasPermission(caller.PublicKey, permission) }) {
+		return hosted, nil
+	}
+	if len(shardPermissions) == 0 || s.registry.HasPermission(caller.PublicKey, entry.PermissionConfigure) {
+		return hosted, (*registryReplica)(s).Authorize(caller, entry.PermissionConfigure)
+	}
+	// The grant may be one that the leader has just acknowledged.
+	if _, err := hosted.ConfirmPosition(ctx); err != nil {
+		return hosted, err
+	}
+	return hosted, hosted.Authorize(caller, shardPermissions[len(shardPermissions)-1])
+}
+
+// GetStatus implements apiconnect.AdminServiceHandler.
+func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
+	n := (*Node)(s)
+	shards := n.listShards()
+	if len(request.Msg.Shards) > 0 {
+		isSelected := map[*hostedShard]bool{}
+		for _, name := range request.Msg.Shards {
+			hosted, err := n.findShard(name)
+			if err != nil {
+				return nil, err
+			}
+			isSelected[hosted] = true
+		}
+		shards = slices.DeleteFunc(shards, func(hosted *hostedShard) bool { return !isSelected[hosted] })
+	}
+	version := n.registry.GetVersion()
+	self, _ := version.GetNode(n.env.Self)
+	response := &api.GetStatusResponse{
+		NodeName: n.config.Name, RegistryPosition: version.Size, IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
+		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
+	}
+	for _, hosted := range shards {
+		response.Shards = append(response.Shards, hosted.GetStatus())
+	}
+	return newResponse(response, nil)
+}
+
+// CreateCheckpoint implements apiconnect.AdminServiceHandler.
+func (s *adminService) CreateCheckpoint(ctx context.Context, request *connect.Request[api.CreateCheckpointRequest]) (*connect.Response[api.CreateCheckpointResponse], error) {
+	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard, entry.PermissionConfigure, entry.PermissionAttest)
+	if hosted == nil {
+		return nil, err
+	}
+	create := hosted.CreateCheckpoint
+	if err != nil {
+		if !hosted.GetName().IsRegistry() && !hosted.HasPermission(transport.GetPeer(ctx).PublicKey, entry.PermissionRead) {
+			return nil, err
+		}
+	}
+	if err != nil || request.Msg.AfterPosition != 0 {
+		create = func(ctx context.Context) (shard.Receipt, error) {
+			return hosted.EnsureCheckpoint(ctx, request.Msg.AfterPosition)
+		}
+	}
+	receipt, err := create(ctx)
+	return newResponse(&api.CreateCheckpointResponse{Position: receipt.Position, ChainHash: receipt.ChainHash[:]}, err)
+}
+
+// Compact implements apiconnect.AdminServiceHandler.
+func (s *adminService) Compact(ctx context.Context, request *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error) {
+	position, err := s.compactReplica(ctx, request.Msg.Shard, request.Msg.MinPosition)
+	if err == nil {
+		err = (*Node)(s).checkDiscardedLog()
+	}
+	return newResponse(&api.CompactResponse{CompactedPosition: position}, err)
+}
+
+// Recover implements apiconnect.AdminServiceHandler.
+func (s *adminService) Recover(ctx context.Context, request *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error) {
+	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard)
+	if err != nil {
+		return nil, err
+	}
+	previousState := hosted.GetStatus().State
+	s.logger.Warn("an operator requested recovery", "shard", hosted.GetName(), "state", previousState, "public_key", transport.GetPeer(ctx).PublicKey)
+	heads := request.Msg.Heads
+	if version := s.registry.GetVersion(); len(heads) > 0 && hosted.GetName().IsRegistry() && version.Size > 0 {
+		heads = append(heads, version.Note) // The copy follows every other node's.
+	}
+	return newResponse(&api.RecoverResponse{PreviousState: previousState}, hosted.Recover(ctx, heads))
+}
+
+// TransferLeadership implements apiconnect.AdminServiceHandler.
+func (s *adminService) TransferLeadership(ctx context.Context, request *connect.Request[api.TransferLeadershipRequest]) (*connect.Response[api.TransferLeadershipResponse], error) {
+	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard)
+	if err != nil {
+		return nil, err
+	}
+	replicas := s.registry.GetVersion().ListReplicaNodes(hosted.GetName())
+	index := slices.IndexFunc(replicas, func(node entry.Node) bool { return node.Name == request.Msg.NodeName })
+	if index < 0 {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "node_name %.80q is not a replica of shard %s; `chainlog status` lists them", request.Msg.NodeName, hosted.GetName())
+	}
+	leader := replicas[index]
+	for _, node := range replicas {
+		s.env.Network.Send(node.Number, peer.Message{
+			Type: framePreferLeader, Group: hosted.GetGroup(), Parts: [][]byte{binary.BigEndian.AppendUint16(nil, leader.Number)},
+		})
+	}
+	(*Node)(s).preferLeader(hosted, leader.Number)
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if !hosted.WaitUntilLedBy(ctx, leader.Number) {
+		return nil, entry.Errorf(entry.CodeTimeout, "node %s does not lead shard %s yet; it takes over once it is caught up and not draining", leader.Name, hosted.GetName())
+	}
+	return newResponse(&api.TransferLeadershipResponse{Leader: leader.Name}, nil)
+}

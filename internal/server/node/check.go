@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
+)
+
+// CheckReport is the result of an offline check of a data directory.
+type CheckReport struct {
+	// Shards has one report for each replica, and one for the node's copy of the registry.
+	Shards []storage.Report `json:"shards"`
+	// DamagedSnapshotFiles can be deleted: the node copies snapshots from its peers.
+	DamagedSnapshotFiles []string `json:"damaged_snapshot_files,omitempty"`
+	// LogRecordCount counts the intact records of the write-ahead log.
+	LogRecordCount uint64 `json:"log_record_count"`
+	// HasTornTail means that a crash interrupted the log's last write, which loses nothing.
+	HasTornTail bool `json:"has_torn_tail"`
+	// LogError describes damage to the log. The node would keep the intact records and rejoin from its peers.
+	LogError string `json:"log_error,omitempty"`
+}
+
+// IsIntact reports whether the check found no damage.
+func (r *CheckReport) IsIntact() bool {
+	return r.LogError == "" && len(r.DamagedSnapshotFiles) == 0 && !slices.ContainsFunc(r.Shards, func(report storage.Report) bool { return !report.IsIntact() })
+}
+
+// Check reads all the data of a stopped node, and verifies its checksums and hash chains without
+// changing it. It calls onProgress with the number of records checked since the last call.
+func Check(ctx context.Context, config Config, onProgress func(recordCount int)) (*CheckReport, error) {
+	config = config.fillDefaults()
+	if _, err := os.Stat(config.DataDirectory); err != nil {
+		return nil, fmt.Errorf("data_directory: %w", err)
+	}
+	initial, err := loadGenesis(config)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := checkOwner(config, initial); err != nil {
+		return nil, err
+	}
+	markerPath, err := getMarkerPath(config, initial)
+	if err != nil {
+		return nil, err
+	}
+	report := &CheckReport{}
+	// The storage comes first, because its lock shows whether the node is running. A node that has
+	// never started has none.
+	directory := filepath.Join(config.DataDirectory, storageDirectory)
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+		if report.Shards, err = storage.Check(ctx, directory, storage.Options{}, onProgress); err != nil {
+			return nil, err
+		}
+	}
+	if report.DamagedSnapshotFiles, err = snapshotstore.Check(ctx, filepath.Join(config.DataDirectory, snapshotDirectory)); err != nil {
+		return nil, err
+	}
+	log, err := wal.Check(filepath.Join(config.DataDirectory, walDirectory), markerPath, func(uint64, wal.Record) error {
+		report.LogRecordCount++
+		return ctx.Err()
+	})
+	report.HasTornTail = log.HasTornTail
+	switch _, isCorrupt := errors.AsType[*wal.CorruptionError](err); {
+	case isCorrupt || errors.Is(err, os.ErrNotExist):
+		report.LogError = err.Error()
+	case err != nil:
+		return nil, err
+	case log.Marker == wal.MarkerAhead:
+		report.LogError = "the write-ahead log lacks records that the last process had synced"
+	}
+	return report, nil
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+// runLogErasure wipes the write-ahead log by age. Besides erased events, it holds rejected and
+// resent entries, which no tombstone names.
+func (n *Node) runLogErasure(ctx context.Context) error {
+	interval := n.env.ErasureDeadline / compaction.CyclesPerDeadline
+	// The log may be as old as the time for which the node was down, so the first wipe comes early.
+	for delay := min(interval, 10*time.Second); ; delay = interval {
+		if !wait.Sleep(ctx, delay) {
+			return nil
+		}
+		overdue := time.AfterFunc(n.env.ErasureDeadline-interval, func() {
+			n.health.recordProblem(n.logger, problemLogErasureOverdue, fmt.Errorf("the write-ahead log was not wiped within %s", n.env.ErasureDeadline))
+		})
+		err := n.env.Log.Erase(ctx)
+		overdue.Stop()
+		if err != nil {
+			return fmt.Errorf("wipe the write-ahead log: %w", err)
+		}
+		n.health.recordProblem(n.logger, problemLogErasureOverdue, n.checkDiscardedLog())
+	}
+}
+
+// compactCopies is shard.Environment.CompactCopies.
+func (n *Node) compactCopies(ctx context.Context, name entry.ShardName, store *storage.ShardStore) error {
+	hosted := n.shards.Load().byName[name]
+	if hosted == nil || hosted.reads == nil {
+		return nil
+	}
+	hosted.reads.DropCachedPages()
+	return n.snapshots.Compact(ctx, name, store)
+}
+
+// checkDiscardedLog fails while the data directory has a log that an earlier version moved aside.
+// No erasure reaches it, and it may be the last copy of an entry.
+func (n *Node) checkDiscardedLog() error {
+	path := filepath.Join(n.config.DataDirectory, walDirectory+".discarded")
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return entry.Errorf(entry.CodeNotReady, "%s may hold erased content; node %s deletes it once all its replicas are ready", path, n.config.Name)
+}
+
+// confirmDeletion returns once no file holds a record of a shard whose replica has left this node.
+func (n *Node) confirmDeletion(ctx context.Context, definition registry.ShardDefinition) error {
+	stored, err := n.env.Store.ListShards()
+	if slices.Contains(stored, definition.Name) {
+		return entry.Errorf(entry.CodeNotReady, "node %s keeps its former replica of shard %s until the successors hold the history", n.config.Name, definition.Name)
+	}
+	// The caller has no grant here, so it can cause only one wipe for each replica set.
+	key := fmt.Sprintf("%s %d", definition.Name, len(definition.ReplicaSets))
+	if _, isWiped := n.health.wipedReplicas.Load(key); isWiped || err != nil {
+		return err
+	}
+	if err = n.env.Log.Erase(ctx); err == nil {
+		n.health.wipedReplicas.Store(key, nil)
+	}
+	return err
+}
+
+// compactReplica implements Compact for a present or former replica.
+func (s *adminService) compactReplica(ctx context.Context, name string, minPosition uint64) (uint64, error) {
+	parsed, err := entry.ParseShardName(name)
+	if definition, _ := s.registry.GetVersion().GetShard(parsed); err == nil && definition.HadReplicaOn(s.env.Self) {
+		return minPosition, (*Node)(s).confirmDeletion(ctx, definition)
+	}
+	hosted, err := s.authorizeOperator(ctx, name, entry.PermissionConfigure, entry.PermissionErase)
+	if err != nil {
+		return 0, err
+	}
+	// A replica that a recovery left behind may have reached minPosition on another history.
+	if status := hosted.GetStatus(); status.Leader == "" || len(status.Voters) == 0 {
+		return 0, entry.Errorf(entry.CodeNotReady, "this replica of shard %s follows no leader, so it may lack tombstones", hosted.GetName())
+	}
+	position, err := hosted.Compact(ctx, minPosition)
+	if err == nil && hosted.archive != nil {
+		err = hosted.archive.WaitUntilErased(ctx, position)
+	} else if err == nil && hosted.GetStore().GetEvictedPosition() > 0 {
+		err = entry.Errorf(entry.CodeUnavailable, "node %s has evicted segments, but no object_store", s.config.Name)
+	}
+	return position, err
+}

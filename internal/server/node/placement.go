@@ -1,0 +1,227 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/peer"
+	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+)
+
+// recheckInterval is how often the node tries again to open a replica for which the disk had no
+// space, and asks whether a replaced replica may be deleted. It also bounds each such question.
+const recheckInterval = 500 * time.Millisecond
+
+// registryFollower makes the node's replicas and peers match the registry.
+type registryFollower struct {
+	*Node
+	// served is the copy of the registry in the read service.
+	served  *readservice.ServedShard
+	version *registrycopy.Version
+	// isIncomplete is set while a replica that should run is not open.
+	isIncomplete bool
+	// isSalvageDeferred is set while a replica that is beyond repair may hold the last copy of a record.
+	isSalvageDeferred bool
+}
+
+func (n *Node) newRegistryFollower() *registryFollower {
+	return &registryFollower{Node: n, served: n.reads.AddShard(n.registry.GetVersion().GetName(), n.registry.GetStore(), (*registryReplica)(n))}
+}
+
+func (f *registryFollower) run(ctx context.Context) error {
+	for {
+		var err error
+		var recheck <-chan time.Time
+		retired := f.listRetiredShards()
+		if f.isIncomplete || f.isSalvageDeferred || len(retired) > 0 {
+			recheck = time.After(recheckInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-f.version.Replaced:
+		case <-f.salvageRequests:
+			err = f.salvageShards(ctx)
+		case <-recheck:
+			err = errors.Join(f.removeReplacedShards(ctx, retired), f.salvageShards(ctx))
+		}
+		if err == nil {
+			err = f.applyVersion()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// applyVersion applies the latest version of the registry. Clients see it only after its replicas run.
+func (f *registryFollower) applyVersion() error {
+	previous := f.version
+	f.version = f.registry.GetVersion()
+	hasChanged := previous == nil || previous.GetPosition() != f.version.GetPosition()
+	if hasChanged {
+		f.credentials.setAuthorities(f.version.State)
+		f.env.Network.SetPeers(listPeers(f.version.State, f.env.Self), f.credentials.authorities.Load())
+		f.updateLeadershipPreference()
+	}
+	if hasChanged || f.isIncomplete {
+		if err := f.placeShards(); err != nil {
+			return err
+		}
+	}
+	if f.version != previous && f.version.Size > 0 {
+		f.served.PublishHead(f.version.Size, f.version.Note)
+	}
+	return nil
+}
+
+// listPeers returns the nodes that hold or held a shard of node self. The relation is symmetric,
+// and includes a replaced replica that still serves a backfill.
+func listPeers(state *registry.State, self uint16) []peer.Node {
+	isPeer := map[uint16]bool{}
+	for _, definition := range state.ListShards() {
+		var numbers []uint16
+		for _, set := range definition.ReplicaSets {
+			numbers = append(numbers, set.Nodes...)
+		}
+		if slices.Contains(numbers, self) {
+			for _, number := range numbers {
+				isPeer[number] = number != self
+			}
+		}
+	}
+	var peers []peer.Node
+	for _, node := range state.ListNodes() {
+		if isPeer[node.Number] {
+			peers = append(peers, peer.Node{Number: node.Number, Name: node.Name, Address: node.Address, PublicKey: node.PublicKey})
+		}
+	}
+	return peers
+}
+
+// computePlacements returns the placement of each of version.Creations. Every node computes the same.
+func computePlacements(version *registrycopy.Version) []replica.Placement {
+	placements := make([]replica.Placement, len(version.Creations))
+	candidates := make([][]replica.NodeID, len(version.Creations))
+	for i, creation := range version.Creations {
+		definition, _ := version.GetShard(creation.Name)
+		for _, set := range definition.ReplicaSets {
+			placements[i].Sets = append(placements[i].Sets, replica.ReplicaSet{
+				Number: uint64(set.Index) + 1, Nodes: set.Nodes, StartPosition: set.StartPosition, EndPosition: set.EndPosition,
+			})
+		}
+		// A set that was ended before its predecessor is a change that the operator withdrew.
+		for sets := &placements[i].Sets; (*sets)[len(*sets)-1].EndPosition != 0; {
+			*sets = (*sets)[:len(*sets)-1]
+		}
+		for _, number := range placements[i].Sets[len(placements[i].Sets)-1].Nodes {
+			if node, _ := version.GetNode(number); !node.Draining {
+				candidates[i] = append(candidates[i], number)
+			}
+		}
+	}
+	for i, leader := range replica.AssignLeaders(candidates) {
+		placements[i].PreferredLeader = leader
+	}
+	return placements
+}
+
+// placeShards updates the running replicas, and opens those that the registry assigns to this
+// node or that its disk still holds.
+func (f *registryFollower) placeShards() error {
+	stored, err := f.env.Store.ListShards()
+	if err != nil {
+		return err
+	}
+	var openGroup errgroup.Group
+	openGroup.SetLimit(4 * runtime.GOMAXPROCS(0))
+	opened := make([]*hostedShard, len(f.version.Creations))
+	for i, placement := range computePlacements(f.version) {
+		creation := f.version.Creations[i]
+		definition, _ := f.version.GetShard(creation.Name)
+		if hosted := f.shards.Load().byName[creation.Name]; hosted != nil {
+			f.placementMutex.Lock()
+			hosted.placement = placement
+			hosted.SetPlacement(placement)
+			f.placementMutex.Unlock()
+		} else if definition.HasReplicaOn(f.env.Self) || slices.Contains(stored, creation.Name) || f.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
+			openGroup.Go(func() (err error) {
+				opened[i], err = f.openShard(definition, placement, f.env.Log.GetIdentity().CreatedAt < creation.Timestamp && len(definition.ReplicaSets) == 1)
+				return err
+			})
+		}
+	}
+	err = openGroup.Wait()
+	if opened = slices.DeleteFunc(opened, func(hosted *hostedShard) bool { return hosted == nil }); len(opened) > 0 {
+		f.updateShards(opened, nil)
+		for _, hosted := range opened {
+			f.startShard(hosted)
+		}
+		// The peers' messages for these shards were dropped until now.
+		for number := range f.env.Network.ListPeers() {
+			f.requestResend(number)
+		}
+	}
+	// A replica needs the object store to open only if it has lost its index.
+	if f.isIncomplete = errors.Is(err, storage.ErrNoSpace) || errors.Is(err, storage.ErrObjectStore); f.isIncomplete {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) openShard(definition registry.ShardDefinition, placement replica.Placement, isNew bool) (*hostedShard, error) {
+	opened, err := shard.Open(&n.env, definition, placement, isNew)
+	if err != nil {
+		return nil, err
+	}
+	hosted := &hostedShard{Runner: opened, placement: placement}
+	if !definition.Name.IsRegistry() {
+		hosted.reads = n.reads.AddShard(definition.Name, opened.GetStore(), opened)
+	}
+	n.attachArchive(hosted)
+	return hosted, nil
+}
+
+// preferLeader overrides a shard's preferred leader until the registry changes.
+func (n *Node) preferLeader(hosted *hostedShard, leader replica.NodeID) {
+	n.placementMutex.Lock()
+	defer n.placementMutex.Unlock()
+	hosted.placement.PreferredLeader = leader
+	hosted.SetPlacement(hosted.placement)
+}
+
+// runRegistryCopying extends the copy of the registry from the node's own replica, which is faster
+// than from another node, and is the only source of a country with one node.
+func (n *Node) runRegistryCopying(ctx context.Context) error {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.hasRegistryHead:
+		case <-retry:
+		}
+		retry = nil
+		if hosted := n.findRegistryReplica(); hosted != nil {
+			_, note := hosted.GetHead()
+			err := n.registry.ExtendFrom(ctx, storage.Copy{Records: hosted.GetStore()}, note)
+			if errors.Is(err, storage.ErrFailed) {
+				return err
+			}
+			if err != nil {
+				hosted.ReportError(err)
+				retry = time.After(recheckInterval)
+			}
+		}
+	}
+}

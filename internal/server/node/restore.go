@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Restorer fills the data directory of a stopped node from a backup.
+type Restorer struct {
+	// Registry is the backup's verified registry.
+	Registry *registry.State
+	self     entry.Node
+	backup   *backup.Backup
+	store    *storage.Store
+}
+
+// RestoreResult describes a replica after Restorer.RestoreShard.
+type RestoreResult struct {
+	Shard     entry.ShardName `json:"shard"`
+	Position  uint64          `json:"position"`
+	ChainHash entry.Hash      `json:"chain_hash"`
+	// IsRestored is false if the node already had records of the shard, which were left alone.
+	IsRestored bool `json:"restored"`
+}
+
+// OpenRestorer verifies the registry in backupDirectory against the node's
+// genesis file, and gives it to the node unless the node has a newer copy.
+func OpenRestorer(ctx context.Context, config Config, backupDirectory string, logger *slog.Logger) (_ *Restorer, err error) {
+	initial, err := loadGenesis(config)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := checkOwner(config, initial); err != nil {
+		return nil, err
+	}
+	definition, _ := initial.GetShard(initial.GetName())
+	r := &Restorer{}
+	if r.backup, err = backup.Open(backupDirectory, initial.GetCountry(), definition.ID, logger); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close())
+		}
+	}()
+	if r.Registry, err = r.backup.VerifyRegistry(ctx, initial.GetCountry(), definition.ID); err != nil {
+		return nil, err
+	}
+	var isListed bool
+	if r.self, isListed = r.Registry.FindNodeByName(config.Name); !isListed {
+		return nil, entry.Errorf(entry.CodeNotFound, "the registry in %s has no node %s; restore onto a node that it lists", backupDirectory, config.Name)
+	}
+	if err := fileutil.CreateDirectory(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	if r.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt}); err != nil {
+		return nil, fmt.Errorf("%w; stop the node first", err)
+	}
+	if err := createMissingLog(config.fillDefaults(), r.Registry, logger); err != nil {
+		return nil, err
+	}
+	registryCopy, err := registrycopy.Open(r.store, initial, logger)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.backup.ReadShard(initial.GetName(), definition.ID, func(records *storage.ShardStore, head proof.Head) error {
+		return registryCopy.ExtendFrom(ctx, storage.Copy{Records: records}, head.Encode())
+	})
+}
+
+// createMissingLog creates the empty write-ahead log that the node's first start would, so that
+// Check does not report its absence as damage.
+func createMissingLog(config Config, state *registry.State, logger *slog.Logger) error {
+	directory := filepath.Join(config.DataDirectory, walDirectory)
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	log, err := openLog(config, state, nil, logger)
+	if err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+// ListShards returns the shards, the registry included, of which the node has a replica in Registry.
+func (r *Restorer) ListShards() (names []entry.ShardName) {
+	for _, definition := range r.Registry.ListShards() {
+		if definition.HasReplicaOn(r.self.Number) {
+			names = append(names, definition.Name)
+		}
+	}
+	return names
+}
+
+// RestoreShard verifies a shard's backup and installs it, unless the node has
+// records of that shard. The replica takes no append and serves no record until it
+// has caught up with its peers, or has been recovered with the newest known head.
+func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onProgress func(recordCount int)) (result RestoreResult, err error) {
+	definition, _ := r.Registry.GetShard(name)
+	if !definition.HasReplicaOn(r.self.Number) {
+		return result, entry.Errorf(entry.CodeUnknownShard, "node %s has no replica of %s in the backup's registry; its shards are %v", r.self.Name, name, r.ListShards())
+	}
+	target, err := r.store.OpenShard(name, definition.ID)
+	if storage.IsCorruption(err) {
+		return result, entry.Errorf(entry.CodeAlreadyExists, "the node has damaged records that may be newer than the backup (%v); move its data_directory aside and restore again", err)
+	}
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	if target.GetPosition() == 0 || shard.IsRestoreInterrupted(target) {
+		var restored *verifier.Verifier
+		if restored, err = r.backup.RestoreShard(ctx, r.Registry, name, target, onProgress); err != nil {
+			return result, err
+		}
+		if err := shard.FinishRestore(target, restored); err != nil {
+			return result, err
+		}
+		result.IsRestored = true
+	}
+	result.Shard, result.Position = name, target.GetPosition()
+	result.ChainHash, err = target.GetChainHash(result.Position)
+	return result, err
+}
+
+// Close releases the backup and the data directory.
+func (r *Restorer) Close() error {
+	if r.store == nil {
+		return r.backup.Close()
+	}
+	return errors.Join(r.store.Close(), r.backup.Close())
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
+)
+
+// startStalenessMonitor must precede the opening of the replicas.
+func (n *Node) startStalenessMonitor() {
+	monitor, limit := staleness.NewMonitor((*stalenessCluster)(n)), time.Duration(n.config.MaxStaleness)
+	monitor.SetLimit(limit)
+	n.env.Staleness = monitor
+	n.startTask(func(ctx context.Context) error {
+		monitor.Run(ctx)
+		return nil
+	})
+	if n.config.path == "" {
+		return
+	}
+	n.startTask(func(ctx context.Context) error {
+		staleness.FollowSetting(ctx, limit, func() (time.Duration, error) {
+			config, err := LoadConfig(n.config.path)
+			return time.Duration(config.MaxStaleness), err
+		}, monitor.SetLimit, n.logger)
+		return nil
+	})
+}
+
+// ReportPositions implements readservice.Backend. It wakes no replica.
+func (b *readBackend) ReportPositions(request *api.GetPositionsRequest) *api.GetPositionsResponse {
+	response := &api.GetPositionsResponse{
+		Nonce: request.Nonce, Positions: make([]uint64, len(request.ShardIdPrefixes)),
+		RestrictionPositions: make([]uint64, len(request.ShardIdPrefixes)),
+		ErasureDeadlineMs:    uint64(time.Duration(b.config.ErasureDeadline).Milliseconds()),
+	}
+	shards := b.shards.Load()
+	var shardID entry.Hash
+	for index, prefix := range request.ShardIdPrefixes {
+		binary.BigEndian.PutUint64(shardID[:], prefix)
+		if hosted := shards.byGroup[shard.ComputeGroup(shardID)]; hosted != nil {
+			response.Positions[index] = hosted.GetReportedPosition()
+			response.RestrictionPositions[index] = hosted.GetLastRestriction(response.Positions[index])
+		}
+	}
+	return response
+}
+
+// stalenessCluster is a Node as a staleness.Cluster.
+type stalenessCluster Node
+
+// GetRegistry implements staleness.Cluster.
+func (c *stalenessCluster) GetRegistry(context.Context, string) (*registry.State, error) {
+	return c.registry.GetVersion().State, nil
+}
+
+// GetPositions implements staleness.Cluster.
+func (c *stalenessCluster) GetPositions(ctx context.Context, _ string, node entry.Node, request *api.GetPositionsRequest) (*api.GetPositionsResponse, error) {
+	if node.Number == c.env.Self {
+		return (*readBackend)(c).ReportPositions(request), nil
+	}
+	target := getTarget(node)
+	return transport.Call(ctx, transport.NewReadClient(c.credentials.getHTTPClient(target, false), target.GetURL()).GetPositions, request)
+}

@@ -1,0 +1,91 @@
+package raftlog
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
+)
+
+// incarnationSpread bounds the random step of an incarnation, which separates two copies of one log.
+const incarnationSpread = 1 << 24
+
+// Identity describes the history of a data directory.
+type Identity struct {
+	Version int `json:"version"`
+	// DiskEpoch changes whenever the log is not known to be the one that the previous process
+	// left. Replicas that recorded another epoch are unconfirmed.
+	DiskEpoch uint64 `json:"disk_epoch"`
+	// Incarnation increases with each DiskEpoch. Peers record it, and refuse a lower one.
+	Incarnation uint64 `json:"incarnation"`
+	// CreatedAt is the time, in Unix microseconds, since which the log has lost nothing. It is 0
+	// for a log that Create made.
+	CreatedAt int64 `json:"created_at"`
+}
+
+// startEpoch draws a DiskEpoch, and an Incarnation above minIncarnation. The clock only saves an empty
+// or old disk the refusal from which it would learn minIncarnation.
+func (i *Identity) startEpoch(minIncarnation uint64) {
+	i.DiskEpoch = rand.Uint64() | 1
+	i.Incarnation = max(i.Incarnation, minIncarnation, uint64(max(time.Now().UnixNano(), 0))) + 1 + rand.Uint64N(incarnationSpread)
+}
+
+// identityRecord is a record of identityGroup. The last one is valid.
+type identityRecord struct {
+	Identity
+	// PeerIncarnations maps a node's number to the highest incarnation under which it has connected.
+	PeerIncarnations map[uint16]uint64 `json:"peer_incarnations,omitempty"`
+}
+
+// appendTo calls onDurable, unless it is nil, after a sync.
+func (r *identityRecord) appendTo(log *wal.Log, onDurable func(error)) {
+	encoded, _ := json.Marshal(r) // integers always encode
+	log.Append([]wal.Record{{Group: identityGroup, Data: encoded}}, onDurable != nil, onDurable)
+}
+
+// GetIdentity returns the log's identity, which only RenewEpoch changes.
+func (l *Log) GetIdentity() Identity {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.identity.Identity
+}
+
+// GetPeerIncarnation returns the highest incarnation that RecordPeerIncarnation has received for a node, or 0.
+func (l *Log) GetPeerIncarnation(node uint16) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.identity.PeerIncarnations[node]
+}
+
+// RecordPeerIncarnation returns once the log durably holds at least incarnation for a node.
+func (l *Log) RecordPeerIncarnation(ctx context.Context, node uint16, incarnation uint64) error {
+	if durable, isKnown := l.durableIncarnations.Load(node); isKnown && durable.(uint64) >= incarnation {
+		return nil
+	}
+	err := l.updateIdentity(ctx, func(record *identityRecord) {
+		record.PeerIncarnations[node] = max(record.PeerIncarnations[node], incarnation)
+	})
+	if err == nil {
+		l.durableIncarnations.Store(node, incarnation)
+	}
+	return err
+}
+
+// RenewEpoch durably starts a disk epoch whose incarnation exceeds minIncarnation.
+func (l *Log) RenewEpoch(ctx context.Context, minIncarnation uint64) error {
+	return l.updateIdentity(ctx, func(record *identityRecord) {
+		record.startEpoch(minIncarnation)
+		record.CreatedAt = time.Now().UnixMicro()
+	})
+}
+
+func (l *Log) updateIdentity(ctx context.Context, update func(*identityRecord)) error {
+	return waitForResult(ctx, func(done func(error)) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		update(&l.identity)
+		l.identity.appendTo(l.wal, done)
+	})
+}

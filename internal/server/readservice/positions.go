@@ -1,0 +1,79 @@
+package readservice
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+func (h readHandler) FindPositions(ctx context.Context, request *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error) {
+	from, to := max(request.Msg.FromPosition, 1), request.Msg.ToPosition
+	shard, _, err := h.beginRead(ctx, request.Msg.Shard, to)
+	if err != nil {
+		return nil, err
+	}
+	if from > to {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "to_position is %d; expected at least from_position (%d)", to, from)
+	}
+	list := proof.PositionList{ShardID: shard.store.GetShardID(), TreeSize: to, FirstPosition: from, LastPosition: to}
+	if keyHashes := request.Msg.GetKeyHashes(); len(keyHashes) > 0 {
+		list.Selector, err = transport.DecodeKeySet(keyHashes)
+	} else {
+		list.Selector, err = decodeSelector(request.Msg.GetKeyHash(), request.Msg.GetKind())
+	}
+	if err != nil {
+		return nil, err
+	}
+	limit := int(min(cmp.Or(request.Msg.Limit, defaultFindLimit), proof.MaxListPositions))
+	read := func() (byteCount int, err error) {
+		// One position past the limit tells where the list's range ends.
+		if list.Positions, err = shard.findPositions(list.Selector, from, to, limit+1); err == nil {
+			list.Root, err = shard.store.GetRoot(to)
+		}
+		return len(list.Positions) * binary.MaxVarintLen64, err
+	}
+	if limit > defaultFindLimit || len(list.Selector.KeyHashes) > 0 {
+		err = h.RunBulk(ctx, read)
+	} else {
+		_, err = read()
+	}
+	if err != nil {
+		return nil, shard.convertError(err)
+	}
+	if len(list.Positions) > limit {
+		list.Positions, list.LastPosition = list.Positions[:limit], list.Positions[limit]-1
+	}
+	return connect.NewResponse(&api.FindPositionsResponse{
+		Positions: list.Positions, LastPosition: list.LastPosition, Root: list.Root[:],
+		Signature: proof.SignList(&list, h.backend.GetSigner()).Value, RegistryPosition: h.backend.GetRegistryPosition(),
+	}), nil
+}
+
+func decodeSelector(keyHash []byte, kind uint32) (proof.Selector, error) {
+	switch {
+	case len(keyHash) == len(entry.KeyHash{}):
+		return proof.Selector{KeyHash: entry.KeyHash(keyHash)}, nil
+	case kind != 0 && kind <= math.MaxUint8 && entry.Kind(kind) != entry.KindEvents:
+		return proof.Selector{Kind: entry.Kind(kind)}, nil
+	}
+	return proof.Selector{}, entry.Errorf(entry.CodeInvalidArgument, "key_hash has %d bytes and kind is %d; expected a key_hash of %d bytes, or a kind other than events",
+		len(keyHash), kind, len(entry.KeyHash{}))
+}
+
+func (s *ServedShard) findPositions(selector proof.Selector, from, to uint64, limit int) ([]uint64, error) {
+	if selector.Kind != 0 {
+		return s.store.FindKind(selector.Kind, from, to, limit)
+	}
+	if len(selector.KeyHashes) > 0 {
+		return s.store.FindKeys(selector.KeyHashes, from, to, limit)
+	}
+	return s.store.FindKey(selector.KeyHash, from, to, limit)
+}

@@ -1,0 +1,213 @@
+// Package registrycopy keeps a node's verified copy of its country's registry.
+//
+// Every node has one, whether or not it is a replica of the registry. It is the only source of the
+// node's configuration, so a replica that is stale, removed or cut off still learns of changes
+// from any other node, and a registry without a majority blocks only administration.
+package registrycopy
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Creation tells when a shard was created.
+type Creation struct {
+	Name entry.ShardName
+	// Timestamp is that of the entry that created it, or 1 for the registry's genesis.
+	Timestamp int64
+}
+
+// Version is the registry after some position. It is immutable.
+type Version struct {
+	*registry.State
+	// Creations lists all shards in the order of their creation.
+	Creations []Creation
+	// Size is the number of records in the copy, and Note their majority-signed head. Until the
+	// first head arrives they are 0 and nil, and State is that of the genesis file.
+	Size uint64
+	Note []byte
+	// Replaced is closed when there is a newer version.
+	Replaced chan struct{}
+}
+
+// Copy is a node's copy of the registry. It is safe for concurrent use.
+type Copy struct {
+	name    entry.ShardName
+	id      entry.Hash
+	store   *storage.ShardStore
+	logger  *slog.Logger
+	version atomic.Pointer[Version]
+	// verifier is at the version's size. It is replaced, never changed.
+	verifier atomic.Pointer[verifier.Verifier]
+	// extendMutex is held while the copy grows.
+	extendMutex sync.Mutex
+}
+
+// getStorageName returns the name under which the copy of a registry is stored. A node holds no
+// shard of another country, so a name with an unassigned country code cannot be taken.
+func getStorageName(name entry.ShardName) entry.ShardName {
+	if name.GetCountry() == "zz" {
+		return "aa/registry-copy"
+	}
+	return "zz/registry-copy"
+}
+
+// DecodeGenesis verifies a registry's encoded genesis entry and returns the state that it defines.
+func DecodeGenesis(genesis []byte) (*registry.State, error) {
+	id := entry.ComputeShardID(genesis)
+	state := verifier.New(id)
+	if verdict := state.Apply(&verifier.Prepare(id, [][]byte{genesis})[0], 0); verdict.Err != nil {
+		return nil, verdict.Err
+	}
+	if state.GetRegistry() == nil {
+		return nil, entry.Errorf(entry.CodeInvalidGenesis, "the genesis is that of shard %s, not of a registry", state.GetShardName())
+	}
+	return state.GetRegistry(), nil
+}
+
+// Open verifies the stored copy of the registry whose genesis defines initial. A damaged copy is
+// deleted, and then read again from other nodes.
+func Open(store *storage.Store, initial *registry.State, logger *slog.Logger) (*Copy, error) {
+	definition, _ := initial.GetShard(initial.GetName())
+	c := &Copy{name: definition.Name, id: definition.ID, logger: logger}
+	first := &Version{State: initial, Replaced: make(chan struct{})}
+	for _, shard := range initial.ListShards() {
+		first.Creations = append(first.Creations, Creation{shard.Name, 1})
+	}
+	err := c.load(store, first)
+	if storage.IsCorruption(err) || entry.GetCode(err).IsIntegrityFailure() {
+		logger.Warn("the copy of the registry is damaged; reading it again from other nodes", "error", err)
+		if err = store.RemoveShard(getStorageName(c.name)); err == nil {
+			err = c.load(store, first)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the copy of the registry: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Copy) load(store *storage.Store, first *Version) (err error) {
+	c.version.Store(first)
+	c.verifier.Store(verifier.New(c.id))
+	if c.store, err = store.OpenShard(getStorageName(c.name), c.id); err != nil || c.store.GetPosition() == 0 {
+		return err
+	}
+	loaded, err := c.verifyExtension(context.Background(), c.store.GetApplyPoint(), readFrom(storage.Copy{Records: c.store}))
+	if loaded != nil {
+		c.verifier.Store(loaded.verifier)
+		c.version.Store(loaded.version)
+	}
+	return err
+}
+
+// GetVersion returns the latest version, which is durable.
+func (c *Copy) GetVersion() *Version { return c.version.Load() }
+
+// GetStore returns the copy's records.
+func (c *Copy) GetStore() *storage.ShardStore { return c.store }
+
+// HasPermission reports whether key holds a live grant with permission in the registry.
+func (c *Copy) HasPermission(key entry.PublicKey, permission entry.Permissions) bool {
+	return c.verifier.Load().HasPermission(key, permission, time.Now().UnixMicro())
+}
+
+// ExtendFrom copies records from the node's own replica or from a backup, up to the head in note.
+func (c *Copy) ExtendFrom(ctx context.Context, source batch.Copy, note []byte) error {
+	return c.extend(ctx, note, readFrom(source))
+}
+
+// sourceOpener returns the source of the records that lead to head.
+type sourceOpener func(head proof.Head) batch.PageSource
+
+func readFrom(source batch.Copy) sourceOpener {
+	return func(head proof.Head) batch.PageSource {
+		return (&batch.Copies{Head: head, List: []batch.Copy{source}}).ReadPage
+	}
+}
+
+// extension is a verified successor of the copy.
+type extension struct {
+	version  *Version
+	verifier *verifier.Verifier
+	batches  []batch.Verified
+}
+
+// extend verifies the records that lead to the head in note, and stores the new ones.
+func (c *Copy) extend(ctx context.Context, note []byte, openSource sourceOpener) error {
+	next, err := c.verifyExtension(ctx, note, openSource)
+	if next == nil {
+		return err
+	}
+	c.extendMutex.Lock()
+	defer c.extendMutex.Unlock()
+	previous := c.GetVersion()
+	if previous.Size >= next.version.Size {
+		return nil
+	}
+	for _, verified := range next.batches {
+		// A sync that found the disk full leaves the store ahead of the version.
+		if err := c.store.Append(verified.SkipThrough(c.store.GetPosition())); err != nil {
+			return err
+		}
+	}
+	if err := c.store.Sync(next.version.Size, note); err != nil {
+		return err
+	}
+	c.verifier.Store(next.verifier)
+	c.version.Store(next.version)
+	close(previous.Replaced)
+	return nil
+}
+
+// verifyExtension advances a clone of the verifier to the head in note. It returns nil if the copy
+// already reaches that head.
+func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sourceOpener) (*extension, error) {
+	c.extendMutex.Lock()
+	previous, current := c.GetVersion(), c.verifier.Load()
+	c.extendMutex.Unlock()
+	head, err := proof.ParseHead(note)
+	if err != nil || head.Size <= previous.Size {
+		return nil, err
+	}
+	state, err := verifier.Restore(current.EncodeState())
+	if err != nil {
+		return nil, err
+	}
+	batches, err := batch.Reader{ShardID: c.id, Source: openSource(head)}.ReadRegistry(ctx, state, head)
+	if err != nil {
+		return nil, err
+	}
+	version := &Version{State: state.GetRegistry(), Creations: slices.Clone(previous.Creations), Size: head.Size, Note: note, Replaced: make(chan struct{})}
+	for _, verified := range batches {
+		for _, record := range verified.GetRecords() {
+			if record.Rejected == nil && record.Entry.Kind == entry.KindConfigure {
+				version.recordCreations(record.Entry.Configure.Changes, record.Timestamp)
+			}
+		}
+	}
+	return &extension{version, state, batches}, nil
+}
+
+// recordCreations adds the shards that the changes of an accepted entry create.
+func (v *Version) recordCreations(changes []entry.Change, timestamp int64) {
+	for _, change := range changes {
+		if creation, ok := change.(entry.CreateShard); ok {
+			// The registry has accepted the genesis, so it decodes.
+			genesis, _ := entry.Decode(creation.Genesis)
+			v.Creations = append(v.Creations, Creation{genesis.Genesis.Name, timestamp})
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// conditionMarker starts the element of a proposal that holds the condition of the next element. No
+// entry starts with it, and admission lets no malformed entry into a proposal.
+const conditionMarker = 0xC0
+
+// Condition lets an entry be saved only if the latest event with the key of its first event is at
+// LastPosition. journal/conditional-appends.md has the design.
+type Condition struct {
+	LastPosition uint64
+	// FallbackSignature is empty, or signs the result of [entry.Entry.DeriveFallback].
+	FallbackSignature []byte
+	// The submitting replica found the key's latest event at ObservedPosition when it had applied
+	// ObservedSize records. The Applier therefore needs only the later ones.
+	ObservedPosition, ObservedSize uint64
+}
+
+func (c *Condition) encode() []byte {
+	return codec.AppendBytes(appendNumbers([]byte{conditionMarker}, c.LastPosition, c.ObservedPosition, c.ObservedSize), c.FallbackSignature)
+}
+
+// decodeCondition returns false unless element is the result of encode.
+func decodeCondition(element *verifier.Prepared) (_ Condition, isCondition bool) {
+	if element.Err == nil || len(element.Data) == 0 || element.Data[0] != conditionMarker {
+		return Condition{}, false
+	}
+	reader := codec.NewReader(element.Data[1:])
+	c := Condition{LastPosition: reader.ReadUvarint(), ObservedPosition: reader.ReadUvarint(), ObservedSize: reader.ReadUvarint(), FallbackSignature: reader.ReadBytes()}
+	return c, reader.Finish() == nil
+}
+
+var errConditionElement = entry.Errorf(entry.CodeMalformedEntry, "a condition is not an entry")
+
+// insertConditionElements puts an element without a tag before each conditional submission.
+func insertConditionElements(submissions []Submission) []Submission {
+	if !slices.ContainsFunc(submissions, Submission.isConditional) {
+		return submissions
+	}
+	elements := make([]Submission, 0, 2*len(submissions))
+	for _, submission := range submissions {
+		if submission.isConditional() {
+			elements = append(elements, Submission{Prepared: &verifier.Prepared{Data: submission.Condition.encode(), Err: errConditionElement}})
+		}
+		elements = append(elements, submission)
+	}
+	return elements
+}
+
+func (s Submission) isConditional() bool { return s.Condition != nil }
+
+// encodeFallback returns the fallback of conditional, which does not decode without a FallbackSignature.
+func (c *Condition) encodeFallback(conditional *entry.Entry) []byte {
+	fallback := conditional.DeriveFallback()
+	if len(c.FallbackSignature) == len(entry.Signature{}.Value) {
+		fallback.Signatures = []entry.Signature{{PublicKey: conditional.Signatures[0].PublicKey, Value: [64]byte(c.FallbackSignature)}}
+	}
+	return fallback.Encode()
+}
+
+func (c *Condition) newFailure(actualPosition uint64) *entry.Error {
+	describe := func(position uint64) string {
+		if position == 0 {
+			return "no event"
+		}
+		return fmt.Sprintf("its latest event at position %d", position)
+	}
+	err := entry.Errorf(entry.CodeConditionFailed, "the key has %s, expected %s; read the key again", describe(actualPosition), describe(c.LastPosition))
+	err.LastPosition = actualPosition
+	return err
+}
+
+// LastEventFinder returns, for each of keyHashes, the highest position in [from, to] of an event with
+// that key, erased or not, or 0.
+type LastEventFinder func(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error)
+
+// batchCondition is the condition of one entry of a proposal.
+type batchCondition struct {
+	Condition
+	// index is that of the entry in the proposal.
+	index   int
+	keyHash entry.KeyHash
+	// fallback is set if the condition may fail.
+	fallback *verifier.Prepared
+}
+
+// batchConditions is what the Applier needs to evaluate the conditions of one proposal.
+type batchConditions struct {
+	// remaining has those that are not evaluated yet, in order.
+	remaining []batchCondition
+	// lastEvents has the key of each condition. Its value is 0 or the key's latest event, and is not 0
+	// if that follows the ObservedSize of any condition.
+	lastEvents map[entry.KeyHash]uint64
+}
+
+// ResolveConditions must succeed before batch is applied, and after the preceding batch is. It
+// calls find, only if batch has conditions, for a range of applied positions that is normally short.
+// It changes nothing but batch.
+func (a *Applier) ResolveConditions(batch *Batch, find LastEventFinder) error {
+	if batch.proposal == nil {
+		return nil
+	}
+	batch.proposal.Prepare()
+	prepared, observedSize := batch.proposal.prepared, a.point.Position
+	var conditions []batchCondition
+	var keyHashes []entry.KeyHash
+	for i := 1; i < len(prepared); i++ {
+		if condition, isCondition := decodeCondition(prepared[i-1]); isCondition && len(prepared[i].Entry.Events) > 0 {
+			keyHash := prepared[i].Entry.Events[0].KeyHash
+			conditions, keyHashes = append(conditions, batchCondition{Condition: condition, index: i, keyHash: keyHash}), append(keyHashes, keyHash)
+			observedSize = min(observedSize, condition.ObservedSize)
+		}
+	}
+	if len(conditions) == 0 {
+		batch.conditions = &noConditions
+		return nil
+	}
+	positions := make([]uint64, len(keyHashes))
+	if observedSize < a.point.Position {
+		var err error
+		if positions, err = find(keyHashes, observedSize+1, a.point.Position); err != nil {
+			return err
+		}
+	}
+	batch.conditions = &batchConditions{remaining: conditions, lastEvents: make(map[entry.KeyHash]uint64, len(keyHashes))}
+	for i, keyHash := range keyHashes {
+		batch.conditions.lastEvents[keyHash] = positions[i]
+	}
+	batch.conditions.prepareFallbacks(batch.proposal)
+	return nil
+}
+
+// noConditions is never modified.
+var noConditions batchConditions
+
+// prepareFallbacks checks, in one batch, the fallback of each condition that fails already or whose
+// key an earlier entry of proposal has.
+func (b *batchConditions) prepareFallbacks(proposal *Proposal) {
+	var atRisk []*batchCondition
+	var encodings [][]byte
+	isWritten, nextIndex := make(map[entry.KeyHash]bool, len(b.lastEvents)), 0
+	for i := range b.remaining {
+		condition := &b.remaining[i]
+		for ; nextIndex < condition.index; nextIndex++ {
+			b.visitKeys(&proposal.prepared[nextIndex].Entry, func(keyHash entry.KeyHash) { isWritten[keyHash] = true })
+		}
+		if isWritten[condition.keyHash] || b.getActualPosition(condition) != condition.LastPosition {
+			atRisk, encodings = append(atRisk, condition), append(encodings, condition.encodeFallback(&proposal.prepared[condition.index].Entry))
+		}
+	}
+	for i, fallback := range prepareEncodings(proposal.shardID, encodings) {
+		atRisk[i].fallback = fallback
+	}
+}
+
+// visitKeys calls visit with each key of e that a condition has.
+func (b *batchConditions) visitKeys(e *entry.Entry, visit func(entry.KeyHash)) {
+	for i := 0; i < len(e.Events) && b.lastEvents != nil; i++ {
+		if _, hasCondition := b.lastEvents[e.Events[i].KeyHash]; hasCondition {
+			visit(e.Events[i].KeyHash)
+		}
+	}
+}
+
+func (b *batchConditions) getActualPosition(condition *batchCondition) uint64 {
+	return max(condition.ObservedPosition, b.lastEvents[condition.keyHash])
+}
+
+// takeCondition returns the condition of the entry at index, or nil. Indexes must be consecutive.
+func (b *batchConditions) takeCondition(index int) (condition *batchCondition) {
+	if len(b.remaining) > 0 && b.remaining[0].index == index {
+		condition, b.remaining = &b.remaining[0], b.remaining[1:]
+	}
+	return condition
+}
+
+// evaluate returns why the entry with condition cannot follow position, or nil.
+func (b *batchConditions) evaluate(condition *batchCondition, position uint64) *entry.Error {
+	if condition.ObservedSize > position {
+		return entry.Errorf(entry.CodeNotReady, "the condition was looked up at position %d, after the log's end at %d; send the same entry again", condition.ObservedSize, position)
+	}
+	if actualPosition := b.getActualPosition(condition); actualPosition != condition.LastPosition {
+		return condition.newFailure(actualPosition)
+	}
+	return nil
+}
+
+// recordEvents notes that e was saved at position.
+func (b *batchConditions) recordEvents(e *entry.Entry, position uint64) {
+	b.visitKeys(e, func(keyHash entry.KeyHash) { b.lastEvents[keyHash] = position })
+}
+
+// findConditionFailure returns why condition, which may be nil, failed, if the entry saved at position
+// is the fallback of submitted.
+func findConditionFailure(history History, shardID entry.Hash, condition *Condition, submitted, saved *entry.Entry, position uint64) (*entry.Error, error) {
+	fallback := submitted.DeriveFallback()
+	if condition == nil || saved.ComputeDigest(shardID) != fallback.ComputeDigest(shardID) {
+		return nil, nil
+	}
+	positions, err := history.FindLastEvents([]entry.KeyHash{submitted.Events[0].KeyHash}, entry.GenesisPosition, position)
+	if err != nil || positions[0] == condition.LastPosition {
+		return nil, err
+	}
+	return condition.newFailure(positions[0]), nil
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// logFragment is a run of consecutive entries from some Raft log of a generation.
+type logFragment struct {
+	generation uint64
+	log        memoryLog
+}
+
+func newLogFragment(generation uint64, previous entryID, entries []*raftpb.Entry) logFragment {
+	fragment := logFragment{generation: generation, log: memoryLog{base: previous}}
+	fragment.log.appendEntries(entries)
+	return fragment
+}
+
+// fragmentSet holds the entries that a damaged disk has kept but cannot link to its stored records.
+// They may be the last copy of a receipt, and another replica may hold the missing link.
+type fragmentSet []logFragment
+
+// addEntries adds the nonempty entries that follow previous, unless the set holds them.
+func (s *fragmentSet) addEntries(generation uint64, previous entryID, entries []*raftpb.Entry) {
+	added := newLogFragment(generation, previous, entries)
+	last := added.log.getLastID()
+	for i := range *s {
+		switch log := &(*s)[i].log; {
+		case (*s)[i].generation != generation:
+		case log.getLastID() == previous:
+			log.appendEntries(entries)
+			return
+		case log.base.index <= previous.index && log.getTerm(last.index) == last.term:
+			return
+		}
+	}
+	*s = append(*s, added)
+}
+
+// findContinuation returns up to maxRecordBytes of the entries that follow last. By Raft's log matching
+// property, a log that ends at last is still the prefix of a leader's log after appending them.
+func (s fragmentSet) findContinuation(generation uint64, last entryID) logFragment {
+	// A later fragment may have replaced the entries of an earlier one.
+	for _, fragment := range slices.Backward(s) {
+		source := &fragment.log
+		if fragment.generation == generation && last.term != 0 && source.getTerm(last.index) == last.term && source.getLastIndex() > last.index {
+			return newLogFragment(generation, last, takePrefix(source.getRange(last.index, source.getLastIndex()), maxRecordBytes))
+		}
+	}
+	return logFragment{}
+}
+
+// acceptsFragments reports whether the sender's log is outside Raft and may become that of a recovery.
+func (p *report) acceptsFragments() bool {
+	return p.hasLog && (p.hasLostWrites || p.isRecovering && p.isUnconfirmed)
+}
+
+// extendLog appends to log whatever the set and received continue it with, and reports whether it grew.
+func (s fragmentSet) extendLog(state *durableState, log *memoryLog, received logFragment) (hasGrown bool) {
+	sources := append(slices.Clip(s), received)
+	for {
+		next := sources.findContinuation(state.generation, log.getLastID())
+		if len(next.log.entries) == 0 {
+			return hasGrown
+		}
+		log.appendEntries(next.log.entries)
+		if term := log.getLastID().term; term > state.term {
+			state.term, state.vote = term, state.id
+		}
+		hasGrown = true
+	}
+}
+
+// buildRecords returns the WAL records that hold the set.
+func (s fragmentSet) buildRecords(raftID uint64) (records []walRecord) {
+	for i, fragment := range s {
+		for previous := fragment.log.base; previous != fragment.log.getLastID(); {
+			part := s[i:i+1].findContinuation(fragment.generation, previous).log
+			records = append(records, walRecord{state: durableState{id: raftID, generation: fragment.generation}, previous: previous, entries: part.entries, isFragment: true})
+			previous = part.getLastID()
+		}
+	}
+	return records
+}

@@ -1,0 +1,240 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// PingInterval is the period of pings to each peer node and of [Monitor.Tick].
+	PingInterval = 50 * time.Millisecond
+	// A connected peer counts as dead once it has sent nothing for minSilenceTimeout plus twice its
+	// jitter. A saturated node or link thus gets more time than a healthy one (journal/failure-detection.md).
+	minSilenceTimeout = 200 * time.Millisecond
+	maxJitter         = 75 * time.Millisecond
+	// The jitter shrinks by one jitterDecayRatio-th of the time that passes.
+	jitterDecayRatio = 200
+)
+
+// Time is one reading of a node's clocks.
+type Time struct {
+	// Monotonic has an arbitrary origin and never decreases. All timeouts use it.
+	Monotonic time.Duration
+	// Wall is in Unix microseconds. It may be wrong and may jump.
+	Wall int64
+}
+
+// Clock reads the node's clocks.
+type Clock func() Time
+
+// SpaceLevel says how full a node's disk is.
+type SpaceLevel uint8
+
+// The levels, from the most free space to the least.
+const (
+	SpaceAvailable SpaceLevel = iota
+	SpaceBelowReserve
+	SpaceExhausted
+)
+
+// Peer is what a Monitor knows about a node.
+type Peer struct {
+	// IsAlive is true while traffic flows in both directions.
+	IsAlive bool
+	// DeclinesLeadership is true if the node is draining, stopping or out of disk space.
+	DeclinesLeadership bool
+	Space              SpaceLevel
+	// StreamCount is the number of the node's append streams.
+	StreamCount int
+	// Session increases whenever messages to the node may have been lost.
+	Session uint64
+
+	// suspectsUs is true if the node's last ping said that it does not hear this node.
+	suspectsUs bool
+	// supportsConditions is true if the node's last ping said that it evaluates conditions.
+	supportsConditions bool
+	// clockOffset is the node's wall clock minus the local monotonic clock, in microseconds.
+	clockOffset int64
+}
+
+type peerRecord struct {
+	Peer
+	isConnected bool
+	silence     time.Duration
+	// jitter is the longest recent delay of the peer's traffic or of this node's ticks.
+	jitter time.Duration
+}
+
+func (p *peerRecord) isHeard() bool { return p.isConnected && p.silence < minSilenceTimeout+2*p.jitter }
+
+func (p *peerRecord) recordDelay(delay time.Duration) {
+	p.jitter = min(max(p.jitter, delay), maxJitter)
+}
+
+func (p *peerRecord) endSilence() {
+	p.recordDelay(p.silence - PingInterval)
+	p.silence = 0
+}
+
+// Monitor is a node's failure detector. All shards share it, so an idle shard needs no heartbeats
+// to notice that its leader's node has failed. It is safe for concurrent use.
+type Monitor struct {
+	self    NodeID
+	clock   Clock
+	changes wait.Signal
+
+	mutex              sync.Mutex
+	peers              map[NodeID]*peerRecord
+	declinesLeadership bool
+	space              SpaceLevel
+	streamCount        int
+	lastTick           time.Duration
+}
+
+// NewMonitor returns the Monitor of node self. A peer is dead until its first ping.
+func NewMonitor(self NodeID, clock Clock) *Monitor {
+	return &Monitor{
+		self:     self,
+		clock:    clock,
+		changes:  wait.NewSignal(),
+		peers:    make(map[NodeID]*peerRecord),
+		lastTick: clock().Monotonic,
+	}
+}
+
+// GetChanges returns a channel that is signalled after an exported field of any Peer, other than Space and StreamCount, has changed.
+// The receiver calls [Replica.Tick] on every replica.
+func (m *Monitor) GetChanges() <-chan struct{} { return m.changes }
+
+// GetPeer returns the state of node, which may be the Monitor's own.
+func (m *Monitor) GetPeer(node NodeID) Peer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if node == m.self {
+		return Peer{IsAlive: true, DeclinesLeadership: m.declinesLeadership, Space: m.space, StreamCount: m.streamCount, supportsConditions: true}
+	}
+	if peer := m.peers[node]; peer != nil {
+		return peer.Peer
+	}
+	return Peer{}
+}
+
+// EncodePing returns the ping to send to a node each PingInterval and first on a new connection.
+func (m *Monitor) EncodePing(to NodeID) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.peers[to]
+	const supportsConditions = true
+	ping := appendFlags([]byte{formatVersion}, peer == nil || !peer.isHeard(), m.declinesLeadership, m.space == SpaceBelowReserve, m.space == SpaceExhausted, supportsConditions)
+	return appendNumbers(ping, uint64(m.clock().Wall), uint64(m.streamCount))
+}
+
+// ReceivePing processes the result of another node's EncodePing.
+func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
+	var suspectsUs, declinesLeadership, isBelowReserve, isExhausted, supportsConditions bool
+	d := newDecoder(ping)
+	d.readFlags(&suspectsUs, &declinesLeadership, &isBelowReserve, &isExhausted, &supportsConditions)
+	space := SpaceAvailable
+	if isExhausted {
+		space = SpaceExhausted
+	} else if isBelowReserve {
+		space = SpaceBelowReserve
+	}
+	clockOffset := int64(d.ReadUvarint()) - m.clock().Monotonic.Microseconds()
+	streamCount := int(min(d.ReadUvarint(), math.MaxInt32))
+	if err := d.Finish(); err != nil {
+		return fmt.Errorf("decode ping from node %d: %w", from, err)
+	}
+	m.updatePeer(from, func(peer *peerRecord) {
+		peer.endSilence()
+		peer.isConnected, peer.Space, peer.StreamCount, peer.supportsConditions = true, space, streamCount, supportsConditions
+		peer.suspectsUs, peer.DeclinesLeadership, peer.clockOffset = suspectsUs, declinesLeadership, clockOffset
+	})
+	return nil
+}
+
+// ObserveTraffic records that other frames arrived from a node, so that a ping queued behind them
+// causes no suspicion.
+func (m *Monitor) ObserveTraffic(from NodeID) {
+	m.updatePeer(from, (*peerRecord).endSilence)
+}
+
+// ReportDisconnect records a broken connection. The node is dead until its next ping.
+func (m *Monitor) ReportDisconnect(node NodeID) {
+	m.updatePeer(node, func(peer *peerRecord) { peer.isConnected = false })
+}
+
+// ReportLoss records that frames for a node were dropped, or that a new connection replaced one.
+func (m *Monitor) ReportLoss(node NodeID) {
+	m.updatePeer(node, func(peer *peerRecord) { peer.Session++ })
+}
+
+// SetDeclinesLeadership makes this node's replicas hand over their leaderships and ask for none.
+func (m *Monitor) SetDeclinesLeadership(declines bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.declinesLeadership != declines {
+		m.declinesLeadership = declines
+		m.changes.Notify()
+	}
+}
+
+// SetSpace sets the level of this node's disk, which the next pings carry.
+func (m *Monitor) SetSpace(level SpaceLevel) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.space = level
+}
+
+// AddStreams changes the number of this node's append streams, which the next pings carry.
+func (m *Monitor) AddStreams(count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.streamCount += count
+}
+
+// Tick advances the silence timers. A late Tick counts as at most two intervals: while this
+// process was not running, it could not have heard its peers.
+func (m *Monitor) Tick() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.clock().Monotonic
+	elapsed, delay := min(now-m.lastTick, 2*PingInterval), now-m.lastTick-PingInterval
+	m.lastTick = now
+	for _, peer := range m.peers {
+		before := peer.Peer
+		if peer.isHeard() {
+			peer.jitter = max(peer.jitter-elapsed/jitterDecayRatio, 0)
+			peer.recordDelay(delay)
+		}
+		peer.silence += elapsed
+		m.publishPeer(peer, before)
+	}
+}
+
+func (m *Monitor) updatePeer(node NodeID, update func(*peerRecord)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.peers[node]
+	if peer == nil {
+		peer = &peerRecord{jitter: maxJitter}
+		m.peers[node] = peer
+	}
+	before := peer.Peer
+	update(peer)
+	m.publishPeer(peer, before)
+}
+
+func (m *Monitor) publishPeer(peer *peerRecord, before Peer) {
+	peer.IsAlive = peer.isHeard() && !peer.suspectsUs
+	if peer.IsAlive != before.IsAlive {
+		peer.Session++
+	}
+	if peer.Session != before.Session || peer.DeclinesLeadership != before.DeclinesLeadership {
+		m.changes.Notify()
+	}
+}

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestSilenceTimeoutFollowsThePeersJitter(t *testing.T) {
+	for ticksPerPing, expected := range map[int]time.Duration{1: minSilenceTimeout, 6: minSilenceTimeout + 2*maxJitter} {
+		var now time.Duration
+		monitor := NewMonitor(1, func() Time { return Time{Monotonic: now} })
+		peer := NewMonitor(2, monitor.clock)
+		testutil.RequireNoError(t, peer.ReceivePing(1, monitor.EncodePing(2)))
+		for tick := range 1201 {
+			now += PingInterval
+			if monitor.Tick(); tick > 0 && !monitor.GetPeer(2).IsAlive {
+				t.Fatalf("a peer that pings every %d ticks counts as dead at %s", ticksPerPing, now)
+			}
+			if tick%ticksPerPing == 0 {
+				testutil.RequireNoError(t, monitor.ReceivePing(2, peer.EncodePing(1)))
+			}
+		}
+		lastPingAt := now
+		for monitor.GetPeer(2).IsAlive {
+			now += PingInterval
+			monitor.Tick()
+		}
+		if actual := now - lastPingAt; actual != expected {
+			t.Errorf("a peer that pings every %d ticks counts as dead after %s, expected %s", ticksPerPing, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// reportPurpose says why a report is sent.
+type reportPurpose uint64
+
+const (
+	// purposeQuery asks for the recipient's report.
+	purposeQuery reportPurpose = iota
+	// purposeFreeze is a query that first makes the recipient durably unconfirmed.
+	purposeFreeze
+	// purposeAnswer answers the query with the same nonce.
+	purposeAnswer
+)
+
+// report describes a replica to another one, outside Raft. It serves the restart rule, founding,
+// joining and recovery.
+type report struct {
+	purpose reportPurpose
+	nonce   uint64
+
+	id, generation, term uint64
+	// last ends the log.
+	last, committed entryID
+	// position counts the sender's records, and applied is the log that produced them.
+	position   uint64
+	applied    logVersion
+	membership membership
+	// pending lists the memberships in the sender's log that it has not applied.
+	pending []membership
+	// continuation extends the log of a recipient whose query acceptsFragments.
+	continuation logFragment
+
+	hasLog, isNew, isUnconfirmed, isRecovering, isLeader bool
+	// isResigning asks the leader to remove the sender, which cannot confirm its disk.
+	isResigning bool
+	// hasLostWrites says that the sender's log serves a recovery, but confirms no disk.
+	hasLostWrites bool
+}
+
+func (p *report) listFlags() []*bool {
+	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning, &p.hasLostWrites}
+}
+
+func encodeReport(p *report) [][]byte {
+	var flags []bool
+	for _, flag := range p.listFlags() {
+		flags = append(flags, *flag)
+	}
+	buffer := appendFlags([]byte{formatVersion, kindReport}, flags...)
+	buffer = appendNumbers(buffer, uint64(p.purpose), p.nonce, p.id, p.generation, p.term, p.committed.term, p.committed.index)
+	buffer = appendLogVersion(appendNumbers(buffer, p.last.term, p.last.index, p.position), p.applied)
+	buffer = codec.AppendList(appendMembership(buffer, p.membership), p.pending, appendMembership)
+	log := &p.continuation.log
+	return appendEntryParts(appendLogVersion(buffer, logVersion{p.continuation.generation, log.base}), log.entries)
+}
+
+func (d *decoder) readReport() *report {
+	p := &report{}
+	d.readFlags(p.listFlags()...)
+	p.purpose, p.nonce = reportPurpose(d.ReadUvarint()), d.ReadUvarint()
+	p.id, p.generation, p.term, p.committed = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.readEntryID()
+	p.last, p.position, p.applied = d.readEntryID(), d.ReadUvarint(), d.readLogVersion()
+	p.membership = d.readMembership()
+	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })
+	previous := d.readLogVersion()
+	if entries := d.readEntries(previous.last.index); previous.last.index <= maxCounter {
+		p.continuation = newLogFragment(previous.generation, previous.last, entries)
+	}
+	return p
+}
+
+// checkReport rejects what no replica reports.
+func checkReport(from NodeID, p *report) error {
+	if err := checkSender(from, p.id); err != nil {
+		return err
+	}
+	if log := &p.continuation.log; len(log.entries) > 0 {
+		if err := checkAppend(&raftpb.Message{Term: new(uint64(maxCounter)), LogTerm: &log.base.term, Entries: log.entries}); err != nil {
+			return err
+		}
+	}
+	return checkCounters(p.term, p.last.term, p.last.index, p.committed.term, p.committed.index)
+}

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// commitTarget is a Runner as a commit.Target.
+type commitTarget Runner
+
+// UseVerifier implements commit.Target.
+func (t *commitTarget) UseVerifier(use func(*verifier.Verifier)) {
+	t.verifierMutex.Lock()
+	defer t.verifierMutex.Unlock()
+	use(t.applier.GetVerifier())
+}
+
+// ConfirmPosition implements commit.Target.
+func (t *commitTarget) ConfirmPosition(ctx context.Context) (uint64, error) {
+	return (*Runner)(t).ConfirmPosition(ctx)
+}
+
+// ConfirmTimestamp implements commit.Target. An entry of no bytes gets a timestamp and no position.
+func (t *commitTarget) ConfirmTimestamp(ctx context.Context) (int64, error) {
+	empty := &verifier.Prepare(t.id, [][]byte{nil})[0]
+	result, err := (*Runner)(t).callReplica(ctx, func(tag any) { t.replica.Submit(replica.Submission{Prepared: empty, Tag: tag}) })
+	if entry.GetCode(err) == entry.CodeMalformedEntry {
+		return result.timestamp, nil
+	}
+	return 0, err
+}
+
+// Submit implements commit.Target.
+func (t *commitTarget) Submit(submissions []replica.Submission) {
+	if submissions = (*Runner)(t).refuseWithoutSpace(submissions); len(submissions) == 0 || t.raftCalls.post(func() { t.replica.Submit(submissions...) }) {
+		return
+	}
+	failures, err := make([]replica.Failure, len(submissions)), (*Runner)(t).newStoppedError()
+	for i, submission := range submissions {
+		failures[i] = replica.Failure{Tag: submission.Tag, Err: err}
+	}
+	t.queue.Complete(nil, failures)
+}
+
+// FindDestination implements commit.Target. A few streams belong on the leader, where no other node's
+// failure delays them. Many are spread evenly, because one machine cannot take their packets.
+func (t *commitTarget) FindDestination() string {
+	current, limit := t.status.Load(), t.env.MaxLeaderStreams
+	if !current.IsLeader && current.Leader != 0 && 2*t.env.Monitor.GetPeer(current.Leader).StreamCount < limit {
+		return (*Runner)(t).getNodeName(current.Leader)
+	}
+	ownCount := t.env.Monitor.GetPeer(t.env.Self).StreamCount
+	// The leaders of many quiet shards are spread already, and forwarding would add a round to each append.
+	if t.tasks.UsesRounds() {
+		if !current.IsLeader && current.Leader != 0 && t.env.Monitor.GetPeer(current.Leader).StreamCount <= 2*ownCount {
+			return (*Runner)(t).getNodeName(current.Leader)
+		}
+		return ""
+	}
+	if ownCount <= limit {
+		return ""
+	}
+	// The counts are a ping old, so small differences are left alone.
+	name, lowestCount := "", ownCount-1-max(ownCount/10, limit/4)
+	for _, node := range current.Voters {
+		if peer := t.env.Monitor.GetPeer(node); peer.IsAlive && !peer.DeclinesLeadership && peer.StreamCount < lowestCount && t.isCaughtUp(node) {
+			name, lowestCount = (*Runner)(t).getNodeName(node), peer.StreamCount
+		}
+	}
+	return name
+}
+
+func (t *commitTarget) isCaughtUp(node replica.NodeID) bool {
+	const maxLagPositions = 4096
+	return t.heads.collector.GetSignedSize(node)+maxLagPositions >= t.applied.Load().Position
+}
+
+// FindLastEvents implements commit.Target.
+func (t *commitTarget) FindLastEvents(keyHashes []entry.KeyHash) (positions []uint64, size uint64, err error) {
+	size = t.applied.Load().Position
+	if positions, err = t.store.FindLastEvents(keyHashes, entry.GenesisPosition, size); errors.Is(err, storage.ErrNotStored) {
+		t.lacksHistory.Notify()
+	}
+	return positions, size, err
+}
+
+// ResolveDuplicate implements commit.Target.
+func (t *commitTarget) ResolveDuplicate(result replica.Result, condition *replica.Condition) (replica.Result, error) {
+	// The store has every applied record once applyMutex is free.
+	t.applyMutex.Lock()
+	hasStoreFailed := t.hasStoreFailed.Load()
+	t.applyMutex.Unlock()
+	if hasStoreFailed {
+		return result, storage.ErrFailed
+	}
+	resolved, err := replica.ResolveDuplicate(storedHistory{t.store}, t.id, result, condition)
+	if errors.Is(err, storage.ErrNotStored) {
+		if !(*Runner)(t).mayBeSaved(&result.Prepared.Entry) {
+			return result, nil
+		}
+		t.lacksHistory.Notify()
+	} else if err != nil {
+		(*Runner)(t).ReportError(err)
+	}
+	return resolved, err
+}
+
+// OpenTree implements commit.Target.
+func (t *commitTarget) OpenTree(size uint64) transport.ReceiptTree { return t.store.NewProver(size) }
+
+// GetLeaderHint implements commit.Target.
+func (t *commitTarget) GetLeaderHint() *api.LeaderHint {
+	return (*Runner)(t).buildLeaderHint(t.status.Load())
+}
+
+// storedHistory is a store as a replica.History.
+type storedHistory struct{ *storage.ShardStore }
+
+// GetRecord implements replica.History.
+func (h storedHistory) GetRecord(position uint64) (entry.Record, entry.Hash, error) {
+	record, err := h.ShardStore.GetRecord(position)
+	if err != nil {
+		return record, entry.Hash{}, err
+	}
+	chainHash, err := h.GetChainHash(position)
+	return record, chainHash, err
+}

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/history"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// catchUpRetryDelay keeps a failing catch-up from spinning.
+const catchUpRetryDelay = 200 * time.Millisecond
+
+// handleSnapshot brings the replica to a point that the leader's Raft log no longer reaches.
+func (s *Runner) handleSnapshot(snapshot replica.Snapshot) {
+	s.isCatchingUp.Store(true)
+	err := s.catchUp(snapshot)
+	s.problems.setError(problemCatchUpFailed, err)
+	s.isCatchingUp.Store(false)
+	if err != nil {
+		s.failIfFatal(err)
+		wait.Sleep(s.ctx, catchUpRetryDelay)
+		s.raftCalls.post(func() { s.replica.ReportSnapshot(false) })
+		return
+	}
+	if s.syncs.markDirty(); !s.syncs.syncWithRetries(s.ctx) {
+		return
+	}
+	s.raftCalls.post(func() { s.replica.ReportSnapshot(true) })
+	s.signHead(snapshot.Point.Position, s.applier.GetVerifier().ComputeRoot())
+}
+
+// catchUp verifies the records up to the snapshot with a verifier of its own, and installs that.
+func (s *Runner) catchUp(snapshot replica.Snapshot) error {
+	if err := s.checkSalvagedRecords(snapshot.Point.Position); err != nil {
+		return err
+	}
+	s.verifierMutex.Lock()
+	encoded := s.applier.GetVerifier().EncodeState()
+	s.verifierMutex.Unlock()
+	state, err := verifier.Restore(encoded)
+	if err != nil {
+		return err
+	}
+	catchUp := history.CatchUp{
+		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(s.listCatchUpSources(snapshot)),
+		MaxReplayedRecords: s.env.MaxReplayedRecords, StoreBatch: s.storeFetched, Logger: s.logger,
+	}
+	if s.store.GetFirstPosition() > 1 {
+		// A second skip would discard the records since the first, which may be the last copy.
+		catchUp.MaxReplayedRecords = math.MaxUint64
+	}
+	state, hasSkipped, err := catchUp.Run(s.ctx, state)
+	switch {
+	case err != nil:
+		return err
+	case hasSkipped:
+		return s.skipToSnapshot(snapshot, state)
+	}
+	return s.installSnapshot(snapshot, state)
+}
+
+// checkSalvagedRecords fails if continuing from position would delete later records that a salvage has set aside.
+func (s *Runner) checkSalvagedRecords(position uint64) error {
+	if salvaged := s.store.GetPrefixPosition(); salvaged > position && s.store.GetFirstPosition() == entry.GenesisPosition {
+		return fmt.Errorf("the damaged store of shard %s on node %s holds records up to position %d, which continuing from position %d would delete; "+
+			"if no other node has them, save this disk and replace it", s.name, s.getNodeName(s.env.Self), salvaged, position)
+	}
+	return nil
+}
+
+// listCatchUpSources puts the followers that have the records first, since the leader's links carry the Raft traffic.
+func (s *Runner) listCatchUpSources(snapshot replica.Snapshot) []entry.Node {
+	getRank := func(node entry.Node) int {
+		switch {
+		case node.Number == snapshot.Source:
+			return 1
+		case s.heads.collector.GetSignedSize(node.Number) >= snapshot.Point.Position:
+			return 0
+		}
+		return 2
+	}
+	nodes := s.ListLivePeers()
+	slices.SortStableFunc(nodes, func(a, b entry.Node) int { return getRank(a) - getRank(b) })
+	return nodes
+}
+
+// skipToSnapshot restarts the store at the snapshot, which state has reached. The Repairer backfills the history.
+func (s *Runner) skipToSnapshot(snapshot replica.Snapshot, state *verifier.Verifier) error {
+	// The store and the applier must move together, so a trial applier checks the snapshot first.
+	trial, err := replica.NewApplier(s.id, nil)
+	if err != nil {
+		return err
+	}
+	if err := trial.Install(snapshot, state); err != nil {
+		return err
+	}
+	s.syncs.mutex.Lock()
+	defer s.syncs.mutex.Unlock()
+	chain := state.GetChain()
+	start := storage.Start{Position: state.GetPosition(), ChainHash: state.GetChainHash(), Frontier: chain.GetFrontier()}
+	if err := s.store.StartAt(start, s.encodeApplyPoint(trial, nil)); err != nil {
+		return err
+	}
+	s.repairer.RequestBackfill()
+	return s.installSnapshot(snapshot, state)
+}
+
+func (s *Runner) installSnapshot(snapshot replica.Snapshot, state *verifier.Verifier) error {
+	s.verifierMutex.Lock()
+	defer s.verifierMutex.Unlock()
+	if err := s.applier.Install(snapshot, state); err != nil {
+		return err
+	}
+	s.permissions.Store(&sync.Map{})
+	s.publishApplied()
+	return nil
+}
+
+func (s *Runner) storeFetched(verified batch.Verified) error {
+	if err := s.store.CheckWritable(); err != nil {
+		return err
+	}
+	return s.storeBatch(verified)
+}

@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// headState turns the replicas' signatures into majority-signed heads.
+type headState struct {
+	collector *replica.HeadCollector
+	onBatch   func(batch.Verified)
+	// calls run on the heads task, which owns placement and sessions.
+	calls     mailbox
+	placement replica.Placement
+	// sessions holds each peer's Monitor session at the last resend.
+	sessions map[replica.NodeID]uint64
+
+	mutex  sync.Mutex
+	size   uint64
+	note   []byte
+	onHead func(size uint64, note []byte)
+}
+
+// initializeHeads restores the head that the last sync stored, so that a shard without a majority
+// still serves the records below it.
+func (s *Runner) initializeHeads(origin string, placement replica.Placement, note []byte) error {
+	s.heads.collector = replica.NewHeadCollector(replica.HeadConfig{Node: s.env.Self, Origin: origin, Signer: s.env.Signer, Logger: s.logger})
+	s.heads.placement, s.heads.sessions = placement, map[replica.NodeID]uint64{}
+	if len(note) == 0 {
+		return nil
+	}
+	head, err := proof.ParseHead(note)
+	s.heads.size, s.heads.note = head.Size, note
+	return err
+}
+
+func (s *Runner) startHeads(onHead func(size uint64, note []byte)) {
+	if s.heads.onHead = onHead; s.heads.size > 0 {
+		onHead(s.heads.size, s.heads.note)
+	}
+	s.updateHeadPlacement()
+	if state := s.applier.GetVerifier(); state.GetPosition() > 0 {
+		s.signHead(state.GetPosition(), state.ComputeRoot())
+	}
+}
+
+// GetHead returns the size and note of the newest majority-signed head, or 0 and nil.
+func (s *Runner) GetHead() (uint64, []byte) {
+	s.heads.mutex.Lock()
+	defer s.heads.mutex.Unlock()
+	return s.heads.size, s.heads.note
+}
+
+// signHead signs the tree whose records the store now holds.
+func (s *Runner) signHead(size uint64, root entry.Hash) {
+	s.performHeadEffects(s.heads.collector.AddLocal(size, root))
+}
+
+func (s *Runner) updateHeadPlacement() {
+	keys, state := map[replica.NodeID]entry.PublicKey{}, s.env.GetRegistry()
+	definition, _ := state.GetShard(s.name)
+	for _, set := range definition.ReplicaSets {
+		for i, key := range state.ListReplicaKeys(set) {
+			keys[set.Nodes[i]] = key
+		}
+	}
+	s.performHeadEffects(s.heads.collector.SetPlacement(s.heads.placement, s.status.Load().ActiveSet, keys))
+}
+
+// resendHeadSignatures repeats this replica's signatures to the peers that may have lost them.
+func (s *Runner) resendHeadSignatures() {
+	for _, node := range s.env.GetRegistry().ListReplicaNodes(s.name) {
+		if session := s.env.Monitor.GetPeer(node.Number).Session; session != s.heads.sessions[node.Number] {
+			s.heads.sessions[node.Number] = session
+			s.performHeadEffects(s.heads.collector.Resend(node.Number))
+		}
+	}
+}
+
+func (s *Runner) performHeadEffects(effects replica.HeadEffects) {
+	s.sendMessages(FrameHead, effects.Messages)
+	if effects.Head == nil {
+		return
+	}
+	// Receipts leave last, so that this replica serves every position for which it has sent one.
+	defer s.queue.PublishHead(transport.NewReceiptHead(effects.Head, s.env.GetRegistry().GetPosition()))
+	note := effects.Head.Encode()
+	s.heads.mutex.Lock()
+	defer s.heads.mutex.Unlock()
+	// A head of the same size replaces one of a replica set that is about to end.
+	if effects.Head.Size >= s.heads.size {
+		s.heads.size, s.heads.note = effects.Head.Size, note
+		s.heads.onHead(s.heads.size, note)
+		s.syncs.markDirty()
+	}
+}

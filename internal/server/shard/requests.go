@@ -1,0 +1,107 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+)
+
+// minCheckpointInterval limits the checkpoints that readers can cause.
+const minCheckpointInterval = time.Second
+
+// answer is the result of a request other than an append. The request's tag is a chan answer.
+type answer struct {
+	Receipt
+	timestamp int64
+	bestNode  replica.NodeID
+	err       *entry.Error
+}
+
+// answerRequest delivers result if tag is that of a request, and ignores an append's tag.
+func answerRequest(tag any, result answer) {
+	if answers, ok := tag.(chan answer); ok {
+		answers <- result
+	}
+}
+
+// callReplica runs request on the raft goroutine, and waits for the answer to its tag.
+func (s *Runner) callReplica(ctx context.Context, request func(tag any)) (answer, error) {
+	answers := make(chan answer, 1)
+	if !s.raftCalls.post(func() { request(answers) }) {
+		return answer{}, s.newStoppedError()
+	}
+	select {
+	case result := <-answers:
+		if result.err != nil {
+			return result, result.err
+		}
+		return result, nil
+	case <-ctx.Done():
+		return answer{}, ctx.Err()
+	}
+}
+
+// ConfirmPosition asks a majority, and returns an applied position that covers every entry
+// acknowledged before the call.
+func (s *Runner) ConfirmPosition(ctx context.Context) (uint64, error) {
+	requestedAt := time.Now()
+	result, err := s.callReplica(ctx, s.replica.RequestRead)
+	if err == nil {
+		s.staleness.AddConfirmation(requestedAt, result.Position)
+	}
+	return result.Position, err
+}
+
+// CreateCheckpoint appends a checkpoint entry. Only the leader can.
+func (s *Runner) CreateCheckpoint(ctx context.Context) (Receipt, error) {
+	result, err := s.callReplica(ctx, s.replica.RequestCheckpoint)
+	return result.Receipt, err
+}
+
+// EnsureCheckpoint returns a checkpoint at or after every entry acknowledged before the call, or after
+// afterPosition if that is not 0. It appends at most one for each minCheckpointInterval, however many callers ask.
+func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Receipt, error) {
+	minPosition, err := s.ConfirmPosition(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if afterPosition != 0 && afterPosition < minPosition {
+		minPosition = afterPosition + 1
+	}
+	if err := s.checkpointSlot.Acquire(ctx, 1); err != nil {
+		return Receipt{}, err
+	}
+	releaseSlot := func() { s.checkpointSlot.Release(1) }
+	position, err := s.store.FindCheckpoint(s.applied.Load().Position)
+	if err == nil && position < minPosition {
+		defer time.AfterFunc(minCheckpointInterval, releaseSlot)
+		return s.CreateCheckpoint(ctx)
+	}
+	releaseSlot()
+	if err != nil {
+		return Receipt{}, err
+	}
+	chainHash, err := s.store.GetChainHash(position)
+	return Receipt{position, chainHash}, err
+}
+
+// Recover resumes a shard whose replicas cannot confirm their disks to each other, or that was
+// restored from a backup. Restored records must extend each of the signed heads in notes.
+func (s *Runner) Recover(ctx context.Context, notes [][]byte) error {
+	if err := s.checkSalvagedRecords(s.GetApplied().Position); err != nil {
+		return entry.Errorf(entry.CodeNotLeader, "%v", err)
+	}
+	// Only the replica with the most recent log has to reach the heads, so a failure waits for the peers' answers.
+	reconciliation, reconcileErr := s.reconcile(notes)
+	result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, reconciliation) })
+	if reconcileErr != nil && entry.GetCode(err) == entry.CodeNotReady {
+		return reconcileErr
+	}
+	if result.bestNode != 0 {
+		return entry.Errorf(entry.CodeNotLeader, "node %s holds a more recent log of shard %s; run `chainlog recover` for that node",
+			s.getNodeName(result.bestNode), s.name)
+	}
+	return err
+}

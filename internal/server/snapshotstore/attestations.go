@@ -1,0 +1,91 @@
+package snapshotstore
+
+import (
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+)
+
+// attestationLevel orders snapshots by how many independent attesters they have.
+type attestationLevel int
+
+const (
+	unattested attestationLevel = iota
+	singlyAttested
+	// fullyAttested is what a starting view requires by default: two keys under two grants.
+	fullyAttested
+)
+
+// attester is the signer of an attest entry. A rotation changes its key, but not its grant.
+type attester struct {
+	key   entry.PublicKey
+	grant uint64
+}
+
+// manifestOwner is the party whose limit a snapshot counts against.
+type manifestOwner struct {
+	level attestationLevel
+	grant uint64
+}
+
+func (m *storedManifest) getLevel() attestationLevel {
+	if len(m.attesters) == 0 {
+		return unattested
+	}
+	hasSecondKey, hasSecondGrant := false, false
+	for _, other := range m.attesters[1:] {
+		hasSecondKey = hasSecondKey || other.key != m.attesters[0].key
+		hasSecondGrant = hasSecondGrant || other.grant != m.attesters[0].grant
+	}
+	if hasSecondKey && hasSecondGrant {
+		return fullyAttested
+	}
+	return singlyAttested
+}
+
+// getOwner returns the uploader's grant for an unattested snapshot, and the attester's for a
+// singly attested one. All fully attested snapshots have one owner.
+func (m *storedManifest) getOwner() manifestOwner {
+	owner := manifestOwner{level: m.getLevel()}
+	switch owner.level {
+	case unattested:
+		owner.grant = m.uploaderGrant
+	case singlyAttested:
+		owner.grant = m.attesters[0].grant
+	}
+	return owner
+}
+
+// updateAttestations applies the attest and revoke entries after attestedThrough. Applying one twice has no effect.
+func (s *shardStore) updateAttestations(log *storage.ShardStore) error {
+	position := log.GetPosition()
+	start := max(s.attestedThrough, s.getOldestCheckpoint(position))
+	// A grant's attestations precede its revocation.
+	for _, kind := range []entry.Kind{entry.KindAttest, entry.KindRevoke} {
+		for after := start; after < position; {
+			var err error
+			if after, err = visitEntries(log, kind, after, position, s.applyEntry); err != nil {
+				return err
+			}
+		}
+	}
+	s.attestedThrough = max(start, position)
+	return nil
+}
+
+func (s *shardStore) applyEntry(_ uint64, decoded *entry.Entry) {
+	if decoded.Kind == entry.KindRevoke {
+		for _, manifest := range s.manifests {
+			manifest.attesters = slices.DeleteFunc(manifest.attesters, func(a attester) bool { return a.grant == decoded.Revoke.Grant })
+		}
+		return
+	}
+	attest, signer := decoded.Attest, attester{decoded.Signatures[0].PublicKey, decoded.Grant}
+	manifest := s.manifests[attest.ManifestHash]
+	// Views ignore an attestation that misdescribes its manifest.
+	if manifest != nil && !manifest.isStaged && attest.Checkpoint == manifest.Checkpoint && attest.ViewName == manifest.ViewName &&
+		attest.ViewVersion == manifest.ViewVersion && !slices.Contains(manifest.attesters, signer) {
+		manifest.attesters = append(manifest.attesters, signer)
+	}
+}

@@ -1,0 +1,114 @@
+package snapshotstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// compositeChunk stands for a chunk that has no file of its own. Its rows are in layers: ordinary
+// chunk files, which hold a base and the deltas since. It has no erasable content itself.
+type compositeChunk struct {
+	Layers []layerSelection `json:"layers"`
+}
+
+type layerSelection struct {
+	Hash entry.Hash `json:"hash"`
+	// Rows is a big-endian integer with one bit set for the index of each selected row.
+	Rows []byte `json:"rows"`
+}
+
+func readComposite(path string) (composite compositeChunk, _ error) {
+	data, err := os.ReadFile(path)
+	if err == nil && fileutil.DecodeCheckedJSON(data, &composite) != nil {
+		return compositeChunk{}, snapshot.ErrMalformed
+	}
+	return composite, err
+}
+
+func (s *shardStore) getCompositePath(hash entry.Hash) string {
+	return filepath.Join(s.directory, compositeDirectoryName, hash.String())
+}
+
+func (s *shardStore) getComposite(hash entry.Hash) (compositeChunk, bool) {
+	value, found := s.composites.Load(hash)
+	composite, _ := value.(compositeChunk)
+	return composite, found
+}
+
+// loadComposites reads the composite files, and removes the damaged ones.
+func (s *shardStore) loadComposites() error {
+	return s.removeFiles(compositeDirectoryName, func(hash entry.Hash) bool {
+		composite, err := readComposite(s.getCompositePath(hash))
+		if err == nil {
+			s.composites.Store(hash, composite)
+		}
+		return err != nil
+	})
+}
+
+// addFileHashes adds the chunks of manifest and their layers to hashes.
+func (s *shardStore) addFileHashes(hashes map[entry.Hash]struct{}, manifest *storedManifest) {
+	for hash := range manifest.chunkPages {
+		hashes[hash] = struct{}{}
+		composite, _ := s.getComposite(hash)
+		for _, layer := range composite.Layers {
+			hashes[layer.Hash] = struct{}{}
+		}
+	}
+}
+
+func (s *shardStore) hasChunkFile(hash entry.Hash) bool {
+	_, err := os.Stat(s.getChunkPath(hash))
+	return err == nil
+}
+
+func (s *shardStore) hasChunk(hash entry.Hash) bool {
+	composite, isComposite := s.getComposite(hash)
+	return s.hasChunkFile(hash) ||
+		isComposite && !slices.ContainsFunc(composite.Layers, func(layer layerSelection) bool { return !s.hasChunkFile(layer.Hash) })
+}
+
+// readChunk returns the encoding of a chunk. One that cannot be assembled does not exist.
+func (s *shardStore) readChunk(hash entry.Hash) ([]byte, error) {
+	data, err := os.ReadFile(s.getChunkPath(hash))
+	composite, isComposite := s.getComposite(hash)
+	if !isComposite || !errors.Is(err, fs.ErrNotExist) {
+		return data, err
+	}
+	var rows []snapshot.RowReference
+	for _, selection := range composite.Layers {
+		layer, err := s.readLayer(selection.Hash)
+		if err != nil {
+			return nil, err
+		}
+		selected := new(big.Int).SetBytes(selection.Rows)
+		for index := range layer.Rows {
+			if selected.Bit(index) == 1 {
+				rows = append(rows, snapshot.RowReference{Chunk: layer, Index: index})
+			}
+		}
+	}
+	chunk, err := snapshot.AssembleChunk(rows)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.Encode(), nil
+}
+
+// readLayer removes a damaged file, so that the chunks that need it count as missing and are stored again.
+func (s *shardStore) readLayer(hash entry.Hash) (*snapshot.Chunk, error) {
+	layer, _, err := readVerifiedChunk(s.getChunkPath(hash), hash)
+	if isDamage(err) {
+		return nil, errors.Join(fmt.Errorf("%w: %w", fs.ErrNotExist, err), removeDurably(s.getChunkPath(hash)))
+	}
+	return layer, err
+}

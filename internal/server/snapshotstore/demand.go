@@ -1,0 +1,54 @@
+package snapshotstore
+
+import (
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// demandLifetime is how long a starting view's call counts.
+const demandLifetime = 2 * time.Second
+
+// demand is the lowest checkpoint of which starting views await a snapshot. A stored manifest of the
+// same view version holds it, so callers cannot make the store grow.
+type demand struct {
+	checkpoint uint64
+	renewedAt  time.Time
+}
+
+func (d demand) isActive() bool { return time.Since(d.renewedAt) < demandLifetime }
+
+// addDemand returns the number of chunks in the uploads and snapshots after the base.
+func (s *shardStore) addDemand(baseHash entry.Hash, checkpoint uint64) (chunkCount uint64, _ error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	base := s.manifests[baseHash]
+	if base == nil {
+		return 0, entry.Errorf(entry.CodeNotFound, "this replica has no manifest %s; use another replica", baseHash)
+	} else if checkpoint <= base.Checkpoint {
+		return 0, entry.Errorf(entry.CodeInvalidArgument, "min_checkpoint is %d; expected a position after the base's checkpoint %d", checkpoint, base.Checkpoint)
+	}
+	s.stagingMutex.Lock()
+	defer s.stagingMutex.Unlock()
+	if !base.demand.isActive() || checkpoint <= base.demand.checkpoint {
+		base.demand = demand{checkpoint, time.Now()}
+	}
+	for _, other := range s.manifests {
+		if other.isSuccessorOf(base) {
+			chunkCount += uint64(len(other.chunkPages))
+		}
+	}
+	return chunkCount, nil
+}
+
+// findAwaitedCheckpoint returns the lowest active demand for the view version of header, or 0. It requires both mutexes.
+func (s *shardStore) findAwaitedCheckpoint(header *snapshot.Manifest) (checkpoint uint64) {
+	for _, other := range s.manifests {
+		if other.ViewName == header.ViewName && other.ViewVersion == header.ViewVersion && other.demand.isActive() &&
+			(checkpoint == 0 || other.demand.checkpoint < checkpoint) {
+			checkpoint = other.demand.checkpoint
+		}
+	}
+	return checkpoint
+}

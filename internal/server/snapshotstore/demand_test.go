@@ -1,0 +1,42 @@
+package snapshotstore
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestUploadsLearnTheLowestRecentDemandOfTheirVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := testutil.Must(loadShardStore(t.TempDir()))
+		baseHash, uploadID, otherID := entry.Hash{1}, entry.Hash{2}, entry.Hash{3}
+		for hash, manifest := range map[entry.Hash]*snapshot.Manifest{baseHash: {Checkpoint: 10}, uploadID: {Checkpoint: 20}, otherID: {Checkpoint: 20, ViewVersion: 2}} {
+			store.manifests[hash] = newStoredManifest(manifest, time.Now())
+		}
+		requireAwaited := func(id entry.Hash, expected uint64) {
+			t.Helper()
+			if response := testutil.Must(store.addStagedChunk(id, store.manifests[id], entry.Hash{4}, 0)); response.AwaitedCheckpoint != expected {
+				t.Errorf("AwaitedCheckpoint = %d, expected %d", response.AwaitedCheckpoint, expected)
+			}
+		}
+		requireAwaited(uploadID, 0)
+		for _, checkpoint := range []uint64{20, 30} {
+			if chunkCount := testutil.Must(store.addDemand(baseHash, checkpoint)); chunkCount != 1 {
+				t.Errorf("chunk count is %d, expected 1", chunkCount)
+			}
+		}
+		requireAwaited(uploadID, 20)
+		requireAwaited(otherID, 0)
+		time.Sleep(demandLifetime)
+		requireAwaited(uploadID, 0)
+
+		_, err := store.addDemand(entry.Hash{9}, 20)
+		testutil.RequireCode(t, err, entry.CodeNotFound)
+		_, err = store.addDemand(baseHash, 10)
+		testutil.RequireCode(t, err, entry.CodeInvalidArgument)
+	})
+}

@@ -1,0 +1,385 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+)
+
+// stepSegmentCount bounds the local segments, and the evicted ones, that one step examines.
+const stepSegmentCount = 16
+
+// ArchiveConfig connects an Archiver to its replica.
+type ArchiveConfig struct {
+	// IsUploader reports whether this replica should upload new segments. Safety does not depend on it.
+	IsUploader func(context.Context) bool
+	// HasCaughtUp reports whether this replica has applied every entry that was committed before the call.
+	HasCaughtUp func(context.Context) bool
+	// SyncTombstones makes ShardStore.GetSyncedPosition cover the applied tombstones.
+	SyncTombstones func() error
+	// ListCopies returns the reachable peers, which may still have the records of a lost object.
+	ListCopies func() []ArchivedCopy
+	// IsConfirmed reports whether a majority of the shard's replicas, this one included, confirms an object.
+	IsConfirmed func(context.Context, Object) bool
+	// ReportLoss passes the first position of a segment without a valid object to the peers' RecheckObject.
+	ReportLoss func(context.Context, uint64)
+	// GetMajority returns the number of replicas among which at least one is honest.
+	GetMajority func() int
+	// ListingInterval is the time between two comparisons of the whole store with the references.
+	ListingInterval time.Duration
+	// Concurrency is the number of segments that a step uploads or reads at once. The default is 1.
+	Concurrency int
+}
+
+// ArchiveStatus describes what an Archiver has left to do.
+type ArchiveStatus struct {
+	// PendingCount counts the sealed segments that lack one confirmed object with every compacted tombstone applied.
+	PendingCount int
+	// HasListed is false until the store was listed after the start and the last RequestListing. Meanwhile PendingCount is too low.
+	HasListed bool
+	// LostRanges are evicted, and have no valid object.
+	LostRanges []Range
+	// UncoveredStub is an event in those ranges that its object holds as a stub, though no tombstone covers it, or nil.
+	UncoveredStub *entry.Target
+	// UnknownNames are objects under the shard's prefix that are not of its history. Nothing deletes them.
+	UnknownNames []string
+	// FirstUnknown is the earliest segment among them, or nil. It may share records with the shard's history.
+	FirstUnknown *sealed.Name
+}
+
+// Archiver moves a shard's sealed segments to the object store. Every replica runs one, and needs no
+// lock on the store: it trusts only objects that it has read, and deletes only those that precede one
+// which a majority has read. journal/object-store.md gives the argument.
+type Archiver struct {
+	shard  *ShardStore
+	config ArchiveConfig
+
+	// Only RunStep uses this.
+	segmentBytes map[uint64]int64 // of the sealed local segments
+
+	// RunStep holds mutex to change these.
+	mutex          sync.Mutex
+	log            *recordLog
+	listedAt       time.Time
+	sealedPosition uint64 // the end of the segments that were made pending, if necessary
+	losses         map[uint64]segmentLoss
+	unknownNames   []string
+	firstUnknown   *sealed.Name
+	// listedRequestCount is listingRequestCount at the start of the last listing.
+	listedRequestCount  uint64
+	listingRequestCount atomic.Uint64
+}
+
+// segmentLoss describes an evicted segment without a valid object.
+type segmentLoss struct {
+	positions     Range
+	uncoveredStub *entry.Target
+}
+
+// NewArchiver returns the shard's Archiver. The store must have Options.Objects. Backfill then
+// leaves the records that the peers have evicted in the store.
+func (s *ShardStore) NewArchiver(config ArchiveConfig) *Archiver {
+	a := &Archiver{shard: s, config: config}
+	s.archiver.Store(a)
+	return a
+}
+
+// RequestListing makes the next step list the whole store. It is safe for concurrent use with RunStep.
+func (a *Archiver) RequestListing() { a.listingRequestCount.Add(1) }
+
+func (a *Archiver) hasListed() bool {
+	return !a.listedAt.IsZero() && a.listedRequestCount == a.listingRequestCount.Load()
+}
+
+// GetStatus is safe for concurrent use with RunStep.
+func (a *Archiver) GetStatus() (status ArchiveStatus) {
+	log, _ := a.shard.getLogs()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if log != a.log {
+		return status
+	}
+	log.objects.mutex.Lock()
+	defer log.objects.mutex.Unlock()
+	status = ArchiveStatus{
+		PendingCount: len(log.objects.pending) + int((a.shard.GetSyncedPosition()-a.sealedPosition)>>log.segmentHeight),
+		HasListed:    a.hasListed(), UnknownNames: a.unknownNames, FirstUnknown: a.firstUnknown,
+	}
+	for _, first := range slices.Sorted(maps.Keys(a.losses)) {
+		loss := a.losses[first]
+		status.LostRanges, status.UncoveredStub = append(status.LostRanges, loss.positions), cmp.Or(status.UncoveredStub, loss.uncoveredStub)
+	}
+	return status
+}
+
+// HasErasedThrough reports whether no object of this history holds a body that a compacted tombstone up to position covers.
+func (a *Archiver) HasErasedThrough(position uint64) bool {
+	log, _ := a.shard.getLogs()
+	if !a.GetStatus().HasListed || log.base > 0 {
+		return false
+	}
+	log.objects.mutex.Lock()
+	defer log.objects.mutex.Unlock()
+	for first := range log.objects.pending {
+		if first < position {
+			return false
+		}
+	}
+	return true
+}
+
+// RunStep does a bounded amount of work, and reports whether the next call is likely to do more.
+// Otherwise the Archiver waits for new segments, the peers or the store. Calls must not overlap.
+func (a *Archiver) RunStep(ctx context.Context) (hasProgressed bool, err error) {
+	log, prefix := a.shard.getLogs()
+	if !log.isArchivable() || prefix != nil && log.base == 0 {
+		return false, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(log.lifetime, cancel)()
+	defer func() {
+		// The files of a replaced log are gone, which is no damage.
+		if err != nil && log.lifetime.Err() != nil {
+			err = ErrClosed
+		}
+	}()
+	if log != a.log {
+		a.mutex.Lock()
+		a.log, a.listedAt, a.sealedPosition, a.losses, a.segmentBytes = log, time.Time{}, log.base, map[uint64]segmentLoss{}, map[uint64]int64{}
+		a.mutex.Unlock()
+	}
+	if err := a.findPendingSegments(ctx); err != nil {
+		return false, err
+	}
+	evictable, compactionErr := a.prepareEviction(ctx)
+	pending := slices.DeleteFunc(a.selectPending(), func(first uint64) bool { return slices.Contains(evictable, first) })
+	isSettled, err := a.settleSegments(ctx, slices.Concat(pending, evictable), len(pending))
+	for i := 0; i < len(evictable) && isSettled[len(pending)+i]; i++ {
+		if err := a.evictSegment(log.getSegment(evictable[i])); err != nil {
+			return false, err
+		}
+	}
+	return slices.Contains(isSettled[:min(len(pending)+1, len(isSettled))], true), cmp.Or(err, compactionErr)
+}
+
+// settleSegments returns the results of settleSegment for the segments that start at firstPositions.
+// Those from evictionIndex on are about to be evicted.
+func (a *Archiver) settleSegments(ctx context.Context, firstPositions []uint64, evictionIndex int) ([]bool, error) {
+	var tasks errgroup.Group
+	tasks.SetLimit(max(1, a.config.Concurrency))
+	isSettled := make([]bool, len(firstPositions))
+	for i, first := range firstPositions {
+		tasks.Go(func() (err error) {
+			isSettled[i], err = a.settleSegment(ctx, a.log.getSegment(first), i >= evictionIndex)
+			return err
+		})
+	}
+	return isSettled, tasks.Wait()
+}
+
+// selectPending returns the oldest local segments, which are next to be evicted, those that peers
+// wait for, and arbitrary others.
+func (a *Archiver) selectPending() (selected []uint64) {
+	catalog, evictedPosition := a.log.objects, a.log.evictedPosition.Load()
+	catalog.mutex.Lock()
+	defer catalog.mutex.Unlock()
+	var local []uint64
+	for first := range catalog.pending {
+		if first > evictedPosition {
+			local = append(local, first)
+		} else if len(selected) < stepSegmentCount {
+			selected = append(selected, first)
+		}
+	}
+	slices.Sort(local)
+	selected, catalog.awaited = slices.Concat(local[:min(len(local), stepSegmentCount)], catalog.awaited, selected), nil
+	slices.Sort(selected)
+	return slices.DeleteFunc(slices.Compact(selected), func(first uint64) bool { return catalog.pending[first] == 0 })
+}
+
+// findPendingSegments adds the newly sealed segments and, when a listing is due, all whose objects are not as recorded.
+func (a *Archiver) findPendingSegments(ctx context.Context) error {
+	l := a.log
+	end := a.shard.GetSyncedPosition() >> l.segmentHeight << l.segmentHeight
+	if !a.hasListed() || time.Since(a.listedAt) > a.config.ListingInterval {
+		if err := a.compareListing(ctx, end); err != nil {
+			return err
+		}
+	} else {
+		for first := a.sealedPosition + 1; first <= end; first += 1 << l.segmentHeight {
+			l.objects.addPending(first)
+		}
+	}
+	if err := a.measureSegments(end); err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.sealedPosition = end
+	return nil
+}
+
+// objectListing is the content of the store under a prefix.
+type objectListing struct {
+	// objects has the latest of each segment first.
+	objects []Object
+	// markedNames are those with a deletion marker, whether or not their objects exist.
+	markedNames []sealed.Name
+	otherNames  []string
+}
+
+// listObjects lists the part of the shard's prefix that starts with prefix.
+func (l *recordLog) listObjects(ctx context.Context, prefix string) (listing objectListing, _ error) {
+	listed, err := l.store.options.Objects.List(ctx, l.getObjectPrefix()+prefix)
+	if err != nil {
+		return listing, fmt.Errorf("%w: list %s: %w", ErrObjectStore, l.getObjectPrefix()+prefix, err)
+	}
+	for _, object := range listed {
+		text, isMarker := strings.CutSuffix(strings.TrimPrefix(object.Name, l.getObjectPrefix()), deletionMarkerSuffix)
+		switch name, isValid := sealed.ParseName(text); {
+		case !isValid:
+			listing.otherNames = append(listing.otherNames, object.Name)
+		case isMarker:
+			listing.markedNames = append(listing.markedNames, name)
+		default:
+			listing.objects = append(listing.objects, Object{Name: name, Size: object.Size})
+		}
+	}
+	slices.SortFunc(listing.objects, func(a, b Object) int { return b.Compare(a.Name) })
+	return listing, nil
+}
+
+func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
+	l, requestCount := a.log, a.listingRequestCount.Load()
+	if err := objectstore.Claim(ctx, l.store.options.Objects, a.shard.name.GetCountry()); err != nil {
+		return fmt.Errorf("%w: %w", ErrObjectStore, err)
+	}
+	listing, err := l.listObjects(ctx, "")
+	if err == nil && a.listedAt.IsZero() {
+		err = l.removeEvictedFiles()
+	}
+	if err != nil {
+		return err
+	}
+	var firstUnknown *sealed.Name
+	unknownNames := listing.otherNames
+	objectsBySegment, hasCaughtUp := map[uint64][]Object{}, sync.OnceValue(func() bool { return a.config.HasCaughtUp(ctx) })
+	for _, object := range listing.objects {
+		if object.First > 0 && object.First <= l.base {
+			continue
+		}
+		if !l.isOfAnotherHistory(object.Name, hasCaughtUp) {
+			objectsBySegment[object.First] = append(objectsBySegment[object.First], object)
+			continue
+		}
+		unknownNames = append(unknownNames, l.getObjectPrefix()+object.String())
+		if firstUnknown == nil || object.First < firstUnknown.First {
+			firstUnknown = new(object.Name)
+		}
+	}
+	for first := l.base + 1; first <= end; first += 1 << l.segmentHeight {
+		stored, err := l.getReference(l.getSegment(first))
+		if err != nil {
+			return err
+		}
+		if known := objectsBySegment[first]; !l.objects.isCurrent(stored) || len(known) != 1 || !stored.isListedAs(known[0]) {
+			l.objects.addPending(first)
+		}
+	}
+	for _, name := range listing.markedNames {
+		if name.First > l.base && name.First <= end && name.First == l.getSegment(name.First).first {
+			l.objects.addPending(name.First)
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.listedAt, a.listedRequestCount, a.unknownNames, a.firstUnknown = time.Now(), requestCount, unknownNames, firstUnknown
+	return nil
+}
+
+// isOfAnotherHistory reports whether a listed object ends beyond the committed records, or with another chain hash.
+func (l *recordLog) isOfAnotherHistory(listed sealed.Name, hasCaughtUp func() bool) bool {
+	source := l.getSegment(listed.First)
+	if listed.First == 0 || listed.First != source.first {
+		return true
+	}
+	if source.last > l.getPosition() {
+		return hasCaughtUp() && source.last > l.getPosition()
+	}
+	expected, err := l.getChainHash(source.last)
+	return err == nil && expected != listed.LastChainHash
+}
+
+func (r *Reference) isListedAs(listed Object) bool {
+	return r.Name == listed.Name && r.Size == listed.Size
+}
+
+var errObjectIsLost = errors.New("the segment has no valid object")
+
+// recordLoss reports a new loss to the peers.
+func (a *Archiver) recordLoss(ctx context.Context, source segment, cause error) {
+	loss := segmentLoss{positions: Range{source.first, source.last}}
+	if stub, isStub := errors.AsType[*uncoveredStubError](cause); isStub {
+		loss.uncoveredStub = &stub.target
+	}
+	a.mutex.Lock()
+	_, isKnown := a.losses[source.first]
+	a.losses[source.first] = loss
+	a.mutex.Unlock()
+	if !isKnown {
+		a.config.ReportLoss(ctx, source.first)
+	}
+}
+
+// settleSegment reports whether the store has exactly one object of source, which is current and confirmed.
+func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting bool) (bool, error) {
+	l := a.log
+	l.objects.addPending(source.first)
+	l.objects.mutex.Lock()
+	request := l.objects.pending[source.first]
+	l.objects.mutex.Unlock()
+
+	listing, err := a.listSegmentObjects(ctx, source)
+	if err != nil {
+		return false, err
+	}
+	latest, err := a.provideObject(ctx, source, listing.objects)
+	switch {
+	case errors.Is(err, errObjectIsLost):
+		a.recordLoss(ctx, source, err)
+		return false, nil
+	case errors.Is(err, errReplicaIsBehind):
+		return false, nil
+	case latest == nil:
+		return false, err
+	}
+	a.mutex.Lock()
+	delete(a.losses, source.first)
+	a.mutex.Unlock()
+	if !a.config.IsConfirmed(ctx, *latest) {
+		return false, nil
+	}
+	if isRetained, err := l.retainOnly(ctx, *latest, listing, isEvicting); !isRetained {
+		return false, err
+	}
+	l.objects.mutex.Lock()
+	defer l.objects.mutex.Unlock()
+	if l.objects.pending[source.first] == request && l.objects.isCurrent(l.objects.references[source.first]) {
+		delete(l.objects.pending, source.first)
+	}
+	return true, nil
+}

@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Report is the result of Check for one shard.
+type Report struct {
+	Shard entry.ShardName `json:"shard"`
+	// FirstPosition to Position were checked. ChainHash is the one at Position.
+	FirstPosition uint64     `json:"first_position"`
+	Position      uint64     `json:"position"`
+	ChainHash     entry.Hash `json:"chain_hash"`
+	// EvictedPosition ends the records that are only in the object store, and were skipped.
+	EvictedPosition uint64 `json:"evicted_position,omitempty"`
+	Damage          Damage `json:"damage,omitzero"`
+	// StateError says why the state file is unusable, in which case nothing else was checked.
+	StateError string `json:"state_error,omitempty"`
+	// HeadError says why the records of a backup do not reach their signed head.
+	HeadError string `json:"head_error,omitempty"`
+	// HasJournal means that a compaction was interrupted. Opening the shard finishes
+	// it, and until then one segment may appear damaged.
+	HasJournal bool `json:"has_journal,omitempty"`
+}
+
+// IsIntact reports whether the check found nothing wrong.
+func (r *Report) IsIntact() bool {
+	return r.StateError == "" && r.HeadError == "" && r.Damage.IsEmpty()
+}
+
+// Check scrubs every shard in the directory of a Store that is not open, at full
+// speed and without changing it. It skips the indexes, which rebuild themselves.
+// It calls onProgress with the number of records checked since the last call.
+func Check(ctx context.Context, directory string, options Options, onProgress func(recordCount int)) ([]Report, error) {
+	return CheckRecords(ctx, directory, options, onProgress, func(entry.ShardName, entry.Record, entry.Hash) {})
+}
+
+// CheckRecords is Check that also passes each record, in order, to visit, with its stored chain hash.
+// The record's Data is valid only during the call.
+func CheckRecords(ctx context.Context, directory string, options Options, onProgress func(recordCount int), visit func(entry.ShardName, entry.Record, entry.Hash)) ([]Report, error) {
+	options = options.addDefaults(directory)
+	names, err := listShards(options.Files)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := options.FileSystem.Lock(filepath.Join(directory, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, which a running process may be using: %w", directory, err)
+	}
+	defer lock.Close()
+	reports := make([]Report, len(names))
+	for i, name := range names {
+		reports[i], err = checkShard(options.Files, name, func(read *readBatch) error {
+			for j := range read.records {
+				visit(name, read.records[j].Record, read.records[j].chainHash)
+			}
+			onProgress(len(read.records))
+			return ctx.Err()
+		})
+		if err != nil {
+			return nil, fmt.Errorf("shard %s: %w", name, err)
+		}
+	}
+	return reports, nil
+}
+
+func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) error) (Report, error) {
+	report, directory := Report{Shard: name}, getShardDirectory(name)
+	state, err := readShardState(files, directory)
+	if IsCorruption(err) || errors.Is(err, fs.ErrNotExist) {
+		report.StateError = err.Error()
+		return report, nil
+	}
+	if err != nil {
+		return report, err
+	}
+	report.FirstPosition, report.Position, report.ChainHash = state.Log.Base+1, state.Log.Position, state.Log.ChainHash
+	log := newLogFiles(files, directory, state.ShardID, &state.Log)
+	if report.HasJournal, err = hasFile(files, log.directory+"/"+journalName); err != nil {
+		return report, err
+	}
+	checker := scrubber{
+		logFiles: &log, readLock: new(sync.Mutex), onBatch: onBatch,
+		checkpoints: &checkpointStore{files: files, directory: directory + "/" + checkpointsDirectory},
+		readTombstone: func(position uint64) (*entry.Tombstone, error) {
+			if position > report.Position {
+				return nil, nil // It may be in the write-ahead log.
+			}
+			var batch readBatch
+			if err := log.readFiles(&batch, position, position, 1); err != nil {
+				return nil, err
+			}
+			return log.decodeTombstone(&batch.records[0])
+		},
+	}
+	report.Damage, err = checker.scrubRange(report.FirstPosition, report.Position, state.Log.BaseChainHash)
+	report.FirstPosition, report.EvictedPosition = max(report.FirstPosition, state.Log.EvictedPosition+1), state.Log.EvictedPosition
+	return report, err
+}

@@ -1,0 +1,77 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+)
+
+const checkpointsDirectory = "checkpoints"
+
+// checkpointStore keeps one file per verifier state, and in memory those not yet written.
+type checkpointStore struct {
+	files     FileStore
+	directory string
+
+	writeMutex sync.Mutex // keeps two writers of one state from sharing its temporary file
+
+	mutex   sync.Mutex
+	pending map[uint64][]byte
+}
+
+func (c *checkpointStore) getName(position uint64) string {
+	return fmt.Sprintf("%s/%016d", c.directory, position)
+}
+
+func (c *checkpointStore) write(position uint64, state []byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return replaceEnvelope(c.files, c.getName(position), magicCheckpoint, state)
+}
+
+// writeIfPresent ignores the nil state of a record that is not a checkpoint.
+func (c *checkpointStore) writeIfPresent(position uint64, state []byte) error {
+	if state == nil {
+		return nil
+	}
+	return c.write(position, state)
+}
+
+// writePending makes every pending state durable. The caller holds the shard's syncMutex.
+func (c *checkpointStore) writePending() error {
+	c.mutex.Lock()
+	pending := maps.Clone(c.pending)
+	c.mutex.Unlock()
+	for position, state := range pending {
+		if err := c.write(position, state); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		delete(c.pending, position)
+		c.mutex.Unlock()
+	}
+	return nil
+}
+
+func (c *checkpointStore) read(position uint64) ([]byte, error) {
+	state, _, err := c.readPart(position, 0, math.MaxUint64)
+	return state, err
+}
+
+// addPending keeps a copy of the verifier state whose hash the checkpoint entry at position holds.
+func (c *checkpointStore) addPending(position uint64, verifierState []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pending == nil {
+		c.pending = map[uint64][]byte{}
+	}
+	c.pending[position] = slices.Clone(verifierState)
+}
+
+// GetCheckpoint returns the verifier state of the checkpoint entry at position.
+func (s *ShardStore) GetCheckpoint(position uint64) ([]byte, error) {
+	state, _, err := s.ReadCheckpointPart(position, 0, math.MaxUint64)
+	return state, err
+}

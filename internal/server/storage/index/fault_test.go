@@ -1,0 +1,89 @@
+package index
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// newFaultyFileSystem fails the operations of kinds on files with suffix, while isFaulty is set.
+func newFaultyFileSystem(suffix string, fault error, kinds ...errorfs.OpKind) (_ vfs.FS, isFaulty *atomic.Bool) {
+	isFaulty = new(atomic.Bool)
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFaulty.Load() && strings.HasSuffix(operation.Path, suffix) && slices.Contains(kinds, operation.Kind) {
+			return fault
+		}
+		return nil
+	})), isFaulty
+}
+
+func addPosting(x *Index, term Term) {
+	var postings Postings
+	position := x.GetPosition() + 1
+	postings.Add(TableKey, term, position)
+	x.Add(position, position, &postings)
+}
+
+func TestFailedSyncOfABackgroundFlushIsFatal(t *testing.T) {
+	fileSystem, isFaulty := newFaultyFileSystem(".sst", syscall.EIO, errorfs.OpFileSync, errorfs.OpFileSyncData)
+	database := testutil.Must(Open(fileSystem, "/index", new(fileutil.WriteMonitor), slog.New(slog.DiscardHandler)))
+	defer func() { _ = database.Close() }()
+	x := testutil.Must(database.OpenIndex(1, 0, 0))
+	addPosting(x, Term{})
+	testutil.RequireNoError(t, x.Sync())
+	isFaulty.Store(true)
+	testutil.Must(database.pebble.AsyncFlush())
+	testutil.WaitUntil(t, "the database has failed", func() bool { return errors.Is(x.Sync(), ErrFailed) })
+}
+
+func TestUnreadableFileResetsTheIndex(t *testing.T) {
+	fileSystem, isFaulty := newFaultyFileSystem(".sst", syscall.EIO, errorfs.OpFileReadAt)
+	database := openTestDatabase(t, fileSystem, "/index")
+	x := testutil.Must(database.OpenIndex(1, 0, 0))
+	addPosting(x, Term{})
+	testutil.RequireNoError(t, errors.Join(x.Sync(), database.pebble.Flush()))
+	isFaulty.Store(true)
+	if _, err := findPositions(x, Term{}, 1, 1); !errors.Is(err, ErrIncomplete) || x.GetPosition() != 0 {
+		t.Fatalf("the lookup returned %v with the index at position %d, expected ErrIncomplete at 0", err, x.GetPosition())
+	}
+}
+
+func TestDatabaseOpensWithoutSpaceAndResumesWriting(t *testing.T) {
+	for _, fault := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		fileSystem, isFull := newFaultyFileSystem("", fault, errorfs.OpCreate, errorfs.OpFileWrite)
+		database := openTestDatabase(t, fileSystem, "/index")
+		x := testutil.Must(database.OpenIndex(1, 0, 0))
+		for range 3 {
+			addPosting(x, Term{})
+			testutil.RequireNoError(t, x.Sync())
+		}
+		// The positions above 1 were not durable in the segments, and get other terms.
+		for _, position := range []uint64{1, 3} {
+			testutil.RequireNoError(t, errors.Join(x.Close(), database.Close()))
+			isFull.Store(true)
+			database = openTestDatabase(t, fileSystem, "/index")
+			x = testutil.Must(database.OpenIndex(1, 0, position))
+			addPosting(x, Term{1, 1})
+			if positions, err := findPositions(x, Term{}, 1, position+1); err != nil || !slices.Equal(positions, []uint64{1}) {
+				t.Fatalf("with %v, the lookup found %v, %v; expected position 1", fault, positions, err)
+			}
+			if err := x.Sync(); !fileutil.IsSpaceError(err) {
+				t.Fatalf("with %v, Sync returned %v", fault, err)
+			}
+			isFull.Store(false)
+			testutil.RequireNoError(t, x.Sync())
+			addPosting(x, Term{1, 1})
+			testutil.RequireNoError(t, x.Sync())
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	manifestVersion = 1
+	// flushPostingCount is the number of postings in memory that starts a flush.
+	flushPostingCount = 1 << 18
+)
+
+// Index is the lookup data of one contiguous range of a shard's records. It is
+// safe for concurrent use.
+type Index struct {
+	database *Database
+	id       uint64
+	base     uint64 // the position before the first record
+
+	closed          atomic.Bool
+	writtenTierMask atomic.Uint64
+	background      sync.WaitGroup // flushes and merges
+
+	flushMutex    sync.Mutex // serializes flushes
+	manifestMutex sync.Mutex // orders manifest writes as their changes to runs are ordered
+
+	mutex          sync.Mutex
+	position       uint64                    // the last position added
+	runs           []run                     // adjacent, ascending; replaced, never modified
+	postings       [tableCount]postingChunks // those after the last run
+	postingCount   int
+	nodes          map[Node][32]byte
+	treeSize       uint64 // the number of leaves whose nodes were added
+	storedTreeSize uint64
+	flushing       bool
+	mergingTiers   map[uint8]bool
+}
+
+type manifestHeader struct {
+	Version  uint8
+	TreeSize uint64
+}
+
+// OpenIndex opens or creates the index id of the records after base, and
+// discards what it holds above position. The caller adds what GetPosition shows
+// to be missing.
+func (d *Database) OpenIndex(id, base, position uint64) (*Index, error) {
+	x := &Index{database: d, id: id, base: base, mergingTiers: map[uint8]bool{}}
+	load := func() error {
+		x.clear()
+		if err := x.loadManifest(position); err != nil {
+			return err
+		}
+		d.indexes.Store(x, nil)
+		return nil
+	}
+	err := d.use(load)
+	if errors.Is(err, ErrIncomplete) {
+		err = d.use(load)
+	}
+	return x, err
+}
+
+func (x *Index) clear() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.position, x.treeSize, x.storedTreeSize = x.base, x.base, x.base
+	x.runs, x.postings, x.postingCount, x.nodes = nil, [tableCount]postingChunks{}, 0, nil
+}
+
+func (x *Index) loadManifest(position uint64) error {
+	value, closer, err := x.database.pebble.Get(makeKey(x.id, keyManifest))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return x.database.deleteKeys(x.id)
+	}
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	var header manifestHeader
+	length, err := binary.Decode(value, binary.BigEndian, &header)
+	runs := make([]run, (len(value)-length)/binary.Size(run{}))
+	if err == nil {
+		_, err = binary.Decode(value[length:], binary.BigEndian, runs)
+	}
+	if err != nil || header.Version != manifestVersion {
+		return fmt.Errorf("%w: the manifest of index %x is not of version %d", errCorrupt, x.id, manifestVersion)
+	}
+	batch := x.database.pebble.NewBatch()
+	defer batch.Close() //nolint:errcheck // Only releases memory.
+	isAhead := header.TreeSize > position
+	for _, stored := range runs {
+		isAhead = isAhead || stored.Last > position
+		if stored.First <= position {
+			stored.Last = min(stored.Last, position)
+			x.runs, x.position = append(x.runs, stored), stored.Last
+		} else if err := deleteRuns(batch, x.id, stored, stored); err != nil {
+			return err
+		}
+	}
+	x.treeSize = min(header.TreeSize, position)
+	x.storedTreeSize = x.treeSize
+	if !isAhead {
+		return nil
+	}
+	return x.commitManifest(batch, pebble.Sync, func() {})
+}
+
+// commitManifest calls update with x.mutex held and commits batch with the
+// resulting manifest. Readers see the update first, so the pages of a run that it
+// adds must be committed already, and those of a run that it removes belong in batch.
+func (x *Index) commitManifest(batch *pebble.Batch, options *pebble.WriteOptions, update func()) error {
+	x.manifestMutex.Lock()
+	defer x.manifestMutex.Unlock()
+	var manifest bytes.Buffer
+	x.mutex.Lock()
+	update()
+	err := errors.Join(
+		binary.Write(&manifest, binary.BigEndian, manifestHeader{manifestVersion, x.storedTreeSize}),
+		binary.Write(&manifest, binary.BigEndian, x.runs),
+	)
+	x.mutex.Unlock()
+	if err := errors.Join(err, batch.Set(makeKey(x.id, keyManifest), manifest.Bytes(), nil)); err != nil {
+		return err
+	}
+	return x.database.commit(batch, options)
+}
+
+// GetPosition returns the last position whose postings the index holds. It
+// decreases when the database is reset after damage.
+func (x *Index) GetPosition() uint64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.position
+}
+
+// Add copies the postings of the positions first to last into memory. It does
+// nothing unless first follows GetPosition, and never waits for the disk.
+func (x *Index) Add(first, last uint64, postings *Postings) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if first != x.position+1 {
+		return
+	}
+	x.position = last
+	for table := range postings {
+		x.postings[table].add(postings[table])
+	}
+	x.postingCount += postings.Count()
+	if x.postingCount >= flushPostingCount && !x.flushing && !x.closed.Load() && !x.database.isReadOnly.Load() {
+		x.flushing = true
+		x.background.Go(func() {
+			// A failure is kept by the database and returned by the next Sync.
+			_ = x.database.use(func() error { return x.flush(pebble.NoSync) })
+			x.mutex.Lock()
+			defer x.mutex.Unlock()
+			x.flushing = false
+		})
+	}
+}
+
+// Sync makes everything added so far durable.
+func (x *Index) Sync() error {
+	return x.database.runUntilDiskFull(func() error {
+		if err := x.database.reopenForWriting(); err != nil {
+			return err
+		}
+		return x.database.use(func() error { return x.flush(pebble.Sync) })
+	})
+}
+
+func (x *Index) newRunWriter(output run) *runWriter {
+	return &runWriter{database: x.database, batch: x.database.pebble.NewBatch(), id: x.id, run: output}
+}
+
+// deleteOrphanPages deletes the pages that a crash may have left where writer
+// is about to write. Only the first run of each tier after OpenIndex can meet
+// any, and range deletions slow Pebble's iterators, so later runs skip it.
+func (x *Index) deleteOrphanPages(writer *runWriter) error {
+	tierBit := uint64(1) << writer.run.Tier
+	if x.writtenTierMask.Or(tierBit)&tierBit != 0 {
+		return nil
+	}
+	return deleteRuns(writer.batch, x.id, writer.run, writer.run)
+}
+
+// flush stores the postings in memory as one run, and the nodes in memory.
+func (x *Index) flush(options *pebble.WriteOptions) error {
+	x.flushMutex.Lock()
+	defer x.flushMutex.Unlock()
+	x.mutex.Lock()
+	chunks, nodes, treeSize := x.postings, maps.Clone(x.nodes), x.treeSize
+	for table := range chunks {
+		chunks[table] = slices.Clone(chunks[table])
+	}
+	output := run{First: x.base + 1, Last: x.position}
+	if len(x.runs) > 0 {
+		output.First = x.runs[len(x.runs)-1].Last + 1
+	}
+	x.mutex.Unlock()
+
+	writer := x.newRunWriter(output)
+	defer writer.batch.Close() //nolint:errcheck // Only releases memory.
+	if err := x.deleteOrphanPages(writer); err != nil {
+		return err
+	}
+	var flushedCounts [tableCount]int
+	for table := range tableCount {
+		postings := slices.Concat(chunks[table]...)
+		flushedCounts[table] = len(postings)
+		if err := errors.Join(writer.writePostings(table, sortPostings(postings)), writer.finishTable(table)); err != nil {
+			return err
+		}
+	}
+	for node, hash := range nodes {
+		if err := writer.batch.Set(node.makeKey(x.id), hash[:], nil); err != nil {
+			return err
+		}
+	}
+	if err := writer.commitPages(); err != nil {
+		return err
+	}
+	return x.commitManifest(writer.batch, options, func() {
+		if output.First <= output.Last {
+			x.runs = append(slices.Clip(x.runs), writer.run)
+		}
+		for table, count := range flushedCounts {
+			x.postings[table].removeFirst(count)
+			x.postingCount -= count
+		}
+		for node := range nodes {
+			delete(x.nodes, node)
+		}
+		x.storedTreeSize = treeSize
+		x.startMerges()
+	})
+}
+
+// Close stops background work. Postings added after the last Sync may be lost.
+func (x *Index) Close() error {
+	x.mutex.Lock()
+	x.closed.Store(true)
+	x.mutex.Unlock()
+	x.database.indexes.Delete(x)
+	return x.database.runUntilDiskFull(func() error {
+		x.background.Wait()
+		return nil
+	})
+}

@@ -1,0 +1,165 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+)
+
+const partialSuffix = ".partial"
+
+// directory is a Bucket at a path. It syncs every change, since an object may become the only copy.
+type directory string
+
+// fileSlots bounds the threads that a hanging network file system can block.
+var fileSlots = semaphore.NewWeighted(64)
+
+// runInterruptibly returns when ctx ends even if operation is blocked in the file system.
+func runInterruptibly[Result any](ctx context.Context, operation func() (Result, error)) (zero Result, _ error) {
+	if err := fileSlots.Acquire(ctx, 1); err != nil {
+		return zero, err
+	}
+	var result Result
+	done := make(chan error, 1)
+	go func() {
+		defer fileSlots.Release(1)
+		var err error
+		result, err = operation()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
+func runRequest[Result any](ctx context.Context, operation func() (Result, error)) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return runInterruptibly(ctx, operation)
+}
+
+func (d directory) getPath(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+func (d directory) Put(ctx context.Context, name string, write func(io.Writer) error) error {
+	return runPipe(write, func(content io.Reader) error {
+		_, err := runInterruptibly(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), content) })
+		return err
+	})
+}
+
+// runPipe connects write to read, and returns once both have returned.
+func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
+	reader, writer := io.Pipe()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// The wrapping keeps a reader from taking io.ErrUnexpectedEOF for the end of the object.
+		if err := write(writer); err != nil {
+			writer.CloseWithError(fmt.Errorf("produce the object: %w", err))
+		}
+		writer.CloseWithError(io.EOF)
+	}()
+	err := read(reader)
+	reader.CloseWithError(err)
+	<-done
+	return err
+}
+
+func writeObjectFile(path string, content io.Reader) error {
+	if err := fileutil.CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "*"+partialSuffix)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // AbortUploads removes what is left.
+		return err
+	}
+	return fileutil.SyncDirectory(filepath.Dir(path))
+}
+
+func (d directory) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return runRequest(ctx, func() ([]byte, error) {
+		file, err := os.Open(d.getPath(name))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, length)
+		if _, err = file.ReadAt(data, offset); errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return data, err
+	})
+}
+
+func (d directory) listFiles(ctx context.Context, prefix string) ([]Object, error) {
+	return runInterruptibly(ctx, func() (files []Object, _ error) {
+		err := fs.WalkDir(os.DirFS(string(d)), strings.TrimSuffix(prefix, "/"), func(name string, file fs.DirEntry, err error) error {
+			if err == nil && !file.IsDir() {
+				var info fs.FileInfo
+				if info, err = file.Info(); err == nil {
+					files = append(files, Object{name, info.Size()})
+				}
+			}
+			if err == nil || errors.Is(err, fs.ErrNotExist) {
+				return ctx.Err()
+			}
+			return err
+		})
+		return files, err
+	})
+}
+
+func isPartial(file Object) bool { return strings.HasSuffix(file.Name, partialSuffix) }
+
+func (d directory) List(ctx context.Context, prefix string) ([]Object, error) {
+	files, err := d.listFiles(ctx, prefix)
+	return slices.DeleteFunc(files, isPartial), err
+}
+
+func (d directory) Delete(ctx context.Context, name string) error {
+	_, err := runRequest(ctx, func() (any, error) {
+		if err := os.Remove(d.getPath(name)); err != nil {
+			return nil, err
+		}
+		return nil, fileutil.SyncDirectory(filepath.Dir(d.getPath(name)))
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (d directory) AbortUploads(ctx context.Context, prefix string) error {
+	files, err := d.listFiles(ctx, prefix)
+	for _, file := range files {
+		if err == nil && isPartial(file) {
+			err = d.Delete(ctx, file.Name)
+		}
+	}
+	return err
+}
+
+func (directory) CheckDeletion(context.Context) error { return nil }

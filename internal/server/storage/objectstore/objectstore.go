@@ -1,0 +1,89 @@
+// Package objectstore reaches a country's object store: a directory that all nodes mount, or an S3 bucket.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path/filepath"
+	"time"
+)
+
+// requestTimeout bounds a request that transfers at most a few megabytes.
+const requestTimeout = 15 * time.Second
+
+// MaxConcurrentRequestCount is the number of requests for which a Bucket keeps its connections open.
+const MaxConcurrentRequestCount = 256
+
+// Bucket holds immutable objects under slash-separated names. It is safe for concurrent use.
+type Bucket interface {
+	// Put stores the bytes that write produces. The object appears whole or not at all, and is durable
+	// when Put succeeds. It may also appear after Put has failed.
+	Put(ctx context.Context, name string, write func(io.Writer) error) error
+	// ReadRange returns exactly length bytes. It fails with fs.ErrNotExist if the object is missing,
+	// and with io.ErrUnexpectedEOF if it is too short.
+	ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// List returns the objects under prefix, which ends with a slash.
+	List(ctx context.Context, prefix string) ([]Object, error)
+	// Delete removes an object, if it exists.
+	Delete(ctx context.Context, name string) error
+	// AbortUploads removes what unfinished calls of Put have stored under prefix, and makes them fail.
+	AbortUploads(ctx context.Context, prefix string) error
+	// CheckDeletion fails if the bucket would keep a copy of a deleted object.
+	CheckDeletion(ctx context.Context) error
+}
+
+// Object is an element of a listing.
+type Object struct {
+	Name string
+	Size int64
+}
+
+// Open returns the bucket at a file:// or s3:// URL, without contacting it.
+func Open(address string) (Bucket, error) {
+	parsed, err := url.Parse(address)
+	switch {
+	case err != nil || parsed.User != nil:
+		return nil, errors.New("expected a URL without credentials, such as s3://bucket/prefix?region=eu-west-1")
+	case parsed.Scheme == "s3":
+		return openS3(parsed)
+	case parsed.Scheme == "file" && parsed.Host == "" && parsed.RawQuery == "" && filepath.IsAbs(parsed.Path):
+		return directory(filepath.Clean(parsed.Path)), nil
+	}
+	return nil, fmt.Errorf("%q is neither file:///ABSOLUTE/PATH nor s3://BUCKET/PREFIX", address)
+}
+
+// DeriveCountryURL returns a store for country under address, or "" for an empty one. Open reports an invalid address.
+func DeriveCountryURL(address, country string) string {
+	joined, err := url.JoinPath(address, country)
+	if err != nil || address == "" {
+		return address
+	}
+	return joined
+}
+
+// Claim marks a bucket as country's. It fails if another country has, or if erasure could not reach it.
+func Claim(ctx context.Context, bucket Bucket, country string) error {
+	const prefix = "country/"
+	if err := bucket.CheckDeletion(ctx); err != nil {
+		return err
+	}
+	// The second listing sees a country that claims the bucket at the same time.
+	for range 2 {
+		markers, err := bucket.List(ctx, prefix)
+		for _, marker := range markers {
+			if marker.Name != prefix+country {
+				return fmt.Errorf("it holds the marker %q, and this node is in country %s; give each country its own store", marker.Name, country)
+			}
+		}
+		if err != nil || len(markers) > 0 {
+			return err
+		}
+		if err := bucket.Put(ctx, prefix+country, func(io.Writer) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("it does not list the object %q after storing it", prefix+country)
+}

@@ -1,0 +1,244 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Repair replaces damaged records by fetched ones, and recomputes damaged
+// checkpoint states. Before it installs a record, it checks that the record is on
+// the shard's chain and that a tombstone covers each stub, and it erases every
+// body that a tombstone covers. An *entry.Error means that all sources are at fault.
+// A *CorruptionError means that the index is lost too: use SalvageShard.
+func (s *ShardStore) Repair(ctx context.Context, damage Damage, sources ...batch.PageSource) error {
+	log, _ := s.getLogs()
+	return s.repairLog(ctx, log, log, damage, sources)
+}
+
+// repairLog repairs log. later is the log that follows it, or log itself.
+func (s *ShardStore) repairLog(ctx context.Context, log, later *recordLog, damage Damage, sources []batch.PageSource) error {
+	for _, positions := range mergeDenseRanges(damage.Ranges, log.segmentHeight) {
+		var err error
+		for _, source := range sources {
+			if err = (&repair{log: log, later: later, source: source}).replaceRange(ctx, positions); !entry.GetCode(err).IsIntegrityFailure() {
+				break
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, position := range damage.Checkpoints {
+		// Applying the checkpoint again stores its state.
+		_, err := s.replayLog(ctx, log, position-1, position)
+		if err != nil && !errors.Is(err, ErrNotStored) { // Backfill recomputes the first one after StartAt.
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeDenseRanges joins the ranges that start in one segment if there are more than
+// maxSegmentRangeCount, since each costs a rewrite. One damaged public key can cause thousands.
+// Fewer stay apart, so that the source need not have the records between them intact.
+func mergeDenseRanges(ranges []Range, segmentHeight uint8) (merged []Range) {
+	const maxSegmentRangeCount = 4
+	for len(ranges) > 0 {
+		count := 1
+		for count < len(ranges) && (ranges[count].From-1)>>segmentHeight == (ranges[0].From-1)>>segmentHeight {
+			count++
+		}
+		if count > maxSegmentRangeCount {
+			merged = append(merged, Range{ranges[0].From, ranges[count-1].To})
+		} else {
+			merged = append(merged, ranges[:count]...)
+		}
+		ranges = ranges[count:]
+	}
+	return merged
+}
+
+// repair replaces one range of a log.
+type repair struct {
+	log, later *recordLog
+	source     batch.PageSource
+	// anchors has the chain hash at the end of each page of the range.
+	anchors []batch.Anchor
+	// position is that of the last verdict, and indexErr the first failure to look one up.
+	position uint64
+	indexErr error
+}
+
+// findIntactRow returns the first position from position on, in the direction of
+// step, whose chain hash is readable. Both ends of a log have theirs in memory.
+func (r *repair) findIntactRow(position uint64, step int) (uint64, entry.Hash, error) {
+	for ; ; position += uint64(step) {
+		if chainHash, err := r.log.getChainHash(position); !IsCorruption(err) {
+			return position, chainHash, err
+		}
+	}
+}
+
+func (r *repair) replaceRange(ctx context.Context, positions Range) error {
+	l := r.log
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	if positions.From <= l.base || positions.From > positions.To {
+		return fmt.Errorf("repair positions %d to %d: %w", positions.From, positions.To, ErrNotStored)
+	}
+	if positions.From = max(positions.From, l.evictedPosition.Load()+1); positions.From > positions.To {
+		return nil
+	}
+	before, beforeHash, err := r.findIntactRow(positions.From-1, -1)
+	if err != nil {
+		return err
+	}
+	to, toHash, err := r.findIntactRow(positions.To, 1)
+	if err := errors.Join(err, l.writeBuffer(false)); err != nil {
+		return err
+	}
+	l.releaseWrittenChunks(0)
+	l.forgetSigners()
+	if err := r.computeAnchors(ctx, batch.Anchor{Position: before, ChainHash: beforeHash}, batch.Anchor{Position: to, ChainHash: toHash}); err != nil {
+		return err
+	}
+	r.position = before
+	reader := batch.Reader{ShardID: l.codec.shardID, Source: r.readAnchoredPage, Checks: batch.Checks{CheckStubs: r.checkStubs}}
+	return r.rewriteSegments(ctx, Range{before + 1, to}, reader.ReadBatches(ctx, verifier.NewHashChain(before, beforeHash), r, to))
+}
+
+// computeAnchors hashes the source's records after start, and fails unless they lead to end. The rows
+// between the two may be lost, so only this pass lets the next check each page before installing it.
+func (r *repair) computeAnchors(ctx context.Context, start, end batch.Anchor) error {
+	current, hasher := start, chainHasher{shardID: r.log.codec.shardID}
+	for current.Position < end.Position {
+		records, err := r.source.FetchRecords(ctx, current.Position+1, end.Position)
+		for i := 0; i < len(records) && err == nil; i++ {
+			current.ChainHash, _ = hasher.hashRecord(current.ChainHash, &records[i])
+			current.Position, err = records[i].Position, r.log.throttle(ctx, len(records[i].Data))
+		}
+		if err != nil {
+			return err
+		}
+		r.anchors = append(r.anchors, current)
+	}
+	if current.ChainHash != end.ChainHash {
+		return entry.Errorf(entry.CodeChainMismatch, "the fetched records give chain hash %s at position %d, expected %s", current.ChainHash, end.Position, end.ChainHash)
+	}
+	return nil
+}
+
+// readAnchoredPage is a batch.PageSource whose pages end at r.anchors.
+func (r *repair) readAnchoredPage(ctx context.Context, from, _ uint64, accept func(batch.Page) error) error {
+	anchor := r.anchors[sort.Search(len(r.anchors), func(i int) bool { return r.anchors[i].Position >= from })]
+	page := batch.Page{FirstPosition: from, LastChainHash: anchor.ChainHash}
+	for from <= anchor.Position {
+		records, err := r.source.FetchRecords(ctx, from, anchor.Position)
+		if err != nil {
+			return err
+		}
+		for _, record := range records {
+			page.Records, from = entry.AppendRecord(page.Records, record), from+1
+		}
+	}
+	return accept(page)
+}
+
+// rewriteSegments replaces the records at positions by those of batches.
+func (r *repair) rewriteSegments(ctx context.Context, positions Range, batches iter.Seq2[batch.Verified, error]) error {
+	nextBatch, stop := iter.Pull2(batches)
+	defer stop()
+	var records []Record
+	replaceSlot := func(output *chunk, stored *storedRecord) error {
+		if stored.Position < positions.From || stored.Position > positions.To {
+			copySlot(output, stored)
+			return nil
+		}
+		if len(records) == 0 {
+			verified, err, _ := nextBatch()
+			if err := cmp.Or(err, r.indexErr); err != nil {
+				return err
+			}
+			records = verified.GetRecords()
+		}
+		erased, err := r.eraseCoveredEvents(&records[0])
+		if err != nil {
+			return err
+		}
+		output.slots = r.log.codec.appendRewrittenSlot(output.slots, &erased, records[0].Rejected != nil, 0)
+		output.finishSlot(records[0].ChainHash)
+		records = records[1:]
+		return nil
+	}
+	for next := positions.From; next <= positions.To; next = r.log.getSegment(next).last + 1 {
+		if _, err := r.log.rewriteSegment(ctx, r.log.getSegment(next), replaceSlot); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Apply implements batch.Judge with the verdicts that the index kept when the records were first stored.
+func (r *repair) Apply(prepared *verifier.Prepared, _ int64) (verdict verifier.Verdict) {
+	r.position++
+	table, term := makeAcceptanceTerm(&prepared.Entry)
+	accepted, err := r.log.findPositions(table, term, r.position, r.position, 1)
+	if r.indexErr = cmp.Or(r.indexErr, err); len(accepted) == 0 {
+		verdict.Err = errStoredAsRejected
+	}
+	return verdict
+}
+
+// findTombstone returns the earliest stored tombstone that covers an event of record, or 0. It uses
+// the index, since the tombstone's own record may be among the damaged ones.
+func (r *repair) findTombstone(record *Record, eventIndex int) (uint64, error) {
+	event := &record.Entry.Events[eventIndex]
+	tombstone, err := r.log.findTombstone(record.Position, eventIndex, event.KeyHash)
+	switch {
+	case err != nil || tombstone != 0 || r.later == r.log:
+		return tombstone, err
+	case event.ErasedBy > r.log.getPosition() && event.ErasedBy <= r.later.base:
+		return event.ErasedBy, nil // Backfill has yet to fetch this tombstone, and checks the stub before it serves it.
+	}
+	return r.later.findTombstone(record.Position, eventIndex, event.KeyHash)
+}
+
+// checkStubs is a batch.Checks.CheckStubs.
+func (r *repair) checkStubs(_ context.Context, records []Record) error {
+	for _, record := range records {
+		for i, event := range record.Entry.Events {
+			if !event.IsStub() {
+				continue
+			}
+			if tombstone, err := r.findTombstone(&record, i); err != nil {
+				return err
+			} else if tombstone == 0 {
+				return entry.Errorf(entry.CodeInvalidStub, "event %d at position %d is a stub citing position %d, but no tombstone here covers it",
+					i, record.Position, event.ErasedBy)
+			}
+		}
+	}
+	return nil
+}
+
+// eraseCoveredEvents returns record with a stub for each covered event, which cites the earliest tombstone.
+func (r *repair) eraseCoveredEvents(record *Record) (_ entry.Record, err error) {
+	erased, decoded := record.Record, *record.Entry
+	decoded.Events = slices.Clone(decoded.Events)
+	for i := 0; i < len(decoded.Events) && err == nil; i++ {
+		decoded.Events[i].ErasedBy, err = r.findTombstone(record, i)
+	}
+	if decoded.HasStubs() {
+		erased.Data = decoded.Encode()
+	}
+	return erased, err
+}

@@ -1,0 +1,69 @@
+// Package blockpool allocates memory outside the Go heap, in blocks of one size.
+package blockpool
+
+import (
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// SizeShift is the binary logarithm of BlockSize.
+	SizeShift = 18
+	// BlockSize is in bytes.
+	BlockSize = 1 << SizeShift
+	arenaSize = 256 * BlockSize
+)
+
+// pool serves the whole process.
+// Arenas stay mapped, so the number of mappings stays small and a
+// stale slice cannot fault. Only the touched part of a block is resident.
+var pool struct {
+	sync.Mutex
+	freeBlocks [][]byte
+}
+
+// AllocateBlock returns BlockSize bytes of unspecified content. Like the Go
+// allocator, it panics if the kernel has no memory left.
+func AllocateBlock() []byte {
+	pool.Lock()
+	defer pool.Unlock()
+	if len(pool.freeBlocks) == 0 {
+		arena, err := unix.Mmap(-1, 0, arenaSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+		if err != nil {
+			panic(fmt.Sprintf("blockpool: map %d bytes: %v", arenaSize, err))
+		}
+		disableHugePages(arena)
+		for end := arenaSize; end > 0; end -= BlockSize {
+			pool.freeBlocks = append(pool.freeBlocks, arena[end-BlockSize:end:end])
+		}
+	}
+	last := len(pool.freeBlocks) - 1
+	block := pool.freeBlocks[last]
+	pool.freeBlocks = pool.freeBlocks[:last]
+	return block
+}
+
+// FreeBlocks returns the memory of blocks to the kernel and their addresses to the pool.
+func FreeBlocks(blocks [][]byte) {
+	for _, block := range blocks {
+		ReleaseBlockTail(block, 0)
+	}
+	pool.Lock()
+	defer pool.Unlock()
+	pool.freeBlocks = append(pool.freeBlocks, blocks...)
+}
+
+// ReleaseBlockTail returns the memory pages of block after its first usedSize bytes to the kernel.
+func ReleaseBlockTail(block []byte, usedSize int) {
+	if tail := block[roundUp(usedSize, os.Getpagesize()):]; len(tail) > 0 {
+		// The call fails only for locked memory, which then stays resident.
+		_ = unix.Madvise(tail, unix.MADV_DONTNEED)
+	}
+}
+
+func roundUp(value, multiple int) int {
+	return (value + multiple - 1) / multiple * multiple
+}

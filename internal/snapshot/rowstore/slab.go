@@ -1,0 +1,188 @@
+package rowstore
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/blockpool"
+)
+
+// Size classes step by fineStep up to fineLimit and by coarseStep up to
+// coarseLimit. Larger records are in oversizeClass.
+const (
+	fineStep      = 8
+	fineLimit     = 4 << 10
+	coarseStep    = 64
+	coarseLimit   = 32 << 10
+	oversizeClass = fineLimit/fineStep + (coarseLimit-fineLimit)/coarseStep + 1
+	classCount    = oversizeClass + 1
+
+	// maxUnusedBytes is how much resident memory a slab keeps beyond its records,
+	// so that a slab whose size oscillates makes few system calls.
+	maxUnusedBytes = 16 << 10
+	// A slab has at most one hole in slotsPerHole slots, and at most maxHoleCount.
+	slotsPerHole = 64
+	maxHoleCount = 32
+)
+
+// getSizeClass returns the class of a record of recordSize bytes, which is never 0.
+func getSizeClass(recordSize int) int {
+	switch {
+	case recordSize <= fineLimit:
+		return (recordSize + fineStep - 1) / fineStep
+	case recordSize <= coarseLimit:
+		return fineLimit/fineStep + (recordSize-fineLimit+coarseStep-1)/coarseStep
+	default:
+		return oversizeClass
+	}
+}
+
+// slab is a nearly dense array of the records of one size class. A few holes await
+// new records, so a row that changes its size usually moves no other. The last
+// record moves into any further hole, so the slab shrinks at once.
+type slab struct {
+	// slotSize is 0 for oversizeClass, where each record is a block on the Go heap.
+	slotSize      uint32
+	slotsPerBlock uint32
+	// recordCount includes the holes, which are the indexes of cleared slots.
+	recordCount uint32
+	holes       []uint32
+	// residentCount is the highest recordCount since memory was last released.
+	residentCount uint32
+	// Readers use blocks, so its length changes only under blocksMutex.
+	blocks      [][]byte
+	blocksMutex sync.Locker
+}
+
+func newSlab(class int, blocksMutex sync.Locker) slab {
+	if class == oversizeClass {
+		return slab{slotsPerBlock: 1, blocksMutex: blocksMutex}
+	}
+	slotSize := class * fineStep
+	if slotSize > fineLimit {
+		slotSize = fineLimit + (class-fineLimit/fineStep)*coarseStep
+	}
+	return slab{slotSize: uint32(slotSize), slotsPerBlock: uint32(blockpool.BlockSize / slotSize), blocksMutex: blocksMutex}
+}
+
+func (s *slab) getRecord(index uint32) record {
+	block := s.blocks[index/s.slotsPerBlock]
+	if s.slotSize == 0 {
+		return block
+	}
+	offset := index % s.slotsPerBlock * s.slotSize
+	return block[offset : offset+s.slotSize : offset+s.slotSize]
+}
+
+// allocateRecord returns the index of an unused slot for recordSize bytes.
+func (s *slab) allocateRecord(recordSize int) uint32 {
+	if len(s.holes) != 0 {
+		return s.takeHole(len(s.holes) - 1)
+	}
+	index := s.recordCount
+	if index == maxSlabRecordCount {
+		panic("rowstore: more than 2^30 rows of one size")
+	}
+	s.recordCount++
+	s.residentCount = max(s.residentCount, s.recordCount)
+	if s.slotSize == 0 {
+		s.setBlocks(append(s.blocks, make([]byte, recordSize)))
+	} else if int(index/s.slotsPerBlock) == len(s.blocks) {
+		s.setBlocks(append(s.blocks, blockpool.AllocateBlock()))
+	}
+	return index
+}
+
+// peekFreeRecord returns the slot that allocateRecord will use next, or nil if that needs a new block.
+func (s *slab) peekFreeRecord() record {
+	index := s.recordCount
+	if len(s.holes) != 0 {
+		index = s.holes[len(s.holes)-1]
+	}
+	if int(index/s.slotsPerBlock) >= len(s.blocks) {
+		return nil
+	}
+	return s.getRecord(index)
+}
+
+func (s *slab) setBlocks(blocks [][]byte) {
+	s.blocksMutex.Lock()
+	defer s.blocksMutex.Unlock()
+	s.blocks = blocks
+}
+
+// addHole overwrites the unreferenced record at index.
+func (s *slab) addHole(index uint32) {
+	clear(s.getRecord(index))
+	s.holes = append(s.holes, index)
+}
+
+func (s *slab) takeHole(holeIndex int) uint32 {
+	index := s.holes[holeIndex]
+	s.holes = slices.Delete(s.holes, holeIndex, holeIndex+1)
+	return index
+}
+
+func (s *slab) hasExcessHole() bool {
+	return uint32(len(s.holes)) > min(s.recordCount/slotsPerHole, maxHoleCount) || s.slotSize == 0 && len(s.holes) != 0
+}
+
+// fillHole copies the last record into a hole and returns its index, unless the last slot is
+// itself a hole. Either way, the caller must then call removeLastRecord.
+func (s *slab) fillHole() (index uint32, isCopied bool) {
+	last := s.recordCount - 1
+	if holeIndex := slices.Index(s.holes, last); holeIndex >= 0 {
+		return s.takeHole(holeIndex), false
+	}
+	if index = s.takeHole(len(s.holes) - 1); s.slotSize == 0 {
+		s.blocks[index] = slices.Clone(s.blocks[last])
+	} else {
+		copy(s.getRecord(index), s.getRecord(last))
+	}
+	return index, true
+}
+
+// removeLastRecord overwrites and removes the last record, which is unreferenced.
+func (s *slab) removeLastRecord() {
+	s.recordCount--
+	clear(s.getRecord(s.recordCount))
+	if s.slotSize == 0 {
+		s.blocks[s.recordCount] = nil
+		s.setBlocks(s.blocks[:s.recordCount])
+		return
+	}
+	if unusedCount := s.residentCount - s.recordCount; unusedCount > 4 && unusedCount*s.slotSize > maxUnusedBytes {
+		s.releaseUnused()
+	}
+}
+
+// releaseUnused returns the memory after the last record to the kernel.
+func (s *slab) releaseUnused() {
+	blockCount := (s.recordCount + s.slotsPerBlock - 1) / s.slotsPerBlock
+	blockpool.FreeBlocks(s.blocks[blockCount:])
+	if int(blockCount) < len(s.blocks) {
+		s.setBlocks(s.blocks[:blockCount])
+	}
+	if tailCount := s.recordCount % s.slotsPerBlock; tailCount != 0 {
+		blockpool.ReleaseBlockTail(s.blocks[blockCount-1], int(tailCount*s.slotSize))
+	}
+	s.residentCount = s.recordCount
+}
+
+func (s *slab) freeRecords() {
+	if s.slotSize != 0 {
+		blockpool.FreeBlocks(s.blocks)
+	}
+	s.blocks, s.holes, s.recordCount, s.residentCount = nil, nil, 0, 0
+}
+
+func (s *slab) getMemoryBytes() int {
+	if s.slotSize != 0 {
+		return int(s.residentCount) * int(s.slotSize)
+	}
+	total := 0
+	for _, block := range s.blocks {
+		total += len(block)
+	}
+	return total
+}

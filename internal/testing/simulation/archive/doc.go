@@ -1,0 +1,9 @@
+// Package archive simulates three replicas' storage on one object store. It has only tests.
+//
+// A seeded scheduler runs the production archiver, backfill and compaction. It suspends them at each
+// request to the store, and cuts the power at a write to the disk. Consensus is replaced by a fixed
+// log that is committed step by step. Object names and background work are random, so a seed repeats
+// a run only approximately. The long run is:
+//
+//	go test ./internal/testing/simulation/archive -seed-count 5000 -timeout 0
+package archive

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+// saveOnlyInLogs saves entryCount entries, and kills nodes with their stores as they were before. It
+// returns the entries' bytes.
+func (s *transcript) saveOnlyInLogs(entryCount int, afterEach func(index int), nodes ...*node) (entries [][]byte) {
+	for _, n := range nodes {
+		s.waitUntil("no sync of the store is running", func() bool { return !n.process.isStoring })
+		n.process.isStoring = true
+	}
+	for index := range entryCount {
+		position := s.appendEntry().position
+		entries = append(entries, s.b.process.records[position-1].Data)
+		afterEach(index)
+	}
+	for _, n := range nodes {
+		n.kill()
+	}
+	return entries
+}
+
+func (n *node) loseRecordsWith(data []byte) {
+	image := n.disk
+	image.records = slices.DeleteFunc(slices.Clone(image.records), func(record []byte) bool { return bytes.Contains(record, data) })
+	image.epoch, image.hasLostWrites = 0, true
+	n.replaceDisk(image)
+}
+
+// rewriteAndRestart runs n alone until it has replaced its WAL records.
+func (s *transcript) rewriteAndRestart(n *node) {
+	n.start()
+	s.runFor(observationPeriod)
+	n.process.run(n.process.replica.Rewrite)
+	s.runFor(observationPeriod)
+	n.kill()
+}
+
+func TestRecoverMergesLogsThatLackDifferentEntries(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.c.kill()
+		entries := s.saveOnlyInLogs(6, func(int) {}, s.a, s.b)
+		s.a.loseRecordsWith(entries[0])
+		s.a.loseRecordsWith(entries[4])
+		s.b.loseRecordsWith(entries[2])
+		s.rewriteAndRestart(s.a)
+		s.rewriteAndRestart(s.b)
+		s.a.start()
+		s.b.start()
+		s.requireNoElection(s.nodes...)
+		s.waitForResponse(s.a.requestRecovery(nil))
+		s.requireRecovery()
+	})
+}
+
+func TestRecoverUsesTheLogOfAReplicaThatLostItsStore(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.runFor(observationPeriod)
+		s.saveOnlyInLogs(4, func(index int) {
+			if index == 1 {
+				s.c.kill()
+			}
+		}, s.a, s.b)
+		s.a.disk.stored, s.a.disk.applyState = nil, nil
+		s.b.wipeDisk()
+		s.rewriteAndRestart(s.a)
+		s.a.start()
+		s.c.start()
+		s.requireNoElection(s.nodes...)
+		s.require(s.waitForResponse(s.c.requestRecovery(nil)).err == nil, "recover must succeed")
+		s.requireRecovery()
+	})
+}
+
+func TestReplicaThatMissedALossyRecoveryKeepsItsEntries(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.c.kill()
+		entries := s.saveOnlyInLogs(3, func(int) {}, s.a, s.b)
+		s.a.wipeDisk()
+		s.a.start()
+		s.c.start()
+		s.requireNoElection(s.nodes...)
+		s.require(s.waitForResponse(s.c.requestRecovery(nil)).err == nil, "recover must succeed")
+		s.waitUntilCurrent(s.a)
+		for range 2 {
+			s.rewriteAndRestart(s.b)
+			s.require(bytes.Contains(bytes.Join(s.b.disk.records, nil), entries[2]), "B must keep the only copy of the last entry")
+		}
+	})
+}

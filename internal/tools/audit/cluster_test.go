@@ -1,0 +1,86 @@
+package audit_test
+
+import (
+	"bytes"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit/audittest"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// startCluster serves a log whose event at position 3 has the payload "original".
+func startCluster(t *testing.T, timeout time.Duration) (*fakecluster.Cluster, *audit.ClusterSource, *bytes.Buffer) {
+	cluster := fakecluster.Start(t, 3)
+	for _, payload := range []string{"first", "original", "last"} {
+		cluster.Log.Admin.AppendEvent("scan", "key", payload)
+	}
+	options := cluster.GetClientOptions(cluster.Country.AdminSigner)
+	options.Timeout = timeout
+	logClient, err := client.New(options)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(logClient.Close)
+	warnings := new(bytes.Buffer)
+	return cluster, &audit.ClusterSource{
+		Client: logClient, Shard: fakecluster.Shard, Trust: audittest.NewTrust(cluster.Log), Logger: slog.New(slog.NewTextHandler(warnings, nil)),
+	}, warnings
+}
+
+// alterPages makes the cluster alter the event in the first alteredCount pages that it sends.
+func alterPages(cluster *fakecluster.Cluster, alteredCount int32) {
+	var count atomic.Int32
+	cluster.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		response, _ := message.(*api.ReadResponse)
+		if page := response.GetPage(); bytes.Contains(page.GetRecords(), []byte("original")) && count.Add(1) <= alteredCount {
+			page.Records = bytes.Replace(page.GetRecords(), []byte("original"), []byte("tampered"), 1)
+		}
+	}})
+}
+
+func TestAuditReportsAFaultyReplicaAndUsesAnother(t *testing.T) {
+	cluster, source, warnings := startCluster(t, time.Minute)
+	alterPages(cluster, 1)
+	if report := runAudit(t, source, audit.Options{}); report.GetError() != nil || report.VerifiedCount != 4 || !strings.Contains(warnings.String(), "position 3") {
+		t.Fatalf("report is %+v, with the warnings %q", report, warnings)
+	}
+}
+
+func TestAuditFailsIfEveryReplicaLies(t *testing.T) {
+	cluster, source, _ := startCluster(t, time.Minute)
+	alterPages(cluster, 100)
+	requireFailureAt(t, "altered payload", runAudit(t, source, audit.Options{}), 3)
+}
+
+func TestAuditFailsWithoutRequiredCosignatures(t *testing.T) {
+	testutil.SkipIfShort(t)
+	_, source, _ := startCluster(t, 2*time.Second)
+	source.Trust.WitnessPolicy.MinCount = 1
+	if _, err := audit.Run(t.Context(), source, audit.Options{}); entry.GetCode(err) != entry.CodeMissingCosignatures {
+		t.Fatalf("error is %v, expected %s", err, entry.CodeMissingCosignatures)
+	}
+}
+
+func TestOnlyAConfirmedHeadShowsThatTheLogEndsBeforeAKeptOne(t *testing.T) {
+	testutil.SkipIfShort(t)
+	cluster, source, _ := startCluster(t, time.Minute)
+	options := audit.Options{KeptHeads: []proof.Head{cluster.Log.GetHead()}}
+	cluster.SetBehavior(fakecluster.Behavior{IsIsolated: true, MaxPosition: 3})
+	_, err := audit.Run(t.Context(), source, options)
+	testutil.RequireCode(t, err, entry.CodeNoQuorum)
+	cluster.SetBehavior(fakecluster.Behavior{})
+	longer := cluster.Log.Fork(cluster.Log.GetPosition())
+	longer.Admin.AppendEvent("scan", "key", "lost")
+	options.KeptHeads[0] = longer.GetHead()
+	testutil.RequireCode(t, runAudit(t, source, options).GetError(), entry.CodeTruncated)
+}

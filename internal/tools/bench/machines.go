@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
+)
+
+const (
+	defaultBasePort = 7400
+	// defaultSampleRate keeps the result files of a run on several machines small.
+	defaultSampleRate = 200
+)
+
+// Topology lists the machines of a run. A host that is listed twice runs two such processes.
+type Topology struct {
+	// BasePort is the first of the consecutive TCP ports of each host's nodes,
+	// and the UDP port of the reference clock. Views listen on free ports.
+	BasePort int `json:"base_port,omitempty"`
+	// MonitoringPortOffset, if set, serves each node's metrics and profiles on loopback, that far above its port.
+	MonitoringPortOffset int `json:"monitoring_port_offset,omitempty"`
+	// MaxLeaderStreams is the nodes' setting.
+	MaxLeaderStreams int `json:"max_leader_streams,omitempty"`
+	// EgressBytesPerSecond and BulkBytesPerSecond are the nodes' settings; the views' relays share the first.
+	EgressBytesPerSecond int64 `json:"egress_bytes_per_second,omitempty"`
+	BulkBytesPerSecond   int64 `json:"bulk_bytes_per_second,omitempty"`
+	// ObjectStore and LocalHistoryBytes are as in LocalOptions.
+	ObjectStore       string `json:"object_store,omitempty"`
+	LocalHistoryBytes int64  `json:"local_history_bytes,omitempty"`
+	// Countries take the shards in turn, so the first has the busiest.
+	Countries []CountryHosts `json:"countries"`
+}
+
+// CountryHosts lists the machines of one country.
+type CountryHosts struct {
+	Country     string   `json:"country"`
+	NodeHosts   []string `json:"node_hosts"`
+	WriterHosts []string `json:"writer_hosts"`
+	ViewHosts   []string `json:"view_hosts"`
+}
+
+// PlannedNode tells where to run a node: `chainlog serve --config Directory/node.json`.
+type PlannedNode struct {
+	Name      string `json:"name"`
+	Host      string `json:"host"`
+	Directory string `json:"directory"`
+}
+
+// CreatePlan writes to directory a new cluster's files and the plan of a run on it.
+func CreatePlan(directory string, topology Topology, workload Workload, shardCount, replicaCount int) ([]PlannedNode, error) {
+	if err := cmp.Or(workload.Validate(), topology.validate(workload, shardCount)); err != nil {
+		return nil, err
+	}
+	var countries []string
+	for _, hosts := range topology.Countries {
+		countries = append(countries, hosts.Country)
+	}
+	workload.SampleRate = cmp.Or(workload.SampleRate, defaultSampleRate)
+	topology.BasePort = cmp.Or(topology.BasePort, defaultBasePort)
+	plan := newPlan(workload, nameShards(shardCount, countries))
+	plan.ConfigPath, plan.EgressBytesPerSecond = provision.ConfigFileName, topology.EgressBytesPerSecond
+
+	var nodes []PlannedNode
+	nodeCounts := map[string]int{}
+	for countryIndex, hosts := range topology.Countries {
+		country := provision.Topology{Country: hosts.Country, ReplicaCount: replicaCount}
+		var shardIndexes []int
+		for index := countryIndex; index < shardCount; index += len(countries) {
+			shardIndexes, country.Shards = append(shardIndexes, index), append(country.Shards, string(plan.Shards[index].Name))
+		}
+		for index, host := range hosts.NodeHosts {
+			name, port := fmt.Sprintf("%s-%d", hosts.Country, index+1), topology.BasePort+nodeCounts[host]
+			nodeCounts[host]++
+			country.Nodes = append(country.Nodes, provision.NodeSpec{
+				Name: name, FailureDomain: host, Address: joinPort(host, port), ListenAddress: joinPort("", port),
+			})
+			if topology.MonitoringPortOffset != 0 {
+				country.Nodes[index].MonitoringAddress = joinPort(loopbackHost, port+topology.MonitoringPortOffset)
+			}
+			nodes = append(nodes, PlannedNode{Name: name, Host: host, Directory: provision.GetNodeDirectory(directory, hosts.Country, name)})
+		}
+		_, err := provision.InitCountry(provision.CountryOptions{
+			// Nothing in a run needs the root key, so it is discarded.
+			Directory: directory, Topology: country, Roots: entry.NewRoots(1, entry.GenerateSigner().GetPublicKey()),
+			ConfigureNode: func(config *node.Config) {
+				config.ObjectStore, config.LocalHistoryBytes = objectstore.DeriveCountryURL(topology.ObjectStore, hosts.Country), topology.LocalHistoryBytes
+				config.MaxLeaderStreams = topology.MaxLeaderStreams
+				config.EgressBytesPerSecond, config.BulkBytesPerSecond, config.EnableProfiling = topology.EgressBytesPerSecond, topology.BulkBytesPerSecond, topology.MonitoringPortOffset != 0
+			},
+		})
+		if err != nil {
+			return nil, err
+		}
+		plan.addWorkers(RoleWriter, shardIndexes, hosts.WriterHosts)
+		plan.addWorkers(RoleView, shardIndexes, hosts.ViewHosts)
+	}
+	plan.IsTemporary = true
+	plan.ClockAddress = joinPort(plan.Workers[0].Host, topology.BasePort)
+	return nodes, plan.save(directory)
+}
+
+func joinPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+func (t Topology) validate(workload Workload, shardCount int) error {
+	if len(t.Countries) == 0 || shardCount < len(t.Countries) || shardCount > maxShardCount {
+		return entry.Errorf(entry.CodeInvalidArgument, "the topology has %d countries and shard count is %d; expected at least one country, a shard for each, and at most %d shards",
+			len(t.Countries), shardCount, maxShardCount)
+	}
+	for _, hosts := range t.Countries {
+		if len(hosts.WriterHosts) == 0 || (len(hosts.ViewHosts) == 0 && workload.Views > 0) {
+			return entry.Errorf(entry.CodeInvalidConfiguration, "country %q needs writer_hosts, and view_hosts unless there are no views", hosts.Country)
+		}
+	}
+	return nil
+}
+
+// RunHost runs the workers that the plan gives to host, with the load starting
+// at startTime by the clock of the first writer's host.
+func RunHost(ctx context.Context, launcher Launcher, host string, startTime time.Time) (workerCount int, err error) {
+	plan, err := LoadPlan(launcher.PlanDirectory)
+	if err != nil {
+		return 0, err
+	}
+	var indexes []int
+	for index, worker := range plan.Workers {
+		if worker.Host == host {
+			indexes = append(indexes, index)
+		}
+	}
+	if plan.Workers[0].Host == host {
+		_, port, _ := net.SplitHostPort(plan.ClockAddress)
+		conn, err := net.ListenPacket("udp", net.JoinHostPort("", port))
+		if err != nil {
+			return 0, fmt.Errorf("serve the reference clock: %w", err)
+		}
+		defer conn.Close() //nolint:errcheck // Closing only ends serveClock.
+		go serveClock(conn)
+		// The other hosts read the clock again when the measurement ends.
+		defer func() {
+			if err == nil && len(indexes) < len(plan.Workers) {
+				err = newRunClock(startTime).waitUntil(ctx, plan.Warmup+plan.Duration+clockGracePeriod)
+			}
+		}()
+	}
+	return len(indexes), launcher.runWorkers(ctx, indexes, func() time.Time { return startTime })
+}
+
+// clockGracePeriod is how long the reference clock outlasts the measurement.
+const clockGracePeriod = 15 * time.Second

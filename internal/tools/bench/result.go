@@ -1,0 +1,166 @@
+package bench
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const resultExtension = ".result"
+
+// workerResult is what one worker measured. All times are readings of its runClock.
+type workerResult struct {
+	// Secret tells the results of one plan from those of another.
+	Secret      string
+	WorkerIndex int
+	StartTime   time.Time
+	// CPUTime is the process's use during the measured duration.
+	CPUTime time.Duration
+	// ClockError bounds the difference between the worker's clock and the reference.
+	ClockError time.Duration
+	// RelayBytes is what the worker's views sent to others, from the event time to the end of
+	// the measured duration. ReplicaBytes, set by the first worker, is what all nodes sent to views.
+	RelayBytes, ReplicaBytes uint64
+	Writers                  []*writerResult
+	Views                    []*viewResult
+}
+
+// writerResult covers a writer task. Its counts are in events.
+type writerResult struct {
+	ShardIndex int
+	// AcknowledgedCount counts the receipts that arrived during the measured duration.
+	AcknowledgedCount uint64
+	// AckLatency covers the events that were scheduled during the measured duration.
+	AckLatency histogram
+	// ErrorCounts counts those of them that were refused or whose outcome is unknown.
+	ErrorCounts map[entry.Code]uint64
+	// FailuresByStep counts the same events by their scheduled time, truncated to recoveryStep.
+	FailuresByStep map[time.Duration]uint64
+	Reads          readResult
+	// MaxReceiptGap is the longest time with an append outstanding and no receipt.
+	MaxReceiptGap time.Duration
+	Samples       []sample
+	// CheckedCount is the number of receipts that were compared with the log.
+	CheckedCount uint64
+	Violations   violations
+	// ErasureTime and CompactionTime are the durations of the erasure, if this task ran it.
+	ErasureTime, CompactionTime time.Duration
+}
+
+// readResult covers the reads of a writer task's own measured events.
+type readResult struct {
+	Latency                  histogram
+	CheckedCount, ErrorCount uint64
+	Violations               violations
+}
+
+// sample is a measured entry whose position is a multiple of the shard's sample interval.
+type sample struct {
+	// Index is the position divided by the interval.
+	Index                                  uint64
+	ScheduledMicroseconds, AckMicroseconds int64
+}
+
+// viewResult covers a view task.
+type viewResult struct {
+	ShardIndex int
+	Host       string
+	// Series has an element for each view.
+	Series  []visibilitySeries
+	Digests []viewDigest
+	// These are how long each restarted view took to stop, to have loaded its rows, and to serve.
+	StopTimes, LoadTimes, StartTimes []time.Duration
+	RestoredCount                    int
+	Violations                       violations
+}
+
+type viewDigest struct {
+	Position    uint64
+	StateDigest entry.Hash
+	RowCount    int
+}
+
+// violations counts wrong answers, and describes the first few.
+type violations struct {
+	Count    int
+	Examples []string
+}
+
+const maxViolationExamples = 10
+
+func (v *violations) add(format string, arguments ...any) {
+	v.merge(violations{Count: 1, Examples: []string{fmt.Sprintf(format, arguments...)}})
+}
+
+func (v *violations) merge(other violations) {
+	v.Count += other.Count
+	v.Examples = append(v.Examples, other.Examples[:min(len(other.Examples), maxViolationExamples-len(v.Examples))]...)
+}
+
+func (r *workerResult) save(directory string) error {
+	file, err := os.Create(filepath.Join(directory, fmt.Sprintf("worker-%d%s", r.WorkerIndex, resultExtension)))
+	if err != nil {
+		return err
+	}
+	compressor, err := zstd.NewWriter(file)
+	if err == nil {
+		err = errors.Join(gob.NewEncoder(compressor).Encode(r), compressor.Close())
+	}
+	return errors.Join(err, file.Close())
+}
+
+func loadResult(path string) (*workerResult, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := zstd.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	defer decompressor.Close()
+	var result workerResult
+	if err := gob.NewDecoder(decompressor).Decode(&result); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	return &result, nil
+}
+
+// loadResults returns the result of every worker of plan, from the files under directories.
+func loadResults(plan *Plan, directories []string) ([]*workerResult, error) {
+	results := make([]*workerResult, len(plan.Workers))
+	for _, directory := range directories {
+		err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || filepath.Ext(path) != resultExtension {
+				return err
+			}
+			result, err := loadResult(path)
+			if err == nil && result.Secret == plan.Secret {
+				results[result.WorkerIndex] = result
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for index, result := range results {
+		if result == nil {
+			return nil, entry.Errorf(entry.CodeNotFound, "no result of worker %d on host %q is under %v; see that worker's output", index, plan.Workers[index].Host, directories)
+		}
+		if expected := results[0].StartTime; !result.StartTime.Equal(expected) {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "host %q had the start time %s and host %q had %s; run again with the same one on all hosts",
+				plan.Workers[index].Host, result.StartTime, plan.Workers[0].Host, expected)
+		}
+	}
+	return results, nil
+}

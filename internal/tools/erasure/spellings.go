@@ -1,0 +1,119 @@
+package erasure
+
+import (
+	"bytes"
+	"cmp"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// keysPerPart is the number of keys whose spellings one goroutine lists or hashes.
+const keysPerPart = 1 << 14
+
+// Spellings holds every spelling of some keys, with repetitions. A million GS1 keys have 8 million,
+// so they lie in a few buffers that the garbage collector need not scan.
+type Spellings struct {
+	// parts hold spellings with length prefixes.
+	parts [][]byte
+}
+
+// spellingID ascends in the order of the keys.
+type spellingID struct{ partIndex, offset uint32 }
+
+func compareIDs(a, b spellingID) int {
+	return cmp.Or(cmp.Compare(a.partIndex, b.partIndex), cmp.Compare(a.offset, b.offset))
+}
+
+// visitInParallel calls visit with each index below count, on all cores.
+func visitInParallel(count int, visit func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error {
+			visit(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // No call fails.
+}
+
+// ListSpellings returns the spellings of keys.
+func ListSpellings(keys []string) Spellings {
+	keyParts := slices.Collect(slices.Chunk(keys, keysPerPart))
+	parts := make([][]byte, len(keyParts))
+	visitInParallel(len(parts), func(index int) {
+		var part []byte
+		for _, key := range keyParts[index] {
+			for _, spelling := range epcis.ListSpellings(key) {
+				part = codec.AppendBytes(part, spelling)
+			}
+		}
+		parts[index] = part
+	})
+	return Spellings{parts}
+}
+
+func (s Spellings) getSpelling(id spellingID) []byte {
+	reader := codec.NewReader(s.parts[id.partIndex][id.offset:])
+	return reader.ReadBytes()
+}
+
+// ListDistinct returns each spelling once, in the order of the keys.
+func (s Spellings) ListDistinct() [][]byte {
+	distinct := s.hashKeys(entry.Hash{})
+	slices.SortFunc(distinct, func(a, b hashedKey) int { return compareIDs(a.id, b.id) })
+	return s.getKeys(distinct)
+}
+
+func (s Spellings) getKeys(hashed []hashedKey) [][]byte {
+	keys := make([][]byte, len(hashed))
+	for index := range hashed {
+		keys[index] = s.getSpelling(hashed[index].id)
+	}
+	return keys
+}
+
+// hashedKey is a spelling with its hash in one shard.
+type hashedKey struct {
+	keyHash entry.KeyHash
+	id      spellingID
+}
+
+func compareKeyHash(key hashedKey, keyHash entry.KeyHash) int {
+	return bytes.Compare(key.keyHash[:], keyHash[:])
+}
+
+// hashKeys returns the first occurrence of each spelling, in ascending order of key hash.
+func (s Spellings) hashKeys(shardID entry.Hash) []hashedKey {
+	const bucketCount = 256
+	partBuckets := make([][bucketCount][]hashedKey, len(s.parts))
+	visitInParallel(len(s.parts), func(partIndex int) {
+		for reader := codec.NewReader(s.parts[partIndex]); reader.HasMore(); {
+			key := hashedKey{id: spellingID{uint32(partIndex), uint32(reader.GetOffset())}}
+			key.keyHash = entry.HashKey(shardID, reader.ReadBytes())
+			bucket := &partBuckets[partIndex][key.keyHash[0]]
+			*bucket = append(*bucket, key)
+		}
+	})
+	buckets := make([][]hashedKey, bucketCount)
+	visitInParallel(bucketCount, func(index int) {
+		var bucket []hashedKey
+		for partIndex := range partBuckets {
+			bucket, partBuckets[partIndex][index] = append(bucket, partBuckets[partIndex][index]...), nil
+		}
+		slices.SortFunc(bucket, func(a, b hashedKey) int {
+			if order := compareKeyHash(a, b.keyHash); order != 0 {
+				return order
+			}
+			return compareIDs(a.id, b.id)
+		})
+		buckets[index] = slices.CompactFunc(bucket, func(a, b hashedKey) bool { return a.keyHash == b.keyHash })
+	})
+	return slices.Concat(buckets...)
+}

@@ -1,0 +1,41 @@
+package jsonlines
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// ErrLaterCondition reports a condition that is not on an entry's first event.
+var ErrLaterCondition = errors.New(`only the first event of an entry can have "if_last_position"`)
+
+// ParseEvents returns the events of one entry and its condition or nil, from one JSON object or an array of them.
+func ParseEvents(document []byte) (events []entry.Event, ifLastPosition *uint64, _ error) {
+	if !IsValid(document) {
+		return nil, nil, entry.Errorf(entry.CodeInvalidArgument, "expected %s or an array of them, as JSON in UTF-8", lineFormat)
+	}
+	if document = bytes.Trim(document, whiteSpace); document[0] != '[' {
+		document = append(append([]byte{'['}, document...), ']')
+	}
+	for _, value := range gjson.ParseBytes(document).ForEach {
+		event, err := parseEvent([]byte(value.Raw))
+		if len(events) == 0 {
+			ifLastPosition = event.IfLastPosition
+		} else if event.IfLastPosition != nil {
+			err = ErrLaterCondition
+		}
+		if err != nil {
+			return nil, nil, entry.Errorf(entry.CodeInvalidArgument, "event %d: %v", len(events), err)
+		}
+		if events = append(events, event.Event); len(events) > entry.MaxEvents {
+			return nil, nil, entry.Errorf(entry.CodeEntryTooLarge, "the array has more than %d events", entry.MaxEvents)
+		}
+	}
+	if len(events) == 0 {
+		return nil, nil, entry.Errorf(entry.CodeInvalidArgument, "the array has no event")
+	}
+	return events, ifLastPosition, (&entry.Entry{Kind: entry.KindEvents, Events: events}).ValidateFields()
+}

@@ -1,0 +1,132 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	controllerInterval = time.Second
+	// controllerStepTimeout ends the wait for a move, so that the next step notices if its new node has died.
+	controllerStepTimeout = 15 * time.Second
+)
+
+// Controller replaces the replicas of dead nodes, one at a time. Its only durable state is the
+// registry, so it may be restarted at any time.
+type Controller struct {
+	*Operator
+	// DeadAfter is how long a node must be unreachable to count as dead.
+	DeadAfter time.Duration
+	// OnError receives what keeps a dead replica from being replaced. The Controller continues.
+	OnError func(error)
+
+	unreachableSince map[string]time.Time
+	// started is the last move that this Controller began. It is finished even if its old node returns.
+	started Move
+}
+
+// Run returns nil when ctx ends, or an error if the client's key may not change the registry. It
+// calls onReady once it has checked that.
+func (c *Controller) Run(ctx context.Context, onReady func() error) error {
+	if c.Client.GetSigner() == nil {
+		return entry.Errorf(entry.CodeInvalidConfiguration, "the controller needs a key_file")
+	}
+	grants, err := c.Client.ListGrants(ctx, entry.GetRegistryName(c.Country), c.Client.GetSigner().GetPublicKey())
+	if err != nil {
+		return err
+	}
+	var permissions entry.Permissions
+	for _, grant := range grants {
+		permissions |= grant.Permissions
+	}
+	if permissions&entry.PermissionConfigure == 0 {
+		return entry.Errorf(entry.CodePermissionDenied, "key %s lacks the configure permission in %s", c.Client.GetSigner().GetPublicKey(), entry.GetRegistryName(c.Country))
+	}
+	if err := onReady(); err != nil {
+		return err
+	}
+	for c.unreachableSince = map[string]time.Time{}; ctx.Err() == nil; wait.Sleep(ctx, controllerInterval) {
+		stepContext, cancel := context.WithTimeout(ctx, controllerStepTimeout)
+		if err := c.runStep(stepContext); err != nil && stepContext.Err() == nil {
+			c.OnError(err)
+		}
+		cancel()
+	}
+	return nil
+}
+
+func (c *Controller) runStep(ctx context.Context) error {
+	cluster, err := fetchCountryState(ctx, c.Client, c.Country)
+	if err != nil {
+		return err
+	}
+	c.observeNodes(cluster)
+	shards := cluster.registry.ListShards()
+	for _, shard := range shards {
+		move, isOpen := findOpenMove(cluster.registry, shard)
+		switch {
+		case !isOpen || cluster.getShardStatus(shard).Leader == "":
+		case c.isDead(move.To) && !cluster.hasActivatedNewestSet(shard):
+			return c.CancelMove(ctx, shard.Name)
+		case c.isDead(move.To):
+			err = errors.Join(err, fmt.Errorf("node %s died after it took over %s from %s; start it, with an empty disk if necessary", move.To, shard.Name, move.From))
+		case c.isDead(move.From) || move.Shard == c.started.Shard && move.From == c.started.From:
+			return c.finishOpenMove(ctx, shard.Name)
+		}
+	}
+	for _, shard := range shards {
+		members := listMembers(cluster.registry, shard)
+		index := slices.IndexFunc(members, func(node entry.Node) bool { return c.isDead(node.Name) })
+		if index < 0 || len(shard.ListOpenSets()) > 1 {
+			continue
+		}
+		move := Move{Shard: shard.Name, From: members[index].Name}
+		if _, _, planErr := cluster.planMembers(shard, move); planErr != nil {
+			err = errors.Join(err, planErr)
+			continue
+		}
+		c.started = move
+		return c.MoveReplica(ctx, move)
+	}
+	return err
+}
+
+// observeNodes counts a node as unreachable only if no replica hears it either, since the fault may be in the Controller's network.
+func (c *Controller) observeNodes(cluster *clusterState) {
+	isHeard := map[string]bool{}
+	for _, report := range cluster.reports {
+		isHeard[report.NodeName] = true
+		for _, shard := range report.Shards {
+			for _, replica := range shard.Replicas {
+				isHeard[replica.Name] = isHeard[replica.Name] || replica.State != StateUnreachable
+			}
+		}
+	}
+	for _, node := range cluster.registry.ListNodes() {
+		if isHeard[node.Name] || len(cluster.reports) == 0 {
+			delete(c.unreachableSince, node.Name)
+		} else if c.unreachableSince[node.Name].IsZero() {
+			c.unreachableSince[node.Name] = time.Now()
+		}
+	}
+}
+
+func (c *Controller) isDead(nodeName string) bool {
+	since, isUnreachable := c.unreachableSince[nodeName]
+	return isUnreachable && time.Since(since) >= c.DeadAfter
+}
+
+// hasActivatedNewestSet reports whether heads may rest on the signature of an open move's new replica.
+func (s *clusterState) hasActivatedNewestSet(shard registry.ShardDefinition) bool {
+	move, _ := findOpenMove(s.registry, shard)
+	return slices.ContainsFunc(s.getShardStatus(shard).Replicas, func(replica ReplicaStatus) bool {
+		return slices.Contains(replica.report.GetVoters(), move.To) || replica.report.GetActiveSetIndex() == shard.ListOpenSets()[1].Index
+	})
+}

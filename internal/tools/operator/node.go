@@ -1,0 +1,143 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
+)
+
+// AddNode writes a new node's directory and adds the node to the registry. It holds no replica
+// until one is moved to it. If directory is from an earlier attempt, its key is used.
+func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *provision.CA, directory string) (entry.Node, error) {
+	if err := spec.Validate(); err != nil {
+		return entry.Node{}, err
+	}
+	state, err := o.Client.GetRegistry(ctx, o.Country)
+	if err != nil {
+		return entry.Node{}, err
+	}
+	if err := checkRegisteredCA(state, ca); err != nil {
+		return entry.Node{}, err
+	}
+	registryShard, _ := state.GetShard(state.GetName())
+	files := provision.NodeFiles{Spec: spec, Signer: entry.GenerateSigner(), CA: ca, RegistryGenesis: registryShard.Genesis}
+	keyPath := filepath.Join(directory, provision.NodeKeyFileName)
+	if _, err := os.Stat(keyPath); err == nil {
+		if files.Signer, err = client.LoadKey(keyPath); err != nil {
+			return entry.Node{}, err
+		}
+	}
+	for _, other := range state.ListNodes() {
+		if other == files.Describe(other.Number) {
+			return other, nil
+		}
+		if other.Name == spec.Name || other.Address == spec.Address || other.PublicKey == files.Signer.GetPublicKey() {
+			return entry.Node{}, entry.Errorf(entry.CodeAlreadyExists, "node %s at %s has the same name, address or key; choose others, or remove it first", other.Name, other.Address)
+		}
+		files.SeedAddresses = append(files.SeedAddresses, other.Address)
+	}
+	if _, err := os.Stat(filepath.Join(directory, provision.DataDirectoryName)); err == nil {
+		return entry.Node{}, entry.Errorf(entry.CodeAlreadyExists, "%s holds the data of an earlier node; choose a new directory", directory)
+	}
+	if err := files.Write(directory); err != nil {
+		return entry.Node{}, err
+	}
+	node := files.Describe(state.GetNextNodeNumber())
+	_, err = o.Client.Configure(ctx, o.Country, entry.PutNode{Node: node})
+	return node, err
+}
+
+// DrainNode marks a node as draining and moves each of its replicas to the node named successor,
+// or to any if that is empty. It changes nothing unless every replica has somewhere safe to go.
+// The node itself may be down.
+func (o *Operator) DrainNode(ctx context.Context, name, successor string) error {
+	cluster, err := o.fetchStateAfterElections(ctx, func(state *registry.State, shard registry.ShardDefinition) bool {
+		return slices.Contains(listNames(state.ListReplicaNodes(shard.Name)), name)
+	})
+	if err != nil {
+		return err
+	}
+	node, err := FindNode(cluster.registry, name)
+	if err != nil {
+		return err
+	}
+	moves, abandonedShards, err := cluster.planDrain(node, successor)
+	if err != nil {
+		return err
+	}
+	if err := o.SetDraining(ctx, name, true); err != nil {
+		return err
+	}
+	for _, shard := range abandonedShards {
+		if err := o.CancelMove(ctx, shard); err != nil {
+			return err
+		}
+	}
+	return o.RunMoves(ctx, moves)
+}
+
+// planDrain also returns the shards with an open move to node that cannot finish because it is down.
+func (s *clusterState) planDrain(node entry.Node, successor string) (moves []Move, abandonedShards []entry.ShardName, err error) {
+	placer := s.newPlacer()
+	placer.Nodes = removeNode(placer.Nodes, node)
+	for _, shard := range s.registry.ListShards() {
+		openMove, isOpen := findOpenMove(s.registry, shard)
+		switch {
+		case !shard.HasReplicaOn(node.Number):
+		case isOpen && openMove.From == node.Name:
+			moves = append(moves, openMove)
+		case isOpen && openMove.To == node.Name && s.reports[node.Number] == nil:
+			abandonedShards = append(abandonedShards, shard.Name)
+		default:
+			move := Move{shard.Name, node.Name, successor}
+			if successor == "" {
+				current := listMembers(s.registry, shard)
+				members, err := placer.Place(removeNode(current, node), len(current))
+				if err != nil {
+					return nil, nil, fmt.Errorf("move %s from %s: %w", shard.Name, node.Name, err)
+				}
+				move.To = members[len(members)-1].Name
+			}
+			if _, _, err := s.planMembers(shard, move); err != nil {
+				return nil, nil, err
+			}
+			moves = append(moves, move)
+		}
+	}
+	return moves, abandonedShards, nil
+}
+
+// SetDraining sets or clears a node's draining flag. A draining node receives no new replica.
+func (o *Operator) SetDraining(ctx context.Context, name string, isDraining bool) error {
+	_, node, err := o.findNode(ctx, name)
+	if err != nil || node.Draining == isDraining {
+		return err
+	}
+	node.Draining = isDraining
+	_, err = o.Client.Configure(ctx, o.Country, entry.PutNode{Node: node})
+	return err
+}
+
+// RemoveNode removes a node that holds no replica. Its certificate then gives no access.
+func (o *Operator) RemoveNode(ctx context.Context, name string) (entry.Node, error) {
+	state, node, err := o.findNode(ctx, name)
+	if err != nil {
+		return node, err
+	}
+	shards := state.ListShards()
+	if index := slices.IndexFunc(shards, func(shard registry.ShardDefinition) bool { return shard.HasReplicaOn(node.Number) }); index >= 0 {
+		return node, newUnsafeChangeError("node %s holds a replica of %s; run 'chainlog node drain %s %s' first", name, shards[index].Name, o.Country, name)
+	}
+	if err := fetchNodeStates(ctx, o.Client, state, removeNode(state.ListNodes(), node)).checkHistoryOutlives(node); err != nil {
+		return node, err
+	}
+	_, err = o.Client.Configure(ctx, o.Country, entry.RemoveNode{Number: node.Number})
+	return node, err
+}

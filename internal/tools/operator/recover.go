@@ -1,0 +1,83 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// RecoverShard makes a shard that cannot elect a leader continue from the most recent log on the
+// nodes that answer, and returns the node that holds it. It returns "" if the shard has a leader.
+// Entries that only the other replicas hold are lost. Records that were restored from a backup must
+// extend each of knownHeads, of which there must be one.
+func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, knownHeads ...proof.Head) (nodeName string, err error) {
+	status, err := GetShardStatus(ctx, o.Client, name)
+	if err != nil || status.Leader != "" {
+		return "", err
+	}
+	// Unless a replica asks for recovery, the shard may only be between two leaders.
+	if !slices.ContainsFunc(status.Problems, func(problem Problem) bool { return problem.Code == "needs_recover" || problem.Code == "unconfirmed" }) {
+		cluster, shard, err := o.fetchShardStateAfterElections(ctx, name)
+		if err != nil {
+			return "", err
+		}
+		if status = cluster.getShardStatus(shard); status.Leader != "" {
+			return "", nil
+		}
+	}
+	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
+	for _, replica := range status.Replicas {
+		if replica.report == nil {
+			continue
+		}
+		// Every replica but the one with the most recent log answers that it is not the leader.
+		if err = o.recoverReplica(ctx, name, replica.Name, knownHeads); entry.GetCode(err) != entry.CodeNotLeader {
+			nodeName = replica.Name
+			break
+		}
+	}
+	if err != nil {
+		return "", fmt.Errorf("recover %s: %w", name, err)
+	}
+	return nodeName, nil
+}
+
+func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, knownHeads []proof.Head) error {
+	request := &api.RecoverRequest{Shard: string(shard)}
+	for _, head := range knownHeads {
+		request.Heads = append(request.Heads, head.Encode())
+	}
+	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
+	if err == nil {
+		_, err = service.Recover(ctx, connect.NewRequest(request))
+	}
+	return err
+}
+
+// CheckKnownHeads fails unless the chain of a shard that has a leader extends each of knownHeads.
+func (o *Operator) CheckKnownHeads(ctx context.Context, name entry.ShardName, knownHeads []proof.Head) error {
+	if len(knownHeads) == 0 {
+		return nil
+	}
+	current, err := o.Client.GetConfirmedHead(ctx, name, 0)
+	if err != nil {
+		return err
+	}
+	for _, known := range knownHeads {
+		if known.Size > current.Size {
+			return entry.Errorf(entry.CodeTruncated, "shard %s runs, but ends at position %d, before the known head of size %d", name, current.Size, known.Size)
+		}
+		if evidence, err := o.Client.CompareHeads(ctx, name, known, current); evidence != nil {
+			return entry.Errorf(entry.CodeForkDetected, "shard %s runs, but not on the history of the known head of size %d", name, known.Size)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

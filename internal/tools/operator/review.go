@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
+
+// GrantReview is the authority with which a shard would resume. A revocation or rotation that only
+// lost disks held is missing from it.
+type GrantReview struct {
+	Position uint64
+	// Grants are live at Position. The root keys come first.
+	Grants []entry.GrantState
+}
+
+// ReviewGrants asks the most advanced replica that answers. It returns no grants if the shard has a leader.
+func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (review GrantReview, err error) {
+	status, err := GetShardStatus(ctx, o.Client, name)
+	if err != nil || status.Leader != "" {
+		return review, err
+	}
+	best := slices.MaxFunc(status.Replicas, func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) })
+	service, err := getAdminService(ctx, o.Client, o.Country, best.Name)
+	if err != nil || best.report == nil {
+		return review, err
+	}
+	for request := (&api.ListLiveGrantsRequest{Shard: string(name)}); ; {
+		response, err := service.ListLiveGrants(ctx, connect.NewRequest(request))
+		if err != nil {
+			return review, fmt.Errorf("list the grants of %s on %s: %w", name, best.Name, err)
+		}
+		if review.Position = response.Msg.Position; len(response.Msg.Grants) == 0 {
+			return review, nil
+		}
+		for _, encoded := range response.Msg.Grants {
+			grant, err := entry.DecodeGrantState(encoded)
+			if err != nil || grant.Position < request.FromPosition {
+				return review, entry.Errorf(entry.CodeInvalidState, "node %s listed an invalid grant of %s from position %d", best.Name, name, request.FromPosition)
+			}
+			review.Grants, request.FromPosition = append(review.Grants, grant), grant.Position+1
+		}
+	}
+}

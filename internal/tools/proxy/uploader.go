@@ -1,0 +1,126 @@
+package proxy
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+const (
+	// maxBatchRequests is how many concurrent requests share one upload and its syncs.
+	maxBatchRequests = 1024
+	// resumeInterval is the time between two uploads of entries that no request waits for.
+	resumeInterval = time.Second
+	pruneInterval  = 24 * time.Hour
+)
+
+// uploader appends the requests with an idempotency key through one shard's outbox.
+type uploader struct {
+	client    *client.Client
+	outbox    *client.Outbox
+	retention time.Duration
+	requests  chan *request
+}
+
+// request has an ID that is the encoded idempotency key, followed by the SHA-256 of the content.
+type request struct {
+	client.OutboxEntry
+	result chan client.Result
+}
+
+func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, content Content) client.Result {
+	hash := sha256.New()
+	for _, event := range content.Events {
+		hash.Write(codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(nil, event.Type), event.Key), event.Payload))
+	}
+	if content.IfLastPosition != nil {
+		hash.Write(binary.BigEndian.AppendUint64(nil, *content.IfLastPosition))
+	}
+	pending := &request{client.OutboxEntry{ID: hash.Sum(codec.AppendBytes(nil, idempotencyKey)), Events: content.Events, IfLastPosition: content.IfLastPosition}, make(chan client.Result, 1)}
+	select {
+	case u.requests <- pending:
+	case <-ctx.Done():
+	}
+	select {
+	case result := <-pending.result:
+		return result
+	case <-ctx.Done():
+		return newUnknownResult(ctx.Err())
+	}
+}
+
+// runUploads closes the outbox when ctx ends.
+func (u *uploader) runUploads(ctx context.Context) {
+	defer func() { logFailure("close an outbox", u.outbox.Close()) }()
+	var nextPruneTime time.Time
+	for ticks := time.Tick(resumeInterval); ctx.Err() == nil; {
+		select {
+		case first := <-u.requests:
+			batch := []*request{first}
+			for range len(u.requests) {
+				batch = append(batch, <-u.requests)
+			}
+			u.uploadBatch(ctx, u.refuseReusedKeys(batch))
+		case now := <-ticks:
+			if count, _ := u.outbox.CountQueued(); count > 0 {
+				logFailure("upload queued entries", u.outbox.Upload(ctx, u.client, nil))
+			}
+			if now.After(nextPruneTime) {
+				nextPruneTime = now.Add(pruneInterval)
+				logFailure("prune an outbox", u.outbox.Prune(now.Add(-u.retention)))
+			}
+		case <-ctx.Done():
+		}
+	}
+}
+
+func logFailure(operation string, err error) {
+	if err != nil {
+		slog.Warn("a background operation failed", "operation", operation, "error", err)
+	}
+}
+
+// refuseReusedKeys answers the requests whose idempotency key names other events, and returns the rest.
+func (u *uploader) refuseReusedKeys(batch []*request) (accepted []*request) {
+	batchIDs := map[string][]byte{}
+	for _, pending := range batch {
+		prefix := pending.ID[:len(pending.ID)-sha256.Size]
+		id, err := u.outbox.FindID(prefix)
+		if id == nil {
+			id = batchIDs[string(prefix)]
+		}
+		switch {
+		case err != nil:
+			pending.result <- newUnknownResult(err)
+		case id != nil && !bytes.Equal(id, pending.ID):
+			pending.result <- newRefusal(entry.Errorf(entry.CodeAlreadyExists, "the idempotency key was used for other events or another condition; send those unchanged, or use a new key"))
+		default:
+			batchIDs[string(prefix)], accepted = pending.ID, append(accepted, pending)
+		}
+	}
+	return accepted
+}
+
+func (u *uploader) uploadBatch(ctx context.Context, batch []*request) {
+	entries := make([]client.OutboxEntry, len(batch))
+	for index, pending := range batch {
+		entries[index] = pending.OutboxEntry
+	}
+	enqueueErr := u.outbox.Enqueue(entries...)
+	uploadErr := u.outbox.Upload(ctx, u.client, nil)
+	for _, pending := range batch {
+		stored, err := u.outbox.GetResult(pending.ID)
+		if err != nil || stored.Outcome == client.Unknown || !u.outbox.AreReceiptsConfirmed() {
+			stored.Result = newUnknownResult(cmp.Or(enqueueErr, uploadErr, err))
+		}
+		pending.result <- stored.Result
+	}
+}

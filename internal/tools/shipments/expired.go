@@ -1,0 +1,103 @@
+package shipments
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// maxConcurrentSearches bounds the searches in one shard's history.
+const maxConcurrentSearches = 4
+
+// findUnindexedKeys returns the keys that one shard's view has in memory, and of which another shard
+// has only expired rows. No view can tell that alone, so it searches each shard's history for the
+// keys of the others. The nodes receive only their hashes.
+func (r *Reader) findUnindexedKeys(ctx context.Context) ([]string, error) {
+	mayHaveExpired, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (bool, error) {
+		response, err := r.Views.ListIndexedKeys(ctx, query, math.MaxUint64)
+		return response.GetMayHaveExpiredRows(), err
+	})
+	if err != nil || !slices.Contains(mayHaveExpired, true) {
+		return nil, err
+	}
+	keySets, err := queryShards(ctx, r, r.listIndexedKeys)
+	if err != nil {
+		return nil, err
+	}
+	allKeys, shardIndexes := map[string]bool{}, map[entry.ShardName]int{}
+	for index, keys := range keySets {
+		shardIndexes[r.Queries[index].Shard] = index
+		maps.Copy(allKeys, keys)
+	}
+	found, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
+		index := shardIndexes[query.Shard]
+		if !mayHaveExpired[index] {
+			return nil, nil
+		}
+		return r.findKeysWithEvents(ctx, query, slices.DeleteFunc(slices.Collect(maps.Keys(allKeys)), func(key string) bool { return keySets[index][key] }))
+	})
+	return slices.Concat(found...), err
+}
+
+func (r *Reader) listIndexedKeys(ctx context.Context, query *viewservice.Query) (map[string]bool, error) {
+	keys := map[string]bool{}
+	for afterPosition := uint64(0); ; {
+		response, err := r.Views.ListIndexedKeys(ctx, query, afterPosition)
+		for _, key := range response.GetKeys() {
+			keys[string(key)] = true
+		}
+		if afterPosition = response.GetNextPosition(); afterPosition == 0 {
+			return keys, err
+		}
+	}
+}
+
+// findKeysWithEvents returns those of keys that have an event under any spelling, up to query.MinPosition.
+func (r *Reader) findKeysWithEvents(ctx context.Context, query *viewservice.Query, keys []string) (found []string, err error) {
+	shardID, err := r.Views.Log.GetShardID(ctx, query.Shard)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSearches)
+	for part := range slices.Chunk(keys, proof.MaxSelectorKeys) {
+		group.Go(func() error {
+			var spellings [][]byte
+			keysByHash := map[entry.KeyHash]string{}
+			for _, key := range part {
+				for _, spelling := range epcis.ListSpellings(key) {
+					spellings, keysByHash[entry.HashKey(shardID, []byte(spelling))] = append(spellings, []byte(spelling)), key
+				}
+			}
+			for searched := range slices.Chunk(spellings, proof.MaxSelectorKeys) {
+				for record, err := range r.Views.Log.FindRecords(ctx, query.Shard, client.Query{Keys: searched, To: query.MinPosition}) {
+					if err != nil {
+						return err
+					}
+					mutex.Lock()
+					for index := range record.Entry.Events {
+						if keyHash := record.Entry.Events[index].KeyHash; keysByHash[keyHash] != "" {
+							found = append(found, keysByHash[keyHash])
+							delete(keysByHash, keyHash)
+						}
+					}
+					mutex.Unlock()
+				}
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return found, err
+}

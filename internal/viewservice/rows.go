@@ -1,0 +1,92 @@
+package viewservice
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+)
+
+// The limits of one GetRows call. The shard applies no entry while the rows are read.
+const (
+	maxRowKeyCount   = 512
+	maxRowKeyBytes   = 48 << 10
+	maxRowStateBytes = 2 << 20
+)
+
+// maxIndexedKeyBytes is the size after which a response of ListIndexedKeys ends.
+const maxIndexedKeyBytes = 1 << 20
+
+func (h handler) GetRows(ctx context.Context, request *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error) {
+	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.GetRowsResponse, error) {
+		var keys []string
+		for _, key := range request.Msg.Keys[:min(len(request.Msg.Keys), maxRowKeyCount)] {
+			keys = append(keys, string(key))
+		}
+		stored, keyCount, position, err := custody.ReadStoredRows(ctx, h.view, shard, keys, request.Msg.Query.MinPosition, request.Msg.ListsChildren, maxRowStateBytes)
+		response := &api.GetRowsResponse{Position: position, ViewVersion: custody.Version, KeyCount: uint32(keyCount)}
+		for _, row := range stored.Rows {
+			response.Rows = append(response.Rows, &api.StoredRow{Key: []byte(row.Key), State: row.State, Expired: row.IsExpired, ChildKeys: row.ChildKeys})
+		}
+		return response, err
+	})
+}
+
+// GetRows is custody.ReadStoredRows on a view. It raises query.MinPosition to the position of the answer.
+func (c *Client) GetRows(ctx context.Context, query *Query, keys []string, listsChildren bool) (custody.StoredRows, error) {
+	result := custody.StoredRows{Shard: query.Shard}
+	for len(keys) > 0 {
+		var requested [][]byte
+		for byteCount := 0; len(requested) < min(len(keys), maxRowKeyCount) && byteCount < maxRowKeyBytes; {
+			key := keys[len(requested)]
+			requested, byteCount = append(requested, []byte(key)), byteCount+len(key)
+		}
+		response, err := CallViews(ctx, c, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetRowsResponse], error) {
+			return service.GetRows(ctx, connect.NewRequest(&api.GetRowsRequest{Query: query, Keys: requested, ListsChildren: listsChildren}))
+		})
+		if err != nil {
+			return result, err
+		}
+		if response.ViewVersion != custody.Version {
+			return result, entry.Errorf(entry.CodeUnsupportedVersion, "a view of shard %s serves custody version %d; this program reads version %d", query.Shard, response.ViewVersion, custody.Version)
+		}
+		if response.KeyCount == 0 || response.KeyCount > uint32(len(requested)) {
+			return result, entry.Errorf(entry.CodeMalformedFrame, "a view of shard %s answered for %d of %d keys", query.Shard, response.KeyCount, len(requested))
+		}
+		for _, row := range response.Rows {
+			result.Rows = append(result.Rows, custody.StoredRow{Key: string(row.Key), State: row.State, IsExpired: row.Expired, ChildKeys: row.ChildKeys})
+		}
+		keys, query.MinPosition = keys[response.KeyCount:], response.Position
+	}
+	return result, nil
+}
+
+func (h handler) ListIndexedKeys(ctx context.Context, request *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error) {
+	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.ListIndexedKeysResponse, error) {
+		page, err := custody.ListIndexedKeys(ctx, h.view, shard, request.Msg.AfterPosition, request.Msg.Query.MinPosition, maxIndexedKeyBytes)
+		response := &api.ListIndexedKeysResponse{Position: page.Position, NextPosition: page.NextPosition, MayHaveExpiredRows: page.MayHaveExpiredRows}
+		for _, key := range page.Keys {
+			response.Keys = append(response.Keys, []byte(key))
+		}
+		return response, err
+	})
+}
+
+// ListIndexedKeys is custody.ListIndexedKeys on a view. It raises query.MinPosition to the position of the answer.
+func (c *Client) ListIndexedKeys(ctx context.Context, query *Query, afterPosition uint64) (*api.ListIndexedKeysResponse, error) {
+	response, err := CallViews(ctx, c, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListIndexedKeysResponse], error) {
+		return service.ListIndexedKeys(ctx, connect.NewRequest(&api.ListIndexedKeysRequest{Query: query, AfterPosition: afterPosition}))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if response.NextPosition != 0 && response.NextPosition <= afterPosition {
+		return nil, entry.Errorf(entry.CodeMalformedFrame, "a view of shard %s returned next_position %d for after_position %d", query.Shard, response.NextPosition, afterPosition)
+	}
+	query.MinPosition = response.Position
+	return response, nil
+}

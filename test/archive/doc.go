@@ -1,0 +1,2 @@
+// Package archive tests the object store and the controller on real processes.
+package archive

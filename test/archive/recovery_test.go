@@ -1,0 +1,45 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestStatusNamesTheErasureThatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
+	appendSegment(t, cluster)
+	waitUntilEvicted(t, cluster.Nodes...)
+	survivor, image := cluster.Nodes[0], t.TempDir()
+	survivor.Stop()
+	testutil.RequireNoError(t, os.CopyFS(image, os.DirFS(survivor.DataDirectory)))
+	cluster.MustStart(survivor)
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", shard)
+
+	for _, process := range cluster.Nodes {
+		testutil.RequireNoError(t, errors.Join(process.Wipe(), process.SimulateReboot()))
+	}
+	testutil.RequireNoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(image)))
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.Run("", "recover", "nl/*").ExitCode == 0 })
+	var remedy []string
+	harness.WaitUntil(t, "status names the erasure", func() bool {
+		remedy = regexp.MustCompile("`chainlog (erase [^`]+)`").FindStringSubmatch(cluster.Run("", "status", shard).Stdout)
+		return remedy != nil
+	})
+	cluster.MustRun("", strings.Fields(remedy[1])...)
+	cluster.MustRun("", "status", shard, "--wait")
+	cluster.MustRun("", "compact", shard)
+	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
+	cluster.MustRun("", "audit", shard)
+	cluster.Run("", "erase", shard, "--position", "1", "--index", "0", "--key-hash", strings.Repeat("0", 32)).RequireExitCode(t, 3)
+}

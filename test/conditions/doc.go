@@ -1,0 +1,2 @@
+// Package conditions tests conditional appends on real processes.
+package conditions

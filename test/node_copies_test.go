@@ -1,0 +1,127 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestCopyLeftOnAFormerHostIssuesNoSecondReceipt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	moved, holder, lagging := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	moved.Stop()
+	restoreData, restoreMarker := saveImage(t, moved.DataDirectory), saveImage(t, moved.MarkerDirectory)
+	testutil.RequireNoError(t, moved.SimulateReboot())
+	cluster.MustStart(moved)
+	cluster.MustRun("", "status", "--wait")
+	receipts := saveOnTwoNodes(t, cluster)
+	restoreData()
+	restoreMarker()
+	cluster.MustStart(moved, lagging)
+	if result := cluster.Run(harness.FormatEvents("second", 1), "append", "nl/rtm", "--timeout", "3s"); result.ExitCode == 0 {
+		t.Fatalf("position %d has a receipt, and the shard issued another without it: %s", receipts[0].Position, result)
+	}
+	cluster.MustStart(holder)
+	cluster.MustRun("", "status", "--wait")
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+// cloneNode returns a process with a copy of the data of original, which must be stopped.
+func cloneNode(t *testing.T, original *devcluster.Process, markerDirectory string) *devcluster.Process {
+	t.Helper()
+	directory, command := t.TempDir(), slices.Clone(original.Command)
+	configPath := &command[slices.Index(command, "--config")+1]
+	config := testutil.Must(node.LoadConfig(*configPath))
+	config.DataDirectory, config.MarkerDirectory = filepath.Join(directory, "data"), markerDirectory
+	config.ListenAddress, config.MonitoringAddress = "127.0.0.1:0", ""
+	testutil.RequireNoError(t, os.CopyFS(config.DataDirectory, os.DirFS(original.DataDirectory)))
+	*configPath = filepath.Join(directory, "node.json")
+	testutil.RequireNoError(t, fileutil.WriteJSON(*configPath, config, 0o600))
+	clone := &devcluster.Process{Name: original.Name, Command: command, LogFile: filepath.Join(directory, "log")}
+	t.Cleanup(clone.Kill)
+	return clone
+}
+
+func TestRunningCloneOfANodeIsRefusedAndNamed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	original := cluster.Nodes[0]
+	original.Stop()
+	onSameHost, onOtherHost := cloneNode(t, original, original.MarkerDirectory), cloneNode(t, original, t.TempDir())
+	cluster.MustStart(original)
+	cluster.MustRun("", "status", "--wait")
+	if err := onSameHost.Start(harness.NewContext(t)); err == nil || !strings.Contains(err.Error(), "another process on this host") {
+		t.Errorf("the start on the same host returned %v, expected a refusal", err)
+	}
+	countChanges := func() int {
+		return strings.Count(string(testutil.Must(os.ReadFile(cluster.Nodes[1].LogFile))), "membership changed")
+	}
+	expectedCount := countChanges()
+	testutil.RequireNoError(t, onOtherHost.Start(harness.NewContext(t)))
+	harness.WaitUntil(t, "status names the clone", func() bool {
+		return strings.Contains(cluster.Run("", "status", "--check").String(), "two processes run as node "+original.Name)
+	})
+	requireReceiptsInLog(t, cluster, appendForReceipts(t, cluster, 10))
+	onOtherHost.Kill()
+	cluster.MustRun("", "status", "--wait")
+	if count := countChanges(); count != expectedCount {
+		t.Fatalf("the clone caused %d membership changes", count-expectedCount)
+	}
+}
+
+func TestRecoverDeletesNoRecordsOfDamagedStores(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 10)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	testutil.RequireNoError(t, cluster.Nodes[2].Wipe())
+	for _, process := range cluster.Nodes[:2] {
+		process.Stop()
+	}
+	mountVolume := saveImage(t, cluster.Nodes[1].DataDirectory)
+	for _, process := range cluster.Nodes[:2] {
+		paths := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "*", "*rtm*", "state")))
+		testutil.RequireNoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
+	}
+	cluster.MustStart(cluster.Nodes[:2]...)
+	if result := cluster.Run("", "recover", "nl/rtm", "--lost-node", "nl-3"); result.ExitCode == 0 || !strings.Contains(result.String(), "save this disk") {
+		t.Fatalf("expected a refusal: %s", result)
+	}
+	cluster.Nodes[1].Kill()
+	mountVolume()
+	cluster.MustStart(cluster.Nodes[1:]...)
+	recoverCountry(t, cluster)
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRecoverFromABackupWaitsForTheSurvivingReplica(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	receipts, restored := appendForReceipts(t, cluster, 10), cluster.Nodes[0]
+	cluster.MustRun("", "status", "--wait")
+	cluster.Nodes[2].Kill()
+	for _, process := range cluster.Nodes[:2] {
+		testutil.RequireNoError(t, process.Wipe())
+	}
+	cluster.MustRun("", "restore", "nl/*", directory, "--config", restored.Command[slices.Index(restored.Command, "--config")+1])
+	cluster.MustStart(cluster.Nodes[:2]...)
+	arguments := []string{"recover", "nl/*", "--head", filepath.Join(directory, "heads")}
+	if result := cluster.Run("", arguments...); result.ExitCode == 0 || !strings.Contains(result.String(), "--lost-node nl-3") {
+		t.Fatalf("expected a refusal: %s", result)
+	}
+	cluster.MustStart(cluster.Nodes[2])
+	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(cluster.Run("", "status").Stdout, "needs_recover") })
+	cluster.MustRun("", arguments...)
+	cluster.MustRun("", "status", "--wait")
+	requireReceiptsInLog(t, cluster, receipts)
+}

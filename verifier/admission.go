@@ -1,0 +1,63 @@
+package verifier
+
+import (
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/authority"
+)
+
+const (
+	// MaxStateBytes bounds the encoded state of a shard whose entries passed CheckAuthority.
+	MaxStateBytes = authority.MaxAdmittedBytes + maxRegistryBytes + maxInFlightBytes
+	// maxRegistryBytes bounds a registry's configure entries. Only the root keys may use its last quarter.
+	maxRegistryBytes = 128 << 20
+	// maxInFlightBytes is the allowance for entries that were admitted but not yet applied.
+	maxInFlightBytes = 218 << 20
+)
+
+// CheckAuthority is Check for an entry whose predecessors may still be on their way to the log. It
+// returns the reason why the signer lacks the authority, why the sequence number is used, or why the
+// state has no room for the entry, or nil. The entry has passed Prepared.CheckSubmission.
+func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Error {
+	e := &prepared.Entry
+	if e.Kind == entry.KindGenesis || v.GetPosition() == 0 {
+		return v.Check(prepared, timestamp)
+	}
+	grant, err := v.authority.Authenticate(e, timestamp)
+	if err != nil {
+		return err
+	}
+	if e.Sequence <= grant.GetStream(e.Stream).LastSequence {
+		return grant.CheckSequence(e)
+	}
+	if err := v.authority.CheckAction(grant, e, v.GetPosition()+1, timestamp); err != nil && err.Code != entry.CodeInvalidTarget && err.Code != entry.CodeLimitExceeded {
+		return err
+	}
+	if err := v.authority.CheckGrowth(grant, e); err != nil {
+		return err
+	}
+	if e.Kind == entry.KindConfigure {
+		return v.checkRegistrySize(prepared)
+	}
+	return v.checkEventsAllowed(e)
+}
+
+func (v *Verifier) checkRegistrySize(prepared *Prepared) *entry.Error {
+	size, limit := len(prepared.Data), maxRegistryBytes
+	for _, record := range v.registryRecords {
+		size += len(record.Data)
+	}
+	if prepared.Entry.Grant != entry.RootGrant {
+		limit -= maxRegistryBytes / 4
+	}
+	if size > limit {
+		return entry.Errorf(entry.CodeLimitExceeded, "registry %s would hold %d bytes of changes, and the limit for grant %d is %d", v.name, size, prepared.Entry.Grant, limit)
+	}
+	return nil
+}
+
+func (v *Verifier) checkEventsAllowed(e *entry.Entry) *entry.Error {
+	if v.registry != nil && len(e.Events) > 0 {
+		return entry.Errorf(entry.CodePermissionDenied, "shard %s is a registry, which anyone may read, so it takes no events: append to another shard", v.name)
+	}
+	return nil
+}

@@ -1,0 +1,410 @@
+package view
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const (
+	// The pause after a save is pauseFactor times its work, within the next two limits. A tombstone
+	// lowers the minimum to minErasurePause.
+	pauseFactor     = 19
+	minSavePause    = 10 * time.Second
+	maxSavePause    = 30 * time.Second
+	minErasurePause = 100 * time.Millisecond
+	// budgetPause follows a save that the budget does not allow yet.
+	budgetPause = time.Second
+	// failurePause follows an error of the disk.
+	failurePause = 10 * time.Minute
+	// erasureTimeout is how long erased content may wait for a save, before the whole state is deleted.
+	erasureTimeout = time.Minute
+
+	// finalChangeCount is the number of changes that a save may copy while the tail waits. It doubles
+	// every roundsPerDoubling rounds, for a view whose batches are larger.
+	finalChangeCount  = 512
+	roundsPerDoubling = 4
+	// A round of at most maxBufferedChangeCount changes stays in memory, so that it is short.
+	maxBufferedChangeCount = 16 << 10
+	// maxRoundCount and maxAttemptCount bound one save's writes, and its attempts to end.
+	maxRoundCount   = 24
+	maxAttemptCount = 1000
+	// replayedPerVerifier is how often, in entries, a starting view keeps the verifier's state.
+	replayedPerVerifier = 1 << 16
+)
+
+// errNotSaved reports that the table was not exact, or changed faster than it could be written.
+var errNotSaved = errors.New("the table reached no state that can be saved")
+
+var errOverBudget = fmt.Errorf("%w within the budget", errNotSaved)
+
+// stateSaver writes the changes of one start of a shard to its saved state. A nil *stateSaver does nothing.
+//
+// A save writes the changed rows while the tail continues, then those that have changed meanwhile,
+// and so on. It borrows the table only for the last few, which makes the state exact at one position.
+type stateSaver struct {
+	shard  *shardView
+	stream viewsource.Stream
+	store  *savedstate.Store
+	log    changeLog
+	// header is that of the last save. The table's writer owns it.
+	header savedHeader
+
+	// lacksRows is set while the store may lack rows that no changeSet lists.
+	lacksRows bool
+	// erasureDeadline is when the store's erased content must be gone, or nil.
+	erasureDeadline *time.Time
+	// buffered has the versions of each bucket that are not yet appended.
+	buffered [savedstate.MaxBucketCount]savedstate.Versions
+	pacer    workPacer
+	budget   saveBudget
+	// stopping ends the pauses, and aborted also the use of the table.
+	stopping, aborted context.Context
+	stop, abort       context.CancelFunc
+	group             sync.WaitGroup
+}
+
+// startSaver is called before the table applies the first record of stream.
+func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *stateSaver {
+	if s.savedState == nil || s.view.options.IgnoreSnapshots {
+		return nil
+	}
+	saver := &stateSaver{shard: s, stream: stream, store: s.savedState, lacksRows: start.saved == nil, log: changeLog{changed: wait.NewSignal(), erased: wait.NewSignal()}}
+	if start.saved != nil {
+		saver.header = *start.saved
+	} else if start.offer != nil {
+		saver.header.Position, saver.header.Verifier = start.offer.Checkpoint, start.stream.startVerifier
+		for _, attestation := range start.offer.attestations {
+			saver.header.Attestations = append(saver.header.Attestations, attestation.Record)
+		}
+	}
+	saver.budget = newSaveBudget(s.view.options.SaveBytesPerSecond)
+	saver.aborted, saver.abort = context.WithCancel(context.Background())
+	saver.stopping, saver.stop = context.WithCancel(saver.aborted)
+	s.table.changes = &saver.log
+	saver.group.Go(saver.runSaves)
+	return saver
+}
+
+// keepReplayedVerifier is called between batches until the view serves, so that its first save has a recent earlier verifier.
+func (a *stateSaver) keepReplayedVerifier() {
+	if a != nil && (a.header.Verifier == nil || a.shard.table.position >= a.header.Position+replayedPerVerifier) {
+		a.updateHeader()
+	}
+}
+
+// updateHeader is called by the table's writer. It fails if the verifier is not at the table's position.
+func (a *stateSaver) updateHeader() (isUpdated bool) {
+	table, header := &a.shard.table, &a.header
+	a.stream.InspectVerifier(func(state *verifier.Verifier) {
+		if isUpdated = state.GetPosition() == table.position; isUpdated {
+			if table.position != header.Position {
+				header.EarlierVerifier, header.Verifier = header.Verifier, state.EncodeState()
+			}
+			header.Position, header.ChainHash, header.LastCheckpoint = table.position, state.GetChainHash(), state.GetLastCheckpointPosition()
+			header.EventCount, header.ExpiredThrough = table.eventCount, table.expiredThrough
+		}
+	})
+	return isUpdated
+}
+
+// stopSaver is called by the shard's goroutine with the error that ends its start. It saves a view
+// that is closed between two batches, and deletes the state of one that has failed.
+func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
+	if a == nil {
+		return
+	}
+	defer a.abort()
+	if _, isBetweenBatches := errors.AsType[finalError](cause); isBetweenBatches && ctx.Err() != nil {
+		a.stop()
+		a.shard.table.writer.lendTable(a.group.Wait)
+	} else {
+		a.abort()
+		a.group.Wait()
+	}
+	if a.shard.table.changes = nil; ctx.Err() == nil || a.log.pendingDeadline.Load() != nil || a.store.HasErased() {
+		a.shard.deleteSavedState()
+	}
+}
+
+func (a *stateSaver) runSaves() {
+	a.store.Yield = func() { a.pacer.yieldProcessor(a.stopping) }
+	defer func() { a.store.Yield = func() {} }()
+	for {
+		isLast := a.stopping.Err() != nil
+		a.pacer = workPacer{resumedAt: time.Now()}
+		err := a.saveWithinBudget(isLast)
+		a.updateErasureDeadline()
+		pause := min(max(pauseFactor*a.pacer.getWorkTime(), minErasurePause), maxSavePause)
+		hasFailed := err != nil && !errors.Is(err, errNotSaved)
+		if hasFailed {
+			a.shard.logger.Warn("state not saved; the next start needs a snapshot or a replay", "error", err)
+			pause = failurePause
+		} else if errors.Is(err, errOverBudget) {
+			pause = budgetPause
+		}
+		if hasFailed || a.isErasureOverdue() {
+			a.lacksRows, a.erasureDeadline = true, nil
+			clear(a.buffered[:])
+			a.shard.deleteSavedState()
+			a.updateErasureDeadline()
+		}
+		if isLast {
+			return
+		}
+		if deadline := a.getErasureDeadline(); deadline != nil && (!hasFailed || a.store.HasErased()) {
+			pause = min(pause, time.Until(*deadline))
+		}
+		if wait.Sleep(a.stopping, pause); err == nil {
+			a.waitForChanges(minSavePause - pause + rand.N(minSavePause/4))
+		}
+	}
+}
+
+// updateErasureDeadline ends the deadline with the store's marks, and starts one for those of an
+// earlier process or of a failed deletion.
+func (a *stateSaver) updateErasureDeadline() {
+	if !a.store.HasErased() {
+		a.erasureDeadline = nil
+	} else if a.erasureDeadline == nil {
+		a.erasureDeadline = new(time.Now().Add(erasureTimeout))
+	}
+}
+
+// getErasureDeadline includes the tombstones that no round has taken yet.
+func (a *stateSaver) getErasureDeadline() *time.Time {
+	return cmp.Or(a.erasureDeadline, a.log.pendingDeadline.Load())
+}
+
+func (a *stateSaver) isErasureOverdue() bool {
+	deadline := a.getErasureDeadline()
+	return deadline != nil && time.Until(*deadline) <= 0
+}
+
+// waitForChanges returns at a tombstone, or at any change once minDelay has passed.
+func (a *stateSaver) waitForChanges(minDelay time.Duration) {
+	var changed wait.Signal
+	for delayed := time.After(minDelay); ; changed = a.log.changed {
+		select {
+		case <-delayed:
+			continue
+		case <-changed:
+		case <-a.log.erased:
+		case <-a.stopping.Done():
+		}
+		return
+	}
+}
+
+// saveRound is what a save has taken from the table at one time.
+type saveRound struct {
+	changeSet
+	isExact bool
+	// swept is set instead of a round while the store has expired rows, whose erasure no save could follow.
+	swept <-chan struct{}
+	// header is set in the last round, whose changes are buffered.
+	header *savedHeader
+}
+
+// saveWithinBudget ignores the budget for the last save.
+func (a *stateSaver) saveWithinBudget(isLast bool) error {
+	var erasures changeSet
+	var changeCount int
+	usage, changedFraction := a.shard.table.store.GetUsage(), 1.0
+	a.pacer.excludeWait(func() {
+		a.shard.table.writer.borrowTable(a.aborted, func() {
+			erasures, changeCount, a.log.changeLimit = a.log.takeErasures(), a.log.changeCount, max(usage.RowCount/rowsPerChange, a.budget.getChangeLimit())
+			a.lacksRows = a.lacksRows || a.log.hasOverflowed
+		})
+	})
+	a.markErased(&erasures)
+	a.lacksRows = a.lacksRows || a.store.NeedsMoreBuckets(usage.MemoryBytes)
+	if !a.lacksRows && changeCount < usage.RowCount {
+		changedFraction = float64(changeCount) / float64(usage.RowCount)
+	}
+	costBytes := int((changedFraction + a.store.GetErasedFraction()) * float64(usage.MemoryBytes))
+	if !a.budget.allowsSave(costBytes, usage.MemoryBytes, changeCount) && !isLast {
+		return errOverBudget
+	}
+	defer func() { a.budget.chargeSave(a.store.WrittenBytes.Swap(0)) }()
+	return a.saveState()
+}
+
+func (a *stateSaver) markErased(changes *changeSet) {
+	a.erasureDeadline = cmp.Or(a.erasureDeadline, changes.erasureDeadline)
+	for prefix, isErased := range changes.erasedPrefixes {
+		if isErased {
+			a.store.MarkErased(a.store.GetBucketIndex(prefix))
+		}
+	}
+}
+
+func (a *stateSaver) saveState() error {
+	for roundCount, attemptCount := 0, 0; roundCount < maxRoundCount && attemptCount < maxAttemptCount; attemptCount++ {
+		var round saveRound
+		a.pacer.excludeWait(func() {
+			a.shard.table.writer.borrowTable(a.aborted, func() { round = a.takeRound(finalChangeCount << (roundCount / roundsPerDoubling)) })
+		})
+		a.markErased(&round.changeSet)
+		switch {
+		case round.swept != nil:
+			a.pacer.excludeWait(func() {
+				select {
+				case <-round.swept:
+				case <-a.aborted.Done():
+				}
+			})
+		case !round.isExact:
+			return errNotSaved
+		case round.header != nil:
+			return a.commitRound(&round)
+		case round.changeCount == 0 && !a.lacksRows:
+			a.pacer.excludeWait(func() { time.Sleep(time.Millisecond) })
+		default:
+			if err := a.writeChanges(&round.changeSet); err != nil {
+				return err
+			}
+			roundCount++
+		}
+	}
+	return errNotSaved
+}
+
+// takeRound is called by the table's writer. It takes no change while the table is not exact, or has
+// at most maxFinalCount changes but is in the middle of a batch.
+func (a *stateSaver) takeRound(maxFinalCount int) (round saveRound) {
+	table := &a.shard.table
+	if round.swept = table.sweep.done; round.swept != nil {
+		return round
+	}
+	if round.isExact = table.isServing && table.isExact(); round.isExact && !a.lacksRows && a.log.changeCount <= maxFinalCount && a.updateHeader() {
+		round.header = new(a.header)
+		for keyHashes := range slices.Chunk(slices.Concat(a.log.blocks...), rowstore.MaxPrefetchCount) {
+			table.store.VisitRows(keyHashes, a.bufferRow)
+		}
+	}
+	if round.header != nil || round.isExact && (a.lacksRows || a.log.changeCount > maxFinalCount) {
+		round.changeSet = a.log.takeChanges()
+	} else {
+		round.changeSet = a.log.takeErasures()
+	}
+	return round
+}
+
+func (a *stateSaver) bufferRow(keyHash entry.KeyHash, row *snapshot.Row, page uint32) {
+	versions := &a.buffered[a.store.GetBucketIndex(int(keyHash[0]))]
+	*versions = versions.AppendRow(keyHash, row, page)
+}
+
+// listChangedKeys returns the rows to write by the first byte of their key hashes, with repetitions.
+func (a *stateSaver) listChangedKeys(changes *changeSet) (keys [prefixCount][]entry.KeyHash, _ error) {
+	addKeys := func(keyHashes []entry.KeyHash) {
+		for _, keyHash := range keyHashes {
+			keys[keyHash[0]] = append(keys[keyHash[0]], keyHash)
+		}
+		a.store.Yield()
+	}
+	if !a.lacksRows && !changes.hasOverflowed {
+		for _, block := range changes.blocks {
+			addKeys(block)
+		}
+		return keys, nil
+	}
+	rows := a.shard.table.store
+	rows.VisitKeys(addKeys)
+	a.lacksRows, a.erasureDeadline = false, nil
+	clear(a.buffered[:])
+	a.shard.savedPosition.Store(0)
+	return keys, a.store.Reset(rows.GetUsage().MemoryBytes)
+}
+
+// writeChanges buffers or appends the current version of each changed row, concurrently with the tail.
+func (a *stateSaver) writeChanges(changes *changeSet) error {
+	isLarge := a.lacksRows || changes.changeCount > maxBufferedChangeCount
+	keys, err := a.listChangedKeys(changes)
+	if err != nil {
+		return err
+	}
+	// The pacer serves one goroutine, and does nothing once the view is stopping.
+	workerCount := 1
+	if a.stopping.Err() != nil {
+		workerCount = savedstate.GetWorkerCount()
+	}
+	prefixesPerBucket := prefixCount / int(a.store.BucketCount)
+	err = a.store.VisitBuckets(workerCount, func() func(int) error {
+		// A large round passes one buffer from bucket to bucket.
+		var spare savedstate.Versions
+		return func(index int) (err error) {
+			if isLarge {
+				a.buffered[index] = append(spare, a.buffered[index]...)
+			}
+			for prefix := index * prefixesPerBucket; prefix < (index+1)*prefixesPerBucket && err == nil; prefix++ {
+				err = a.bufferRows(index, keys[prefix])
+			}
+			if err == nil && isLarge {
+				err = a.flushBucket(index)
+				spare, a.buffered[index] = a.buffered[index], nil
+			}
+			return err
+		}
+	})
+	// After an error, no changeSet lists the remaining keys.
+	a.lacksRows = err != nil
+	return err
+}
+
+func (a *stateSaver) bufferRows(bucketIndex int, keyHashes []entry.KeyHash) error {
+	slices.SortFunc(keyHashes, func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
+	for group := range slices.Chunk(slices.Compact(keyHashes), rowstore.MaxPrefetchCount) {
+		if a.aborted.Err() != nil || a.isErasureOverdue() {
+			return errNotSaved
+		}
+		a.shard.table.store.VisitRows(group, a.bufferRow)
+		if a.store.Yield(); len(a.buffered[bucketIndex]) >= savedstate.FrameSize {
+			if err := a.flushBucket(bucketIndex); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *stateSaver) flushBucket(index int) error {
+	versions := a.buffered[index]
+	a.buffered[index] = versions[:0]
+	return a.store.Append(index, versions)
+}
+
+func (a *stateSaver) commitRound(round *saveRound) error {
+	for index := range a.buffered {
+		if err := a.flushBucket(index); err != nil {
+			return err
+		}
+	}
+	clear(a.buffered[:])
+	round.header.RowCount = uint64(a.shard.table.store.GetUsage().RowCount)
+	header, err := json.Marshal(round.header)
+	if err == nil {
+		err = a.store.Commit(header)
+	}
+	if err != nil {
+		return err
+	}
+	a.shard.savedPosition.Store(round.header.Position)
+	return a.store.Compact(header)
+}
