@@ -660,11 +660,15 @@ func (x *CompactResponse) GetCompactedPosition() uint64 {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The newest known signed heads. A replica that was restored from a backup needs at least one,
-	// and its records must extend each.
-	Heads         [][]byte `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The newest known signed heads. The log must extend each. Giving one accepts the loss of later
+	// entries that no node holds.
+	Heads [][]byte `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	// The names of the nodes whose entries may be lost.
+	LostNodes []string `protobuf:"bytes,3,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// Accepts the loss of the entries that no node holds, if the log ends at exactly this position.
+	AcceptLossAfter *uint64 `protobuf:"varint,4,opt,name=accept_loss_after,json=acceptLossAfter,proto3,oneof" json:"accept_loss_after,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -711,9 +715,23 @@ func (x *RecoverRequest) GetHeads() [][]byte {
 	return nil
 }
 
+func (x *RecoverRequest) GetLostNodes() []string {
+	if x != nil {
+		return x.LostNodes
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetAcceptLossAfter() uint64 {
+	if x != nil && x.AcceptLossAfter != nil {
+		return *x.AcceptLossAfter
+	}
+	return 0
+}
+
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replica's state before the call; the call changes nothing unless it was `unconfirmed`.
+	// The replica's state before the call.
 	PreviousState string `protobuf:"bytes,1,opt,name=previous_state,json=previousState,proto3" json:"previous_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1014,10 +1032,14 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"@\n" +
 	"\x0fCompactResponse\x12-\n" +
-	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"<\n" +
+	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"\xa2\x01\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05heads\x18\x02 \x03(\fR\x05heads\"8\n" +
+	"\x05heads\x18\x02 \x03(\fR\x05heads\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x12/\n" +
+	"\x11accept_loss_after\x18\x04 \x01(\x04H\x00R\x0facceptLossAfter\x88\x01\x01B\x14\n" +
+	"\x12_accept_loss_after\"8\n" +
 	"\x0fRecoverResponse\x12%\n" +
 	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\"N\n" +
 	"\x19TransferLeadershipRequest\x12\x14\n" +
@@ -1098,6 +1120,7 @@ func file_chainlog_v1_admin_proto_init() {
 	if File_chainlog_v1_admin_proto != nil {
 		return
 	}
+	file_chainlog_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -62,8 +62,8 @@ type AdminServiceClient interface {
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
 	// `configure` or `erase` in the shard.
 	Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error)
-	// Recover confirms this node's disk as current for an unconfirmed replica whose peers cannot
-	// answer. It needs `configure` in the registry.
+	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
+	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
@@ -177,8 +177,8 @@ type AdminServiceHandler interface {
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
 	// `configure` or `erase` in the shard.
 	Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error)
-	// Recover confirms this node's disk as current for an unconfirmed replica whose peers cannot
-	// answer. It needs `configure` in the registry.
+	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
+	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
