@@ -21,6 +21,8 @@ type ReplicaSet struct {
 	// StartPosition and EndPosition are inclusive. EndPosition is 0 while the set is open.
 	StartPosition uint64 `json:"start_position"`
 	EndPosition   uint64 `json:"end_position,omitempty"`
+	// IsRollback is true if the entry that added the set also ended one with the same nodes, which cancels a move.
+	IsRollback bool `json:"-"`
 }
 
 // IsOpen reports whether the set has no end position.
@@ -133,6 +135,11 @@ func (s *State) GetShard(name entry.ShardName) (ShardDefinition, bool) {
 
 // ListShards returns all shards, the registry included, in ascending order of name.
 func (s *State) ListShards() []ShardDefinition { return listSortedValues(s.shards) }
+
+// ListDataShards returns the names of the shards other than the registry itself, in ascending order.
+func (s *State) ListDataShards() []entry.ShardName {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.shards)), entry.ShardName.IsRegistry)
+}
 
 // FindPredecessor returns the country's shard if it existed before port's, and so took that port's earlier events.
 func (s *State) FindPredecessor(port entry.ShardName) (entry.ShardName, bool) {
