@@ -157,6 +157,7 @@ func (c *Client) ListCountries() []string { return slices.Sorted(maps.Keys(c.clu
 
 // ResolveShards returns the registered shards that pattern names: one shard in any spelling that
 // entry.ParseShardName accepts, or "nl/*" for every shard of a country except its registry.
+// A wildcard fails with entry.CodeNoQuorum unless a majority of the registry confirms the list.
 func (c *Client) ResolveShards(ctx context.Context, pattern string) ([]entry.ShardName, error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
@@ -171,15 +172,18 @@ func (c *Client) ResolveShards(ctx context.Context, pattern string) ([]entry.Sha
 		}
 		return []entry.ShardName{name}, nil
 	}
-	state, err := c.GetRegistry(ctx, strings.ToLower(code))
+	state, err := c.GetConfirmedRegistry(ctx, strings.ToLower(code))
+	if entry.GetCode(err) == entry.CodeNoQuorum {
+		return nil, entry.Errorf(entry.CodeNoQuorum, "%s may have shards that no reachable node knows: %s, or name the shards", pattern, entry.AsError(err).Message)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return listDataShards(state), nil
+	return state.ListDataShards(), nil
 }
 
 // ResolveWriteShard returns the shard that takes the events of port: its own if it has one, and
-// otherwise its country's. With an error it returns port.
+// otherwise its country's, once a majority of the registry confirms that. With an error it returns port.
 func (c *Client) ResolveWriteShard(ctx context.Context, port entry.ShardName) (entry.ShardName, error) {
 	_, err := c.GetShardID(ctx, port)
 	if countryShard := entry.ShardName(port.GetCountry()); entry.GetCode(err) == entry.CodeUnknownShard && port != countryShard {

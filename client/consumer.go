@@ -124,7 +124,7 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 		client: c, shard: shard, options: options, relay: relay,
 		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, queueLength), verifier: state,
 	}
-	if err := consumer.heads.loadHead(options.HeadFile, route); err != nil {
+	if err := consumer.heads.loadHead(ctx, c.cluster, options.HeadFile, route); err != nil {
 		return nil, err
 	}
 	consumer.ctx, consumer.cancel = context.WithCancelCause(c.ctx)

@@ -66,17 +66,7 @@ func (c *Client) WatchNewShards(ctx context.Context, countries []string, knownSh
 func (c *Client) listCachedShards(ctx context.Context, countries []string) (names []entry.ShardName) {
 	for _, country := range countries {
 		if state, err := c.GetCachedRegistry(ctx, country); err == nil {
-			names = append(names, listDataShards(state)...)
-		}
-	}
-	return names
-}
-
-// listDataShards returns the names of the registered shards other than the registry itself.
-func listDataShards(state *Registry) (names []entry.ShardName) {
-	for _, shard := range state.ListShards() {
-		if !shard.Name.IsRegistry() {
-			names = append(names, shard.Name)
+			names = append(names, state.ListDataShards()...)
 		}
 	}
 	return names

@@ -80,7 +80,7 @@ type headTracker struct {
 	savedSize uint64
 }
 
-func (t *headTracker) loadHead(path string, route route) error {
+func (t *headTracker) loadHead(ctx context.Context, c *cluster, path string, route route) error {
 	if path == "" {
 		return nil
 	}
@@ -94,7 +94,12 @@ func (t *headTracker) loadHead(path string, route route) error {
 		return entry.Errorf(entry.CodeInvalidConfiguration, "head file: %v", err)
 	}
 	if t.latest, err = proof.ParseHead(note); err == nil {
-		err = route.state.VerifyHead(route.shard, t.latest)
+		// Replicas that the Client's copy of the registry does not list yet may have signed the head.
+		snapshot, registryErr := c.confirmRegistry(ctx, route.shard.GetCountry(), func(state *Registry) bool { return state.VerifyHead(route.shard, t.latest) == nil })
+		if registryErr != nil {
+			return entry.Errorf(entry.GetCode(registryErr), "head file %s cannot be checked yet: %s", path, entry.AsError(registryErr).Message)
+		}
+		err = snapshot.state.VerifyHead(route.shard, t.latest)
 	}
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidHead, "head file %s does not hold a signed head of shard %s (%v); if the cluster was recreated on purpose, delete the file",

@@ -70,9 +70,9 @@ func newCountry(shared *cluster, code string, registryID entry.Hash, seeds []str
 }
 
 // GetRegistry returns a country's registry with every change that was acknowledged before the
-// call. If the registry has no majority, it returns the latest copy that a node has.
+// call. If the registry has no majority, it returns the latest copy that a node has; GetConfirmedRegistry fails instead.
 func (c *Client) GetRegistry(ctx context.Context, country string) (*Registry, error) {
-	snapshot, err := c.cluster.refreshRegistry(ctx, country)
+	snapshot, _, err := c.cluster.refreshRegistry(ctx, country)
 	if err != nil {
 		return nil, err
 	}
@@ -115,32 +115,21 @@ func (c *cluster) resolveForAppends(ctx context.Context, name entry.ShardName) (
 	if !name.IsValid() {
 		return route{}, entry.Errorf(entry.CodeInvalidArgument, "shard name %.80q is not canonical; convert it with entry.ParseShardName", name)
 	}
-	snapshot, err := c.loadRegistry(ctx, name.GetCountry(), 0)
+	snapshot, err := c.confirmRegistry(ctx, name.GetCountry(), func(state *Registry) bool {
+		_, found := state.GetShard(name)
+		return found
+	})
+	if entry.GetCode(err) == entry.CodeNoQuorum {
+		return route{}, entry.Errorf(entry.CodeNoQuorum, "it is unknown whether shard %s exists: %s", name, entry.AsError(err).Message)
+	}
 	if err != nil {
 		return route{}, err
 	}
 	shard, found := snapshot.state.GetShard(name)
 	if !found {
-		if snapshot, err = c.refreshRegistry(ctx, name.GetCountry()); err != nil {
-			return route{}, err
-		}
-		if shard, found = snapshot.state.GetShard(name); !found {
-			return route{}, entry.Errorf(entry.CodeUnknownShard, "country %s has no shard %s; 'chainlog status' lists the shards", name.GetCountry(), name)
-		}
+		return route{}, entry.Errorf(entry.CodeUnknownShard, "country %s has no shard %s; 'chainlog status' lists the shards", name.GetCountry(), name)
 	}
 	return route{registrySnapshot: snapshot, shard: name, shardID: shard.ID}, nil
-}
-
-func (c *cluster) refreshRegistry(ctx context.Context, code string) (*registrySnapshot, error) {
-	head, _, err := c.root.GetHead(ctx, entry.GetRegistryName(code), 0)
-	if err != nil {
-		// The registry's replicas are unreachable, which must not block the other shards.
-		if country := c.countries[code]; country != nil && country.current.Load() != nil && retry.IsRetriable(entry.GetCode(err)) {
-			return country.current.Load(), nil
-		}
-		return nil, err
-	}
-	return c.getRegistry(ctx, code, head.Size)
 }
 
 // getRegistry returns a copy of a country's registry that reaches minPosition, and follows it from then on.
@@ -168,11 +157,17 @@ func (c *cluster) loadRegistry(ctx context.Context, code string, minPosition uin
 		return nil, entry.Errorf(entry.CodeUnavailable, "no node has supplied registry %s: %v", country.name, context.Cause(ctx))
 	}
 	if snapshot := country.current.Load(); !snapshot.reaches(minPosition) {
-		_, err := callNodes(ctx, c.root, country.name, country.listSources(), func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
-			return struct{}{}, country.updateFrom(ctx, endpoint, minPosition)
+		address, err := callNodes(ctx, c.root, country.name, country.listSources(), func(ctx context.Context, endpoint Endpoint) (string, error) {
+			return endpoint.Node.Address, country.updateFrom(ctx, endpoint, minPosition)
 		})
 		if err != nil {
 			return nil, err
+		}
+		if snapshot == nil {
+			// The seed that answered first may be cut off from its cluster.
+			ctx, cancel := context.WithTimeout(ctx, retry.HedgeDelay)
+			defer cancel()
+			country.checkAllSources(ctx, slices.DeleteFunc(slices.Clone(country.seeds), func(seed node) bool { return seed.Address == address }))
 		}
 	}
 	return country.current.Load(), nil

@@ -43,8 +43,10 @@ func (v *View) checkKeptHeads(ctx context.Context, c *client.Client) error {
 		if err != nil || !slices.Contains(v.ListShards(), name) && !slices.Contains(v.options.FollowedCountries, name.GetCountry()) {
 			continue
 		}
-		if err := entry.AsError(c.CheckHeadOrigin(ctx, head)); err != nil {
+		if err := entry.AsError(c.CheckHeadOrigin(ctx, head)); err != nil && err.Code == entry.CodeTruncated {
 			return entry.Errorf(err.Code, "%s; to accept the loss, move %s away", err.Message, path)
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -186,7 +186,8 @@ func (s *shardView) openStream(ctx context.Context, start *startState) (viewsour
 	switch {
 	case err == nil && start.saved != nil:
 		return &resumedStream{Stream: start.stream.ReadAheadStream, savedPosition: start.saved.Position}, nil
-	case start.saved == nil && start.offer != nil && entry.GetCode(err).IsIntegrityFailure():
+	case start.saved == nil && start.offer != nil && entry.GetCode(err) == entry.CodeInvalidState:
+		// Other integrity failures, such as that of the head file, say nothing about the snapshot.
 		return nil, s.refuseSnapshot(start.offer, err)
 	}
 	return start.stream.ReadAheadStream, err

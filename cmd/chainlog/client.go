@@ -93,19 +93,6 @@ func (app *application) resolveShards(ctx context.Context, pattern string) ([]en
 	return shards, err
 }
 
-// resolveShardsAndRegistry is resolveShards, except that a wildcard also names the registry, last.
-func (app *application) resolveShardsAndRegistry(ctx context.Context, pattern string) ([]entry.ShardName, error) {
-	logClient, err := app.openClient()
-	if err != nil {
-		return nil, err
-	}
-	shards, err := logClient.ResolveShards(ctx, pattern)
-	if country, isWildcard := parseWildcard(pattern); isWildcard && err == nil {
-		shards = append(shards, entry.GetRegistryName(country))
-	}
-	return shards, err
-}
-
 // getCurrentHead returns a head that covers every entry acknowledged before the call, and
 // minPosition. Without a majority it returns the latest signed head and says so on standard
 // error; with a minPosition above 0 it fails instead.

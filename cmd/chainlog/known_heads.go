@@ -61,6 +61,7 @@ func (app *application) checkHeadOrigins(ctx context.Context, pattern string, he
 	if err != nil {
 		return err
 	}
+	const advice = "restore a newer backup, or accept the loss by leaving that head out"
 	country, _, _ := strings.Cut(strings.ToLower(pattern), "/")
 	for _, shard := range slices.Sorted(maps.Keys(heads)) {
 		for _, head := range heads[shard] {
@@ -68,7 +69,10 @@ func (app *application) checkHeadOrigins(ctx context.Context, pattern string, he
 				continue
 			}
 			if err := entry.AsError(logClient.CheckHeadOrigin(ctx, head)); err != nil && err.Code == entry.CodeTruncated {
-				return entry.Errorf(err.Code, "%s; restore a newer backup, or accept the loss by leaving that head out", err.Message)
+				return entry.Errorf(err.Code, "%s; %s", err.Message, advice)
+			} else if err != nil && err.Code == entry.CodeNoQuorum {
+				// A recovery would continue the registry from one of the copies that lack the shard.
+				return entry.Errorf(entry.CodeTruncated, "a kept head shows %d entries of shard %s, but no reachable copy of the registry has such a shard: it was lost; %s", head.Size, shard, advice)
 			} else if err != nil {
 				return err
 			}

@@ -41,6 +41,8 @@ type application struct {
 	isOutputTerminal bool
 
 	logClient *client.Client // set by openClient
+	// unconfirmedWildcard is set by resolveShardsAndRegistry.
+	unconfirmedWildcard *unconfirmedWildcard
 	// sharedViewClient, if set, keeps connections to views across the invocations of one process.
 	sharedViewClient *viewservice.Client
 }
@@ -126,7 +128,7 @@ func (app *application) wrapCommand(command *cobra.Command) {
 			return newUsageError("--timeout is %s; it must be positive, such as 10s", app.timeout)
 		}
 		keepHeapHeadroom(command.Name())
-		return run(command, arguments)
+		return app.checkWildcardCoverage(command, run(command, arguments))
 	}
 }
 

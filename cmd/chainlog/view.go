@@ -104,7 +104,7 @@ func (app *application) waitForShards(ctx context.Context, patterns []string, lo
 		case err == nil:
 			shards, patterns = append(shards, resolved...), patterns[1:]
 		case ctx.Err() != nil:
-		case code == entry.CodeUnavailable || code == entry.CodeTimeout || code == entry.CodeNotReady:
+		case code == entry.CodeUnavailable || code == entry.CodeTimeout || code == entry.CodeNotReady || code == entry.CodeNoQuorum:
 			logger.Warn("waiting for the cluster", "error", err)
 		default:
 			return nil, err
@@ -117,7 +117,11 @@ func (app *application) waitForShards(ctx context.Context, patterns []string, lo
 // has no read permission, unless that leaves none. A port that was opened without a grant for the
 // views therefore does not keep them from starting.
 func (app *application) resolveReadableShards(ctx context.Context, pattern string, logger *slog.Logger) ([]entry.ShardName, error) {
-	shards, err := app.resolveShards(ctx, pattern)
+	// The view adds the shards that an unconfirmed list lacks as it adds new ones.
+	shards, _, err := app.resolveKnownShards(ctx, pattern)
+	if err == nil && len(shards) == 0 {
+		shards, err = app.resolveShards(ctx, pattern)
+	}
 	if _, isWildcard := parseWildcard(pattern); err != nil || !isWildcard {
 		return shards, err
 	}

@@ -57,6 +57,8 @@ type Behavior struct {
 	Log *logtest.Log
 	// MaxPosition, if not 0, hides the later records of every shard but the registry.
 	MaxPosition uint64
+	// MaxRegistryPosition, if not 0, hides the later records of the registry.
+	MaxRegistryPosition uint64
 	// OmittedPositions are left out of searches, checkpoint lookups and lists of grants.
 	OmittedPositions []uint64
 	// HeadSigners replace the majority that signs the heads of every shard but the registry.

@@ -38,7 +38,9 @@ func (n *Node) getPrefix(shard string) (prefix, error) {
 		return prefix{}, err
 	}
 	served := prefix{Log: log, size: log.GetPosition()}
-	if !log.Name.IsRegistry() {
+	if log.Name.IsRegistry() {
+		served.size = min(served.size, cmp.Or(n.getBehavior().MaxRegistryPosition, served.size))
+	} else {
 		served.behavior = n.getBehavior()
 		served.size = min(served.size, cmp.Or(served.behavior.MaxPosition, served.size))
 	}

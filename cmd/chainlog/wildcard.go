@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// wildcardConfirmationTimeout is how long resolveKnownShards waits for a majority of the registry.
+const wildcardConfirmationTimeout = 3 * time.Second
+
+// unconfirmedWildcard is a pattern that was resolved from a registry that no majority confirmed.
+type unconfirmedWildcard struct {
+	pattern string
+	shards  []entry.ShardName
+}
+
+// resolveKnownShards opens the client and resolves pattern, for work that must also start while the registry
+// has no majority. Unless isConfirmed, a wildcard may have further shards.
+func (app *application) resolveKnownShards(ctx context.Context, pattern string) (shards []entry.ShardName, isConfirmed bool, _ error) {
+	logClient, err := app.openClient()
+	if err != nil {
+		return nil, false, err
+	}
+	country, isWildcard := parseWildcard(pattern)
+	if !isWildcard {
+		shards, err = logClient.ResolveShards(ctx, pattern)
+		return shards, true, err
+	}
+	if _, err := logClient.GetCachedRegistry(ctx, country); err != nil {
+		return nil, false, err
+	}
+	confirmationCtx, cancel := context.WithTimeout(ctx, wildcardConfirmationTimeout)
+	defer cancel()
+	if shards, err = logClient.ResolveShards(confirmationCtx, pattern); entry.GetCode(err) != entry.CodeNoQuorum {
+		return shards, true, err
+	}
+	state, err := logClient.GetCachedRegistry(ctx, country)
+	if err != nil {
+		return nil, false, err
+	}
+	return state.ListDataShards(), false, nil
+}
+
+// resolveShardsAndRegistry is resolveKnownShards, except that a wildcard also names the registry, last.
+// If the list is not confirmed, checkWildcardCoverage decides the command's result.
+func (app *application) resolveShardsAndRegistry(ctx context.Context, pattern string) ([]entry.ShardName, error) {
+	shards, isConfirmed, err := app.resolveKnownShards(ctx, pattern)
+	if err != nil {
+		return nil, err
+	}
+	if !isConfirmed {
+		app.unconfirmedWildcard = &unconfirmedWildcard{pattern, slices.Clone(shards)}
+	}
+	if country, isWildcard := parseWildcard(pattern); isWildcard {
+		shards = append(shards, entry.GetRegistryName(country))
+	}
+	return shards, nil
+}
+
+// checkWildcardCoverage fails a command that worked on an unconfirmed list of shards, unless a majority of the
+// registry now confirms that the list was complete. result is the command's own error.
+func (app *application) checkWildcardCoverage(command *cobra.Command, result error) error {
+	wildcard := app.unconfirmedWildcard
+	if wildcard == nil {
+		return result
+	}
+	// The dry run of a recovery precedes the registry's majority. GetBool fails for a command without the flag.
+	if isDryRun, _ := command.Flags().GetBool("dry-run"); isDryRun || result != nil {
+		app.printNotice("warning: the registry had no majority, so %s may have shards other than %v", wildcard.pattern, wildcard.shards)
+		return result
+	}
+	shards, err := app.logClient.ResolveShards(command.Context(), wildcard.pattern)
+	if err != nil {
+		return entry.Errorf(entry.GetCode(err), "the command covered only %v: %s", wildcard.shards, entry.AsError(err).Message)
+	}
+	if omitted := slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return slices.Contains(wildcard.shards, shard) }); len(omitted) > 0 {
+		return entry.Errorf(entry.CodeNoQuorum, "the command did not cover %v, because the registry had no majority when it started; run it again", omitted)
+	}
+	return nil
+}

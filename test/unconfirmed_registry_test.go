@@ -1,0 +1,47 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestWildcardAndPortRoutingFailWithoutAConfirmedRegistry(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1, Shards: []entry.ShardName{"nl"}})
+	registryNode, otherNode := cluster.MustFindLeader("nl/_registry"), findSpareNode(t, cluster, "nl/_registry")
+	cluster.MustRun("", "shard", "move", "nl", "--from", registryNode.Name, "--to", otherNode.Name)
+	stolenKeyFile, stolenKey := generateKey(t)
+	cluster.MustRun("", "grant", "nl", "--public-key", stolenKey, "--subject", "scanner", "--allow", "append")
+	otherNode.Stop()
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", registryNode.Name, "--grants-from", "none")
+	registryNode.Stop()
+	cluster.MustStart(otherNode)
+
+	events := harness.FormatEvents("key", 1)
+	cluster.MustRun(events, "append", "nl")
+	var group sync.WaitGroup
+	for _, arguments := range [][]string{
+		{"erase", "nl/*", "--key", "person"}, {"audit", "nl/*"}, {"history", "nl/*", "person"}, {"compact", "nl/*"}, {"grants", "nl/*"},
+		{"backup", "nl/*", t.TempDir()}, {"revoke", "nl/*", "--public-key", stolenKey}, {"append", "NLAMS"}, {"read", "nl/ams"},
+	} {
+		group.Go(func() {
+			expected := "it is unknown whether shard nl/ams exists"
+			if arguments[1] == "nl/*" {
+				expected = "nl/* may have shards"
+			}
+			result := cluster.Run(events, slices.Concat(arguments, []string{"--timeout", "10s"})...)
+			if result.ExitCode == 0 || !strings.Contains(result.Stderr, expected) {
+				t.Errorf("expected a failure with %q: %s", expected, result)
+			}
+		})
+	}
+	group.Wait()
+	// The revocation must not wait for the registry in the shards that are known.
+	cluster.Run(events, "append", "nl", "--key-file", stolenKeyFile).RequireExitCode(t, 3)
+}
