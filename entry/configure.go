@@ -17,7 +17,7 @@ type Configure struct {
 }
 
 // Change is a value of one of these types: PutNode, RemoveNode, AddCA, RemoveCA, PutWitness,
-// RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet.
+// RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet, ExtendReplicaSet.
 type Change interface{ fields }
 
 // Node describes one node of a country.
@@ -83,6 +83,15 @@ type EndReplicaSet struct {
 	EndPosition uint64
 }
 
+// ExtendReplicaSet lowers the start of the shard's open set at Index to StartPosition, for a shard that
+// was restored to an earlier position. With the set's own start it changes nothing, and makes its entry
+// valid only while that set is open. The sets of a registry keep their starts.
+type ExtendReplicaSet struct {
+	Shard         ShardName
+	Index         uint32
+	StartPosition uint64
+}
+
 // The first byte of each encoded change.
 const (
 	changePutNode = iota + 1
@@ -95,6 +104,7 @@ const (
 	changeCreateShard
 	changeAddReplicaSet
 	changeEndReplicaSet
+	changeExtendReplicaSet
 )
 
 const maxNetworks = 1000
@@ -151,6 +161,8 @@ func readChange(reader *codec.Reader) Change {
 		return AddReplicaSet{Shard: ShardName(reader.ReadString()), Nodes: readNodeNumbers(reader), StartPosition: reader.ReadUvarint()}
 	case changeEndReplicaSet:
 		return EndReplicaSet{Shard: ShardName(reader.ReadString()), Index: reader.ReadUint32(), EndPosition: reader.ReadUvarint()}
+	case changeExtendReplicaSet:
+		return ExtendReplicaSet{Shard: ShardName(reader.ReadString()), Index: reader.ReadUint32(), StartPosition: reader.ReadUvarint()}
 	default:
 		reader.Fail("unknown registry change type %d", changeType)
 		return nil
@@ -250,6 +262,13 @@ func (c EndReplicaSet) appendEncoding(buffer []byte) []byte {
 }
 
 func (c EndReplicaSet) validate() error { return validateShardName(c.Shard) }
+
+func (c ExtendReplicaSet) appendEncoding(buffer []byte) []byte {
+	buffer = codec.AppendBytes(append(buffer, changeExtendReplicaSet), c.Shard)
+	return binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, c.Index), c.StartPosition)
+}
+
+func (c ExtendReplicaSet) validate() error { return validateShardName(c.Shard) }
 
 func readNodeNumbers(reader *codec.Reader) []uint16 {
 	return codec.ReadList(reader, MaxReplicas, (*codec.Reader).ReadUint16)

@@ -88,6 +88,8 @@ func describeChange(change entry.Change) string {
 		return fmt.Sprintf("create a shard on nodes %v from the %s", change.Nodes, describeEntry(genesis))
 	case entry.AddReplicaSet:
 		return fmt.Sprintf("replicate %s on nodes %v from position %d", change.Shard, change.Nodes, change.StartPosition)
+	case entry.ExtendReplicaSet:
+		return fmt.Sprintf("start the open replica set %d of %s at position %d", change.Index, change.Shard, change.StartPosition)
 	case entry.EndReplicaSet:
 		return fmt.Sprintf("end replica set %d of %s at position %d", change.Index, change.Shard, change.EndPosition)
 	}

@@ -166,7 +166,7 @@ domain's limit. Without flags it finishes a move that was interrupted.`,
 	}
 	command.Flags().StringVar(&move.From, "from", "", "the `NODE` that gives up its replica")
 	command.Flags().StringVar(&move.To, "to", "", "the `NODE` that receives it (default: the least loaded one that is safe)")
-	command.Flags().BoolVar(&isCanceled, "cancel", false, "abandon a move whose new replica does not vote")
+	command.Flags().BoolVar(&isCanceled, "cancel", false, "return to the nodes from before the open move")
 	command.MarkFlagsMutuallyExclusive("cancel", "from")
 	return command
 }

@@ -50,7 +50,21 @@ func (s *State) ApplyChanges(position uint64, changes []entry.Change) (*State, *
 			return nil, entry.Errorf(entry.CodeInvalidConfiguration, "change %d: %v", i, err)
 		}
 	}
+	next.markRollbacks(changes)
 	return &next, nil
+}
+
+// markRollbacks sets IsRollback on each set that the applied changes added with the nodes of one that they ended.
+func (s *State) markRollbacks(changes []entry.Change) {
+	for i := 1; i < len(changes); i++ {
+		ending, isEnding := changes[i-1].(entry.EndReplicaSet)
+		addition, isAddition := changes[i].(entry.AddReplicaSet)
+		if isEnding && isAddition && ending.Shard == addition.Shard {
+			sets := s.shards[addition.Shard].ReplicaSets
+			newest := &sets[len(sets)-1]
+			newest.IsRollback = slices.Equal(newest.Nodes, sets[ending.Index].Nodes)
+		}
+	}
 }
 
 // CheckCreators checks the shards that changes create, which ApplyChanges has accepted. Each must
@@ -119,6 +133,8 @@ func (s *State) applyChange(change entry.Change) error {
 		return s.addReplicaSet(change)
 	case entry.EndReplicaSet:
 		return s.endReplicaSet(change)
+	case entry.ExtendReplicaSet:
+		return s.extendReplicaSet(change)
 	default:
 		return fmt.Errorf("type %T is not a registry change", change)
 	}
@@ -231,6 +247,24 @@ func (s *State) endReplicaSet(ending entry.EndReplicaSet) error {
 	}
 	shard.ReplicaSets = slices.Clone(shard.ReplicaSets)
 	shard.ReplicaSets[ending.Index].EndPosition = ending.EndPosition
+	s.shards[shard.Name] = shard
+	return nil
+}
+
+func (s *State) extendReplicaSet(extension entry.ExtendReplicaSet) error {
+	shard := s.shards[extension.Shard]
+	if !slices.ContainsFunc(shard.ListOpenSets(), func(set ReplicaSet) bool { return set.Index == extension.Index }) {
+		return fmt.Errorf("shard %s has no open replica set %d", extension.Shard, extension.Index)
+	}
+	minPosition, maxPosition := uint64(entry.GenesisPosition), shard.ReplicaSets[extension.Index].StartPosition
+	if shard.Name.IsRegistry() {
+		minPosition = maxPosition
+	}
+	if extension.StartPosition < minPosition || extension.StartPosition > maxPosition {
+		return fmt.Errorf("replica set %d of %s would start at %d, expected %d to %d", extension.Index, shard.Name, extension.StartPosition, minPosition, maxPosition)
+	}
+	shard.ReplicaSets = slices.Clone(shard.ReplicaSets)
+	shard.ReplicaSets[extension.Index].StartPosition = extension.StartPosition
 	s.shards[shard.Name] = shard
 	return nil
 }

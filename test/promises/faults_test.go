@@ -7,6 +7,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const maxFaultDuration = 600 * time.Millisecond
@@ -131,17 +132,40 @@ func (c *campaign) injectBriefFault() {
 	c.sleepUpTo(maxFaultDuration)
 }
 
-// moveReplica moves a replica of mainShard or of its registry to the spare node, during another fault.
-func (c *campaign) moveReplica() {
+// chooseMove returns a move of a replica of mainShard or of its registry to the spare node.
+func (c *campaign) chooseMove() operator.Move {
 	country := mainShard.GetCountry()
 	shard := chooseElement(c, []entry.ShardName{mainShard, mainShard, entry.GetRegistryName(country)})
 	replicas := c.listReplicas(shard)
 	move := operator.Move{Shard: shard, From: chooseElement(c, replicas).Name, To: excludeNodes(c.ListNodes(country), replicas...)[0].Name}
 	c.logStep("  %+v", move)
+	return move
+}
+
+// moveReplica runs a move during another fault.
+func (c *campaign) moveReplica() {
+	move := c.chooseMove()
 	ctx, done := c.newContext(), make(chan error, 1)
 	go func() { done <- c.finishMove(ctx, move) }()
 	c.injectBriefFault()
 	c.requireNoError("move the replica", <-done)
+}
+
+// cancelMove interrupts a move once it is open, and cancels it during another fault.
+func (c *campaign) cancelMove() {
+	move := c.chooseMove()
+	countryOperator := operator.Operator{Client: c.Client, Country: move.Shard.GetCountry()}
+	ctx, done := c.newContext(), make(chan error, 1)
+	moveContext, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	countryOperator.OnWait = func(string) { interrupt() }
+	c.logStep("  the interrupted move returned %v", countryOperator.MoveReplica(moveContext, move))
+	c.sleepUpTo(maxFaultDuration)
+	go func() {
+		done <- wait.RetryUntilSuccess(ctx, maxFaultDuration/4, func() error { return countryOperator.CancelMove(ctx, move.Shard) })
+	}()
+	c.injectBriefFault()
+	c.requireNoError("cancel the move", <-done)
 }
 
 // finishMove repeats the move, as an operator would after the concurrent fault has made it fail.

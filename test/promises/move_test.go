@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,4 +20,12 @@ func TestFormerReplicaKeepsNoContent(t *testing.T) {
 	harness.WaitUntil(t, "the replica holds content", func() bool { return len(findMarkers(f.shard, former)) > 0 })
 	f.MustRun("", "shard", "move", string(mainShard), "--from", former.Name)
 	f.waitUntilHoldsNoContent(f.shard, former)
+}
+
+func TestPromisesHoldWhileMovesAreCancelled(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, fixtureOptions{Options: devcluster.Options{NodeCount: 4}, hasProxies: true})
+	f.startLoad(plainLoad)
+	runCampaign(f, slices.Repeat([]fault{{"cancel a move", (*campaign).cancelMove}}, 4))
+	requireNoViolation(t, f.finishHistory(), "saved")
 }

@@ -25,8 +25,10 @@ type release struct {
 	directory string
 }
 
-func extractRelease(t *testing.T) release {
-	archive, err := zip.OpenReader("testdata/85b67b10b040.zip")
+func extractRelease(t *testing.T) release { return extractArchive(t, "testdata/85b67b10b040.zip") }
+
+func extractArchive(t *testing.T, path string) release {
+	archive, err := zip.OpenReader(path)
 	testutil.RequireNoError(t, err)
 	r := release{t: t, directory: t.TempDir()}
 	testutil.RequireNoError(t, os.CopyFS(r.directory, archive))

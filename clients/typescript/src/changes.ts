@@ -28,7 +28,8 @@ export type Change =
   | { type: "setNetworks"; networks: { address: Buffer; prefixLength: number }[] }
   | { type: "createShard"; genesis: Buffer; nodes: number[] }
   | { type: "addReplicaSet"; shard: string; nodes: number[]; start: bigint }
-  | { type: "endReplicaSet"; shard: string; index: number; end: bigint };
+  | { type: "endReplicaSet"; shard: string; index: number; end: bigint }
+  | { type: "extendReplicaSet"; shard: string; index: number; start: bigint };
 
 function decodeName(decoder: Decoder): string {
   const name = decoder.readText(1, 256);
@@ -94,6 +95,10 @@ export function decodeChange(decoder: Decoder): Change {
     case 10: {
       const shard = decodeShardName(decoder);
       return { type: "endReplicaSet", shard, index: decoder.readUint32(), end: decoder.readVarint() };
+    }
+    case 11: {
+      const shard = decodeShardName(decoder);
+      return { type: "extendReplicaSet", shard, index: decoder.readUint32(), start: decoder.readVarint() };
     }
     default:
       throw new ChainlogError("malformed_entry", `unknown change type ${type}`);

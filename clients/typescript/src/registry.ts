@@ -142,6 +142,9 @@ export class Registry {
       case "endReplicaSet":
         this.endReplicaSet(change.shard, change.index, change.end);
         break;
+      case "extendReplicaSet":
+        this.extendReplicaSet(change.shard, change.index, change.start);
+        break;
     }
   }
 
@@ -196,5 +199,14 @@ export class Registry {
     ensureValid(otherSet, `replica set ${index} is the only open set of ${name}`);
     ensureValid(end >= set.start && end >= otherSet.start - 1n, `replica set ${index} of ${name} cannot end at ${end}`);
     this.shards.set(name, { ...shard, replicaSets: shard.replicaSets.with(index, { ...set, end }) });
+  }
+
+  private extendReplicaSet(name: string, index: number, start: bigint): void {
+    const shard = this.shards.get(name);
+    const set = shard?.replicaSets[index];
+    ensureValid(shard && set && set.end === undefined, `replica set ${index} of ${name} is not open`);
+    const minStart = name.endsWith("/_registry") ? set.start : 1n;
+    ensureValid(start >= minStart && start <= set.start, `replica set ${index} of ${name} cannot start at ${start}`);
+    this.shards.set(name, { ...shard, replicaSets: shard.replicaSets.with(index, { ...set, start }) });
   }
 }

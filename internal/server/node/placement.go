@@ -117,14 +117,11 @@ func computePlacements(version *registrycopy.Version) []replica.Placement {
 		definition, _ := version.GetShard(creation.Name)
 		for _, set := range definition.ReplicaSets {
 			placements[i].Sets = append(placements[i].Sets, replica.ReplicaSet{
-				Number: uint64(set.Index) + 1, Nodes: set.Nodes, StartPosition: set.StartPosition, EndPosition: set.EndPosition,
+				Number: uint64(set.Index) + 1, Nodes: set.Nodes, StartPosition: set.StartPosition, EndPosition: set.EndPosition, IsRollback: set.IsRollback,
 			})
 		}
-		// A set that was ended before its predecessor is a change that the operator withdrew.
-		for sets := &placements[i].Sets; (*sets)[len(*sets)-1].EndPosition != 0; {
-			*sets = (*sets)[:len(*sets)-1]
-		}
-		for _, number := range placements[i].Sets[len(placements[i].Sets)-1].Nodes {
+		openSets := definition.ListOpenSets()
+		for _, number := range openSets[len(openSets)-1].Nodes {
 			if node, _ := version.GetNode(number); !node.Draining {
 				candidates[i] = append(candidates[i], number)
 			}

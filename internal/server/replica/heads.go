@@ -74,7 +74,9 @@ func NewHeadCollector(config HeadConfig) *HeadCollector {
 func (c *HeadCollector) SetPlacement(placement Placement, activeSet uint64, keys map[NodeID]entry.PublicKey) HeadEffects {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasChanged := activeSet != c.activeSet || len(placement.Sets) != len(c.placement.Sets) || !slices.Equal(placement.listNodes(), c.placement.listNodes())
+	hasChanged := activeSet != c.activeSet || !slices.EqualFunc(placement.Sets, c.placement.Sets, func(a, b ReplicaSet) bool {
+		return a.StartPosition == b.StartPosition && a.EndPosition == b.EndPosition
+	})
 	c.placement, c.activeSet, c.keys = placement, activeSet, keys
 	if !hasChanged {
 		return HeadEffects{}
@@ -231,7 +233,7 @@ func (c *HeadCollector) publishNewest() *proof.Head {
 // reached its start, the newest older one that covers size. There is none while the registry lacks
 // the active set, because the sets that it does list may have ended.
 func (c *HeadCollector) selectSet(size uint64) (ReplicaSet, bool) {
-	if len(c.placement.Sets) > 0 && c.placement.getTargetSet().Number >= c.activeSet {
+	if c.placement.hasSet(c.activeSet) {
 		active := c.placement.getActiveSet(c.activeSet)
 		for _, set := range slices.Backward(c.placement.Sets) {
 			if set.Number <= active.Number && set.coversSize(size) {

@@ -118,7 +118,7 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(s.state.term), Vote: new(s.state.vote), Commit: new(s.state.commit)},
-		&raftpb.ConfState{Voters: s.membership.voters, Learners: s.membership.learners, AutoLeave: new(false)}, nil
+		s.membership.buildConfState(), nil
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {

@@ -41,13 +41,17 @@ type membership struct {
 	version uint64
 	// voters may include placeholders.
 	voters, learners []uint64
+	// incomingVoter and outgoingVoter are both among the voters while one replaces the other, and
+	// otherwise 0. The membership is then joint: a quorum is a majority of the voters without the one,
+	// and of the voters without the other.
+	incomingVoter, outgoingVoter uint64
 	// removedVoter is the voter that the latest change removed, or 0. It may not know of its
 	// removal, and can win an election until one more change is committed.
 	removedVoter uint64
 	// targetSet is the newest replica set that a change was made for. A leader whose registry is
 	// older makes no change.
 	targetSet uint64
-	// activeSet is the newest replica set whose nodes have been exactly the voters.
+	// activeSet is the newest replica set that has held all the voters, and enough of them for a receipt.
 	activeSet uint64
 	// isProvisional is true until the generation first has enough voters for a receipt. Until then
 	// its log holds no proposal beyond origin, which is zero afterwards.
@@ -67,11 +71,53 @@ func (m membership) listMembers() []uint64 { return slices.Concat(m.voters, m.le
 
 func (m membership) isSoleVoter(id uint64) bool { return len(m.voters) == 1 && m.voters[0] == id }
 
+func (m membership) isJoint() bool { return m.outgoingVoter != 0 }
+
+func (m membership) listVotersWithout(excluded uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(m.voters), func(id uint64) bool { return id == excluded })
+}
+
+func (m membership) buildConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{Voters: m.listVotersWithout(m.outgoingVoter), Learners: m.learners, AutoLeave: new(false)}
+	if m.isJoint() {
+		state.VotersOutgoing = m.listVotersWithout(m.incomingVoter)
+	}
+	return state
+}
+
+func newSingleChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChangeV2 {
+	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &changeType, NodeId: &id}}}
+}
+
+// newJointChange returns the change that starts to replace a voter by a learner. An empty change completes it.
+func newJointChange(incoming, outgoing uint64) *raftpb.ConfChangeV2 {
+	return &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: []*raftpb.ConfChangeSingle{
+		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &incoming}, {Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &outgoing},
+	}}
+}
+
+// deriveAfter returns the membership after change. isValid is false if no leader proposes change in m.
+func (m membership) deriveAfter(change *raftpb.ConfChangeV2) (next membership, isValid bool) {
+	parts, isSimple := change.GetChanges(), change.GetTransition() == raftpb.ConfChangeTransitionAuto
+	switch len(parts) {
+	case 0:
+		return m.deriveNext(raftpb.ConfChangeRemoveNode, m.outgoingVoter), isSimple && m.isJoint()
+	case 1:
+		return m.deriveNext(parts[0].GetType(), parts[0].GetNodeId()), isSimple && !m.isJoint()
+	}
+	incoming, outgoing := parts[0].GetNodeId(), parts[1].GetNodeId()
+	next = m.deriveNext(raftpb.ConfChangeAddNode, incoming)
+	next.incomingVoter, next.outgoingVoter = incoming, outgoing
+	expected := newJointChange(incoming, outgoing)
+	expected.Context = change.Context
+	return next, proto.Equal(change, expected) && !m.isJoint() && slices.Contains(m.learners, incoming) && m.hasVoter(outgoing)
+}
+
 // deriveNext returns the membership after one change to the member id.
 func (m membership) deriveNext(change raftpb.ConfChangeType, id uint64) membership {
 	next := m
 	next.version++
-	next.removedVoter = 0
+	next.removedVoter, next.incomingVoter, next.outgoingVoter = 0, 0, 0
 	if change == raftpb.ConfChangeUpdateNode {
 		return next
 	}
@@ -91,14 +137,18 @@ func (m membership) deriveNext(change raftpb.ConfChangeType, id uint64) membersh
 
 // isFollowedBy reports whether next is the result of change, a result of decodeChange, on m.
 func (m membership) isFollowedBy(change *raftpb.ConfChangeV2, next membership) bool {
-	expected := m.deriveNext(change.GetChanges()[0].GetType(), change.GetChanges()[0].GetNodeId())
-	return next.generation == m.generation && next.version == expected.version &&
+	expected, isValid := m.deriveAfter(change)
+	return isValid && next.generation == m.generation && next.version == expected.version &&
+		next.incomingVoter == expected.incomingVoter && next.outgoingVoter == expected.outgoingVoter &&
 		slices.Equal(next.voters, expected.voters) && slices.Equal(next.learners, expected.learners)
 }
 
 func appendMembership(buffer []byte, m membership) []byte {
 	buffer = appendNumbers(buffer, m.generation, m.version, m.removedVoter, m.targetSet, m.activeSet)
-	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, m.allowsConditions), m.origin)
+	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, m.allowsConditions, m.isJoint()), m.origin)
+	if m.isJoint() {
+		buffer = appendNumbers(buffer, m.incomingVoter, m.outgoingVoter)
+	}
 	return appendIDs(appendIDs(buffer, m.voters), m.learners)
 }
 
@@ -110,8 +160,15 @@ func (d *decoder) readMembership() membership {
 		targetSet:    d.ReadUvarint(),
 		activeSet:    d.ReadUvarint(),
 	}
-	d.readFlags(&m.isProvisional, &m.allowsConditions)
-	m.origin, m.voters, m.learners = d.readLogVersion(), d.readIDs(), d.readIDs()
+	var isJoint bool
+	d.readFlags(&m.isProvisional, &m.allowsConditions, &isJoint)
+	if m.origin = d.readLogVersion(); isJoint {
+		m.incomingVoter, m.outgoingVoter = d.ReadUvarint(), d.ReadUvarint()
+	}
+	m.voters, m.learners = d.readIDs(), d.readIDs()
+	if isJoint && (!m.hasVoter(m.incomingVoter) || !m.hasVoter(m.outgoingVoter) || m.incomingVoter == m.outgoingVoter) {
+		d.Fail("incoming voter %x and outgoing voter %x are not two of the voters %x", m.incomingVoter, m.outgoingVoter, m.voters)
+	}
 	members := m.listMembers()
 	slices.Sort(members)
 	if replicaVoters := m.listReplicaVoters(); len(replicaVoters) == 0 && m.generation != 0 ||
@@ -127,9 +184,8 @@ func decodeChange(data []byte) (*raftpb.ConfChangeV2, membership, error) {
 	if err := proto.Unmarshal(data, change); err != nil {
 		return nil, membership{}, fmt.Errorf("decode configuration change: %w", err)
 	}
-	if changes := change.GetChanges(); len(changes) != 1 || change.GetTransition() != raftpb.ConfChangeTransitionAuto ||
-		raftpb.ConfChangeType_name[int32(changes[0].GetType())] == "" {
-		return nil, membership{}, fmt.Errorf("configuration change has %d parts and transition %s, expected one simple change", len(changes), change.GetTransition())
+	if parts := change.GetChanges(); len(parts) > 2 || len(parts) == 1 && raftpb.ConfChangeType_name[int32(parts[0].GetType())] == "" {
+		return nil, membership{}, fmt.Errorf("configuration change has %d parts, expected at most 2 of known types", len(parts))
 	}
 	d := newDecoder(change.GetContext())
 	next := d.readMembership()

@@ -33,6 +33,8 @@ type applyPipeline struct {
 	// loggedIndex is the last entry that the Raft library has delivered, which it does once the entry
 	// is committed and in the WAL. It trails queuedIndex only through queueAheadOfDisk.
 	loggedIndex uint64
+	// requestedStoreIndex sets Effects.NeedsStore from when it is applied until it is stored.
+	requestedStoreIndex uint64
 	// recoveredIndex is the commit index that the WAL held at the start.
 	recoveredIndex uint64
 	// checkpointDueAt and idleCheckpointDueAt are those of the latest Progress.

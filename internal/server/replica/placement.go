@@ -1,6 +1,9 @@
 package replica
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // NodeID is a node's number in the registry. It is never 0 and never reused.
 type NodeID = uint16
@@ -13,9 +16,13 @@ type ReplicaSet struct { //nolint:revive // The name matches the registry's; Set
 	// StartPosition and EndPosition bound, inclusively, the head sizes that the set may sign.
 	// EndPosition is 0 while the set is open.
 	StartPosition, EndPosition uint64
+	// IsRollback is true if the set cancels the change to the set before it.
+	IsRollback bool
 }
 
 func (s ReplicaSet) isOpen() bool { return s.EndPosition == 0 }
+
+func (s ReplicaSet) hasNodeOf(raftID uint64) bool { return slices.Contains(s.Nodes, getNode(raftID)) }
 
 func (s ReplicaSet) coversSize(size uint64) bool {
 	return size >= s.StartPosition && (s.isOpen() || size <= s.EndPosition)
@@ -23,23 +30,28 @@ func (s ReplicaSet) coversSize(size uint64) bool {
 
 // Placement is what the registry says about a shard's replicas.
 type Placement struct {
-	// Sets lists every replica set, oldest first. The last one is open, and Raft membership
-	// converges to it.
+	// Sets lists every replica set, oldest first. Raft membership converges to the newest open one.
 	Sets []ReplicaSet
 	// PreferredLeader asks for the leadership whenever it is healthy. 0 means no preference.
 	PreferredLeader NodeID
 }
 
-func (p Placement) getTargetSet() ReplicaSet { return p.Sets[len(p.Sets)-1] }
+// getTargetSet returns the newest open set.
+func (p Placement) getTargetSet() ReplicaSet { return p.getActiveSet(math.MaxUint64) }
 
-// getActiveSet returns the oldest open set whose Number is at least minNumber, or else the newest.
-func (p Placement) getActiveSet(minNumber uint64) ReplicaSet {
+// hasSet reports whether the registry has reached the entry that adds the set with number.
+func (p Placement) hasSet(number uint64) bool {
+	return len(p.Sets) > 0 && number <= p.Sets[len(p.Sets)-1].Number
+}
+
+// getActiveSet returns the newest open set whose Number is at most maxNumber, or else the oldest open one.
+func (p Placement) getActiveSet(maxNumber uint64) (active ReplicaSet) {
 	for _, set := range p.Sets {
-		if set.isOpen() && set.Number >= minNumber {
-			return set
+		if set.isOpen() && (active.Number == 0 || set.Number <= maxNumber) {
+			active = set
 		}
 	}
-	return p.getTargetSet()
+	return active
 }
 
 // listNodes returns the nodes of the open sets, in ascending order.

@@ -4,8 +4,8 @@ import "slices"
 
 // Raft counts its quorums in voters, but the disks that may be lost are counted in nodes of the replica
 // set. The two differ while some nodes do not vote, or vote under two Raft IDs. So a membership takes
-// proposals only if no quorum of it fits on a minority of the set, and a leader never changes such a
-// membership into one that has such a quorum. journal/restart-rule.md gives the argument.
+// proposals only if each of its quorums spans as many nodes as a majority of the set, and a leader never
+// changes such a membership into one with a smaller quorum. journal/restart-rule.md gives the argument.
 
 // isPlaceholder reports whether id is a voter that belongs to no node. It never votes or acknowledges,
 // so it only raises the quorum: three replicas and a placeholder need all three replicas.
@@ -33,15 +33,23 @@ func (m membership) countVoterNodes() (nodeCount, duplicateCount int) {
 	return nodeCount, duplicateCount
 }
 
-// hasQuorumOf reports whether isCounted holds for a majority of the voters.
+func (m membership) getQuorumSize() int {
+	if m.isJoint() {
+		return computeMajority(len(m.voters) - 1)
+	}
+	return computeMajority(len(m.voters))
+}
+
+// hasQuorumOf reports whether isCounted holds for a quorum of the voters.
 func (m membership) hasQuorumOf(isCounted func(id uint64) bool) bool {
 	count := 0
 	for _, id := range m.voters {
-		if isCounted(id) {
+		// A joint quorum needs both majorities, so the two voters that they differ in count only together.
+		if id != m.outgoingVoter && isCounted(id) && (id != m.incomingVoter || isCounted(m.outgoingVoter)) {
 			count++
 		}
 	}
-	return count >= computeMajority(len(m.voters))
+	return count >= m.getQuorumSize()
 }
 
 // getSetSize returns the size of the replica set, or of the smaller one during a change.
@@ -49,11 +57,11 @@ func (p Placement) getSetSize(members membership) int {
 	return min(len(p.getActiveSet(members.activeSet).Nodes), len(p.getTargetSet().Nodes))
 }
 
-// hasMinorityQuorum reports whether a minority of the replica set can hold a quorum of members, as with
-// three voters of five.
+// hasMinorityQuorum reports whether less than a majority of the replica set can hold a quorum of members,
+// as with three voters of four or five.
 func (p Placement) hasMinorityQuorum(members membership) bool {
 	_, duplicateCount := members.countVoterNodes()
-	return 2*(computeMajority(len(members.voters))-duplicateCount) < p.getSetSize(members)
+	return members.getQuorumSize()-duplicateCount < computeMajority(p.getSetSize(members))
 }
 
 // hasMajorityOfSet reports whether as many nodes vote in members as make a majority of the replica set.

@@ -116,7 +116,7 @@ func (r *Replica) receiveLeaderMessage(m *raftpb.Message) error {
 	case raftpb.MsgHeartbeat:
 		match := entryID{term: m.GetLogTerm(), index: m.GetIndex()}
 		if !r.hasAcknowledged(match) {
-			r.rejoin(fmt.Sprintf("the log lacks entry %d, which the leader counts as acknowledged", match.index))
+			r.rejoinOnceStored(fmt.Sprintf("the log lacks entry %d, which the leader counts as acknowledged", match.index))
 			return nil
 		}
 		if r.snapshot != nil || match.term == 0 || m.GetCommit() > match.index {

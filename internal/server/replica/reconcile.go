@@ -14,16 +14,16 @@ type membershipPlanner struct {
 	leadership *leaderState
 }
 
-// isSettled reports whether the membership is the newest replica set, with nothing left to change.
+// isSettled reports whether the membership is the target set, with nothing left to change.
 func (s *localState) isSettled() bool {
 	m, target := s.membership, s.config.Placement.getTargetSet()
-	if m.removedVoter != 0 || len(m.learners) > 0 {
+	if m.removedVoter != 0 || m.isJoint() || len(m.learners) > 0 {
 		return false
 	}
-	if target.Number < m.targetSet {
+	if !s.config.Placement.hasSet(m.targetSet) {
 		return true // this node's registry is behind
 	}
-	return m.activeSet == target.Number && m.hasOnlyVotersOf(target)
+	return m.activeSet >= target.Number && m.hasOnlyVotersOf(target)
 }
 
 // hasOnlyVotersOf reports whether m has one voter on each node of set and no other voter.
@@ -72,54 +72,73 @@ func (p membershipPlanner) canJoin(node NodeID) bool {
 	return peer.IsAlive && (peer.supportsConditions || !p.membership.allowsConditions)
 }
 
-// reconcileMembership makes the leader propose the next single change towards the newest replica
-// set and the Raft IDs that its nodes report.
+// reconcileMembership makes the leader propose the next change towards the target set
+// and the Raft IDs that its nodes report.
 func (r *Replica) reconcileMembership() {
 	if !r.isLeader() || !r.mayAppend() || r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.planner.isReplaced) && r.planner.findNextLearner() == raft.None &&
 		!r.shouldAllowConditions(r.membership) {
 		return
 	}
-	target := r.config.Placement.getTargetSet()
-	changeType, id := raftpb.ConfChangeUpdateNode, r.state.id
-	if target.Number >= r.membership.targetSet {
-		changeType, id = r.planner.planChange(target)
+	current, placement := r.membership, r.config.Placement
+	target, hasCurrentRegistry := placement.getTargetSet(), placement.hasSet(current.targetSet)
+	var change *raftpb.ConfChangeV2
+	if current.isJoint() {
+		change = &raftpb.ConfChangeV2{}
+	} else if hasCurrentRegistry {
+		change = r.planner.planChange(target)
 	}
-	if changeType == raftpb.ConfChangeRemoveNode && id == r.state.id {
+	changesMembers := change != nil
+	if !changesMembers {
+		change = newSingleChange(raftpb.ConfChangeUpdateNode, r.state.id)
+	}
+	next, _ := current.deriveAfter(change)
+	if !next.hasVoter(r.state.id) {
 		r.handOver()
 		return
 	}
-	next := r.membership.deriveNext(changeType, id)
 	next.targetSet = max(next.targetSet, target.Number)
-	// Activating a set lets the operator delete the old replica, so nobody may still need its answer.
-	if next.targetSet == target.Number && next.removedVoter == 0 && next.hasOnlyVotersOf(target) {
-		next.activeSet = target.Number
+	if hasCurrentRegistry && placement.canActivateTarget(next) {
+		next.activeSet = max(next.activeSet, target.Number)
 	}
-	if r.config.Placement.hasEnoughVoters(next) {
+	if placement.hasEnoughVoters(next) {
 		next.isProvisional, next.origin = false, logVersion{}
 	}
 	next.allowsConditions = next.allowsConditions || r.shouldAllowConditions(next)
-	if changeType == raftpb.ConfChangeUpdateNode && r.membership.removedVoter == 0 && next.activeSet == r.membership.activeSet &&
-		next.isProvisional == r.membership.isProvisional && next.allowsConditions == r.membership.allowsConditions {
+	if !changesMembers && current.removedVoter == 0 && next.activeSet == current.activeSet &&
+		next.isProvisional == current.isProvisional && next.allowsConditions == current.allowsConditions {
 		return
 	}
-	err := r.raft.ProposeConfChange(&raftpb.ConfChangeV2{
-		Changes: []*raftpb.ConfChangeSingle{{Type: &changeType, NodeId: &id}},
-		Context: appendMembership([]byte{formatVersion}, next),
-	})
-	if err == nil {
+	change.Context = appendMembership([]byte{formatVersion}, next)
+	if err := r.raft.ProposeConfChange(change); err == nil {
 		r.drainReady()
 		r.leadership.changeIndex = r.log.getLastIndex()
 	}
 }
 
-// planChange returns the most urgent change, or ConfChangeUpdateNode if none is possible now.
-func (p membershipPlanner) planChange(target ReplicaSet) (raftpb.ConfChangeType, uint64) {
+// canActivateTarget reports whether every quorum of members is a majority of the target set, and so can sign
+// its heads. Activating a set lets the operator delete the old replica, so nobody may still need its answer.
+func (p Placement) canActivateTarget(members membership) bool {
+	target := p.getTargetSet()
+	members.activeSet = target.Number
+	return members.removedVoter == 0 && members.findVoterOutside(target) == raft.None && p.hasEnoughVoters(members)
+}
+
+func (m membership) findVoterOutside(set ReplicaSet) uint64 {
+	for _, id := range m.voters {
+		if !isPlaceholder(id) && !set.hasNodeOf(id) {
+			return id
+		}
+	}
+	return raft.None
+}
+
+// planChange returns the most urgent change, or nil if none is possible now.
+func (p membershipPlanner) planChange(target ReplicaSet) *raftpb.ConfChangeV2 {
 	m := p.membership
-	isInTarget := func(id uint64) bool { return slices.Contains(target.Nodes, getNode(id)) }
 	// A replaced voter goes first: until then, no rebooted replica can confirm its disk.
 	for _, id := range m.voters {
 		if p.isReplaced(id) && p.canRemoveVoter(m, id) {
-			return raftpb.ConfChangeRemoveNode, id
+			return newSingleChange(raftpb.ConfChangeRemoveNode, id)
 		}
 	}
 	// If the remaining voters would have too small a quorum, a placeholder is added before the removal.
@@ -127,38 +146,73 @@ func (p membershipPlanner) planChange(target ReplicaSet) (raftpb.ConfChangeType,
 	padded := m.deriveNext(raftpb.ConfChangeAddNode, placeholder)
 	if slices.ContainsFunc(m.voters, func(id uint64) bool { return p.isReplaced(id) && p.canRemoveVoter(padded, id) }) &&
 		p.hasHealthyQuorum(padded) {
-		return raftpb.ConfChangeAddNode, placeholder
+		return newSingleChange(raftpb.ConfChangeAddNode, placeholder)
 	}
 	for _, id := range m.learners {
 		// An outgoing replica keeps its records until its set ends, and must follow the tombstones meanwhile.
 		if p.isReplaced(id) || !slices.Contains(p.config.Placement.listNodes(), getNode(id)) {
-			return raftpb.ConfChangeRemoveNode, id
+			return newSingleChange(raftpb.ConfChangeRemoveNode, id)
 		}
 	}
 	if id := p.findNextLearner(); id != raft.None {
-		return raftpb.ConfChangeAddLearnerNode, id
+		return newSingleChange(raftpb.ConfChangeAddLearnerNode, id)
 	}
 	for _, id := range m.learners {
-		if isInTarget(id) && p.canPromote(id) && (!p.config.Placement.hasEnoughVoters(m) || p.config.Placement.hasEnoughVoters(m.deriveNext(raftpb.ConfChangeAddNode, id))) {
-			return raftpb.ConfChangeAddNode, id
+		if change := p.planPromotion(target, id); change != nil {
+			return change
 		}
 	}
 	// Appends do not wait for further learners, which may be slow or down.
 	if p.config.Placement.hasMajorityOfSet(m) && p.config.Placement.hasMinorityQuorum(m) && p.hasHealthyQuorum(padded) {
-		return raftpb.ConfChangeAddNode, placeholder
+		return newSingleChange(raftpb.ConfChangeAddNode, placeholder)
+	}
+	switch outgoing := p.findOutgoingVoter(m, target); {
+	case outgoing == raft.None:
+	case p.canRemoveVoter(m, outgoing):
+		return newSingleChange(raftpb.ConfChangeRemoveNode, outgoing)
+	case p.canRemoveVoter(padded, outgoing) && p.hasHealthyQuorum(padded):
+		return newSingleChange(raftpb.ConfChangeAddNode, placeholder)
 	}
 	if index := slices.IndexFunc(m.voters, isPlaceholder); index >= 0 && p.canRemoveVoter(m, m.voters[index]) {
-		return raftpb.ConfChangeRemoveNode, m.voters[index]
+		return newSingleChange(raftpb.ConfChangeRemoveNode, m.voters[index])
 	}
-	// A voter outside the target stays until every node of the target votes.
-	if extra := slices.IndexFunc(m.voters, func(id uint64) bool { return !isInTarget(id) }); extra >= 0 {
-		voterNodes := listNodesOf(m.voters)
-		if !slices.ContainsFunc(target.Nodes, func(node NodeID) bool { return !slices.Contains(voterNodes, node) }) &&
-			p.canRemoveVoter(m, m.voters[extra]) {
-			return raftpb.ConfChangeRemoveNode, m.voters[extra]
+	return nil
+}
+
+// planPromotion returns the change that makes learner a voter, or nil if it must wait. It replaces an
+// outgoing voter in one joint change: as two ordinary voters they could give one failure domain half the votes.
+func (p membershipPlanner) planPromotion(target ReplicaSet, learner uint64) *raftpb.ConfChangeV2 {
+	m, placement := p.membership, p.config.Placement
+	if !target.hasNodeOf(learner) || !p.canPromote(learner) {
+		return nil
+	}
+	if placement.hasEnoughVoters(m) {
+		promoted := m.deriveNext(raftpb.ConfChangeAddNode, learner)
+		if !placement.hasEnoughVoters(promoted) {
+			return nil
+		}
+		if outgoing := p.findOutgoingVoter(promoted, target); outgoing != raft.None && p.canRemoveVoter(promoted, outgoing) {
+			return newJointChange(learner, outgoing)
 		}
 	}
-	return raftpb.ConfChangeUpdateNode, p.state.id
+	return newSingleChange(raftpb.ConfChangeAddNode, learner)
+}
+
+// findOutgoingVoter returns a voter outside target, once every node that target adds has a voter in members.
+// A rollback does not wait for that if either node is down, so that every change of sets can end.
+func (p membershipPlanner) findOutgoingVoter(members membership, target ReplicaSet) uint64 {
+	outgoing, previous := members.findVoterOutside(target), p.config.Placement.getActiveSet(0)
+	if outgoing == raft.None {
+		return raft.None
+	}
+	voterNodes := listNodesOf(members.voters)
+	for _, node := range target.Nodes {
+		isMissing := !slices.Contains(previous.Nodes, node) && !slices.Contains(voterNodes, node)
+		if isMissing && (!target.IsRollback || p.getPeer(node).IsAlive && p.getPeer(getNode(outgoing)).IsAlive) {
+			return raft.None
+		}
+	}
+	return outgoing
 }
 
 // canPromote reports whether a learner is caught up and has applied the current membership. An older

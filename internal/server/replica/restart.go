@@ -77,6 +77,16 @@ func (r *Replica) SetDiskEpoch(epoch uint64) {
 	}
 }
 
+// rejoinOnceStored calls rejoin if the records of all committed entries are durable, and otherwise requests
+// that, for the caller's next attempt. The other replicas may have skipped those records.
+func (r *Replica) rejoinOnceStored(reason string) {
+	if p := &r.pipeline; p.storedIndex < p.queuedIndex {
+		p.requestedStoreIndex = p.queuedIndex
+		return
+	}
+	r.rejoin(reason)
+}
+
 // rejoin abandons the Raft ID, and a leader adds the new one. The records stay, and so do the later
 // entries until that leader's log replaces them.
 func (r *Replica) rejoin(reason string) {
@@ -285,11 +295,11 @@ func (r *Replica) receiveLeaderReport(leader *report) {
 	switch {
 	case r.recovery != nil || r.state.generation == 0:
 	case r.state.hasLostWrites && !r.buildReport().mayHoldReceiptsBeyond(leader):
-		r.rejoin("the log has lost writes, and the leader's is as recent")
+		r.rejoinOnceStored("the log has lost writes, and the leader's is as recent")
 	case r.isRemovedBy(leader):
-		r.rejoin("the leader has removed the Raft ID")
+		r.rejoinOnceStored("the leader has removed the Raft ID")
 	case leader.generation != r.state.generation && r.shouldJoinGeneration(leader):
-		r.rejoin("the shard continues in another generation")
+		r.rejoinOnceStored("the shard continues in another generation")
 	}
 }
 

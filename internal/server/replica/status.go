@@ -108,6 +108,9 @@ func (s *localState) getActiveSetNumber() uint64 {
 	if s.snapshot != nil {
 		number = max(number, s.snapshot.point.membership.activeSet)
 	}
+	if s.config.Placement.hasSet(number) {
+		return s.config.Placement.getActiveSet(number).Number // the registry may have ended that set
+	}
 	return number
 }
 
@@ -154,8 +157,7 @@ func (c *reportCollector) needsRecover() bool {
 	}) {
 		return !c.hasLog() || !c.isVoter() || c.isUnconfirmed() || slices.ContainsFunc(c.membership.voters, isLost)
 	}
-	survivors := slices.DeleteFunc(c.membership.listReplicaVoters(), isLost)
-	return c.hasLog() && len(survivors) < computeMajority(len(c.membership.voters))
+	return c.hasLog() && !c.membership.hasQuorumOf(func(id uint64) bool { return !isPlaceholder(id) && !isLost(id) })
 }
 
 func (s *localState) describeProblem(status Status) string {

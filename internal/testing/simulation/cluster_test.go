@@ -30,6 +30,8 @@ type options struct {
 	delaysJoiners bool
 	// delaysLogs selects the faults that end a process whose store is synced ahead of its WAL.
 	delaysLogs bool
+	// cancelsMoves selects the faults that start and cancel changes of the replica set.
+	cancelsMoves bool
 	// usesConditions makes the writers compete for a few keys with conditional entries.
 	usesConditions bool
 	// trace receives the replicas' logs and the faults.
@@ -168,7 +170,14 @@ func (c *cluster) failf(format string, arguments ...any) {
 	panic(violation(message))
 }
 
-func (c *cluster) getTargetSet() replica.ReplicaSet { return c.placement.Sets[len(c.placement.Sets)-1] }
+func (c *cluster) listOpenSets() []replica.ReplicaSet {
+	return slices.DeleteFunc(slices.Clone(c.placement.Sets), func(set replica.ReplicaSet) bool { return set.EndPosition != 0 })
+}
+
+func (c *cluster) getTargetSet() replica.ReplicaSet {
+	openSets := c.listOpenSets()
+	return openSets[len(openSets)-1]
+}
 
 // listMembers returns the nodes of the newest replica set.
 func (c *cluster) listMembers() []*node {
@@ -192,26 +201,40 @@ func (c *cluster) findLeader() (leader *node) {
 // addReplicaSet opens a set in the registry, and ends the previous one when the operator's command
 // would: once every node of the new set reports it as active.
 func (c *cluster) addReplicaSet(nodes ...replica.NodeID) {
-	set := replica.ReplicaSet{Number: c.getTargetSet().Number + 1, Nodes: nodes, StartPosition: max(c.checker.getSize(), 1)}
-	c.tracef("registry adds set %d with nodes %v", set.Number, nodes)
+	c.openReplicaSet(replica.ReplicaSet{Nodes: nodes, StartPosition: max(c.checker.getSize(), 1)})
+}
+
+func (c *cluster) openReplicaSet(set replica.ReplicaSet) {
+	set.Number = uint64(len(c.placement.Sets)) + 1
+	c.tracef("registry adds set %d with nodes %v", set.Number, set.Nodes)
 	c.placement.Sets = append(slices.Clone(c.placement.Sets), set)
 	var endPreviousSet func()
 	endPreviousSet = func() {
-		if c.checker.getSize() == 0 || slices.ContainsFunc(c.listMembers(), func(n *node) bool { return n.getStatus().ActiveSet != set.Number }) {
+		switch {
+		case c.getTargetSet().Number != set.Number || !c.isChangingSets():
+		case c.checker.getSize() == 0 || slices.ContainsFunc(c.listMembers(), func(n *node) bool { return n.getStatus().ActiveSet != set.Number }):
 			c.schedule(100*time.Millisecond, endPreviousSet)
-			return
+		default:
+			c.endReplicaSet(c.listOpenSets()[0])
 		}
-		c.tracef("registry ends set %d", set.Number-1)
-		c.placement.Sets = slices.Clone(c.placement.Sets)
-		c.placement.Sets[len(c.placement.Sets)-2].EndPosition = c.checker.getSize()
 	}
 	endPreviousSet()
 }
 
-func (c *cluster) isChangingSets() bool {
-	sets := c.placement.Sets
-	return len(sets) > 1 && sets[len(sets)-2].EndPosition == 0
+func (c *cluster) endReplicaSet(set replica.ReplicaSet) {
+	c.tracef("registry ends set %d", set.Number)
+	c.placement.Sets = slices.Clone(c.placement.Sets)
+	c.placement.Sets[set.Number-1].EndPosition = c.checker.getSize()
 }
+
+// cancelMove makes the registry changes of the operator's command.
+func (c *cluster) cancelMove() {
+	openSets := c.listOpenSets()
+	c.endReplicaSet(openSets[0])
+	c.openReplicaSet(replica.ReplicaSet{Nodes: openSets[0].Nodes, StartPosition: openSets[1].StartPosition, IsRollback: true})
+}
+
+func (c *cluster) isChangingSets() bool { return len(c.listOpenSets()) > 1 }
 
 // isConverged reports whether every node of the newest set is a current voter that has applied the
 // whole chain and published its head.

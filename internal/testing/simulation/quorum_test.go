@@ -129,3 +129,21 @@ func TestProvisionalVotersThatAreBothRolledBackDoNotRepeatATerm(t *testing.T) {
 		s.requireRecovery()
 	})
 }
+
+func TestHalfOfAnEvenSetIssuesNoReceipt(t *testing.T) {
+	for _, replicaCount := range []int{4, 6} {
+		runWithLeader(t, options{replicaCount: replicaCount, preferredLeader: 1}, func(s *transcript) {
+			wiped := s.nodes[replicaCount-1]
+			wiped.wipeDisk()
+			wiped.start()
+			wiped.stallDisk(time.Hour)
+			s.waitUntil("the wiped voter is removed", func() bool { return len(s.a.getStatus().Voters) < replicaCount })
+			s.appendEntry()
+			for _, n := range s.nodes[replicaCount/2:] {
+				n.kill()
+			}
+			s.requireNever("half of the set issued a receipt", s.submitNext(s.a).isSuccessful)
+			s.requireRecovery()
+		})
+	}
+}

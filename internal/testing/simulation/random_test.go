@@ -63,6 +63,8 @@ func runSeed(seed uint64, configure func(*options)) (result summary, failure str
 	switch {
 	case o.delaysJoiners:
 		injector.selectJoinFaults()
+	case o.cancelsMoves:
+		injector.selectMoveFaults()
 	case o.delaysLogs:
 		injector.selectLogFaults()
 	default:

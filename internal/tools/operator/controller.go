@@ -3,12 +3,10 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -73,11 +71,9 @@ func (c *Controller) runStep(ctx context.Context) error {
 		move, isOpen := findOpenMove(cluster.registry, shard)
 		switch {
 		case !isOpen || cluster.getShardStatus(shard).Leader == "":
-		case c.isDead(move.To) && !cluster.hasActivatedNewestSet(shard):
-			return c.CancelMove(ctx, shard.Name)
 		case c.isDead(move.To):
-			err = errors.Join(err, fmt.Errorf("node %s died after it took over %s from %s; start it, with an empty disk if necessary", move.To, shard.Name, move.From))
-		case c.isDead(move.From) || move.Shard == c.started.Shard && move.From == c.started.From:
+			return c.cancelMove(ctx, cluster, shard)
+		case isRollingBack(shard) || c.isDead(move.From) || move.Shard == c.started.Shard && move.From == c.started.From:
 			return c.finishOpenMove(ctx, shard.Name)
 		}
 	}
@@ -121,12 +117,4 @@ func (c *Controller) observeNodes(cluster *clusterState) {
 func (c *Controller) isDead(nodeName string) bool {
 	since, isUnreachable := c.unreachableSince[nodeName]
 	return isUnreachable && time.Since(since) >= c.DeadAfter
-}
-
-// hasActivatedNewestSet reports whether heads may rest on the signature of an open move's new replica.
-func (s *clusterState) hasActivatedNewestSet(shard registry.ShardDefinition) bool {
-	move, _ := findOpenMove(s.registry, shard)
-	return slices.ContainsFunc(s.getShardStatus(shard).Replicas, func(replica ReplicaStatus) bool {
-		return slices.Contains(replica.report.GetVoters(), move.To) || replica.report.GetActiveSetIndex() == shard.ListOpenSets()[1].Index
-	})
 }

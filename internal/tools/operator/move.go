@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,10 +22,19 @@ const maxConcurrentMoves = 4
 // shard's leader then changes the Raft group to match. The second ends the old set, which lets
 // From delete its copy, and so waits until To votes and holds the whole history. If From is down,
 // To need not have indexed the part that is in the object store.
+//
+// A cancellation is a move back, called a rollback, so the registry never withdraws a set that the
+// Raft group may have acted on.
 type Move struct {
 	Shard entry.ShardName `json:"shard"`
 	From  string          `json:"from"`
 	To    string          `json:"to"`
+}
+
+// isRollingBack reports whether the shard's open move cancels an earlier one.
+func isRollingBack(shard registry.ShardDefinition) bool {
+	openSets := shard.ListOpenSets()
+	return len(openSets) > 1 && openSets[1].IsRollback
 }
 
 // findOpenMove returns the move that the shard's two open replica sets describe.
@@ -42,28 +52,104 @@ func findOpenMove(state *registry.State, shard registry.ShardDefinition) (Move, 
 }
 
 // MoveReplica carries out a move, after any that is open. If To is empty, it chooses a node. If
-// From is empty too, it only finishes the open move.
+// From is empty too, it only calls CoverPosition and finishes the open move.
 func (o *Operator) MoveReplica(ctx context.Context, move Move) error {
-	if err := o.finishOpenMove(ctx, move.Shard); err != nil || move.From == "" {
+	if move.From == "" {
+		if err := o.CoverPosition(ctx, move.Shard); err != nil {
+			return err
+		}
+		return o.finishOpenMove(ctx, move.Shard)
+	}
+	for isStarted := false; !isStarted; {
+		if err := o.finishOpenMove(ctx, move.Shard); err != nil {
+			return err
+		}
+		cluster, shard, err := o.fetchShardStateAfterElections(ctx, move.Shard)
+		if err != nil {
+			return err
+		}
+		openSets := shard.ListOpenSets()
+		if len(openSets) > 1 {
+			continue
+		}
+		members, isDone, err := cluster.planMembers(shard, move)
+		if err != nil || isDone {
+			return err
+		}
+		position := cluster.getShardStatus(shard).Position
+		// The first change makes the entry invalid once another move has ended the set that members derive from.
+		replaced := extendSet(shard.Name, openSets[0], position)
+		addition := entry.AddReplicaSet{Shard: shard.Name, Nodes: provision.ListNodeNumbers(members), StartPosition: max(position, replaced.StartPosition)}
+		if isStarted, err = o.changeSets(ctx, shard, replaced, addition); err != nil {
+			return fmt.Errorf("start moving %s from %s: %w", move.Shard, move.From, err)
+		}
+	}
+	if err := o.finishOpenMove(ctx, move.Shard); err != nil {
 		return err
 	}
-	cluster, shard, err := o.fetchShardStateAfterElections(ctx, move.Shard)
-	if err != nil {
-		return err
+	state, err := o.Client.GetRegistry(ctx, o.Country)
+	if err == nil && slices.Contains(listNames(state.ListReplicaNodes(move.Shard)), move.From) {
+		err = newUnsafeChangeError("another command cancelled the move of %s from %s; run this command again to repeat it", move.Shard, move.From)
 	}
-	members, isDone, err := cluster.planMembers(shard, move)
-	if err != nil || isDone {
-		return err
+	return err
+}
+
+// extendSet returns the change that makes set cover position, as far as the registry allows.
+func extendSet(name entry.ShardName, set registry.ReplicaSet, position uint64) entry.ExtendReplicaSet {
+	extension := entry.ExtendReplicaSet{Shard: name, Index: set.Index, StartPosition: set.StartPosition}
+	if !name.IsRegistry() {
+		extension.StartPosition = min(set.StartPosition, max(position, entry.GenesisPosition))
 	}
-	status := cluster.getShardStatus(shard)
-	addition := entry.AddReplicaSet{
-		Shard: shard.Name, Nodes: provision.ListNodeNumbers(members),
-		StartPosition: max(status.Position, shard.ListOpenSets()[0].StartPosition),
+	return extension
+}
+
+// changeSets appends changes that were planned from shard. It returns false and no error if they are
+// invalid because another command has changed the shard's open sets since.
+func (o *Operator) changeSets(ctx context.Context, shard registry.ShardDefinition, changes ...entry.Change) (isApplied bool, _ error) {
+	_, err := o.Client.Configure(ctx, o.Country, changes...)
+	if entry.GetCode(err) != entry.CodeInvalidConfiguration {
+		return err == nil, err
 	}
-	if _, err := o.Client.Configure(ctx, o.Country, addition); err != nil {
-		return fmt.Errorf("start moving %s from %s: %w", move.Shard, move.From, err)
+	state, registryErr := o.Client.GetRegistry(ctx, o.Country)
+	if registryErr != nil {
+		return false, registryErr
 	}
-	return o.finishOpenMove(ctx, move.Shard)
+	current, _ := state.GetShard(shard.Name)
+	if slices.EqualFunc(current.ListOpenSets(), shard.ListOpenSets(), func(a, b registry.ReplicaSet) bool { return a.Index == b.Index }) {
+		return false, err
+	}
+	return false, nil
+}
+
+// CoverPosition lowers the starts of the shard's open replica sets to its position. A restore or a recovery
+// can put that before the last move, where only retired nodes may sign heads.
+func (o *Operator) CoverPosition(ctx context.Context, name entry.ShardName) error {
+	return o.waitUntil(ctx, func() (string, error) {
+		cluster, shard, err := fetchShardState(ctx, o.Client, name)
+		if err != nil || len(planExtensions(shard, entry.GenesisPosition)) == 0 {
+			return "", err
+		}
+		status := cluster.getShardStatus(shard)
+		if status.Leader == "" {
+			return fmt.Sprintf("a leader of %s", name), nil
+		}
+		if changes := planExtensions(shard, status.Position); len(changes) > 0 {
+			if isApplied, err := o.changeSets(ctx, shard, changes...); !isApplied {
+				return fmt.Sprintf("another change of the replica sets of %s", name), err
+			}
+		}
+		return "", nil
+	})
+}
+
+// planExtensions returns a change for each open set of shard that starts after position.
+func planExtensions(shard registry.ShardDefinition, position uint64) (changes []entry.Change) {
+	for _, set := range shard.ListOpenSets() {
+		if extension := extendSet(shard.Name, set, position); extension.StartPosition < set.StartPosition {
+			changes = append(changes, extension)
+		}
+	}
+	return changes
 }
 
 // planMembers returns the shard's replica set after move, or the reason why move is not safe now.
@@ -136,14 +222,27 @@ func (o *Operator) finishOpenMove(ctx context.Context, name entry.ShardName) err
 		if status, err = GetShardStatus(ctx, o.Client, name); err != nil || status.Leader == "" {
 			return fmt.Sprintf("a leader of %s", name), err
 		}
-		if _, err := o.Client.Configure(ctx, o.Country, entry.EndReplicaSet{Shard: name, Index: openSets[0].Index, EndPosition: max(status.Position, openSets[1].StartPosition)}); err != nil {
+		isApplied, err := o.changeSets(ctx, shard, status.endOlderSet(openSets))
+		if err != nil {
 			return "", fmt.Errorf("finish moving %s to %s: %w", name, move.To, err)
 		}
-		if o.OnMove != nil {
+		if !isApplied {
+			return fmt.Sprintf("another change of the replica sets of %s", name), nil
+		}
+		if o.OnMove != nil && !isRollingBack(shard) {
 			o.OnMove(move)
 		}
 		return "", nil
 	})
+}
+
+// endOlderSet returns the change that ends the first of two openSets after every position that a replica reports.
+func (s *ShardStatus) endOlderSet(openSets []registry.ReplicaSet) entry.EndReplicaSet {
+	position := max(openSets[0].StartPosition, openSets[1].StartPosition)
+	for _, replica := range s.Replicas {
+		position = max(position, replica.report.GetPosition())
+	}
+	return entry.EndReplicaSet{Shard: s.Shard, Index: openSets[0].Index, EndPosition: position}
 }
 
 // isIndexingObjects reports whether all that the replica lacks is in the object store.
@@ -157,10 +256,13 @@ func (s *ShardStatus) findMissingStep(move Move, newSet registry.ReplicaSet) str
 		return replica.Name == move.From && replica.State == StateUnreachable
 	})
 	for _, replica := range s.Replicas {
-		isNew := replica.Name == move.To
+		// A rollback must end with any node down. The abandoned replica keeps its records until the set holds them.
+		isNew := replica.Name == move.To && !newSet.IsRollback
 		// An old node that is down has no index or snapshot to give up.
 		needsCopies := isNew && (!isOldNodeDown || !replica.isIndexingObjects())
 		switch {
+		case isNew && replica.State == StateUnreachable:
+			return fmt.Sprintf("the replica of %s on %s, which is %s ('chainlog shard move %s --cancel' abandons the move)", s.Shard, replica.Name, replica.State, s.Shard)
 		case isNew && !replica.isVoting():
 			return fmt.Sprintf("the replica of %s on %s, which is %s", s.Shard, replica.Name, replica.State)
 		case needsCopies && replica.report.FirstPosition > entry.GenesisPosition:
@@ -179,26 +281,57 @@ func (s *ShardStatus) findMissingStep(move Move, newSet registry.ReplicaSet) str
 	return ""
 }
 
-// CancelMove ends the newer of the shard's two open replica sets, if it has two. It refuses once
-// the new replica votes, because heads may then rest on its signature.
+// CancelMove returns the shard to the nodes that it had before its open move, if it has one.
 func (o *Operator) CancelMove(ctx context.Context, name entry.ShardName) error {
 	cluster, shard, err := o.fetchShardStateAfterElections(ctx, name)
 	if err != nil {
 		return err
 	}
-	move, isOpen := findOpenMove(cluster.registry, shard)
-	if !isOpen {
+	return o.cancelMove(ctx, cluster, shard)
+}
+
+func (o *Operator) cancelMove(ctx context.Context, cluster *clusterState, shard registry.ShardDefinition) error {
+	if len(shard.ListOpenSets()) == 1 {
 		return nil
 	}
-	status, openSets := cluster.getShardStatus(shard), shard.ListOpenSets()
-	if slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.Name == move.To && replica.isVoting() }) {
-		return newUnsafeChangeError("the replica of %s on %s already votes; finish with 'chainlog shard move %s', and then move it back", name, move.To, name)
+	if !isRollingBack(shard) {
+		changes, err := cluster.planRollback(shard)
+		if err != nil {
+			return err
+		}
+		if isApplied, err := o.changeSets(ctx, shard, changes...); !isApplied {
+			return cmp.Or(err, newUnsafeChangeError("another command has ended the move of %s; see 'chainlog status %s'", shard.Name, shard.Name))
+		}
 	}
-	if status.Leader == "" || status.countVoting(openSets[0].Nodes) <= len(openSets[0].Nodes)/2 {
-		return newUnsafeChangeError("the old replica set of %s has no majority; start its nodes first", name)
+	return o.finishOpenMove(ctx, shard.Name)
+}
+
+// planRollback returns the changes that add the old set's nodes again, as the newest set. That covers every size
+// after the old set's end, so their heads stay valid.
+func (s *clusterState) planRollback(shard registry.ShardDefinition) ([]entry.Change, error) {
+	move, _ := findOpenMove(s.registry, shard)
+	status, openSets := s.getShardStatus(shard), shard.ListOpenSets()
+	answering := slices.DeleteFunc(slices.Clone(openSets[0].Nodes), func(number uint16) bool { return s.reports[number] == nil })
+	if status.Leader == "" || len(answering) <= len(openSets[0].Nodes)/2 {
+		return nil, newUnsafeChangeError("the old replica set of %s has no majority; start its nodes first", shard.Name)
 	}
-	_, err = o.Client.Configure(ctx, o.Country, entry.EndReplicaSet{Shard: name, Index: openSets[1].Index, EndPosition: max(status.Position, openSets[1].StartPosition)})
-	return err
+	if status.findReplica(move.To).isVoting() && status.findReplica(move.From).State == StateUnreachable {
+		return nil, newUnsafeChangeError("the replica of %s on %s already votes, and %s does not answer; finish with 'chainlog shard move %s'", shard.Name, move.To, move.From, shard.Name)
+	}
+	return []entry.Change{
+		status.endOlderSet(openSets),
+		entry.AddReplicaSet{Shard: shard.Name, Nodes: openSets[0].Nodes, StartPosition: openSets[1].StartPosition},
+	}, nil
+}
+
+// findReplica returns the replica on the named node, or the zero value.
+func (s *ShardStatus) findReplica(nodeName string) ReplicaStatus {
+	for _, replica := range s.Replicas {
+		if replica.Name == nodeName {
+			return replica
+		}
+	}
+	return ReplicaStatus{}
 }
 
 // RunMoves carries out moves, those of one shard in their order. The registry's come last and

@@ -80,20 +80,43 @@ func (o *Operator) DrainNode(ctx context.Context, name, successor string) error 
 			return err
 		}
 	}
-	return o.RunMoves(ctx, moves)
+	if err := o.RunMoves(ctx, moves); err != nil {
+		return err
+	}
+	state, err := o.Client.GetRegistry(ctx, o.Country)
+	if err != nil {
+		return err
+	}
+	return checkDrained(state, node)
 }
 
-// planDrain also returns the shards with an open move to node that cannot finish because it is down.
+func checkDrained(state *registry.State, node entry.Node) error {
+	for _, shard := range state.ListShards() {
+		if shard.HasReplicaOn(node.Number) {
+			return newUnsafeChangeError("node %s holds a replica of %s; run 'chainlog node drain %s %s' first", node.Name, shard.Name, state.GetCountry(), node.Name)
+		}
+	}
+	return nil
+}
+
+// planDrain also returns the shards with an open move that cannot finish because its new node is down.
 func (s *clusterState) planDrain(node entry.Node, successor string) (moves []Move, abandonedShards []entry.ShardName, err error) {
 	placer := s.newPlacer()
 	placer.Nodes = removeNode(placer.Nodes, node)
 	for _, shard := range s.registry.ListShards() {
 		openMove, isOpen := findOpenMove(s.registry, shard)
+		destination, _ := s.registry.FindNodeByName(openMove.To)
+		isStalled := isOpen && !isRollingBack(shard) && s.reports[destination.Number] == nil
 		switch {
 		case !shard.HasReplicaOn(node.Number):
+		case isStalled && openMove.From == node.Name && successor != "" && successor != openMove.To:
+			if _, err := s.findAvailableNode(successor, s.registry.ListReplicaNodes(shard.Name)); err != nil {
+				return nil, nil, err
+			}
+			abandonedShards, moves = append(abandonedShards, shard.Name), append(moves, Move{shard.Name, node.Name, successor})
 		case isOpen && openMove.From == node.Name:
 			moves = append(moves, openMove)
-		case isOpen && openMove.To == node.Name && s.reports[node.Number] == nil:
+		case isStalled && openMove.To == node.Name:
 			abandonedShards = append(abandonedShards, shard.Name)
 		default:
 			move := Move{shard.Name, node.Name, successor}
@@ -131,9 +154,8 @@ func (o *Operator) RemoveNode(ctx context.Context, name string) (entry.Node, err
 	if err != nil {
 		return node, err
 	}
-	shards := state.ListShards()
-	if index := slices.IndexFunc(shards, func(shard registry.ShardDefinition) bool { return shard.HasReplicaOn(node.Number) }); index >= 0 {
-		return node, newUnsafeChangeError("node %s holds a replica of %s; run 'chainlog node drain %s %s' first", name, shards[index].Name, o.Country, name)
+	if err := checkDrained(state, node); err != nil {
+		return node, err
 	}
 	if err := fetchNodeStates(ctx, o.Client, state, removeNode(state.ListNodes(), node)).checkHistoryOutlives(node); err != nil {
 		return node, err

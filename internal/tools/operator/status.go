@@ -210,10 +210,6 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 				replica.State = replica.report.State
 			}
 		}
-		if replica.report.GetPosition() > status.Position {
-			status.Position = replica.report.Position
-			copy(status.ChainHash[:], replica.report.ChainHash)
-		}
 		if replica.isVoting() {
 			highestTerm = max(highestTerm, replica.report.Term)
 		}
@@ -224,6 +220,13 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 	for _, replica := range status.Replicas {
 		if replica.State == StateLeader && replica.report.Term == highestTerm && status.hasVotingMajority(shard) {
 			status.Leader, leaderReport = replica.Name, replica.report
+		}
+	}
+	for _, replica := range status.Replicas {
+		// Beside a leader, a replica that does not vote may hold a history that a recovery has abandoned.
+		if replica.report.GetPosition() > status.Position && (status.Leader == "" || replica.isVoting()) {
+			status.Position = replica.report.Position
+			copy(status.ChainHash[:], replica.report.ChainHash)
 		}
 	}
 	for index := range status.Replicas {
@@ -240,7 +243,7 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 
 // setLag prefers the leader's figure, which compares positions at one moment.
 func (r *ReplicaStatus) setLag(position uint64, leaderReport *api.ShardStatus) {
-	r.Lag = position - r.report.GetPosition()
+	r.Lag = position - min(position, r.report.GetPosition())
 	for _, member := range leaderReport.GetReplicas() {
 		if member.Name == r.Name {
 			r.Lag = min(r.Lag, member.Lag)
@@ -269,6 +272,10 @@ func (s *clusterState) addProblems(status *ShardStatus, shard registry.ShardDefi
 	if status.Leader == "" {
 		add(string(entry.CodeNoQuorum), fmt.Sprintf("%s has no leader with a majority, and refuses appends", shard.Name),
 			"start its missing nodes; an election then takes about a second")
+	}
+	if status.Leader != "" && len(planExtensions(shard, status.Position)) > 0 {
+		add("position_not_covered", fmt.Sprintf("%s is at position %d, before the start of its replica set, so only former replicas can sign its heads", shard.Name, status.Position),
+			fmt.Sprintf("run 'chainlog shard move %s'", shard.Name))
 	}
 	if len(shard.ListOpenSets()) > 1 {
 		add("move_in_progress", fmt.Sprintf("a replica of %s is being moved", shard.Name),

@@ -1,0 +1,94 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// openMove appends the first registry entry of a move of shard to nodeNames, and waits until the last of them votes.
+func openMove(t *testing.T, cluster *harness.Cluster, shard entry.ShardName, startPosition uint64, nodeNames ...string) {
+	t.Helper()
+	ctx := harness.NewContext(t)
+	state, err := cluster.Client.GetRegistry(ctx, "nl")
+	testutil.RequireNoError(t, err)
+	addition := entry.AddReplicaSet{Shard: shard, StartPosition: startPosition}
+	for _, name := range nodeNames {
+		node, _ := state.FindNodeByName(name)
+		addition.Nodes = append(addition.Nodes, node.Number)
+	}
+	_, err = cluster.Client.Configure(ctx, "nl", addition)
+	testutil.RequireNoError(t, err)
+	harness.WaitUntil(t, "the new replica votes", func() bool {
+		status, _ := operator.GetShardStatus(ctx, cluster.Client, shard) // A failed query lists no replica.
+		return slices.ContainsFunc(status.Replicas, func(replica operator.ReplicaStatus) bool {
+			return replica.Name == nodeNames[len(nodeNames)-1] && (replica.State == operator.StateFollower || replica.State == operator.StateLeader)
+		})
+	})
+}
+
+func TestCancellationAfterTheNewReplicaVotedRestoresTheOldSet(t *testing.T) {
+	t.Parallel()
+	for _, shard := range []string{"nl/rtm", "nl/_registry"} {
+		t.Run(shard, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4})
+			members, spare := listReplicaNames(t, cluster, shard), findSpareNode(t, cluster, shard)
+			openMove(t, cluster, entry.ShardName(shard), 1, members[1], members[2], spare.Name)
+			spare.Kill()
+			for range 2 {
+				cluster.MustRun("", "shard", "move", shard, "--cancel")
+				if actual := listReplicaNames(t, cluster, shard); !slices.Equal(actual, members) {
+					t.Fatalf("after --cancel the replicas are %v, expected %v", actual, members)
+				}
+			}
+			cluster.MustRun("", "status", shard, "--wait")
+			cluster.GetNode(members[1]).Kill()
+			_, key := generateKey(t)
+			cluster.MustRun("", "grant", shard, "--public-key", key, "--subject", "reader", "--allow", "read")
+			cluster.MustRun("", "audit", shard)
+		})
+	}
+}
+
+func TestConcurrentMovesOfOneShardBothTakeEffect(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 5})
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", "nl-1,nl-2,nl-3")
+	var commands sync.WaitGroup
+	for from, to := range map[string]string{"nl-1": "nl-4", "nl-2": "nl-5"} {
+		commands.Go(func() {
+			if result := cluster.Run("", "shard", "move", "nl/ams", "--from", from, "--to", to); result.ExitCode != 0 {
+				t.Errorf("the move failed: %s", result)
+			}
+		})
+	}
+	commands.Wait()
+	if actual, expected := listReplicaNames(t, cluster, "nl/ams"), []string{"nl-3", "nl-4", "nl-5"}; !slices.Equal(actual, expected) {
+		t.Errorf("the replicas are %v, expected %v", actual, expected)
+	}
+}
+
+// The registry of this test is that of a shard which was restored to a position before its last move.
+func TestShardBeforeTheStartOfItsSetIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
+	const startPosition = 1000
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1})
+	openMove(t, cluster, "nl/rtm", startPosition, findSpareNode(t, cluster, "nl/rtm").Name)
+	_, err := cluster.Client.Configure(harness.NewContext(t), "nl", entry.EndReplicaSet{Shard: "nl/rtm", EndPosition: startPosition})
+	testutil.RequireNoError(t, err)
+	harness.WaitUntil(t, "status names the problem", func() bool {
+		return strings.Contains(cluster.Run("", "status", "nl/rtm").Stdout, "position_not_covered")
+	})
+	cluster.MustRun("", "shard", "move", "nl/rtm")
+	cluster.MustRun(harness.FormatEvents("later", 1), "append", "nl/rtm")
+	cluster.MustRun("", "status", "nl/rtm", "--wait")
+	cluster.MustRun("", "audit", "nl/rtm")
+}
