@@ -274,6 +274,8 @@ func (w *Writer) checkConnection(now time.Time) {
 	case isWaiting && connection.pingTime.IsZero() && silence >= stallTimeout/2 && now.Sub(connection.pongTime) >= silence/2:
 		connection.pingTime = now
 		// A failed write closes the connection.
-		go func() { _ = connection.WriteMessage(transport.FrameAppendRequest, &api.AppendRequest{}) }()
+		go func() {
+			_ = connection.WriteMessage(transport.FrameAppendRequest, &api.AppendRequest{Shard: string(w.shard)})
+		}()
 	}
 }

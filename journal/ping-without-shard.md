@@ -1,0 +1,18 @@
+# A ping could end a new append stream
+
+**Found by** CI, in `TestReceiptsAndHeadsDoNotWaitForAFaultyFollower/paused`.
+
+**Symptom.** An entry of 512 KiB ended as `outcome_unknown` after two minutes, with a healthy majority. Its last failure was
+`shard name "" is not valid`.
+
+**Cause.** A node takes a stream's shard from its first request, and a ping named none. A Writer marks a batch as in flight before it
+signs and writes it. If that took over 50 ms, the ping went first, and the node ended the stream. The next stream could end in the same way.
+
+A build that delayed one batch by 150 ms gave this error in 3 of 3 runs, and then saved the entry on the next stream. So CI's two minutes
+needed either that delay on every stream, or a second cause. Reading the Writer, the dialer and the listener found none.
+
+**Fix.** A ping names the shard.
+
+**Test.** `client.TestPingBeforeTheFirstBatchNamesTheShard`.
+
+**Cost.** The shard's name in each ping.
