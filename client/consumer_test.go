@@ -17,7 +17,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fanout/stripe"
 	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -70,17 +69,9 @@ func (f *fixture) requireFaultIsDetectedBy(relay subscriber.Relay, fault fakeclu
 	f.t.Helper()
 	faultyRelay := f.StartUnregisteredNode("faulty")
 	faultyRelay.SetBehavior(fault)
-	var alarms *alarmLog
-	// A consumer leaves a relay without an alarm if that is silent for this long, as it can be on a busy machine.
-	const silenceTimeout = 4 * transport.MinStatusInterval
-	testutil.WaitUntil(f.t, "the relay answers in time", func() bool {
-		var consumer *client.Consumer
-		startTime := time.Now()
-		consumer, alarms = f.newRelayingConsumer(relay, client.ConsumerOptions{Relays: []string{faultyRelay.Target.Address}})
-		requireRecords(f.t, consumer, f.Log, 1)
-		consumer.Close()
-		return len(alarms.alarms) > 0 || time.Since(startTime) < silenceTimeout
-	})
+	consumer, alarms := f.newRelayingConsumer(relay, client.ConsumerOptions{Relays: []string{faultyRelay.Target.Address}})
+	requireRecords(f.t, consumer, f.Log, 1)
+	consumer.Close()
 	if !alarms.contains(expected) {
 		f.t.Fatalf("alarms are %+v, expected code %s", alarms.alarms, expected)
 	}

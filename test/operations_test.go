@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -195,17 +194,10 @@ func TestCountryWideRevocationFinishesWhenRunAgain(t *testing.T) {
 		stopped = append(stopped, cluster.GetNode(name))
 		cluster.GetNode(name).Kill()
 	}
-	harness.RepeatWithLongerTimeouts(t, 5*time.Second, func(timeout time.Duration) error {
-		partial := cluster.Run("", "revoke", "nl/*", "--public-key", publicKey, "--timeout", timeout.String())
-		lines := harness.DecodeLines[harness.ResultLine](t, partial)
-		if partial.ExitCode == 0 || len(lines) == 2 && lines[0].Outcome == "saved" {
-			t.Fatalf("expected a failure for nl/ams: %s", partial)
-		}
-		if len(lines) != 2 || lines[1].Shard != "nl/rtm" {
-			return fmt.Errorf("expected a line for each shard: %s", partial)
-		}
-		return nil
-	})
+	partial := cluster.Run("", "revoke", "nl/*", "--public-key", publicKey, "--timeout", "5s")
+	if lines := harness.DecodeLines[harness.ResultLine](t, partial); partial.ExitCode == 0 || len(lines) != 2 || lines[0].Outcome == "saved" || lines[1].Shard != "nl/rtm" {
+		t.Fatalf("expected a failure for nl/ams, and a line for nl/rtm: %s", partial)
+	}
 	cluster.MustStart(stopped...)
 	for _, line := range harness.DecodeLines[harness.ResultLine](t, cluster.MustRun("", "revoke", "nl/*", "--public-key", publicKey)) {
 		if line.Outcome != "saved" {

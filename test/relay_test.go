@@ -38,14 +38,11 @@ func TestConsumerReadsThroughRelayAndOutlivesIt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	process := startRelayProcess(t, cluster)
-	var consumer *harness.Follower
-	// A consumer leaves a slow relay for good. A relay serves only recent pages, so each attempt starts at a new checkpoint.
-	harness.WaitUntil(t, "a consumer reads from the relay", func() bool {
-		checkpoint := testutil.Must(cluster.Client.CreateCheckpoint(harness.NewContext(t), "nl/rtm"))
-		consumer = harness.StartFollower(t, cluster, client.ConsumerOptions{From: checkpoint.Position + 1, Relays: []string{process.Address}}, nil)
-		consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
-		return strings.Contains(consumer.GetSource(), process.Address)
-	})
+	consumer := harness.StartFollower(t, cluster, client.ConsumerOptions{Relays: []string{process.Address}}, nil)
+	consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
+	if source := consumer.GetSource(); !strings.Contains(source, process.Address) {
+		t.Errorf("the consumer reads from %s, expected the relay at %s", source, process.Address)
+	}
 	process.Kill()
 	consumer.WaitForPosition(t, harness.AppendAndGetPosition(t, cluster, 100))
 }

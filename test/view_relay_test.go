@@ -34,7 +34,6 @@ func (c viewCluster) newReader() *client.Client {
 	testutil.RequireNoError(c.t, err)
 	options.Signer = entry.GenerateSigner()
 	c.MustRun("", "grant", "nl/rtm", "--public-key", options.Signer.GetPublicKey().String(), "--subject", "reader", "--allow", "read")
-	options.Timeout = harness.Timeout
 	reader, err := client.New(options)
 	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { reader.Close() })
@@ -139,16 +138,12 @@ func TestViewRelaysChunksAndPagesOnlyToReadersAndOnlyUntilErasure(t *testing.T) 
 	if relayedBytes, chunkBytes := upstream.GetRelayedBytes(), len(s2.Encode(nil, chunk)); relayedBytes < uint64(chunkBytes) {
 		t.Errorf("the upstream view relayed %d bytes, expected the %d of the compressed chunk", relayedBytes, chunkBytes)
 	}
-	// A view leaves a relay for good if that is slow, or no longer has the pages. So each attempt restarts one at the head.
-	restartedOptions := view.Options{Relays: []string{target.Address}, CacheDirectory: t.TempDir()}
+	// The relay keeps pages for seconds, so on a slow machine the first ones come from a replica.
 	harness.WaitUntil(t, "the upstream view relays a page", func() bool {
 		const payloadBytes = 100_000
-		restarted := c.openView(reader, restartedOptions)
-		c.requireCurrent(restarted)
 		relayedBytes := upstream.GetRelayedBytes()
 		c.appendEvent("large", "loaded", `"`+harness.GenerateRandomText(payloadBytes)+`"`)
-		c.requireCurrent(upstream, downstream, restarted)
-		testutil.RequireNoError(t, restarted.Close())
+		c.requireRestored(created.Checkpoint, upstream, downstream)
 		return upstream.GetRelayedBytes() > relayedBytes+payloadBytes/2
 	})
 

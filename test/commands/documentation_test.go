@@ -94,7 +94,7 @@ func (s *documentShell) runExamples(markdown string) string {
 			if err != nil {
 				s.t.Fatalf("this example failed:\n%s\nafter printing:\n%s", block, &output)
 			}
-		case <-harness.NewWholeLogContext(s.t).Done():
+		case <-harness.NewContext(s.t).Done():
 			s.t.Fatalf("this example did not end:\n%s", block)
 		}
 	}
@@ -146,7 +146,7 @@ func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 		t.Error("the restored log does not extend the one that was backed up")
 	}
 	// The final log is the restored one, so it must hold every receipt from before the backup.
-	promiseRecorder.Finish(harness.NewWholeLogContext(t), nil)
+	promiseRecorder.Finish(harness.NewContext(t), nil)
 	for _, report := range checker.Check(promiseRecorder.TakeHistory()) {
 		for promise, violations := range report.Violations {
 			t.Errorf("%s has %d violations of %s: %q", report.Shard, violations.Count, promise, violations.Examples)

@@ -140,14 +140,7 @@ func TestRecreatedRowsKeepTheirContainersHoldsAndHolders(t *testing.T) {
 	cluster.Nodes[0].Kill()
 	requireCustody("get with a killed node", queryViews("get", "nl/rtm", "urn:carton"))
 	cluster.Nodes[1].Kill()
-	harness.RepeatWithLongerTimeouts(t, 2*time.Second, func(timeout time.Duration) error {
-		views.Timeout = timeout
-		response, err := getShipment()
-		if err == nil {
-			t.Fatalf("GetShipment without a majority = %v, expected %s", response, entry.CodeNoQuorum)
-		} else if entry.GetCode(err) != entry.CodeNoQuorum {
-			return fmt.Errorf("GetShipment without a majority, expected %s: %w", entry.CodeNoQuorum, err)
-		}
-		return nil
-	})
+	views.Timeout = 2 * time.Second
+	_, err = getShipment()
+	testutil.RequireCode(t, err, entry.CodeNoQuorum)
 }

@@ -21,9 +21,6 @@ import (
 const (
 	// Timeout bounds every wait for a condition. It is long so that a slow machine fails no test.
 	Timeout = 2 * time.Minute
-	// wholeLogTimeout bounds work on all that a load has written. A slow machine runs the load for longer,
-	// and then also needs longer for each entry.
-	wholeLogTimeout = 5 * Timeout
 
 	pollInterval    = 20 * time.Millisecond
 	dataRaceWarning = "WARNING: DATA RACE"
@@ -49,7 +46,7 @@ func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 // CreateCluster is StartCluster without the call of StartProcesses.
 func CreateCluster(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
-	options.Executable, options.ClientTimeout = GetExecutable(t), Timeout
+	options.Executable = GetExecutable(t)
 	if options.Shards == nil {
 		options.Shards = []entry.ShardName{"nl/rtm"}
 	}
@@ -79,7 +76,6 @@ func AttachCluster(t testing.TB, configPath, logPattern string) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options.Timeout = Timeout
 	logClient, err := client.New(options)
 	if err != nil {
 		t.Fatal(err)
@@ -151,13 +147,8 @@ func (c *Cluster) MustStart(processes ...*devcluster.Process) {
 }
 
 // NewContext returns a context that ends after Timeout, or with the test.
-func NewContext(t testing.TB) context.Context { return newContext(t, Timeout) }
-
-// NewWholeLogContext is NewContext for the replay, audit or backup of a log that a load has written.
-func NewWholeLogContext(t testing.TB) context.Context { return newContext(t, wholeLogTimeout) }
-
-func newContext(t testing.TB, timeout time.Duration) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }

@@ -32,66 +32,34 @@ func compareBuilds(t *testing.T, defect string, promise checker.Promise, load re
 }
 
 func TestCheckerCatchesReceiptsBeforeTheCommit(t *testing.T) {
-	compareBuilds(t, "receipt-before-commit", checker.DurableReceipt, plainLoad, func(f *fixture, isDefective bool) {
-		// A node that an election deposes just before its isolation acknowledges nothing, even in the defective build.
-		harness.WaitUntil(f.t, "an isolated leader has acknowledged an entry", func() bool {
-			isolated, hasAcknowledged := appendToIsolatedLeader(f)
-			if isolated.Kill(); hasAcknowledged || !isDefective {
-				return true
-			}
-			f.requireNoError("wipe", isolated.Wipe())
-			f.network.healLinks()
-			f.MustStart(isolated)
-			f.waitUntilHealthy()
-			return false
-		})
+	compareBuilds(t, "receipt-before-commit", checker.DurableReceipt, plainLoad, func(f *fixture, _ bool) {
+		leader, _ := f.findRoles()
+		pinned, err := f.shard.ConnectPinnedWriter(f.newContext(), leader.Name)
+		f.requireNoError("connect to the leader", err)
+		pinned.Start(1000, 0)
+		f.network.separateNodes(leader.Name, listNames(f.Nodes)...)
+		harness.WaitUntil(f.t, "another node leads", func() bool { return f.MustFindLeader(mainShard) != leader })
+		pinned.Stop(f.newContext())
+		leader.Kill()
 	})
-}
-
-// appendToIsolatedLeader appends to the leader until the others have replaced it. It reports whether an entry
-// that was sent during the partition has a receipt.
-func appendToIsolatedLeader(f *fixture) (leader *devcluster.Process, hasAcknowledged bool) {
-	leader, _ = f.findRoles()
-	pinned, err := f.shard.ConnectPinnedWriter(f.newContext(), leader.Name)
-	f.requireNoError("connect to the leader", err)
-	pinned.Start(1000, 0)
-	f.network.separateNodes(leader.Name, listNames(f.Nodes)...)
-	isolatedAt := f.recorder.GetTime()
-	harness.WaitUntil(f.t, "another node leads", func() bool { return f.MustFindLeader(mainShard) != leader })
-	pinned.Stop(f.newContext())
-	return leader, pinned.HasSavedEntrySentAfter(isolatedAt)
 }
 
 func TestCheckerCatchesAMissingFsync(t *testing.T) {
 	compareBuilds(t, "no-fsync", checker.DurableReceipt, plainLoad, func(f *fixture, isDefective bool) {
-		if !isDefective {
-			cutPowerAfterReceipts(f)
-			return
+		f.appendEntries(10)
+		for _, process := range f.Nodes {
+			f.requireNoError("pause", process.Pause())
 		}
-		// Even the defective build loses nothing if a store's periodic sync just precedes the power loss.
-		harness.WaitUntil(f.t, "a power loss has truncated the log before a receipt", func() bool {
-			lastPosition := cutPowerAfterReceipts(f)
+		for _, process := range f.Nodes {
+			f.requireNoError("cut the power", process.SimulateReboot())
+		}
+		f.load.Abort()
+		f.MustStart(f.Nodes...)
+		if isDefective {
 			// Logs that end before their segments leave no replica current.
 			harness.WaitUntil(f.t, "the shard is recovered", func() bool { return f.Run("", "recover", string(mainShard)).ExitCode == 0 })
-			head, err := f.Client.GetConfirmedHead(f.newContext(), mainShard, 0)
-			f.requireNoError("confirm the head", err)
-			return head.Size < lastPosition
-		})
+		}
 	})
-}
-
-// cutPowerAfterReceipts ends the load, and returns the position of a receipt that just preceded the power loss.
-func cutPowerAfterReceipts(f *fixture) uint64 {
-	lastPosition := f.appendEntries(10)
-	for _, process := range f.Nodes {
-		f.requireNoError("pause", process.Pause())
-	}
-	for _, process := range f.Nodes {
-		f.requireNoError("cut the power", process.SimulateReboot())
-	}
-	f.load.Abort()
-	f.MustStart(f.Nodes...)
-	return lastPosition
 }
 
 func TestCheckerCatchesAMissingRestartRule(t *testing.T) {

@@ -235,7 +235,7 @@ func (f *fixture) finishHistory() history.History {
 		replicas[shard] = f.listReplicas(shard.Name)
 	}
 	var compactedPositions sync.Map
-	f.recorder.Finish(harness.NewWholeLogContext(f.t), func(shard *recorder.Shard, position uint64) {
+	f.recorder.Finish(f.newContext(), func(shard *recorder.Shard, position uint64) {
 		compactedPositions.Store(shard, position)
 		// The objects count as files of every replica.
 		var archived []history.EventID

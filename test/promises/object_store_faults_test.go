@@ -134,7 +134,7 @@ func (c *campaign) restartWithWindow(process *devcluster.Process, localHistoryBy
 // damageObject damages the objects of a segment that all replicas but one have evicted, and waits for a new one.
 func (c *campaign) damageObject(isDeleted bool) {
 	holder := c.chooseReplica()
-	c.requireNoError("read the whole history", c.shard.ReadReplica(harness.NewWholeLogContext(c.t), holder.Name))
+	c.requireNoError("read the whole history", c.shard.ReadReplica(c.newContext(), holder.Name))
 	c.restartWithWindow(holder, 1<<30)
 	segment := fmt.Sprintf("%016d", (harness.AppendAndGetPosition(c.t, c.Cluster, 1)>>getSegmentHeight()+1)<<getSegmentHeight()+1)
 	hasFile := func(process *devcluster.Process, suffix string) bool {

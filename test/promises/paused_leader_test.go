@@ -41,7 +41,7 @@ func TestLeaderThatResumesInItsSuccessorsTermForksNothing(t *testing.T) {
 	}
 	f.load.Stop(f.newContext())
 	duration := time.Since(startTime)
-	f.recorder.Finish(harness.NewWholeLogContext(t), nil)
+	f.recorder.Finish(harness.NewContext(t), nil)
 	h := f.recorder.TakeHistory()
 	requireNoViolation(t, h, "saved", "delivered")
 

@@ -43,7 +43,7 @@ func (c *campaign) rejoinNodes(targets ...*devcluster.Process) {
 	for _, shard := range c.recorder.ListShards() {
 		for _, replica := range c.listReplicas(shard.Name) {
 			if slices.Contains(targets, replica) {
-				c.requireNoError("read the rejoined replica of "+string(shard.Name), shard.ReadReplica(harness.NewWholeLogContext(c.t), replica.Name))
+				c.requireNoError("read the rejoined replica of "+string(shard.Name), shard.ReadReplica(c.newContext(), replica.Name))
 			}
 		}
 	}

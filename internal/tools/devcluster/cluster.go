@@ -28,8 +28,8 @@ const (
 	maxConcurrentShards = 32
 )
 
-// Options describe a cluster. When Directory already holds one, only Directory, Executable,
-// ServerCPUs and ClientTimeout apply, and Shards must be among its shards.
+// Options describe a cluster. When Directory already holds one, only Directory, Executable
+// and ServerCPUs apply, and Shards must be among its shards.
 type Options struct {
 	// Directory holds the cluster's files. If it is empty, the cluster is temporary: it gets a new
 	// directory, which Close deletes.
@@ -52,8 +52,6 @@ type Options struct {
 	ObjectStore string
 	// ServerCPUs pins every node to these CPUs.
 	ServerCPUs []int
-	// ClientTimeout is the client.Options.Timeout of Cluster.Client.
-	ClientTimeout time.Duration
 	// ConfigureNode, if set, may change each node's configuration before it is written. It can
 	// move ListenAddress, to put a proxy on the address that the registry lists.
 	ConfigureNode func(*node.Config)
@@ -164,7 +162,6 @@ func (c *Cluster) open() (err error) {
 	if err != nil {
 		return err
 	}
-	clientOptions.Timeout = c.options.ClientTimeout
 	c.Client, err = client.New(clientOptions)
 	return err
 }

@@ -26,8 +26,6 @@ type PinnedWriter struct {
 	mutex sync.Mutex
 	// pending holds the unanswered entries by number.
 	pending map[uint64]pinnedEntry
-	// lastSavedSendTime is when the last saved entry was sent.
-	lastSavedSendTime int64
 }
 
 type pinnedEntry struct {
@@ -116,17 +114,7 @@ func (w *PinnedWriter) completeEntry(number uint64, result history.Result) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.shard.recordAppend(w.description, number, w.pending[number].sendTime, result)
-	if result.Outcome == history.Saved {
-		w.lastSavedSendTime = max(w.lastSavedSendTime, w.pending[number].sendTime)
-	}
 	delete(w.pending, number)
-}
-
-// HasSavedEntrySentAfter reports whether an entry that was sent after a result of GetTime has a receipt.
-func (w *PinnedWriter) HasSavedEntrySentAfter(sendTime int64) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.lastSavedSendTime > sendTime
 }
 
 // CountPending returns the number of entries that were sent and have no result.

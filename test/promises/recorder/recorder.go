@@ -17,11 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 )
 
-const (
-	pollInterval = 5 * time.Millisecond
-	// requestTimeout is long, so that an append which must succeed ends only with its context.
-	requestTimeout = 10 * time.Minute
-)
+const pollInterval = 5 * time.Millisecond
 
 // Recorder collects the history of one process. It is safe for concurrent use.
 type Recorder struct {
@@ -64,7 +60,7 @@ func New(ctx context.Context, config *client.Config, patterns []string, logger *
 	if err != nil {
 		return nil, err
 	}
-	options.Logger, options.Timeout = logger, requestTimeout
+	options.Logger = logger
 	r := &Recorder{config: config, logger: logger, clock: generateID(), startTime: time.Now()}
 	if r.client, err = client.New(options); err != nil {
 		return nil, err
