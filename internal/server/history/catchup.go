@@ -18,6 +18,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
+// recordsPerPeerCheck is how many records a catch-up replays before it looks for complete peers again.
+const recordsPerPeerCheck = 1 << 16
+
 // Peer is another replica of the shard.
 type Peer interface {
 	batch.Copy
@@ -42,23 +45,45 @@ type CatchUp struct {
 	Peers []Peer
 	// MaxReplayedRecords is the lag above which Run starts from a checkpoint. With math.MaxUint64 it never does.
 	MaxReplayedRecords uint64
+	// MinCompletePeers is the number of Peers that must hold the whole history through Target before Run
+	// starts from a checkpoint. Until then it replays.
+	MinCompletePeers int
 	// StoreBatch receives the replayed records.
 	StoreBatch func(batch.Verified) error
 	Logger     *slog.Logger
 }
 
-// Run takes ownership of state, and returns the verifier at the target. If hasSkipped, it started from
-// a checkpoint and stored nothing, and the caller must backfill.
+// Run advances state over the records that it replays, and returns the verifier at the target. If hasSkipped, it started from
+// a checkpoint, and the caller must backfill.
 //
 // A stub is accepted only if its tombstone is at or below the target. If every peer has compacted a
 // later one, Run fails, and succeeds with the leader's next target.
 func (c CatchUp) Run(ctx context.Context, state *verifier.Verifier) (_ *verifier.Verifier, hasSkipped bool, _ error) {
-	if c.shouldSkip(ctx, state.GetPosition()) {
-		if skipped, err := c.skipRecords(ctx, state); skipped != nil || err != nil {
-			return skipped, true, err
+	for state.GetPosition() < c.Target.Size && c.shouldSkip(ctx, state.GetPosition()) {
+		if c.hasCompletePeers(ctx, state.GetShardID()) {
+			if skipped, err := c.skipRecords(ctx, state); skipped != nil || err != nil {
+				return skipped, true, err
+			}
+			break
+		}
+		if err := c.replayRecords(ctx, state, min(state.GetPosition()+recordsPerPeerCheck, c.Target.Size)); err != nil {
+			return state, false, err
 		}
 	}
-	return state, false, c.replayRecords(ctx, state)
+	return state, false, c.replayRecords(ctx, state, c.Target.Size)
+}
+
+// hasCompletePeers reports whether MinCompletePeers peers prove their first record into Target, which
+// one with a gap cannot.
+func (c CatchUp) hasCompletePeers(ctx context.Context, shardID entry.Hash) bool {
+	missingCount := c.MinCompletePeers
+	for i := 0; missingCount > 0 && i+missingCount <= len(c.Peers); i++ {
+		copies := batch.Copies{ShardID: shardID, Head: c.Target, List: []batch.Copy{c.Peers[i]}}
+		if copies.VisitEntries(ctx, []uint64{entry.GenesisPosition}, func(int, *verifier.Prepared) {}) == nil {
+			missingCount--
+		}
+	}
+	return missingCount == 0
 }
 
 // shouldSkip also holds if a peer has evicted the next record, so that a vote does not wait for the object store.
@@ -105,8 +130,8 @@ func (c CatchUp) replayFromCheckpoint(ctx context.Context, peer Peer, current *v
 	return state, c.newCopies(current).ReplayFromCheckpoint(ctx, state, c.Target.Size, checkVerdicts)
 }
 
-func (c CatchUp) replayRecords(ctx context.Context, state *verifier.Verifier) error {
-	for verified, err := range c.newCopies(state).NewReader().Advance(ctx, state, c.Target.Size) {
+func (c CatchUp) replayRecords(ctx context.Context, state *verifier.Verifier, last uint64) error {
+	for verified, err := range c.newCopies(state).NewReader().Advance(ctx, state, last) {
 		if err == nil {
 			err = checkVerdicts(verified)
 		}

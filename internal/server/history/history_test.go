@@ -113,7 +113,11 @@ type repairFixture struct {
 }
 
 func newRepairFixture(t *testing.T, log testLog) *repairFixture {
-	f := &repairFixture{directory: t.TempDir(), peers: []Peer{log.newWithholdingPeer()}}
+	return openRepairFixture(t, log, t.TempDir())
+}
+
+func openRepairFixture(t *testing.T, log testLog, directory string) *repairFixture {
+	f := &repairFixture{directory: directory, peers: []Peer{log.newWithholdingPeer()}}
 	store := testutil.Must(storage.Open(f.directory, storage.Options{Logger: discardLogger}))
 	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
 	f.Repairer = NewRepairer(RepairConfig{
@@ -153,8 +157,7 @@ func TestDamageStaysReportedUntilAPeerSuppliesTheContent(t *testing.T) {
 	f := newRepairFixture(t, log)
 	store := f.config.Store
 	testutil.RequireNoError(t, errors.Join(store.Append(log.GetBatch(1, log.tombstone)), store.Sync(log.tombstone, nil)))
-	path := testutil.Must(filepath.Glob(filepath.Join(f.directory, "shards", "*", "*", "*.records")))[0]
-	testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(testutil.Must(os.ReadFile(path)), []byte("kept payload"), []byte("lost payload"), 1), 0o600))
+	damageKeptEvent(t, f.directory)
 	_, err := store.GetRecord(log.kept)
 	if f.ReportError(err); !storage.IsCorruption(f.damageErr) {
 		t.Fatalf("the read returned %v, and the reported damage is %v", err, f.damageErr)
@@ -162,4 +165,19 @@ func TestDamageStaysReportedUntilAPeerSuppliesTheContent(t *testing.T) {
 	_, _ = f.performStep(t.Context()) // OnDamage receives the error.
 	testutil.RequireCode(t, f.damageErr, entry.CodeInvalidStub)
 	f.finishWithHonestPeer(t, log)
+}
+
+func TestRepairerRepairsTheDamageThatKeepsADeletedIndexFromBeingRebuilt(t *testing.T) {
+	log, directory := newTestLog(t), t.TempDir()
+	store := testutil.Must(storage.Open(directory, storage.Options{Logger: discardLogger}))
+	shard := testutil.Must(store.OpenShard(log.Name, log.ID))
+	testutil.RequireNoError(t, errors.Join(shard.Append(log.GetBatch(1, log.tombstone)), shard.Sync(log.tombstone, nil), store.Close()))
+	damageKeptEvent(t, directory)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "index")))
+	openRepairFixture(t, log, directory).finishWithHonestPeer(t, log)
+}
+
+func damageKeptEvent(t *testing.T, directory string) {
+	path := testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "*", "*", "*.records")))[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(testutil.Must(os.ReadFile(path)), []byte("kept payload"), []byte("lost payload"), 1), 0o600))
 }

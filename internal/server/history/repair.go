@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -73,15 +72,15 @@ func (r *Repairer) GetScrubProgress() ScrubProgress {
 
 // ReportError schedules a repair if err reports damage. It ignores any other error, and nil.
 func (r *Repairer) ReportError(err error) {
-	corruption, isCorrupt := errors.AsType[*storage.CorruptionError](err)
-	if !isCorrupt {
+	position, isDamage := storage.FindDamage(err)
+	if !isDamage {
 		return
 	}
 	r.config.OnDamage(err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.suspects) < maxSuspectPositions && !slices.Contains(r.suspects, corruption.Position) {
-		r.suspects = append(r.suspects, corruption.Position)
+	if len(r.suspects) < maxSuspectPositions && !slices.Contains(r.suspects, position) {
+		r.suspects = append(r.suspects, position)
 		r.requests.Notify()
 	}
 }
@@ -113,12 +112,16 @@ func (r *Repairer) getTimeUntilScrub() time.Duration {
 // performStep does the most urgent piece of work, if there is any.
 func (r *Repairer) performStep(ctx context.Context) (hasWorked bool, err error) {
 	store := r.config.Store
+	loadErr := store.LoadBacklog()
+	r.ReportError(loadErr)
 	r.mutex.Lock()
 	suspects, scrub := r.suspects, r.scrub
 	r.mutex.Unlock()
 	switch {
 	case len(suspects) > 0:
 		return true, r.repairSuspect(ctx, suspects[0])
+	case loadErr != nil:
+		return true, loadErr
 	case store.GetFirstPosition() > 1:
 		err := store.Backfill(ctx, listCopies(r.config.ListPeers())...)
 		r.config.OnBackfill(err)
@@ -129,6 +132,7 @@ func (r *Repairer) performStep(ctx context.Context) (hasWorked bool, err error) 
 	}
 	from := max(1, scrub.NextPosition)
 	if err := r.repairSlice(ctx, from); err != nil {
+		r.ReportError(err)
 		return true, err
 	}
 	if scrub.NextPosition = from + scrubSliceRecords; scrub.NextPosition > store.GetSyncedPosition() {
@@ -144,15 +148,19 @@ func (r *Repairer) performStep(ctx context.Context) (hasWorked bool, err error) 
 func (r *Repairer) repairSuspect(ctx context.Context, position uint64) error {
 	// A slice that starts at the first position also covers the files without records.
 	first := r.config.Store.GetFirstPosition()
-	if err := r.repairSlice(ctx, max(position, first)); err != nil {
-		return err
-	}
+	err := r.repairSlice(ctx, max(position, first))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.suspects = r.suspects[1:]; position == 0 {
+	if r.suspects = r.suspects[1:]; err != nil {
+		// The damage that err names, and the other suspects, come before the next attempt.
+		if blocking, isDamage := storage.FindDamage(err); isDamage && blocking != position && !slices.Contains(r.suspects, blocking) {
+			r.suspects = append([]uint64{blocking}, r.suspects...)
+		}
+		r.suspects = append(r.suspects, position)
+	} else if position == 0 {
 		r.scrub.NextPosition = cmp.Or(r.scrub.NextPosition, first)
 	}
-	return nil
+	return err
 }
 
 // repairSlice scrubs the slice that starts at position from, and repairs it from peers.
@@ -161,7 +169,7 @@ func (r *Repairer) repairSlice(ctx context.Context, from uint64) error {
 	if err == nil && !damage.IsEmpty() {
 		if err = r.config.Store.Repair(ctx, damage, batch.ListRotations(listCopies(r.config.ListPeers()))...); err == nil {
 			r.config.Logger.Warn("repaired damaged storage from peers", "ranges", damage.Ranges, "checkpoints", damage.Checkpoints)
-		} else if storage.IsCorruption(err) {
+		} else if position, _ := storage.FindDamage(err); storage.IsCorruption(err) && position >= from && position < from+scrubSliceRecords {
 			r.config.OnBeyondRepair()
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -27,7 +26,7 @@ func (s *Runner) handleSnapshot(snapshot replica.Snapshot) {
 	s.problems.setError(problemCatchUpFailed, err)
 	s.isCatchingUp.Store(false)
 	if err != nil {
-		s.failIfFatal(err)
+		s.ReportError(err)
 		wait.Sleep(s.ctx, catchUpRetryDelay)
 		s.raftCalls.post(func() { s.replica.ReportSnapshot(false) })
 		return
@@ -44,10 +43,7 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 	if err := s.checkSalvagedRecords(snapshot.Point.Position); err != nil {
 		return err
 	}
-	s.verifierMutex.Lock()
-	encoded := s.applier.GetVerifier().EncodeState()
-	s.verifierMutex.Unlock()
-	state, err := verifier.Restore(encoded)
+	state, err := s.takeCatchUpState(snapshot.Point.Position)
 	if err != nil {
 		return err
 	}
@@ -59,19 +55,41 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 		// A second skip would discard the records since the first, which may be the last copy.
 		catchUp.MaxReplayedRecords = math.MaxUint64
 	}
-	state, hasSkipped, err := catchUp.Run(s.ctx, state)
+	if s.store.GetPosition() > 0 || s.store.GetSalvagedPosition() > 0 {
+		// A skip drops the acknowledged entries that are not applied, and stops serving the stored records.
+		catchUp.MinCompletePeers = len(s.env.GetRegistry().ListReplicaNodes(s.name))/2 + 1
+	}
+	startPosition := state.GetPosition()
+	reached, hasSkipped, err := catchUp.Run(s.ctx, state)
 	switch {
 	case err != nil:
+		// Each compaction on the peers can fail a long replay, which would then never end if it started over.
+		if (state.GetPosition() > startPosition || entry.GetCode(err) == entry.CodeInvalidStub) && state.GetPosition() <= s.store.GetPosition() && !s.needsSalvage.Load() {
+			s.catchUpState = state
+		}
 		return err
 	case hasSkipped:
-		return s.skipToSnapshot(snapshot, state)
+		return s.skipToSnapshot(snapshot, reached)
 	}
-	return s.installSnapshot(snapshot, state)
+	return s.installSnapshot(snapshot, reached)
+}
+
+// takeCatchUpState returns the verifier that the last catch-up left, if it is at or below maxPosition,
+// and otherwise a copy of the applier's.
+func (s *Runner) takeCatchUpState(maxPosition uint64) (*verifier.Verifier, error) {
+	state := s.catchUpState
+	if s.catchUpState = nil; state != nil && state.GetPosition() > s.GetApplied().Position && state.GetPosition() <= maxPosition {
+		return state, nil
+	}
+	s.verifierMutex.Lock()
+	encoded := s.applier.GetVerifier().EncodeState()
+	s.verifierMutex.Unlock()
+	return verifier.Restore(encoded)
 }
 
 // checkSalvagedRecords fails if continuing from position would delete later records that a salvage has set aside.
 func (s *Runner) checkSalvagedRecords(position uint64) error {
-	if salvaged := s.store.GetPrefixPosition(); salvaged > position && s.store.GetFirstPosition() == entry.GenesisPosition {
+	if salvaged := s.store.GetSalvagedPosition(); salvaged > position {
 		return fmt.Errorf("the damaged store of shard %s on node %s holds records up to position %d, which continuing from position %d would delete; "+
 			"if no other node has them, save this disk and replace it", s.name, s.getNodeName(s.env.Self), salvaged, position)
 	}
@@ -106,9 +124,7 @@ func (s *Runner) skipToSnapshot(snapshot replica.Snapshot, state *verifier.Verif
 	}
 	s.syncs.mutex.Lock()
 	defer s.syncs.mutex.Unlock()
-	chain := state.GetChain()
-	start := storage.Start{Position: state.GetPosition(), ChainHash: state.GetChainHash(), Frontier: chain.GetFrontier()}
-	if err := s.store.StartAt(start, s.encodeApplyPoint(trial, nil)); err != nil {
+	if err := s.store.StartAt(getStart(state), s.encodeApplyPoint(trial, nil)); err != nil {
 		return err
 	}
 	s.repairer.RequestBackfill()

@@ -38,6 +38,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // removalWipeTimeout bounds how long the removal of a replica delays changes of the registry.
@@ -110,6 +111,8 @@ type Runner struct {
 	applyCalls mailbox
 	// hasSkippedBatch belongs to the apply task. It is set if the shard stopped while a batch waited for history.
 	hasSkippedBatch bool
+	// catchUpState belongs to the apply task. It is the verifier after the records that a failed catch-up stored, or nil.
+	catchUpState *verifier.Verifier
 	// applyMutex is held while the applier is ahead of the store.
 	applyMutex sync.Mutex
 	// verifierMutex guards applier. It is never held during I/O, and is taken after applyMutex.
@@ -164,60 +167,31 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s.applyCalls.task, s.heads.calls.task = s.tasks.NewTask(s.applyCalls.runCalls), s.tasks.NewTask(s.heads.calls.runCalls)
 	s.queue = commit.NewQueue(s.name, s.id, (*commitTarget)(s), env.Budget, s.observeStages, s.commitTask.Schedule)
 	s.permissions.Store(&sync.Map{})
-	point, err := s.openStore()
+	point, _, err := s.openStore()
 	if err != nil {
 		return nil, fmt.Errorf("open the storage of shard %s: %w", s.name, err)
 	}
-	s.compactions = s.newCompactionScheduler(point.currentAt)
-	s.repairer = s.newRepairer(point.scrub)
-	s.publishApplied()
-
 	config := replica.Config{
 		Node: env.Self, ShardID: s.id, Genesis: definition.Genesis, Placement: placement,
 		Monitor: env.Monitor, Clock: env.Clock, Logger: s.logger, Point: s.applier.GetPoint(),
-		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: isNew,
+		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: isNew && s.store.GetSalvagedPosition() == 0,
 	}
 	rand.Read(config.Seed[:])
 	s.log, config.Records = env.Log.OpenGroup(s.group, s.syncs.requestRelease)
 	config.HasLostWrites = s.log.HasLostWrites()
-	if s.replica, err = replica.New(config); err != nil {
+	s.replica, err = replica.New(config)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the replica of shard %s: %w", s.name, err), s.store.Close())
 	}
+	s.compactions = s.newCompactionScheduler(point.currentAt)
+	s.repairer = s.newRepairer(point.scrub)
+	s.publishApplied()
 	s.status.Store(&status{Status: s.replica.GetStatus(), replaced: make(chan struct{})})
 	if err := s.initializeHeads(definition.Origin, placement, point.head); err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the head of shard %s: %w", s.name, err), s.store.Close())
 	}
 	s.trackStaleness(point.currentAt)
 	return s, nil
-}
-
-// openStore opens the store and restores the applier. Damaged files leave both empty, and the
-// replica then catches up from its peers, reusing the segments that verify.
-func (s *Runner) openStore() (applyPoint, error) {
-	var point applyPoint
-	var err error
-	if s.store, err = s.env.Store.OpenShard(s.name, s.id); err != nil {
-		if !storage.IsCorruption(err) {
-			return point, err
-		}
-		s.logger.Warn("storage is damaged; the replica will catch up from its peers", "error", err)
-		if s.store, err = s.env.Store.SalvageShard(s.name, s.id); err != nil {
-			return point, err
-		}
-	}
-	if IsRestoreInterrupted(s.store) {
-		s.logger.Warn("a restore was interrupted; run it again, or the replica will catch up from its peers")
-		if s.store, err = s.env.Store.SalvageShard(s.name, s.id); err != nil {
-			return point, err
-		}
-	}
-	if point, err = decodeApplyPoint(s.store.GetApplyPoint()); err == nil {
-		s.applier, err = replica.NewApplier(s.id, point.applierState)
-	}
-	if err != nil {
-		return point, errors.Join(err, s.store.Close())
-	}
-	return point, nil
 }
 
 // Start runs the replica. onBatch receives each applied batch before its head, and onHead each new

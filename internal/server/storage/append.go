@@ -277,5 +277,8 @@ func (l *recordLog) sync(state *logState, position uint64) error {
 		return err
 	}
 	state.Position, state.ChainHash = position, chainHash
+	if !state.HasCheckedErasures {
+		state.HasCheckedErasures = l.backlogLoad.Load().damage == nil && l.getCompactedPosition() >= state.CompactedPosition
+	}
 	return nil
 }

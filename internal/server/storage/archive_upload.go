@@ -282,7 +282,7 @@ func (l *recordLog) uploadObject(ctx context.Context, name sealed.Name, position
 		return writer.Finish(builder.encodePostings())
 	})
 	switch {
-	case IsCorruption(readErr):
+	case isDamage(readErr):
 		return object, readErr
 	case err != nil:
 		return object, newObjectError(name, err)

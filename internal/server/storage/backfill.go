@@ -24,7 +24,7 @@ var allPositions = Range{1, math.MaxUint64}
 // StartAt makes the shard continue after start, and stores applyPoint as Sync
 // does. If the shard, or what SalvageShard kept, reaches start on the same chain,
 // it is complete at once. Otherwise it serves only later positions until Backfill
-// has finished, which reuses the records that the shard had.
+// has finished, which reuses the records that the shard had. It fails during a backfill that follows appends.
 func (s *ShardStore) StartAt(start Start, applyPoint []byte) error {
 	if start.Frontier.GetSize() != start.Position {
 		return fmt.Errorf("start at position %d with a frontier of size %d", start.Position, start.Frontier.GetSize())
@@ -34,23 +34,25 @@ func (s *ShardStore) StartAt(start Start, applyPoint []byte) error {
 	if s.isClosed {
 		return ErrClosed
 	}
+	if last := s.log.getPosition(); s.log.base > 0 && last > s.log.base {
+		return fmt.Errorf("starting shard %s at position %d during its backfill would delete positions %d to %d", s.name, start.Position, s.log.base+1, last)
+	}
 	previous := s.state.Load()
-	state := shardState{ShardID: s.id, Log: newLogState(s.store.options.SegmentHeight, start), ApplyPoint: append([]byte(nil), applyPoint...)}
-	kept, keptState := s.log, previous.Log
-	if s.prefix != nil {
-		kept, keptState = s.prefix, *previous.Prefix
+	state := *previous
+	state.Log, state.Prefix, state.ApplyPoint = newLogState(s.store.options.SegmentHeight, start), nil, append([]byte(nil), applyPoint...)
+	kept := s.log
+	if s.prefix != nil && (kept.base > 0 || s.prefix.getPosition() > kept.getPosition()) {
+		kept = s.prefix
 	}
 	if kept.base == 0 {
-		err := kept.sync(&keptState, min(kept.getPosition(), start.Position))
-		keptState.CompactedPosition = min(keptState.CompactedPosition, keptState.Position)
-		switch {
-		case IsCorruption(err): // Backfill fetches everything.
+		switch keptState, err := s.syncIntactRecords(kept, *previous.findLog(kept.id), start.Position); {
 		case err != nil:
 			return s.setSpaceError(err)
+		case keptState == nil:
 		case keptState.Position < start.Position:
-			state.Prefix = &keptState
+			state.Prefix = keptState
 		case keptState.ChainHash == start.ChainHash:
-			state.Log = keptState
+			state.Log = *keptState
 		}
 	}
 	if err := s.checkpoints.writePending(); err != nil {
@@ -66,6 +68,17 @@ func (s *ShardStore) StartAt(start Start, applyPoint []byte) error {
 		return s.store.files.setFailure(err)
 	}
 	return s.store.files.setFailure(s.openLogs(state))
+}
+
+// syncIntactRecords syncs log, and returns its state up to the last intact record at or below maxPosition, or nil.
+func (s *ShardStore) syncIntactRecords(log *recordLog, state logState, maxPosition uint64) (*logState, error) {
+	if err := log.sync(&state, log.getPosition()); err != nil {
+		return nil, err
+	}
+	state.Position = min(state.Position, maxPosition)
+	log.fileMutex.RLock()
+	defer log.fileMutex.RUnlock()
+	return s.findIntactEnd(state)
 }
 
 // Backfill fetches and verifies the records below GetFirstPosition, with their
@@ -152,11 +165,7 @@ func (b *backfill) updateState(update func(state shardState) error) error {
 	if b.log.lifetime.Err() != nil {
 		return ErrClosed
 	}
-	state := *b.shard.state.Load()
-	if state.Prefix != nil {
-		state.Prefix = new(*state.Prefix)
-	}
-	return update(state)
+	return update(b.shard.copyState())
 }
 
 func (b *backfill) discardPrefix() error {
@@ -166,16 +175,13 @@ func (b *backfill) discardPrefix() error {
 	})
 }
 
-// repairPrefix scrubs and repairs positions. It discards a prefix that cannot be repaired.
+// repairPrefix scrubs and repairs positions.
 func (b *backfill) repairPrefix(ctx context.Context, positions Range) error {
 	damage, err := b.shard.scrubLog(ctx, b.prefix, b.log, positions)
-	if err == nil {
-		err = b.shard.repairLog(ctx, b.prefix, b.log, damage, batch.ListRotations(b.copies))
+	if err != nil {
+		return err
 	}
-	if IsCorruption(err) {
-		return errors.Join(err, b.discardPrefix())
-	}
-	return err
+	return b.shard.repairLog(ctx, b.prefix, b.log, damage, batch.ListRotations(b.copies))
 }
 
 // syncPrefix stores the progress, and compacts, which keeps the prefix's backlog small.
@@ -194,7 +200,7 @@ func (b *backfill) syncPrefix(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := b.shard.compactLog(ctx, b.prefix, position, new(CompactionStats)); !IsCorruption(err) {
+	if err := b.shard.compactLog(ctx, b.prefix, position, new(CompactionStats)); !isDamage(err) {
 		return err
 	}
 	return nil // The final scrub repairs the damage.
@@ -252,7 +258,7 @@ func (b *backfill) restoreVerifier(ctx context.Context, position uint64) (*verif
 		return b.fetchVerifier(ctx, position)
 	}
 	state, err := b.shard.replayLog(ctx, b.prefix, position, position)
-	if IsCorruption(err) {
+	if isDamage(err) {
 		if err = b.repairPrefix(ctx, allPositions); err == nil {
 			return b.shard.replayLog(ctx, b.prefix, position, position)
 		}
@@ -329,7 +335,9 @@ func (b *backfill) joinLogs(ctx context.Context) error {
 			if err := b.prefix.sync(state.Prefix, state.Log.Position); err != nil {
 				return err
 			}
-			state.Log, state.Prefix = *state.Prefix, nil
+			if state.Log, state.Prefix = *state.Prefix, nil; state.Log.Position >= state.RetainedPosition {
+				state.RetainedIDs, state.RetainedPosition = nil, 0
+			}
 			if err := s.writeState(state); err != nil {
 				return err
 			}

@@ -37,7 +37,7 @@ func (c *checkpointStore) readPart(position, offset, maxBytes uint64) (part []by
 	} else if isDataLoss(err) {
 		err = &CorruptionError{File: c.getName(position), Reason: err.Error()}
 	}
-	return part, stateBytes, err
+	return part, stateBytes, wrapReadError(err, c.getName(position), 0)
 }
 
 // readEnvelopePart is readEnvelope for a range of the payload, in memory proportional to that range.

@@ -67,12 +67,7 @@ func (l *recordLog) eraseBodies(ctx context.Context, erasures *erasureSet, maxTo
 	}
 	var firstDamage error
 	for _, number := range slices.Sorted(maps.Keys(candidates)) {
-		positions := make([]uint64, len(candidates[number]))
-		for i, offset := range candidates[number] {
-			positions[i] = number<<l.segmentHeight + uint64(offset) + 1
-		}
-		slices.Sort(positions)
-		if err := c.compactSegment(ctx, slices.Compact(positions)); err != nil && !IsCorruption(err) {
+		if err := c.compactSegment(ctx, l.listCandidatePositions(number, candidates[number])); err != nil && !isDamage(err) {
 			return err
 		} else if firstDamage == nil {
 			firstDamage = err
@@ -121,6 +116,16 @@ func (c *compaction) findCandidates(tombstones []pendingTombstone, last uint64) 
 		}
 	}
 	return candidates, nil
+}
+
+// listCandidatePositions returns the sorted, distinct positions of offsets in the segment with number.
+func (l *recordLog) listCandidatePositions(number uint64, offsets []uint16) []uint64 {
+	positions := make([]uint64, len(offsets))
+	for i, offset := range offsets {
+		positions[i] = number<<l.segmentHeight + uint64(offset) + 1
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
 }
 
 // errRewriteIsBetter ends planPatches when the segment should be rewritten.
@@ -236,16 +241,14 @@ func (c *compaction) rewrite(ctx context.Context, source segment, positions []ui
 	erasedCount := 0
 	writtenBytes, err := c.log.rewriteSegment(ctx, source, func(output *chunk, stored *storedRecord) (err error) {
 		isErased := false
-		// A record whose slot cannot be located is not dropped before Repair replaces it.
-		if len(positions) > 0 && positions[0] == stored.Position || stored.slot == nil {
+		if len(positions) > 0 && positions[0] == stored.Position {
 			if isErased, err = c.eraseRecord(stored); err != nil {
 				return err
 			}
 			positions = positions[1:]
 		}
 		if !isErased {
-			copySlot(output, stored)
-			return nil
+			return c.log.copySlot(output, stored)
 		}
 		erasedCount++
 		output.slots = c.log.codec.appendRewrittenSlot(output.slots, &stored.Record, stored.isRejected, stored.signerNumber)

@@ -44,7 +44,7 @@ func (c Copy) ReadPage(_ context.Context, from, to, treeSize uint64) (page []byt
 func (c Copy) ProveRecords(_ context.Context, positions []uint64, treeSize uint64) ([]verifier.ProvedRecord, error) {
 	source, release := c.selectRecords(treeSize)
 	defer release()
-	records, err := source.GetRecords(positions, copyPageBytes)
+	records, err := useLog(source, func(log *recordLog) ([]entry.Record, error) { return log.fetchRecords(positions, copyPageBytes) })
 	proved, prover := make([]verifier.ProvedRecord, len(records)), source.NewProver(treeSize)
 	for i := 0; i < len(records) && err == nil; i++ {
 		proved[i], err = prover.ProveRecord(records[i])

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"path"
-	"syscall"
 )
 
 const (
@@ -61,9 +60,9 @@ func decodeEnvelope(name, magic string, data []byte) ([]byte, error) {
 }
 
 // isDataLoss reports whether a read failed because the bytes are gone, rather
-// than for a temporary cause such as the limit on open files.
+// than for a cause that may be temporary, such as EIO or the limit on open files.
 func isDataLoss(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)
 }
 
 // readEnvelope returns the payload of a whole file.
@@ -80,7 +79,7 @@ func readEnvelope(files FileStore, name, magic string) ([]byte, error) {
 	data := make([]byte, size)
 	readCount, err := file.ReadAt(data, 0)
 	if err != nil && !isDataLoss(err) {
-		return nil, err
+		return nil, wrapReadError(err, name, 0)
 	}
 	return decodeEnvelope(name, magic, data[:readCount])
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -67,11 +68,25 @@ func (s *erasureSet) removeThrough(position uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removedPosition.Store(max(position, s.removedPosition.Load()))
-	tombstones := s.tombstones
+	s.replaceTombstones(s.tombstones, position)
+}
+
+// addAll adds those of tombstones that the set lacks, whatever their positions.
+func (s *erasureSet) addAll(tombstones []pendingTombstone) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	merged := slices.Concat(s.tombstones, tombstones)
+	slices.SortFunc(merged, func(a, b pendingTombstone) int { return cmp.Compare(a.position, b.position) })
+	s.replaceTombstones(merged, 0)
+}
+
+// replaceTombstones makes the set hold the sorted tombstones above position, without duplicates.
+func (s *erasureSet) replaceTombstones(tombstones []pendingTombstone, position uint64) {
 	s.tombstones, s.earliest, s.repeated, s.targetCount = nil, nil, nil, 0
 	for _, tombstone := range tombstones {
 		if tombstone.position > position {
 			s.insert(tombstone)
+			position = tombstone.position
 		}
 	}
 }

@@ -50,5 +50,42 @@ func IsCorruption(err error) bool {
 	return isCorrupt
 }
 
+// ReadError reports a read that failed with EIO. The stored bytes may be intact, so only a verified
+// copy may replace them.
+type ReadError struct {
+	File string
+	// Position is the first record that may be affected, or 0 if File holds no records.
+	Position uint64
+	Err      error
+}
+
+func (e *ReadError) Error() string { return fmt.Sprintf("read file %s: %v", e.File, e.Err) }
+
+func (e *ReadError) Unwrap() error { return e.Err }
+
+// wrapReadError returns a *ReadError if err is EIO, and otherwise err.
+func wrapReadError(err error, name string, position uint64) error {
+	if errors.Is(err, syscall.EIO) {
+		return &ReadError{File: name, Position: position, Err: syscall.EIO}
+	}
+	return err
+}
+
+// FindDamage returns the Position of the *CorruptionError or *ReadError in err. Scrub and Repair handle both.
+func FindDamage(err error) (position uint64, isFound bool) {
+	if corruption, isCorrupt := errors.AsType[*CorruptionError](err); isCorrupt {
+		return corruption.Position, true
+	}
+	if failure, hasFailed := errors.AsType[*ReadError](err); hasFailed {
+		return failure.Position, true
+	}
+	return 0, false
+}
+
+func isDamage(err error) bool {
+	_, isFound := FindDamage(err)
+	return isFound
+}
+
 // errStoredAsRejected stands for the reason of a rejection, which the files do not keep.
 var errStoredAsRejected = entry.Errorf(entry.CodeRejectedEntry, "the entry is stored as rejected")

@@ -49,7 +49,8 @@ func (c *segmentCodec) appendSlot(buffer []byte, record *Record, signerNumber in
 type storedRecord struct {
 	entry.Record
 	row
-	slot         []byte // nil if this row or the previous one is damaged
+	slot         []byte // nil if this row or the previous one is damaged, or with readErr
+	readErr      error
 	frameBytes   int
 	signerNumber int
 	isRejected   bool

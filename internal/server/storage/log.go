@@ -31,6 +31,9 @@ type logState struct {
 	ChainHash entry.Hash `json:"chain_hash"`
 	// CompactedPosition is a position up to which every tombstone is applied to the files.
 	CompactedPosition uint64 `json:"compacted_position"`
+	// HasCheckedErasures is false if the files may nevertheless hold bodies that those tombstones cover:
+	// after compactions with an index of version 1, or a repair without an index.
+	HasCheckedErasures bool `json:"has_checked_erasures"`
 	// EvictedPosition ends the segments that are only in the object store. Unless it is 0, those up to Base are among them.
 	EvictedPosition uint64 `json:"evicted_position,omitempty"`
 	// AdoptedPosition ends the records that a backfill skipped, whose tombstones no compaction here has seen.
@@ -41,7 +44,7 @@ func newLogState(segmentHeight uint8, start Start) logState {
 	return logState{
 		ID: rand.Uint64(), SegmentHeight: segmentHeight,
 		Base: start.Position, BaseChainHash: start.ChainHash, BaseFrontier: start.Frontier.AppendEncoding(nil),
-		Position: start.Position, ChainHash: start.ChainHash, CompactedPosition: start.Position,
+		Position: start.Position, ChainHash: start.ChainHash, CompactedPosition: start.Position, HasCheckedErasures: true,
 	}
 }
 
@@ -87,6 +90,7 @@ type recordLog struct {
 	baseFrontier  proof.Frontier
 	index         *index.Index
 	erasures      erasureSet
+	backlogLoad   atomic.Pointer[backlogLoad]
 	subtrees      subtreeCache
 	objects       *objectCatalog
 
@@ -142,9 +146,11 @@ func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logS
 		return nil, err
 	}
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
-	if err := l.loadTombstones(&l.erasures, state.CompactedPosition+1, state.Position); err != nil {
+	installBacklog, err := l.readBacklog(&state, state.Position)
+	if err != nil {
 		return nil, errors.Join(err, l.close())
 	}
+	installBacklog()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.startTreeBuilder()

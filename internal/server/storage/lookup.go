@@ -106,7 +106,8 @@ func (l *recordLog) catchUpIndex() error {
 		if err == nil && last < position {
 			err = errors.Join(l.prepareTree(last), l.index.Sync())
 		}
-		if err != nil && !errors.Is(err, index.ErrIncomplete) {
+		// On a full disk the postings stay in memory.
+		if err != nil && !errors.Is(err, index.ErrIncomplete) && !errors.Is(err, ErrNoSpace) {
 			return err
 		}
 	}

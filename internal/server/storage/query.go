@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
@@ -13,15 +14,22 @@ import (
 // and before the page exceeds maxBytes, but returns at least one record unless from is above to.
 //
 // Here and in GetRecord, an event is a stub from the Append of a tombstone that
-// covers it on, and cites the earliest such tombstone.
+// covers it on, and cites the earliest such tombstone. They fail while LoadBacklog does.
 func (s *ShardStore) ReadRecords(from, to uint64, maxBytes int) (page []byte, count int, err error) {
-	return s.ReadRecordsAsOf(anyTombstone, from, to, maxBytes)
+	page, err = useLog(s, func(log *recordLog) ([]byte, error) {
+		return readWithBacklog(log, from, func() (page []byte, err error) {
+			page, count, err = log.readPage(anyTombstone, from, to, maxBytes)
+			return page, err
+		})
+	})
+	return page, count, err
 }
 
-// ReadRecordsAsOf is ReadRecords that ignores uncompacted tombstones above lastTombstone.
+// ReadRecordsAsOf is ReadRecords for another replica, which applies the tombstones itself. It ignores
+// those that are not loaded, and the uncompacted ones above lastTombstone.
 func (s *ShardStore) ReadRecordsAsOf(lastTombstone, from, to uint64, maxBytes int) (page []byte, count int, err error) {
 	page, err = useLog(s, func(log *recordLog) (page []byte, err error) {
-		page, count, err = log.readPage(lastTombstone, from, min(to, max(from, log.getPosition())), maxBytes)
+		page, count, err = log.readPage(lastTombstone, from, to, maxBytes)
 		return page, err
 	})
 	return page, count, err
@@ -29,19 +37,28 @@ func (s *ShardStore) ReadRecordsAsOf(lastTombstone, from, to uint64, maxBytes in
 
 // GetRecord returns the record at position.
 func (s *ShardStore) GetRecord(position uint64) (entry.Record, error) {
-	return useLog(s, func(log *recordLog) (entry.Record, error) { return log.getRecord(position) })
+	return useLog(s, func(log *recordLog) (entry.Record, error) {
+		return readWithBacklog(log, position, func() (entry.Record, error) { return log.getRecord(position) })
+	})
 }
 
 // GetRecords returns the records at a prefix of positions, which is fastest if
 // they ascend. It stops after the record with which their data reaches maxBytes, or earlier if they are evicted.
 func (s *ShardStore) GetRecords(positions []uint64, maxBytes int) ([]entry.Record, error) {
+	if len(positions) == 0 {
+		return nil, nil
+	}
 	return useLog(s, func(log *recordLog) ([]entry.Record, error) {
-		positions, err := log.prefetchRecords(positions)
-		if err != nil {
-			return nil, err
-		}
-		return log.getRecords(positions, maxBytes)
+		return readWithBacklog(log, slices.Min(positions), func() ([]entry.Record, error) { return log.fetchRecords(positions, maxBytes) })
 	})
+}
+
+func (l *recordLog) fetchRecords(positions []uint64, maxBytes int) ([]entry.Record, error) {
+	positions, err := l.prefetchRecords(positions)
+	if err != nil {
+		return nil, err
+	}
+	return l.getRecords(positions, maxBytes)
 }
 
 // GetChainHash returns the chain hash at position, from GetFirstPosition-1 on. At position 0 it is the shard ID.

@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
@@ -34,7 +36,7 @@ var readBatchPool = sync.Pool{New: func() any { return new(readBatch) }}
 func (f *logFiles) readRows(rows []row, source segment, from, to uint64) ([]row, error) {
 	data := make([]byte, (to-from+1)*rowBytes)
 	if err := readOrZero(f.files, source.name+tableSuffix, data, source.getRowOffset(from)); err != nil {
-		return nil, err
+		return nil, wrapReadError(err, source.name+tableSuffix, from)
 	}
 	rows = slices.Grow(rows, int(to-from+1))
 	for position := from; position <= to; position, data = position+1, data[rowBytes:] {
@@ -45,7 +47,21 @@ func (f *logFiles) readRows(rows []row, source segment, from, to uint64) ([]row,
 
 // readFiles fills batch with at least one record from position from on, damaged
 // or not. It stops after to, after maxBytes, or at the end of the segment.
-func (f *logFiles) readFiles(batch *readBatch, from, to uint64, maxBytes int) (err error) {
+// After EIO it reads fewer records, so that a bad sector affects only those that it holds.
+func (f *logFiles) readFiles(batch *readBatch, from, to uint64, maxBytes int) error {
+	err := f.readSegment(batch, from, to, maxBytes)
+	for count := min(to-from, maxBatchRecordCount)/2 + 1; count > 0 && errors.Is(err, syscall.EIO); count /= 2 {
+		err = f.readSegment(batch, from, from+count-1, maxBytes)
+	}
+	if !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	batch.records = append(batch.records[:0], storedRecord{Record: entry.Record{Position: from}, readErr: &ReadError{File: f.getSegment(from).name, Position: from, Err: err}})
+	return nil
+}
+
+// readSegment is readFiles that fails if any read does.
+func (f *logFiles) readSegment(batch *readBatch, from, to uint64, maxBytes int) (err error) {
 	if batch.files != nil {
 		cached := *f
 		cached.files, f = batch.files, &cached
@@ -112,6 +128,9 @@ func (b *readBatch) parseSlots(from uint64, rows []row, start int64) {
 }
 
 func (f *logFiles) newDamageError(stored *storedRecord) error {
+	if stored.readErr != nil {
+		return stored.readErr
+	}
 	suffix := recordsSuffix
 	if stored.slot == nil {
 		suffix = tableSuffix
@@ -215,22 +234,25 @@ func (l *recordLog) scanBatchesAsOf(lastTombstone, from, to uint64, visit func(b
 	return nil
 }
 
-// scanRecords is scanBatches for intact records, decoded and with their key hashes.
+// scanRecords is scanBatches for intact records, decoded and with their key hashes. It visits all
+// those before a damaged one, and then fails.
 func (l *recordLog) scanRecords(from, to uint64, visit func(records []Record) error) error {
 	var records []Record
 	var entries []entry.Entry
 	return l.scanBatches(from, to, func(batch *readBatch) error {
 		records = records[:0]
 		entries = append(entries, make([]entry.Entry, max(0, len(batch.records)-len(entries)))...)
-		for i := range batch.records {
+		for i := 0; i < len(batch.records) && batch.records[i].isIntact(); i++ {
 			stored := &batch.records[i]
-			if !stored.isIntact() {
-				return l.newDamageError(stored)
-			}
 			records = append(records, decodeRecord(l.codec.shardID, stored.Record, stored.isRejected, &entries[i]))
 			records[i].ChainHash = stored.chainHash
 		}
-		return visit(records)
+		if len(records) > 0 {
+			if err := visit(records); err != nil || len(records) == len(batch.records) {
+				return err
+			}
+		}
+		return l.newDamageError(&batch.records[len(records)])
 	})
 }
 
@@ -253,6 +275,7 @@ func decodeRecord(shardID entry.Hash, stored entry.Record, isRejected bool, deco
 
 // readPage implements ShardStore.ReadRecordsAsOf.
 func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page []byte, count int, err error) {
+	to = min(to, max(from, l.getPosition()))
 	// Each object costs requests in sequence, and a consumer leaves a source that is silent during them.
 	if l.isEvicted(from) {
 		to = min(to, l.getSegment(from).last)

@@ -18,7 +18,9 @@ import (
 // checkpoint states. Before it installs a record, it checks that the record is on
 // the shard's chain and that a tombstone covers each stub, and it erases every
 // body that a tombstone covers. An *entry.Error means that all sources are at fault.
-// A *CorruptionError means that the index is lost too: use SalvageShard.
+// A *CorruptionError or *ReadError names a record that must be repaired first.
+//
+// If damage keeps the index from being rebuilt, the bodies are erased by the Compact after LoadBacklog.
 func (s *ShardStore) Repair(ctx context.Context, damage Damage, sources ...batch.PageSource) error {
 	log, _ := s.getLogs()
 	return s.repairLog(ctx, log, log, damage, sources)
@@ -27,15 +29,25 @@ func (s *ShardStore) Repair(ctx context.Context, damage Damage, sources ...batch
 // repairLog repairs log. later is the log that follows it, or log itself.
 func (s *ShardStore) repairLog(ctx context.Context, log, later *recordLog, damage Damage, sources []batch.PageSource) error {
 	for _, positions := range mergeDenseRanges(damage.Ranges, log.segmentHeight) {
-		var err error
+		err := log.catchUpIndex()
+		hasIndex := err == nil
+		if isDamage(err) {
+			err = s.invalidateBacklog(log, err)
+		}
+		if err != nil {
+			return err
+		}
 		for _, source := range sources {
-			if err = (&repair{log: log, later: later, source: source}).replaceRange(ctx, positions); !entry.GetCode(err).IsIntegrityFailure() {
+			if err = (&repair{shard: s, log: log, later: later, source: source, hasIndex: hasIndex}).replaceRange(ctx, positions); !entry.GetCode(err).IsIntegrityFailure() {
 				break
 			}
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if err := s.reloadBacklog(log); err != nil && !isDamage(err) {
+		return err
 	}
 	for _, position := range damage.Checkpoints {
 		// Applying the checkpoint again stores its state.
@@ -69,8 +81,11 @@ func mergeDenseRanges(ranges []Range, segmentHeight uint8) (merged []Range) {
 
 // repair replaces one range of a log.
 type repair struct {
+	shard      *ShardStore
 	log, later *recordLog
 	source     batch.PageSource
+	// hasIndex is false if the index of log ends before a damaged record.
+	hasIndex bool
 	// anchors has the chain hash at the end of each page of the range.
 	anchors []batch.Anchor
 	// position is that of the last verdict, and indexErr the first failure to look one up.
@@ -82,10 +97,24 @@ type repair struct {
 // step, whose chain hash is readable. Both ends of a log have theirs in memory.
 func (r *repair) findIntactRow(position uint64, step int) (uint64, entry.Hash, error) {
 	for ; ; position += uint64(step) {
-		if chainHash, err := r.log.getChainHash(position); !IsCorruption(err) {
+		if chainHash, err := r.log.getChainHash(position); !isDamage(err) {
 			return position, chainHash, err
 		}
 	}
+}
+
+// addUncopyableRecords extends positions to the records of their segments that copySlot refuses.
+func (r *repair) addUncopyableRecords(ctx context.Context, positions Range) (Range, error) {
+	l := r.log
+	err := l.scanBatchesAsOf(0, l.getSegment(positions.From).first, min(l.getSegment(positions.To).last, l.getWrittenPosition()), func(batch *readBatch) error {
+		for i := range batch.records {
+			if stored := &batch.records[i]; stored.slot == nil {
+				positions = Range{min(positions.From, stored.Position), max(positions.To, stored.Position)}
+			}
+		}
+		return l.throttle(ctx, len(batch.slots))
+	})
+	return positions, err
 }
 
 func (r *repair) replaceRange(ctx context.Context, positions Range) error {
@@ -98,22 +127,37 @@ func (r *repair) replaceRange(ctx context.Context, positions Range) error {
 	if positions.From = max(positions.From, l.evictedPosition.Load()+1); positions.From > positions.To {
 		return nil
 	}
+	if err := l.writeBuffer(false); err != nil {
+		return err
+	}
+	l.releaseWrittenChunks(0)
+	positions, err := r.addUncopyableRecords(ctx, positions)
+	if err != nil {
+		return err
+	}
 	before, beforeHash, err := r.findIntactRow(positions.From-1, -1)
 	if err != nil {
 		return err
 	}
 	to, toHash, err := r.findIntactRow(positions.To, 1)
-	if err := errors.Join(err, l.writeBuffer(false)); err != nil {
+	if err != nil {
 		return err
 	}
-	l.releaseWrittenChunks(0)
 	l.forgetSigners()
 	if err := r.computeAnchors(ctx, batch.Anchor{Position: before, ChainHash: beforeHash}, batch.Anchor{Position: to, ChainHash: toHash}); err != nil {
 		return err
 	}
 	r.position = before
+	chain, judge := verifier.NewHashChain(before, beforeHash), batch.Judge(r)
+	if !r.hasIndex {
+		if state, err := r.shard.replayLog(ctx, l, before, before); err == nil {
+			chain, judge = state.GetChain(), state
+		} else if !errors.Is(err, ErrNotStored) {
+			return err
+		}
+	}
 	reader := batch.Reader{ShardID: l.codec.shardID, Source: r.readAnchoredPage, Checks: batch.Checks{CheckStubs: r.checkStubs}}
-	return r.rewriteSegments(ctx, Range{before + 1, to}, reader.ReadBatches(ctx, verifier.NewHashChain(before, beforeHash), r, to))
+	return r.rewriteSegments(ctx, Range{before + 1, to}, reader.ReadBatches(ctx, chain, judge, to))
 }
 
 // computeAnchors hashes the source's records after start, and fails unless they lead to end. The rows
@@ -160,8 +204,7 @@ func (r *repair) rewriteSegments(ctx context.Context, positions Range, batches i
 	var records []Record
 	replaceSlot := func(output *chunk, stored *storedRecord) error {
 		if stored.Position < positions.From || stored.Position > positions.To {
-			copySlot(output, stored)
-			return nil
+			return r.log.copySlot(output, stored)
 		}
 		if len(records) == 0 {
 			verified, err, _ := nextBatch()
@@ -170,13 +213,18 @@ func (r *repair) rewriteSegments(ctx context.Context, positions Range, batches i
 			}
 			records = verified.GetRecords()
 		}
-		erased, err := r.eraseCoveredEvents(&records[0])
+		fetched := &records[0]
+		records = records[1:]
+		// A stub whose tombstone may be damaged, or not yet fetched, replaces no intact record.
+		if stored.isIntact() && fetched.Entry.HasStubs() && (!r.hasIndex || r.log.getPosition() < r.later.base) {
+			return r.log.copySlot(output, stored)
+		}
+		erased, err := r.eraseCoveredEvents(fetched)
 		if err != nil {
 			return err
 		}
-		output.slots = r.log.codec.appendRewrittenSlot(output.slots, &erased, records[0].Rejected != nil, 0)
-		output.finishSlot(records[0].ChainHash)
-		records = records[1:]
+		output.slots = r.log.codec.appendRewrittenSlot(output.slots, &erased, fetched.Rejected != nil, 0)
+		output.finishSlot(fetched.ChainHash)
 		return nil
 	}
 	for next := positions.From; next <= positions.To; next = r.log.getSegment(next).last + 1 {
@@ -189,6 +237,10 @@ func (r *repair) rewriteSegments(ctx context.Context, positions Range, batches i
 
 // Apply implements batch.Judge with the verdicts that the index kept when the records were first stored.
 func (r *repair) Apply(prepared *verifier.Prepared, _ int64) (verdict verifier.Verdict) {
+	if !r.hasIndex {
+		// No checkpoint precedes the record in a log that StartAt began, and a replica appends no rejected entry.
+		return verifier.Verdict{Err: prepared.Err}
+	}
 	r.position++
 	table, term := makeAcceptanceTerm(&prepared.Entry)
 	accepted, err := r.log.findPositions(table, term, r.position, r.position, 1)
@@ -202,6 +254,9 @@ func (r *repair) Apply(prepared *verifier.Prepared, _ int64) (verdict verifier.V
 // the index, since the tombstone's own record may be among the damaged ones.
 func (r *repair) findTombstone(record *Record, eventIndex int) (uint64, error) {
 	event := &record.Entry.Events[eventIndex]
+	if !r.hasIndex {
+		return r.findCitedTombstone(record.Position, eventIndex, event)
+	}
 	tombstone, err := r.log.findTombstone(record.Position, eventIndex, event.KeyHash)
 	switch {
 	case err != nil || tombstone != 0 || r.later == r.log:
@@ -210,6 +265,19 @@ func (r *repair) findTombstone(record *Record, eventIndex int) (uint64, error) {
 		return event.ErasedBy, nil // Backfill has yet to fetch this tombstone, and checks the stub before it serves it.
 	}
 	return r.later.findTombstone(record.Position, eventIndex, event.KeyHash)
+}
+
+// findCitedTombstone returns the position that event cites, or 0 if it is no stub or the record there
+// does not cover it. If that record is damaged, the next scrub checks the stub.
+func (r *repair) findCitedTombstone(position uint64, eventIndex int, event *entry.Event) (uint64, error) {
+	if event.ErasedBy <= position {
+		return 0, nil
+	}
+	tombstone, err := readCitedTombstone(r.log, r.later, event.ErasedBy)
+	if isDamage(err) || err == nil && (tombstone == nil || tombstone.Covers(event.ErasedBy, position, eventIndex, event.KeyHash)) {
+		return event.ErasedBy, nil
+	}
+	return 0, err
 }
 
 // checkStubs is a batch.Checks.CheckStubs.

@@ -212,10 +212,4 @@ func TestSalvagedRecordsAreReusedOnlyOnTheSameChain(t *testing.T) {
 	}
 	testutil.RequireNoError(t, h.syncTo(shard, 150))
 	h.checkShard(t, shard)
-
-	fileSystem := buildCompactedFiles(t, h)
-	shard = testutil.Must(openTestStore(t, newTestOptions(fileSystem)).SalvageShard(h.Name, h.ID))
-	testutil.RequireNoError(t, h.syncTo(shard, 20))
-	testutil.Must(shard.Compact(t.Context()))
-	h.checkMarkers(t, fileSystem, 20)
 }

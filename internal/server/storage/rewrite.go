@@ -9,14 +9,18 @@ import (
 type slotRewriter func(output *chunk, stored *storedRecord) error
 
 // copySlot is the slotRewriter that keeps a record, without the unused end of a
-// slot that was erased in place. A damaged record stays damaged.
-func copySlot(output *chunk, stored *storedRecord) {
+// slot that was erased in place. A damaged record stays damaged. It fails for a slot that was not read.
+func (f *logFiles) copySlot(output *chunk, stored *storedRecord) error {
 	slot := stored.slot
+	if slot == nil {
+		return f.newDamageError(stored)
+	}
 	if stored.isIntact() && len(slot) > stored.frameBytes {
 		slot = slot[:min(len(slot), stored.frameBytes+getStubGrowth(stored.Data))]
 	}
 	output.slots = append(output.slots, slot...)
 	output.finishSlot(stored.chainHash)
+	return nil
 }
 
 // rewriteSegment atomically replaces the files of source, with rewrite applied to

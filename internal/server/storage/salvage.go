@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,11 +10,12 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // SalvageShard closes a shard, if it is open, and reopens it empty, whatever the
 // condition of its files. It sets the old records aside, unreadable: StartAt and
-// Backfill reuse them, and a Sync without StartAt deletes them.
+// Backfill reuse them, and they are deleted once the shard has synced all their positions again.
 func (s *Store) SalvageShard(name entry.ShardName, shardID entry.Hash) (*ShardStore, error) {
 	if err := s.closeShard(name); err != nil {
 		return nil, err
@@ -27,23 +29,68 @@ func (s *Store) SalvageShard(name entry.ShardName, shardID entry.Hash) (*ShardSt
 		if err != nil {
 			return nil, err
 		}
-		state := shard.newEmptyState()
-		for {
-			if state.Prefix, err = shard.findIntactEnd(kept); err != nil {
-				return nil, err
-			}
-			if err := shard.writeState(state); err != nil {
-				return nil, err
-			}
-			// Opening reads the records that the index lacks, and pending tombstones.
-			err := shard.openLogs(state)
-			corruption, isCorrupt := errors.AsType[*CorruptionError](err)
-			if !isCorrupt || state.Prefix == nil {
-				return shard, err
-			}
-			kept.Position = min(max(corruption.Position, 1), state.Prefix.Position) - 1
+		// A segment appears damaged until an interrupted compaction is finished.
+		if err := (&recordLog{logFiles: newLogFiles(s.files, shard.directory, shardID, &kept)}).replayJournal(); err != nil {
+			return nil, err
 		}
+		state := shard.newEmptyState()
+		if state.Prefix, err = shard.findIntactEnd(kept); err != nil {
+			return nil, err
+		}
+		if err := shard.retainOtherLogs(&state); err != nil {
+			return nil, err
+		}
+		if err := shard.writeState(state); err != nil {
+			return nil, err
+		}
+		return shard, shard.openLogs(state)
 	})
+}
+
+// retainOtherLogs adds the logs with records that state does not list to its RetainedIDs.
+func (s *ShardStore) retainOtherLogs(state *shardState) error {
+	ids, err := listLogIDs(s.store.files, s.directory)
+	if err != nil {
+		return err
+	}
+	previous, _ := readShardState(s.store.files, s.directory) // Without it, unsynced records count too.
+	for _, id := range ids {
+		positions, _, err := s.findLocalRange(id)
+		if err != nil {
+			return err
+		}
+		if synced := previous.findLog(id); synced != nil {
+			positions.To = min(positions.To, synced.Position)
+		}
+		if state.findLog(id) == nil && positions.To > 0 {
+			state.RetainedIDs, state.RetainedPosition = append(state.RetainedIDs, id), max(state.RetainedPosition, positions.To)
+		}
+	}
+	return nil
+}
+
+// findLocalRange returns the positions of the rows in the files of a log, or zeros, and the names of those files.
+func (s *ShardStore) findLocalRange(id uint64) (positions Range, names []string, err error) {
+	directory := (&logState{ID: id}).getDirectory(s.directory)
+	if names, err = s.store.files.List(directory); err != nil {
+		return positions, nil, err
+	}
+	var firstPositions []uint64
+	for _, name := range names {
+		if first, err := strconv.ParseUint(strings.TrimSuffix(name, tableSuffix), 10, 64); err == nil {
+			firstPositions = append(firstPositions, first)
+		}
+	}
+	if len(firstPositions) == 0 {
+		return positions, names, nil
+	}
+	table, err := s.store.files.OpenForRead(fmt.Sprintf("%s/%016d%s", directory, slices.Max(firstPositions), tableSuffix))
+	if err != nil {
+		return positions, nil, err
+	}
+	defer table.Close()
+	size, err := table.GetSize()
+	return Range{slices.Min(firstPositions), slices.Max(firstPositions) - 1 + uint64(max(size-headerBytes, 0)/rowBytes)}, names, err
 }
 
 // findOldestLog returns the state of the log that starts at position 1, with an upper bound as its position.
@@ -67,41 +114,41 @@ func (s *ShardStore) findOldestLog() (logState, error) {
 		return oldest, err
 	}
 	for _, id := range ids {
-		names, err := s.store.files.List((&logState{ID: id}).getDirectory(s.directory))
+		positions, names, err := s.findLocalRange(id)
 		if err != nil {
 			return oldest, err
 		}
-		var firstPositions []uint64
-		for _, name := range names {
-			if first, err := strconv.ParseUint(strings.TrimSuffix(name, tableSuffix), 10, 64); err == nil {
-				firstPositions = append(firstPositions, first)
-			}
-		}
-		if len(firstPositions) > 0 && (slices.Contains(firstPositions, 1) || slices.Contains(names, fmt.Sprintf("%016d%s", 1, referenceSuffix))) && slices.Max(firstPositions) > oldest.Position {
-			oldest.ID, oldest.Position = id, slices.Max(firstPositions)-1+1<<oldest.SegmentHeight
-			oldest.EvictedPosition = slices.Min(firstPositions) - 1
+		if (positions.From == 1 || slices.Contains(names, fmt.Sprintf("%016d%s", 1, referenceSuffix))) && positions.To > oldest.Position {
+			oldest.ID, oldest.Position, oldest.EvictedPosition = id, positions.To, positions.From-1
 			oldest.AdoptedPosition = oldest.EvictedPosition
 		}
 	}
 	return oldest, nil
 }
 
-// findIntactEnd returns state shortened to its last intact record, or nil if it has none.
+// findIntactEnd returns state shortened to its last intact record, or nil if it has none. It
+// fails if a later record is unreadable, since that may be intact.
 func (s *ShardStore) findIntactEnd(state logState) (*logState, error) {
 	files, batch := newLogFiles(s.store.files, s.directory, s.id, &state), new(readBatch)
 	maxPosition := state.Position
 	for to := maxPosition; to > state.EvictedPosition; {
 		from := to - min(to-state.EvictedPosition, maxBatchRecordCount) + 1
 		state.Position = 0
+		var readErr error
 		for next := from; next <= to; next += uint64(len(batch.records)) {
 			if err := files.readFiles(batch, next, to, maxBatchBytes); err != nil {
 				return nil, err
 			}
 			for i := range batch.records {
 				if stored := &batch.records[i]; stored.isIntact() {
-					state.Position, state.ChainHash = stored.Position, stored.chainHash
+					state.Position, state.ChainHash, readErr = stored.Position, stored.chainHash, nil
+				} else if stored.readErr != nil {
+					readErr = stored.readErr
 				}
 			}
+		}
+		if readErr != nil {
+			return nil, readErr
 		}
 		if state.Position > 0 {
 			state.CompactedPosition = min(state.CompactedPosition, state.Position)
@@ -127,4 +174,24 @@ func (s *ShardStore) GetPrefixPosition() uint64 {
 		return prefix.getPosition()
 	}
 	return 0
+}
+
+// GetSalvagedPosition returns the last of the records that SalvageShard has set aside and StartAt has not reused, or 0.
+func (s *ShardStore) GetSalvagedPosition() uint64 { return s.state.Load().getSalvagedPosition() }
+
+func (s *shardState) getSalvagedPosition() uint64 {
+	if s.Prefix != nil && s.Log.Base == 0 {
+		return max(s.RetainedPosition, s.Prefix.Position)
+	}
+	return s.RetainedPosition
+}
+
+// VerifySalvagedRecords returns the verifier after the records from position 1 on that SalvageShard
+// has set aside. A StartAt there makes them the shard's records again.
+func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verifier, error) {
+	log, prefix := s.getLogs()
+	if prefix == nil || log.base > 0 {
+		return nil, fmt.Errorf("salvaged records from position 1 on: %w", ErrNotStored)
+	}
+	return s.replayLog(ctx, prefix, prefix.getPosition(), prefix.getPosition())
 }

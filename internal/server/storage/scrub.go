@@ -20,7 +20,7 @@ const (
 
 // Damage lists what a scrub found wrong.
 type Damage struct {
-	// Ranges are ascending positions whose records are missing, fail their checksum,
+	// Ranges are ascending positions whose records are missing or unreadable, fail their checksum,
 	// do not continue the chain, or have a stub that its tombstone does not cover.
 	Ranges []Range `json:"ranges,omitempty"`
 	// Checkpoints are the positions whose verifier state is missing or wrong.
@@ -119,7 +119,7 @@ func (s *scrubber) readBatch(batch *readBatch, from, to uint64) error {
 	}
 	if source := s.getSegment(from); from == source.first {
 		for suffix, magic := range map[string]string{recordsSuffix: magicRecords, tableSuffix: magicTable} {
-			if _, err := s.codec.readHeader(s.files, source, suffix, magic); IsCorruption(err) {
+			if _, err := s.codec.readHeader(s.files, source, suffix, magic); isDamage(err) {
 				s.damage.addPosition(from)
 			} else if err != nil {
 				return err
@@ -163,7 +163,7 @@ func (s *scrubber) checkRecord(stored *storedRecord, hashed *hashedRecord) (bool
 	}
 	if decoded.Checkpoint != nil && !stored.isRejected {
 		state, err := s.checkpoints.read(stored.Position)
-		if err != nil && !IsCorruption(err) && !errors.Is(err, ErrNotStored) {
+		if err != nil && !isDamage(err) && !errors.Is(err, ErrNotStored) {
 			return false, err
 		}
 		if entry.ComputeStateHash(state) != decoded.Checkpoint.StateHash {
@@ -187,7 +187,7 @@ func (s *scrubber) checkStub(position uint64, eventIndex int, stub *entry.Event)
 	targets, isCached := s.targets[stub.ErasedBy]
 	if !isCached {
 		tombstone, err := s.readTombstone(stub.ErasedBy)
-		if err != nil && !IsCorruption(err) {
+		if err != nil && !isDamage(err) {
 			return false, err
 		}
 		if s.targets == nil || s.targetCount > maxCachedTargetCount {
@@ -205,6 +205,20 @@ func (s *scrubber) checkStub(position uint64, eventIndex int, stub *entry.Event)
 		targets[entry.Target{KeyHash: stub.KeyHash, Position: position, Index: eventIndex}], nil
 }
 
+// readCitedTombstone is readTombstone for log and later, the log that follows it or log itself. It
+// returns nil for a position between the two.
+func readCitedTombstone(log, later *recordLog, position uint64) (*entry.Tombstone, error) {
+	switch {
+	case position <= log.getPosition():
+		return log.readTombstone(position)
+	case position <= later.base:
+		return nil, nil
+	case position <= later.getPosition():
+		return later.readTombstone(position)
+	}
+	return &entry.Tombstone{}, nil
+}
+
 // scrubLog checks the written records of log in positions. later is the log that follows it, or log itself.
 func (s *ShardStore) scrubLog(ctx context.Context, log, later *recordLog, positions Range) (Damage, error) {
 	from, to := max(positions.From, log.base+1, log.evictedPosition.Load()+1), min(positions.To, log.getWrittenPosition())
@@ -212,23 +226,13 @@ func (s *ShardStore) scrubLog(ctx context.Context, log, later *recordLog, positi
 		return Damage{}, nil
 	}
 	previous, err := log.getChainHash(from - 1)
-	if err != nil && !IsCorruption(err) && !errors.Is(err, ErrObjectStore) {
+	if err != nil && !isDamage(err) && !errors.Is(err, ErrObjectStore) {
 		return Damage{}, err
 	}
 	checker := scrubber{
 		logFiles: &log.logFiles, readLock: log.fileMutex.RLocker(), checkpoints: &s.checkpoints,
-		onBatch: func(read *readBatch) error { return log.throttle(ctx, len(read.slots)) },
-		readTombstone: func(position uint64) (*entry.Tombstone, error) {
-			switch {
-			case position <= log.getPosition():
-				return log.readTombstone(position)
-			case position <= later.base:
-				return nil, nil
-			case position <= later.getPosition():
-				return later.readTombstone(position)
-			}
-			return &entry.Tombstone{}, nil
-		},
+		onBatch:       func(read *readBatch) error { return log.throttle(ctx, len(read.slots)) },
+		readTombstone: func(position uint64) (*entry.Tombstone, error) { return readCitedTombstone(log, later, position) },
 	}
 	damage, err := checker.scrubRange(from, to, previous)
 	if log.lifetime.Err() != nil {
@@ -271,7 +275,7 @@ func (s *ShardStore) Scrub(ctx context.Context, positions Range) (Damage, error)
 	if log.lifetime.Err() != nil {
 		return damage, ErrClosed
 	}
-	if _, err = readShardState(s.store.files, s.directory); IsCorruption(err) || errors.Is(err, fs.ErrNotExist) {
+	if _, err = readShardState(s.store.files, s.directory); isDamage(err) || errors.Is(err, fs.ErrNotExist) {
 		err = s.writeState(*s.state.Load())
 	}
 	return damage, err

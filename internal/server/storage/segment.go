@@ -61,7 +61,7 @@ func (c *segmentCodec) encodeHeader(magic string, first, wastedBytes uint64) []b
 func (c *segmentCodec) readHeader(files FileStore, source segment, suffix, magic string) (uint64, error) {
 	name, header := source.name+suffix, make([]byte, headerBytes)
 	if err := readOrZero(files, name, header, 0); err != nil {
-		return 0, err
+		return 0, wrapReadError(err, name, source.first)
 	}
 	payload, err := decodeEnvelope(name, magic, header)
 	if IsCorruption(err) || err == nil && (entry.Hash(payload) != c.shardID || binary.BigEndian.Uint64(payload[32:]) != source.first) {
@@ -98,7 +98,7 @@ func (c *segmentCodec) decodeRow(position uint64, data []byte) row {
 	return row{chainHash: entry.Hash(data), slotEnd: int64(word >> rowCheckBits)}
 }
 
-// readOrZero fills buffer from the file name, and zeroes what is lost, which then fails its checksum.
+// readOrZero fills buffer from the file name, and zeroes what the file lacks, which then fails its checksum.
 func readOrZero(files FileStore, name string, buffer []byte, offset int64) error {
 	readCount := 0
 	file, err := files.OpenForRead(name)

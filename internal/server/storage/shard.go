@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -34,6 +35,27 @@ type shardState struct {
 	// Prefix holds earlier records that Backfill has not yet joined to Log.
 	Prefix     *logState `json:"prefix,omitempty"`
 	ApplyPoint []byte    `json:"apply_point,omitempty"`
+	// RetainedIDs are the logs that SalvageShard could not reuse, whose records end at RetainedPosition.
+	RetainedIDs      []uint64 `json:"retained_ids,omitempty"`
+	RetainedPosition uint64   `json:"retained_position,omitempty"`
+}
+
+// findLog returns Log or Prefix if it has id, or nil.
+func (s *shardState) findLog(id uint64) *logState {
+	for _, log := range []*logState{&s.Log, s.Prefix} {
+		if log != nil && log.ID == id {
+			return log
+		}
+	}
+	return nil
+}
+
+func (s *shardState) listKeptIDs() []uint64 {
+	ids := append(slices.Clone(s.RetainedIDs), s.Log.ID)
+	if s.Prefix != nil {
+		ids = append(ids, s.Prefix.ID)
+	}
+	return ids
 }
 
 func (s *shardState) getFormatVersion() byte {
@@ -118,12 +140,8 @@ func (s *ShardStore) newWrongShardError(storedID entry.Hash) error {
 // openLogs opens the logs that state, which is in the state file, lists, and deletes all others.
 func (s *ShardStore) openLogs(state shardState) error {
 	s.state.Store(&state)
-	keptIDs := []uint64{state.Log.ID}
-	if state.Prefix != nil {
-		keptIDs = append(keptIDs, state.Prefix.ID)
-	}
 	// Creating the directory also syncs the state file's rename, which a crashed process may not have.
-	if err := errors.Join(createDirectory(s.store.files, s.checkpoints.directory), s.store.removeLogs(s.directory, keptIDs...)); err != nil {
+	if err := errors.Join(createDirectory(s.store.files, s.checkpoints.directory), s.store.removeLogs(s.directory, state.listKeptIDs()...)); err != nil {
 		return err
 	}
 	log, err := openLog(s.store, s.directory, s.id, state.Log)
@@ -138,6 +156,15 @@ func (s *ShardStore) openLogs(state shardState) error {
 	}
 	s.log, s.prefix = log, prefix
 	return nil
+}
+
+// copyState returns a copy of the state file's content whose logs the caller may modify.
+func (s *ShardStore) copyState() shardState {
+	state := *s.state.Load()
+	if state.Prefix != nil {
+		state.Prefix = new(*state.Prefix)
+	}
+	return state
 }
 
 // writeState replaces the state file. The caller holds s.syncMutex.
@@ -241,11 +268,10 @@ func (s *ShardStore) Sync(position uint64, applyPoint []byte) error {
 		return s.setSpaceError(err)
 	}
 	state.ApplyPoint = append([]byte(nil), applyPoint...)
-	if s.prefix == nil || s.log.base > 0 || position == 0 {
+	if salvaged := state.getSalvagedPosition(); salvaged == 0 || position < salvaged || s.log.base > 0 {
 		return s.writeState(state)
 	}
-	// A salvaged shard that is filled from position 1 has no use for its old records.
-	state.Prefix = nil
+	state.Prefix, state.RetainedIDs, state.RetainedPosition = nil, nil, 0
 	return s.replaceLogs(state, s.log, nil)
 }
 
@@ -268,11 +294,7 @@ func (s *ShardStore) removeOldLogs(oldLogs []*recordLog) (err error) {
 			err = errors.Join(err, old.close())
 		}
 	}
-	keptIDs := []uint64{s.log.id}
-	if s.prefix != nil {
-		keptIDs = append(keptIDs, s.prefix.id)
-	}
-	return errors.Join(err, s.store.removeLogs(s.directory, keptIDs...))
+	return errors.Join(err, s.store.removeLogs(s.directory, s.state.Load().listKeptIDs()...))
 }
 
 // GetErasureBacklog describes the tombstones that Compact has yet to apply.
@@ -283,6 +305,9 @@ func (s *ShardStore) GetErasureBacklog() ErasureBacklog {
 
 // GetCompactedPosition returns a position up to which no tombstone covers a body in the shard's files.
 func (s *ShardStore) GetCompactedPosition() uint64 {
+	if s.state.Load().RetainedPosition > 0 {
+		return 0
+	}
 	log, prefix := s.getLogs()
 	if prefix != nil {
 		log = prefix
@@ -291,6 +316,9 @@ func (s *ShardStore) GetCompactedPosition() uint64 {
 }
 
 func (l *recordLog) getCompactedPosition() uint64 {
+	if l.backlogLoad.Load().damage != nil {
+		return 0
+	}
 	// The position is read first: a tombstone enters the backlog before it is counted there.
 	position := l.getPosition()
 	if first := l.erasures.getBacklog().FirstPosition; first != 0 {
@@ -303,7 +331,7 @@ func (l *recordLog) hasLocalRecords() bool { return l.getPosition() > l.evictedP
 
 // Compact replaces every body that a tombstone at or below GetSyncedPosition
 // covers by a stub, in all files. It is throttled, runs beside readers and Append,
-// and can be interrupted at any point. After a *CorruptionError, Repair and call it again.
+// and can be interrupted at any point. After damage, Repair and call it again.
 func (s *ShardStore) Compact(ctx context.Context) (stats CompactionStats, err error) {
 	s.syncMutex.Lock()
 	log, prefix, state := s.log, s.prefix, s.state.Load()
@@ -321,25 +349,25 @@ func (s *ShardStore) Compact(ctx context.Context) (stats CompactionStats, err er
 
 // compactLog applies log's own tombstones up to its durable position and forgets them.
 func (s *ShardStore) compactLog(ctx context.Context, log *recordLog, position uint64, stats *CompactionStats) error {
+	load := log.backlogLoad.Load()
 	if len(log.erasures.listThrough(position)) == 0 {
-		return nil
+		return load.damage
 	}
 	// The log keeps them if Backfill has yet to fetch earlier records.
-	if err := log.eraseBodies(ctx, &log.erasures, position, stats); err != nil || !log.isArchivable() {
+	if err := cmp.Or(log.eraseBodies(ctx, &log.erasures, position, stats), load.damage); err != nil || !log.isArchivable() {
 		return err
 	}
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	state := *s.state.Load()
-	switch {
-	case log.lifetime.Err() != nil:
+	if log.lifetime.Err() != nil {
 		return ErrClosed
-	case log == s.log:
-		state.Log.CompactedPosition = max(state.Log.CompactedPosition, position)
-	default:
-		state.Prefix = new(*state.Prefix)
-		state.Prefix.CompactedPosition = max(state.Prefix.CompactedPosition, position)
 	}
+	if current := log.backlogLoad.Load(); current != load {
+		return current.damage
+	}
+	state := s.copyState()
+	compacted := state.findLog(log.id)
+	compacted.CompactedPosition = max(compacted.CompactedPosition, position)
 	if err := s.writeState(state); err != nil {
 		return err
 	}

@@ -160,7 +160,7 @@ func (s *Store) withReservedName(name entry.ShardName, operation func() (*ShardS
 }
 
 // OpenShard opens a shard as of its last Sync, or creates it empty. Its time does
-// not grow with the history. After a *CorruptionError, use SalvageShard.
+// not grow with the history. A *CorruptionError means that the state file or the last row is damaged: use SalvageShard.
 func (s *Store) OpenShard(name entry.ShardName, shardID entry.Hash) (*ShardStore, error) {
 	return s.withReservedName(name, func() (*ShardStore, error) { return openShard(s, name, shardID) })
 }

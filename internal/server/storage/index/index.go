@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	manifestVersion = 1
+	// An index of an earlier version is rebuilt: the runs of version 1 may lack postings.
+	manifestVersion = 2
 	// flushPostingCount is the number of postings in memory that starts a flush.
 	flushPostingCount = 1 << 18
 )
@@ -26,9 +27,8 @@ type Index struct {
 	id       uint64
 	base     uint64 // the position before the first record
 
-	closed          atomic.Bool
-	writtenTierMask atomic.Uint64
-	background      sync.WaitGroup // flushes and merges
+	closed     atomic.Bool
+	background sync.WaitGroup // flushes and merges
 
 	flushMutex    sync.Mutex // serializes flushes
 	manifestMutex sync.Mutex // orders manifest writes as their changes to runs are ordered
@@ -92,6 +92,9 @@ func (x *Index) loadManifest(position uint64) error {
 	if err == nil {
 		_, err = binary.Decode(value[length:], binary.BigEndian, runs)
 	}
+	if err == nil && header.Version < manifestVersion {
+		return x.database.deleteKeys(x.id)
+	}
 	if err != nil || header.Version != manifestVersion {
 		return fmt.Errorf("%w: the manifest of index %x is not of version %d", errCorrupt, x.id, manifestVersion)
 	}
@@ -103,14 +106,12 @@ func (x *Index) loadManifest(position uint64) error {
 		if stored.First <= position {
 			stored.Last = min(stored.Last, position)
 			x.runs, x.position = append(x.runs, stored), stored.Last
-		} else if err := deleteRuns(batch, x.id, stored, stored); err != nil {
-			return err
 		}
 	}
 	x.treeSize = min(header.TreeSize, position)
 	x.storedTreeSize = x.treeSize
-	if !isAhead {
-		return nil
+	if err := x.deleteOrphanPages(batch); err != nil || !isAhead && batch.Empty() {
+		return err
 	}
 	return x.commitManifest(batch, pebble.Sync, func() {})
 }
@@ -182,15 +183,21 @@ func (x *Index) newRunWriter(output run) *runWriter {
 	return &runWriter{database: x.database, batch: x.database.pebble.NewBatch(), id: x.id, run: output}
 }
 
-// deleteOrphanPages deletes the pages that a crash may have left where writer
-// is about to write. Only the first run of each tier after OpenIndex can meet
-// any, and range deletions slow Pebble's iterators, so later runs skip it.
-func (x *Index) deleteOrphanPages(writer *runWriter) error {
-	tierBit := uint64(1) << writer.run.Tier
-	if x.writtenTierMask.Or(tierBit)&tierBit != 0 {
-		return nil
+// deleteOrphanPages deletes every page that is in none of x.runs. A flush or a merge that a crash
+// interrupted leaves such pages, and a later run with their prefix would be read together with them.
+func (x *Index) deleteOrphanPages(batch *pebble.Batch) error {
+	iterator, err := x.database.pebble.NewIter(&pebble.IterOptions{LowerBound: makeKey(x.id, keyPage), UpperBound: makeKey(x.id, keyPage+1)})
+	if err != nil {
+		return err
 	}
-	return deleteRuns(writer.batch, x.id, writer.run, writer.run)
+	for isValid := iterator.First(); isValid && err == nil; {
+		found := decodeRunPrefix(iterator.Key())
+		if !slices.ContainsFunc(x.runs, func(listed run) bool { return listed.Tier == found.Tier && listed.First == found.First }) {
+			err = deleteRuns(batch, x.id, found, found)
+		}
+		isValid = iterator.SeekGE(append(found.makePrefix(x.id), byte(tableCount)))
+	}
+	return errors.Join(err, iterator.Close())
 }
 
 // flush stores the postings in memory as one run, and the nodes in memory.
@@ -210,9 +217,6 @@ func (x *Index) flush(options *pebble.WriteOptions) error {
 
 	writer := x.newRunWriter(output)
 	defer writer.batch.Close() //nolint:errcheck // Only releases memory.
-	if err := x.deleteOrphanPages(writer); err != nil {
-		return err
-	}
 	var flushedCounts [tableCount]int
 	for table := range tableCount {
 		postings := slices.Concat(chunks[table]...)

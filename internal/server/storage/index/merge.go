@@ -47,9 +47,6 @@ func (x *Index) mergeRuns(inputs []run, generation uint64) error {
 	first, last := inputs[0], inputs[len(inputs)-1]
 	writer := x.newRunWriter(run{First: first.First, Last: last.Last, Tier: first.Tier + 1})
 	defer writer.batch.Close() //nolint:errcheck // Only releases memory.
-	if err := x.deleteOrphanPages(writer); err != nil {
-		return err
-	}
 	for table := range tableCount {
 		if err := x.mergeTable(writer, inputs, table); err != nil {
 			return err

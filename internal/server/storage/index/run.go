@@ -44,6 +44,12 @@ func (r run) makePrefix(id uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(makeKey(id, keyPage), r.Tier), r.First)
 }
 
+// decodeRunPrefix returns the Tier and First of a page's key.
+func decodeRunPrefix(key []byte) run {
+	suffix := key[len(makeKey(0, keyPage)):]
+	return run{Tier: suffix[0], First: binary.BigEndian.Uint64(suffix[1:])}
+}
+
 // deleteRuns deletes the pages of the adjacent runs first to last of one tier.
 func deleteRuns(batch *pebble.Batch, id uint64, first, last run) error {
 	return batch.DeleteRange(first.makePrefix(id), append(last.makePrefix(id), byte(tableCount)), nil)

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// openStore opens the store and restores the applier. If isSalvaged, damage has left both empty, with
+// the records set aside.
+func (s *Runner) openStore() (point applyPoint, isSalvaged bool, err error) {
+	s.store, err = s.env.Store.OpenShard(s.name, s.id)
+	if isSalvaged = storage.IsCorruption(err); isSalvaged {
+		s.logger.Warn("storage is damaged; the replica keeps its intact records, and will catch up from its peers", "error", err)
+		s.store, err = s.env.Store.SalvageShard(s.name, s.id)
+	} else if err == nil && IsRestoreInterrupted(s.store) {
+		s.logger.Warn("a restore was interrupted; run it again, or the replica will catch up from its peers")
+		s.store, err = s.env.Store.SalvageShard(s.name, s.id)
+	}
+	if err != nil {
+		return point, false, err
+	}
+	if point, err = s.restoreApplier(); err != nil {
+		return point, false, errors.Join(err, s.store.Close())
+	}
+	return point, isSalvaged, nil
+}
+
+func (s *Runner) restoreApplier() (point applyPoint, err error) {
+	if point, err = decodeApplyPoint(s.store.GetApplyPoint()); err == nil {
+		s.applier, err = replica.NewApplier(s.id, point.applierState)
+	}
+	return point, err
+}
+
+func getStart(state *verifier.Verifier) storage.Start {
+	chain := state.GetChain()
+	return storage.Start{Position: state.GetPosition(), ChainHash: state.GetChainHash(), Frontier: chain.GetFrontier()}
+}
