@@ -143,7 +143,8 @@ func (r *Replica) tickLeader() {
 // since those stop proposals.
 func (l *leaderState) isDiskTooSlow(diskDelay time.Duration) bool {
 	isDelaying := l.pipeline.queuedIndex < l.state.commit || l.log.countBytes(l.applied.id.index, l.state.commit) > maxLagBytes
-	if !isDelaying || l.state.commit <= l.pipeline.loggedIndex || diskDelay < heartbeatInterval {
+	isDelaying = isDelaying && l.state.commit > l.pipeline.loggedIndex || l.config.Placement.needsDurableCommit() && l.pipeline.durableCommit < l.state.commit
+	if !isDelaying || diskDelay < heartbeatInterval {
 		l.throttledAt = 0
 		return false
 	}

@@ -35,6 +35,9 @@ type applyPipeline struct {
 	loggedIndex uint64
 	// requestedStoreIndex sets Effects.NeedsStore from when it is applied until it is stored.
 	requestedStoreIndex uint64
+	// writtenCommit is the commit index in the Write with commitSequence, and durableCommit one in a durable
+	// Write. Only advanceDurableCommit maintains them.
+	writtenCommit, commitSequence, durableCommit uint64
 	// recoveredIndex is the commit index that the WAL held at the start.
 	recoveredIndex uint64
 	// checkpointDueAt and idleCheckpointDueAt are those of the latest Progress.
@@ -112,9 +115,33 @@ func (r *Replica) applyChange(e *raftpb.Entry) {
 	}
 }
 
+// needsDurableCommit reports whether two majorities of an open set share an honest replica beside one
+// malicious node. That prevents a fork only if no crash lets the replica replace an entry whose head it has
+// signed, so it applies an entry only once its WAL says that the entry is committed.
+func (p Placement) needsDurableCommit() bool {
+	return slices.ContainsFunc(p.Sets, func(set ReplicaSet) bool { return set.isOpen() && len(set.Nodes) >= 4 && len(set.Nodes)%2 == 0 })
+}
+
+// advanceDurableCommit keeps one Write of the commit index in flight while queued entries need one, and
+// returns the durable commit index.
+func (r *Replica) advanceDurableCommit() uint64 {
+	p := &r.pipeline
+	if r.disk.durableSequence >= p.commitSequence {
+		if p.durableCommit = max(p.writtenCommit, p.recoveredIndex, p.emittedIndex); p.queuedIndex > p.durableCommit {
+			r.disk.writeState()
+			p.writtenCommit, p.commitSequence = p.queuedIndex, r.disk.lastSequence
+		}
+	}
+	return p.durableCommit
+}
+
 func (r *Replica) emitBatches() {
 	p := &r.pipeline
-	for len(p.queue) > 0 && p.outstandingCount < MaxOutstandingBatches &&
+	lastIndex := p.queuedIndex
+	if r.config.Placement.needsDurableCommit() {
+		lastIndex = r.advanceDurableCommit()
+	}
+	for len(p.queue) > 0 && p.queue[0].id.index <= lastIndex && p.outstandingCount < MaxOutstandingBatches &&
 		(p.outstandingCount == 0 || r.log.countBytes(r.applied.id.index, p.emittedIndex) < maxOutstandingBytes) &&
 		(r.snapshot == nil || !r.snapshot.isEmitted) {
 		r.effects.Batches = append(r.effects.Batches, p.queue[0])

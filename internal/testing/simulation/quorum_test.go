@@ -147,3 +147,26 @@ func TestHalfOfAnEvenSetIssuesNoReceipt(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaOfFourForgetsNoHeadThatItSigned(t *testing.T) {
+	runWithLeader(t, options{replicaCount: 4, preferredLeader: 1}, func(s *transcript) {
+		position := s.checker.getSize() + 1
+		s.submitNext(s.a)
+		s.waitUntil("B signs the head", func() bool { return s.b.getStatus().AppliedPosition == position })
+		s.b.cutPower()
+		s.network.isolateNode(s.b)
+		s.b.start()
+		s.waitUntil("B applies the entry again without a leader", func() bool { return s.b.getStatus().AppliedPosition == position })
+		s.requireRecovery()
+	})
+}
+
+func TestOneStalledDiskOfFourStopsNoReceipt(t *testing.T) {
+	for _, stalled := range []replica.NodeID{1, 2} {
+		runWithLeader(t, options{replicaCount: 4, preferredLeader: 1}, func(s *transcript) {
+			s.getNode(stalled).stallDisk(time.Hour)
+			s.requireHead(s.c)
+			s.requireRecovery()
+		})
+	}
+}
