@@ -1,14 +1,20 @@
 package shard
 
 import (
+	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
+
+// maxHeadDelay is how long a leader may hold records without a newer head before it reports a problem.
+const maxHeadDelay = 5 * time.Second
 
 // headState turns the replicas' signatures into majority-signed heads.
 type headState struct {
@@ -24,6 +30,10 @@ type headState struct {
 	size   uint64
 	note   []byte
 	onHead func(size uint64, note []byte)
+	// signedSize is that of this replica's latest signature. While it exceeds size, advancedAt is when it first
+	// did, or when size last grew.
+	signedSize uint64
+	advancedAt time.Time
 }
 
 // initializeHeads restores the head that the last sync stored, so that a shard without a majority
@@ -58,7 +68,27 @@ func (s *Runner) GetHead() (uint64, []byte) {
 
 // signHead signs the tree whose records the store now holds.
 func (s *Runner) signHead(size uint64, root entry.Hash) {
+	s.heads.mutex.Lock()
+	if s.heads.signedSize <= s.heads.size {
+		s.heads.advancedAt = time.Now()
+	}
+	s.heads.signedSize = size
+	s.heads.mutex.Unlock()
 	s.performHeadEffects(s.heads.collector.AddLocal(size, root))
+}
+
+// appendHeadProblem reports a leader whose records get no majority-signed head.
+func (s *Runner) appendHeadProblem(problems []*api.Problem, current replica.Status) []*api.Problem {
+	s.heads.mutex.Lock()
+	defer s.heads.mutex.Unlock()
+	if !current.AcceptsAppends || s.heads.signedSize <= s.heads.size || time.Since(s.heads.advancedAt) < maxHeadDelay {
+		return problems
+	}
+	return append(problems, &api.Problem{
+		Code:    "head_stalled",
+		Message: fmt.Sprintf("%s is at position %d, but a majority has signed only position %d, so later entries get no receipt and no reader", s.name, s.heads.signedSize, s.heads.size),
+		Remedy:  "resolve the other problems of the shard and its nodes; a majority of its replica set must run and store records",
+	})
 }
 
 func (s *Runner) updateHeadPlacement() {
@@ -94,7 +124,7 @@ func (s *Runner) performHeadEffects(effects replica.HeadEffects) {
 	defer s.heads.mutex.Unlock()
 	// A head of the same size replaces one of a replica set that is about to end.
 	if effects.Head.Size >= s.heads.size {
-		s.heads.size, s.heads.note = effects.Head.Size, note
+		s.heads.size, s.heads.note, s.heads.advancedAt = effects.Head.Size, note, time.Now()
 		s.heads.onHead(s.heads.size, note)
 		s.syncs.markDirty()
 	}

@@ -170,7 +170,7 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 			Remedy:  "wait for it before you stop another node or replace another disk",
 		})
 	}
-	problems = s.appendLogTimeProblem(s.appendStalenessProblem(problems))
+	problems = s.appendLogTimeProblem(s.appendStalenessProblem(s.appendHeadProblem(problems, current)))
 	if s.compactions.IsOverdue() {
 		problems = append(problems, &api.Problem{
 			Code:    "erasure_overdue",
