@@ -1,6 +1,10 @@
 package test
 
 import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -84,11 +89,56 @@ func TestShardBeforeTheStartOfItsSetIsReportedAndRepaired(t *testing.T) {
 	openMove(t, cluster, "nl/rtm", startPosition, findSpareNode(t, cluster, "nl/rtm").Name)
 	_, err := cluster.Client.Configure(harness.NewContext(t), "nl", entry.EndReplicaSet{Shard: "nl/rtm", EndPosition: startPosition})
 	testutil.RequireNoError(t, err)
-	harness.WaitUntil(t, "status names the problem", func() bool {
-		return strings.Contains(cluster.Run("", "status", "nl/rtm").Stdout, "position_not_covered")
+	harness.WaitUntil(t, "status names the problems", func() bool {
+		cluster.Run(harness.FormatEvents("unsigned", 1), "append", "nl/rtm", "--timeout", "3s")
+		status := cluster.Run("", "status", "nl/rtm").Stdout
+		return strings.Contains(status, "position_not_covered") && strings.Contains(status, "head_stalled")
 	})
 	cluster.MustRun("", "shard", "move", "nl/rtm")
 	cluster.MustRun(harness.FormatEvents("later", 1), "append", "nl/rtm")
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
 	cluster.MustRun("", "audit", "nl/rtm")
+}
+
+// addNode registers and starts a node that the genesis does not list.
+func addNode(t *testing.T, cluster *harness.Cluster) *devcluster.Process {
+	t.Helper()
+	name := fmt.Sprint("nl-", len(cluster.Nodes)+1)
+	directory := filepath.Join(cluster.Directory, "nl", name)
+	configPath := filepath.Join(directory, provision.NodeConfigFileName)
+	cluster.MustRun("", "node", "add", "nl", name, "--address", testutil.Must(cluster.Ports.AllocateAddress()), "--failure-domain", name)
+	var settings map[string]any
+	testutil.RequireNoError(t, json.Unmarshal(testutil.Must(os.ReadFile(configPath)), &settings))
+	settings["marker_directory"] = filepath.Join(cluster.MarkerDirectory, name)
+	testutil.RequireNoError(t, os.WriteFile(configPath, testutil.Must(json.Marshal(settings)), 0o600))
+	added := &devcluster.Process{
+		Name: name, Command: []string{harness.GetExecutable(t), "serve", "--config", configPath},
+		DataDirectory: filepath.Join(directory, provision.DataDirectoryName), LogFile: filepath.Join(directory, "node.log"),
+	}
+	cluster.Nodes = append(cluster.Nodes, added)
+	cluster.MustStart(added)
+	return added
+}
+
+func TestEmptiedNodeRejoinsAfterItsFirstPeersWereReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	replaceNode := func(name string) *devcluster.Process {
+		added := addNode(t, cluster)
+		cluster.MustRun("", "node", "replace", "nl", name, "--with", added.Name)
+		cluster.GetNode(name).Kill()
+		return added
+	}
+	replaceDisk := func(process *devcluster.Process) {
+		process.Kill()
+		testutil.RequireNoError(t, process.Wipe())
+		cluster.MustStart(process)
+		cluster.MustRun("", "status", "--wait")
+	}
+	// The genesis does not list this node, and its seeds are the first three.
+	fourth := replaceNode("nl-1")
+	replaceNode("nl-3")
+	replaceDisk(cluster.GetNode("nl-2"))
+	replaceNode("nl-2")
+	replaceDisk(fourth)
 }

@@ -16,6 +16,8 @@ const (
 	ProtocolAppend Protocol = "chainlog-append/2"
 	ProtocolTail   Protocol = "chainlog-tail/2"
 	ProtocolPeer   Protocol = "chainlog-peer/2"
+	// ProtocolAnnouncement carries one frame, with the address of the calling node.
+	ProtocolAnnouncement Protocol = "chainlog-announcement/2"
 )
 
 // maxNegotiatedVersion is the highest wire version that a handshake recognizes.

@@ -250,9 +250,11 @@ func (n *Node) joinRegistry(ctx context.Context) error {
 		},
 	}
 	n.startTask(func(ctx context.Context) error { return n.registry.Follow(ctx, sources) })
+	var unlisted sync.WaitGroup
+	defer unlisted.Wait() // its listener must close before startServing
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go n.explainUnlistedNode(ctx, sources)
+	unlisted.Go(func() { n.explainUnlistedNode(ctx, sources) })
 	for {
 		version := n.registry.GetVersion()
 		if self, found := version.FindNodeByKey(key); found {
@@ -309,7 +311,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
@@ -372,9 +374,10 @@ func (n *Node) newServer() *transport.Server {
 	return &transport.Server{
 		GetCertificate: n.credentials.certificate.Load, Handler: mux, Logger: n.logger, Classify: n.classifyCaller, Budgets: n.budgets,
 		Streams: map[transport.Protocol]transport.StreamHandler{
-			transport.ProtocolAppend: n.serveAppendStream,
-			transport.ProtocolTail:   n.reads.ServeTail,
-			transport.ProtocolPeer:   n.env.Network.ServeStream,
+			transport.ProtocolAppend:       n.serveAppendStream,
+			transport.ProtocolTail:         n.reads.ServeTail,
+			transport.ProtocolPeer:         n.env.Network.ServeStream,
+			transport.ProtocolAnnouncement: n.serveAnnouncement,
 		},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -30,4 +31,9 @@ func (c *Copy) FetchLatestSize(ctx context.Context, sources Sources) uint64 {
 	}
 	group.Wait()
 	return slices.Max(append(sizes, 0))
+}
+
+// ExtendFromNode copies the records that one other node has beyond the copy.
+func (c *Copy) ExtendFromNode(ctx context.Context, client apiconnect.ReadServiceClient) error {
+	return c.pollSource(ctx, client)
 }
