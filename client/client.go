@@ -197,9 +197,13 @@ func (c *Client) ResolveWriteShard(ctx context.Context, port entry.ShardName) (e
 // withTimeout returns a context that also ends when c is closed, and that has the default timeout
 // if ctx has no deadline.
 func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return c.withDefaultTimeout(ctx, c.cluster.timeout)
+}
+
+func (c *Client) withDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		deadline = time.Now().Add(c.cluster.timeout)
+		deadline = time.Now().Add(timeout)
 	}
 	return joinContexts(ctx, c.ctx, deadline)
 }

@@ -38,6 +38,8 @@ var (
 	entriesBucket = []byte("entries/1")
 	// shardBucket maps the shard's name to the ID that it had at the first upload.
 	shardBucket = []byte("shard/1")
+	// refusedBucket maps the ID of an entry that was ever refused to its Digest. The first upload creates it.
+	refusedBucket = []byte("refused/1")
 )
 
 // OutboxEntry is events to append atomically.
@@ -48,6 +50,8 @@ type OutboxEntry struct {
 	Events []entry.Event
 	// IfLastPosition, if not nil, is the condition of Writer.AppendIf, which is evaluated at the upload.
 	IfLastPosition *uint64
+	// Digest is the caller's. If it is not zero and the entry is refused, ListRefusedDigests returns it.
+	Digest entry.Hash
 }
 
 // OutboxResult is the state of an entry in an Outbox.
@@ -65,6 +69,10 @@ type Outbox struct {
 	// ReceiptDirectory, if set before Upload, receives each receipt through SaveReceipt before the
 	// outbox forgets the entry's events.
 	ReceiptDirectory string
+	// MayRefuse, if set before Upload, reports whether the entry with id, which no live grant allows, is
+	// refused. Otherwise it and all later entries wait for a grant. By default an entry is refused only
+	// by the first Upload after an Enqueue of its ID, since the grant of an older one may have expired meanwhile.
+	MayRefuse func(id []byte) bool
 
 	shard       entry.ShardName
 	database    outboxDatabase
@@ -74,6 +82,8 @@ type Outbox struct {
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
 	shardMismatch        atomic.Pointer[entry.Error]
 	areReceiptsConfirmed atomic.Bool
+	// enqueuedIDs has the IDs, as strings, that Enqueue has got since the last Upload ended.
+	enqueuedIDs sync.Map
 }
 
 // outboxRecord is the stored state of one entry.
@@ -83,11 +93,12 @@ type outboxRecord struct {
 	// data is the encoded entry with its salts. Until Upload signs it, it has a zero signature. It
 	// is empty once the entry is saved.
 	data []byte
-	// finishTime is the time of the final result, in Unix microseconds.
+	// finishTime is the time of the final result or of a later Enqueue, in Unix microseconds.
 	finishTime int64
 	position   uint64
-	chainHash  entry.Hash
-	refusal    entry.Error
+	// chainHash holds the entry's Digest while data is set.
+	chainHash entry.Hash
+	refusal   entry.Error
 	// condition is nil unless data has one. Its fallback is signed whenever data is.
 	condition *signedCondition
 }
@@ -130,6 +141,26 @@ func decodeOutboxRecord(id, encoded []byte) (outboxRecord, error) {
 func encodeUnsigned(events []entry.Event) []byte {
 	unsigned := entry.Entry{Kind: entry.KindEvents, Sequence: 1, Events: events, Signatures: make([]entry.Signature, 1)}
 	return unsigned.Encode()
+}
+
+// decodeQueued decodes the data of a queued record. One that was stored with a header that takes it past
+// entry.MaxEntryBytes cannot have been saved, and is returned as unsigned.
+func decodeQueued(data []byte) (*entry.Entry, error) {
+	if len(data) <= entry.MaxEntryBytes {
+		return entry.Decode(data)
+	}
+	header, err := entry.DecodeHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	// An entry without events and signatures is its header and two counts.
+	const countBytes = 2
+	shortest := (&entry.Entry{Kind: entry.KindEvents, Sequence: 1}).Encode()
+	content, err := entry.Decode(slices.Concat(shortest[:len(shortest)-countBytes], data[len(header.Encode())-countBytes:]))
+	if err == nil {
+		clear(content.Signatures)
+	}
+	return content, err
 }
 
 // GetOutboxPath returns the file in directory that holds the outbox of shard.
@@ -233,12 +264,19 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
 		queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
 		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
+		now, maxEntryBytes := getFinishTime(tx), 0
 		for i, queued := range entries {
 			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
 				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
 			}
+			o.enqueuedIDs.Store(string(queued.ID), nil)
 			if encoded := records.Get(queued.ID); encoded != nil {
-				if record, err := decodeOutboxRecord(queued.ID, encoded); err != nil {
+				record, err := decodeOutboxRecord(queued.ID, encoded)
+				if err == nil && record.outcome == Saved && now-record.finishTime > finishTimePrecision.Microseconds() {
+					record.finishTime = now
+					err = records.Put(queued.ID, record.encode())
+				}
+				if err != nil {
 					return err
 				} else if record.outcome != Refused {
 					continue
@@ -254,13 +292,32 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 			if salted.hasResult() {
 				return salted.result.Err
 			}
-			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition}
+			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition, chainHash: queued.Digest}
+			maxEntryBytes = max(maxEntryBytes, len(record.data))
 			counter, err := queue.NextSequence()
 			if err := cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(nil, counter), queued.ID), records.Put(queued.ID, record.encode())); err != nil {
 				return err
 			}
 		}
-		return nil
+		if maxEntryBytes == 0 {
+			return nil
+		}
+		return growReserve(tx, maxEntryBytes)
+	}))
+}
+
+// ListRefusedDigests returns, by ID, the Digest of each entry that has one and was ever refused. Pruning keeps them.
+func (o *Outbox) ListRefusedDigests() (map[string]entry.Hash, error) {
+	digests := map[string]entry.Hash{}
+	return digests, o.convertError(o.runReadTransaction(func(tx *bbolt.Tx) error {
+		refused := tx.Bucket(refusedBucket)
+		if refused == nil {
+			return nil
+		}
+		return refused.ForEach(func(id, digest []byte) error {
+			digests[string(id)] = entry.Hash(digest)
+			return nil
+		})
 	}))
 }
 
@@ -298,9 +355,9 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 	default:
 		result.Err = entry.Errorf(entry.CodeOutcomeUnknown, "the entry is queued in outbox %s, and the next upload finishes it", o.database.Path())
 	}
-	decoded, err := entry.Decode(record.data)
+	decoded, err := decodeQueued(record.data)
 	if err == nil {
-		result.Events = decoded.Events
+		result.Events, result.Digest = decoded.Events, record.chainHash
 	}
 	if record.condition != nil {
 		result.IfLastPosition = &record.condition.lastPosition
@@ -319,24 +376,4 @@ func (o *Outbox) CountQueued() (count int, _ error) {
 		return nil
 	})
 	return count, o.convertError(err)
-}
-
-// Prune forgets the entries that were saved or refused before cutoff. Enqueue then treats their
-// IDs as new.
-func (o *Outbox) Prune(cutoff time.Time) error {
-	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
-		records := tx.Bucket(entriesBucket)
-		var expired [][]byte
-		err := records.ForEach(func(id, encoded []byte) error {
-			record, err := decodeOutboxRecord(id, encoded)
-			if err == nil && record.outcome != Unknown && record.finishTime < cutoff.UnixMicro() {
-				expired = append(expired, id)
-			}
-			return err
-		})
-		for _, id := range expired {
-			err = cmp.Or(err, records.Delete(id))
-		}
-		return err
-	}))
 }

@@ -128,11 +128,11 @@ func (u *upload) withdrawLostReceipts(ctx context.Context) error {
 func (o *Outbox) listSavedRecords() (saved []savedRecord, err error) {
 	err = o.runReadTransaction(func(tx *bbolt.Tx) error {
 		return tx.Bucket(entriesBucket).ForEach(func(id, encoded []byte) error {
-			record, err := decodeOutboxRecord(id, encoded)
-			if record.outcome == Saved {
+			// GetResult and Enqueue report a damaged record.
+			if record, err := decodeOutboxRecord(id, encoded); err == nil && record.outcome == Saved {
 				saved = append(saved, savedRecord{bytes.Clone(id), record})
 			}
-			return err
+			return nil
 		})
 	})
 	slices.SortFunc(saved, func(a, b savedRecord) int { return cmp.Compare(b.position, a.position) })

@@ -73,8 +73,16 @@ func (c *Client) findResponsiveNode(shard entry.ShardName) string {
 
 // callOneReplica runs call on a replica of shard. After a transient error, or if the replica stops
 // answering, it runs call on another, so call must be idempotent. Calls do not overlap.
-func callOneReplica[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (value T, _ error) {
-	ctx, cancel := c.withTimeout(ctx)
+func callOneReplica[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (T, error) {
+	return transferToReplica(ctx, c, shard, 0, call)
+}
+
+// transferToReplica is callOneReplica for a request that may take transferTime to send. Probes wait behind
+// it, and an attempt may outlast the Client's default timeout by that time.
+func transferToReplica[T any](callerCtx context.Context, c *Client, shard entry.ShardName, transferTime time.Duration, call func(context.Context, Endpoint) (T, error)) (value T, _ error) {
+	transferCtx, cancelTransfer := c.withDefaultTimeout(callerCtx, c.cluster.timeout+transferTime)
+	defer cancelTransfer()
+	ctx, cancel := c.withTimeout(callerCtx)
 	defer cancel()
 	var selector replicaSelector
 	var failure *entry.Error
@@ -89,14 +97,14 @@ func callOneReplica[T any](ctx context.Context, c *Client, shard entry.ShardName
 		endpoint := c.endpoints.getEndpoint(selector.selectNode(route.listReplicas()))
 		// With the first probe, a failure to connect leaves no outcome unknown.
 		if err = probeReplica(ctx, endpoint, shard, selector.scaleTimeout(retry.HedgeDelay, time.Now())); err == nil {
-			attemptCtx, cancelAttempt := context.WithCancelCause(ctx)
+			attemptCtx, cancelAttempt := context.WithCancelCause(transferCtx)
 			go func(timeout time.Duration) {
 				for wait.Sleep(attemptCtx, retry.HedgeDelay) {
 					if err := probeReplica(attemptCtx, endpoint, shard, timeout); err != nil {
 						cancelAttempt(err)
 					}
 				}
-			}(selector.scaleTimeout(connectTimeout, time.Now()))
+			}(selector.scaleTimeout(connectTimeout, time.Now()) + transferTime)
 			value, err = call(attemptCtx, endpoint)
 			cancelAttempt(nil)
 		}

@@ -11,8 +11,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
 
-// minUploadBytesPerSecond is the slowest link for which an attempt of Submit waits.
-const minUploadBytesPerSecond = 8 << 10
+const (
+	// minUploadBytesPerSecond is the slowest link for which an attempt of Submit waits.
+	minUploadBytesPerSecond = 8 << 10
+	// A request has the size that the previous one's rate would send in requestDuration, which is
+	// less than a probe waits behind it. The first has minRequestBytes.
+	requestDuration = connectTimeout / 2
+	minRequestBytes = minUploadBytesPerSecond
+)
 
 // submission is the state of Submit. It stops at the first entry that cannot be saved, which the
 // later ones usually depend on.
@@ -48,9 +54,13 @@ func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[
 func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, keepProofs bool) []Result {
 	s := submission{client: c, keepProofs: keepProofs, shard: shard, entries: entries, isAmbiguous: make([]bool, len(entries)), receipts: map[int]Result{}}
 	var err error
-	for len(s.results) < len(entries) && err == nil && s.refusal == nil {
-		_, err = callOneReplica(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
-			return struct{}{}, s.sendBatch(ctx, endpoint)
+	for maxBytes := minRequestBytes; len(s.results) < len(entries) && err == nil && s.refusal == nil; {
+		end, sizeBytes := s.findBatchEnd(maxBytes)
+		_, err = transferToReplica(ctx, c, shard, getTransferTime(max(sizeBytes-maxBytes, 0)), func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
+			startTime := time.Now()
+			err := s.sendBatch(ctx, endpoint, end, sizeBytes)
+			maxBytes = int(min(max(time.Duration(sizeBytes)*requestDuration/(time.Since(startTime)+1), minRequestBytes), maxBatchBytes))
+			return struct{}{}, err
 		})
 	}
 	cause, firstIndex := entry.AsError(err), len(s.results)
@@ -72,15 +82,35 @@ func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entri
 	return s.results
 }
 
-// sendBatch makes one attempt with the first unsaved entries. It returns an error if the first of
-// them should be retried.
-func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint) error {
+func getTransferTime(sizeBytes int) time.Duration {
+	return time.Duration(sizeBytes) * time.Second / minUploadBytesPerSecond
+}
+
+// findBatchEnd returns the index after the next request's entries, and their size. The first may exceed maxBytes.
+func (s *submission) findBatchEnd(maxBytes int) (end, sizeBytes int) {
 	start := len(s.results)
-	end, sizeBytes := start, 0
-	for ; end < len(s.entries) && end-start < maxBatchEntries && sizeBytes < maxBatchBytes; end++ {
-		sizeBytes += len(s.entries[end].data)
+	for end, sizeBytes = start+1, len(s.entries[start].data); end < min(len(s.entries), start+maxBatchEntries); end++ {
+		next := s.entries[end].data
+		if sizeBytes+len(next) > maxBytes || !continuesSession(s.entries[end-1].data, next) {
+			break
+		}
+		sizeBytes += len(next)
 	}
-	ctx, cancel := context.WithTimeout(ctx, resultTimeout+time.Duration(sizeBytes)*time.Second/minUploadBytesPerSecond)
+	return end, sizeBytes
+}
+
+// continuesSession reports whether the shard saves the encoded entry next only after previous.
+func continuesSession(previous, next []byte) bool {
+	a, previousErr := entry.DecodeHeader(previous)
+	b, nextErr := entry.DecodeHeader(next)
+	return previousErr == nil && nextErr == nil && b.Continues && b.Grant == a.Grant && b.Stream == a.Stream && b.Session == a.Session && b.Sequence == a.Sequence+1
+}
+
+// sendBatch makes one attempt with the unsaved entries before end. It returns an error if the first of
+// them should be retried.
+func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint, end, sizeBytes int) error {
+	start := len(s.results)
+	ctx, cancel := context.WithTimeout(ctx, resultTimeout+getTransferTime(sizeBytes))
 	defer cancel()
 	results, err := s.appendEntries(ctx, endpoint, s.entries[start:end])
 	if err != nil {

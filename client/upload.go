@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
-	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -44,20 +44,32 @@ type upload struct {
 	// nextSequence follows the last entry that was signed in session.
 	nextSequence uint64
 	endedGrants  endedGrants
+	// damageErr describes the damaged records that this upload has taken out of the queue.
+	damageErr error
 }
 
 // Upload appends the queued entries in order under c's key, until the queue is empty. It calls
 // onResult, which may be nil, after each final result is synced; GetResult returns it later too.
 //
-// An entry that no live grant of the key allows, or whose condition fails, is refused, and keeps its events. After any other
-// failure, such as a timeout or the expiry of the key's last grant, Upload returns the error and
-// the remaining entries stay queued.
+// An entry is refused, and keeps its events, if its condition fails, if it is too large once signed, or if
+// no live grant of the key allows it and MayRefuse agrees. After any other failure, such as a timeout or
+// the expiry of its grant, Upload returns the error and the remaining entries stay queued. A damaged
+// entry leaves the queue, and Upload returns entry.CodeCorruptData after it has appended the others.
 //
 // Upload begins with CheckReceipts.
 func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResult)) error {
 	o.uploadMutex.Lock()
 	defer o.uploadMutex.Unlock()
+	defer o.enqueuedIDs.Clear()
 	u := upload{Outbox: o, client: c, onResult: onResult}
+	err := u.uploadQueue(ctx)
+	if u.damageErr != nil {
+		return errors.Join(u.damageErr, err)
+	}
+	return err
+}
+
+func (u *upload) uploadQueue(ctx context.Context) error {
 	if err := u.checkReceipts(ctx); err != nil {
 		return err
 	}
@@ -65,6 +77,12 @@ func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResu
 		batch, err := u.readBatch()
 		if err != nil || len(batch) == 0 {
 			return err
+		}
+		if batch[0].content == nil {
+			if err := u.dequeueDamaged(batch[0]); err != nil {
+				return err
+			}
+			continue
 		}
 		if !batch[0].isSigned() {
 			batch, err = u.signBatch(ctx, batch)
@@ -78,17 +96,21 @@ func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResu
 	}
 }
 
-// readBatch returns all signed entries if there are any, and otherwise the next unsigned ones.
+// readBatch returns all signed entries if there are any, and otherwise the next unsigned ones. A damaged
+// entry ends the batch, or is returned alone and without content.
 func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 	err := u.runReadTransaction(func(tx *bbolt.Tx) error {
 		cursor, records, sizeBytes := tx.Bucket(queueBucket).Cursor(), tx.Bucket(entriesBucket), 0
 		for key, id := cursor.First(); key != nil; key, id = cursor.Next() {
 			queued := queuedEntry{queueKey: bytes.Clone(key), id: bytes.Clone(id)}
 			var err error
-			if queued.record, err = decodeOutboxRecord(id, records.Get(id)); err == nil {
-				queued.content, err = entry.Decode(queued.record.data)
+			if queued.record, err = decodeOutboxRecord(id, records.Get(id)); err != nil {
+				if len(batch) == 0 {
+					batch = append(batch, queued)
+				}
+				break
 			}
-			if err != nil {
+			if queued.content, err = decodeQueued(queued.record.data); err != nil {
 				return err
 			}
 			if !queued.isSigned() && len(batch) > 0 && (batch[0].isSigned() || len(batch) == maxUploadEntries || sizeBytes >= maxUploadBytes) {
@@ -99,6 +121,13 @@ func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 		return nil
 	})
 	return batch, u.convertError(err)
+}
+
+// dequeueDamaged keeps the damaged record, so that Enqueue cannot append its events a second time.
+func (u *upload) dequeueDamaged(damaged queuedEntry) error {
+	u.damageErr = errors.Join(u.damageErr, entry.Errorf(entry.CodeCorruptData,
+		"the queued entry with ID %x in outbox %s is damaged, and may not be in the log; compare its input with the shard", damaged.id, u.database.Path()))
+	return u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(queueBucket).Delete(damaged.queueKey) }))
 }
 
 // signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
@@ -123,6 +152,13 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 			break
 		}
 		outgoing := outgoingEntry{Entry: u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: queued.content.Events}, u.nextSequence)}
+		// Enqueue has measured the entry with the shortest header.
+		if refusal := entry.AsError(outgoing.ValidateFields()); refusal != nil && len(entries) > 0 {
+			break
+		} else if refusal != nil {
+			batch[0].record.outcome, batch[0].record.refusal = Refused, *refusal
+			return nil, u.storeBatch(batch[:1])
+		}
 		if condition := queued.record.condition; condition != nil {
 			outgoing.ifLastPosition = &condition.lastPosition
 		}
@@ -143,9 +179,21 @@ func (u *upload) refuseLeadingEntries(batch []queuedEntry) error {
 		if refusal == nil {
 			return u.storeBatch(batch[:i])
 		}
+		if !u.mayRefuse(batch[i].id) {
+			return cmp.Or(u.storeBatch(batch[:i]), error(entry.Errorf(refusal.Code,
+				"the queue waits for a grant that allows its first entry, with key %.200q: %s", batch[i].content.Events[0].Key, refusal.Message)))
+		}
 		batch[i].record.outcome, batch[i].record.refusal = Refused, *refusal
 	}
 	return u.storeBatch(batch)
+}
+
+func (o *Outbox) mayRefuse(id []byte) bool {
+	if o.MayRefuse != nil {
+		return o.MayRefuse(id)
+	}
+	_, isEnqueued := o.enqueuedIDs.Load(string(id))
+	return isEnqueued
 }
 
 // submitBatch submits the signed entries and stores what it learns.
@@ -206,24 +254,19 @@ func (u *upload) handleFailure(batch []queuedEntry, failedIndex int, failure *en
 }
 
 // storeBatch syncs the records of batch, and then dequeues and reports those with a final result.
+// On a full disk it uses the reserve, in as many transactions as that needs.
 func (u *upload) storeBatch(batch []queuedEntry) error {
-	now := time.Now().UnixMicro()
-	err := u.database.Update(func(tx *bbolt.Tx) error {
-		queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
-		var err error
-		for i := range batch {
-			if batch[i].record.outcome != Unknown {
-				batch[i].record.finishTime = now
-				// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
-				err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(batch[i].id))
+	writeBatch := func(tx *bbolt.Tx) error { return putRecords(tx, batch) }
+	err := u.database.Update(writeBatch)
+	if err != nil && u.database.Update(releaseReserve) == nil {
+		if half := len(batch) / 2; half > 0 {
+			if err := u.storeBatch(batch[:half]); err != nil {
+				return err
 			}
-			err = cmp.Or(err, records.Put(batch[i].id, batch[i].record.encode()))
-			if batch[i].record.outcome == Saved && (i+1 == len(batch) || batch[i+1].record.outcome != Saved) {
-				err = cmp.Or(err, tx.Bucket(shardBucket).Put(lastReceiptKey, batch[i].record.encode()))
-			}
+			return u.storeBatch(batch[half:])
 		}
-		return err
-	})
+		err = u.database.Update(writeBatch)
+	}
 	for i := 0; err == nil && u.onResult != nil && i < len(batch) && batch[i].record.outcome != Unknown; i++ {
 		var result OutboxResult
 		if result, err = u.convertRecord(batch[i].id, &batch[i].record); err == nil {
@@ -232,4 +275,32 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 		}
 	}
 	return u.convertError(err)
+}
+
+func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
+	queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
+	refused, err := tx.CreateBucketIfNotExists(refusedBucket)
+	if err != nil {
+		return err
+	}
+	for _, last := range slices.Backward(batch) {
+		if last.record.outcome == Saved {
+			err = cmp.Or(tx.Bucket(shardBucket).Put(lastReceiptKey, last.record.encode()), putLogTime(tx, last.proof.Record.Timestamp))
+			break
+		}
+	}
+	now := getFinishTime(tx)
+	for i := range batch {
+		id, record := batch[i].id, &batch[i].record
+		if record.outcome != Unknown {
+			record.finishTime = now
+			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
+			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id))
+		}
+		if record.outcome == Refused && record.chainHash != (entry.Hash{}) {
+			err = cmp.Or(err, refused.Put(id, record.chainHash[:]))
+		}
+		err = cmp.Or(err, records.Put(id, record.encode()))
+	}
+	return err
 }

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"os/signal"
@@ -35,6 +37,8 @@ type appendOptions struct {
 	isAtomic         bool
 	outboxDirectory  string
 	receiptDirectory string
+	// refusesUnauthorized applies to the entries that earlier runs have queued.
+	refusesUnauthorized bool
 }
 
 func newAppendCommand(app *application) *cobra.Command {
@@ -54,8 +58,10 @@ A line with "if_last_position": N is saved only if its key's latest event is at 
 if the key has none. Otherwise it is refused with the code condition_failed and the actual position.
 
 With --outbox-directory, events are stored there first, also without a network, and each is uploaded
-once. An input that begins like an earlier one gets that one's receipts for the common lines, so put
-a time or an ID in each payload. It stops at an invalid line. Without input it uploads the queue.
+once. An input that begins like one of the last 30 days, apart from refused lines, gets that one's
+receipts for the common lines, so put a time or an ID in each payload. It stops at an invalid line.
+Without input it uploads the queue. An earlier run's event that no live grant allows stays queued,
+with all later ones.
 
 With --receipt-directory, each saved entry is written there with its proof, which 'chainlog verify'
 checks without a network. That needs no read permission.
@@ -82,6 +88,7 @@ It exits with 4 if any outcome is unknown, else with 2 if a line is invalid, els
 	flags.StringVar(&options.format, "format", formatJSONLines, "input `FORMAT`: jsonl, or epcis for an EPCIS 2.0 JSON document")
 	flags.BoolVar(&options.isAtomic, "atomic", false, "append all events as one entry, or none")
 	flags.StringVar(&options.outboxDirectory, "outbox-directory", "", "queue the events durably in `DIRECTORY`, so that running the command again appends nothing twice")
+	flags.BoolVar(&options.refusesUnauthorized, "refuse-unauthorized", false, "take the events that no live grant allows out of the outbox's queue")
 	flags.StringVar(&options.receiptDirectory, "receipt-directory", "", "write each saved entry with its proof to a file in `DIRECTORY`")
 	return command
 }
@@ -91,13 +98,17 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 	if err != nil {
 		return err
 	}
-	var inputs iter.Seq[inputEntry]
+	inputs := slices.Values([]inputEntry{})
 	report := appendReport{app: app, shard: shard, unit: "line", receiptDirectory: options.receiptDirectory}
 	switch options.format {
 	case formatJSONLines:
 		inputs = readJSONLines(source)
 	case formatEPCIS:
-		document, err := epcis.ReadDocument(source)
+		reader := bufio.NewReader(source)
+		if _, err := reader.Peek(1); errors.Is(err, io.EOF) && options.outboxDirectory != "" {
+			break
+		}
+		document, err := epcis.ReadDocument(reader)
 		if err != nil {
 			return newUsageError("%v; nothing was saved", err)
 		}
@@ -107,11 +118,11 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 	}
 	if options.isAtomic {
 		merged, numbers := mergeEntries(inputs)
-		if len(numbers) == 0 {
-			return nil
-		}
 		report.atomicNumbers = numbers
-		inputs = slices.Values([]inputEntry{merged})
+		inputs = slices.Values([]inputEntry{merged}[:min(len(numbers), 1)])
+	}
+	if options.isAtomic && report.atomicNumbers == nil && options.outboxDirectory == "" {
+		return nil
 	}
 	if options.receiptDirectory != "" {
 		if err := createReceiptDirectory(options.receiptDirectory); err != nil {
@@ -122,7 +133,7 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 	signal.Ignore(syscall.SIGPIPE)
 	report.bar = app.newResultProgressBar(-1, "appending")
 	if options.outboxDirectory != "" {
-		err = appendThroughOutbox(ctx, logClient, options.outboxDirectory, inputs, &report)
+		err = appendThroughOutbox(ctx, logClient, options, inputs, &report)
 	} else {
 		err = streamEntries(ctx, logClient, inputs, &report)
 	}
@@ -158,7 +169,7 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 	}
 	defer writer.Close()
 
-	receipts := newReceiptWriter(report.receiptDirectory)
+	receipts, window := newReceiptWriter(report.receiptDirectory), newSendWindow(report.app.timeout)
 	queue, isAbandoned := make(chan *pendingResult, maxUnprintedResults), make(chan struct{})
 	defer close(isAbandoned)
 	// This goroutine can block on its input for ever, so nothing waits for it. It queues a result
@@ -172,16 +183,17 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 			case <-isAbandoned:
 				return
 			}
+			callback := pending.complete
 			if input.err == nil {
 				report.keys.normalizeKeys(input.events)
-				if callback := receipts.wrapCallback(pending); input.ifLastPosition == nil {
+				if callback = window.admitEntry(input.events, receipts.wrapCallback(pending)); input.ifLastPosition == nil {
 					input.err = writer.AppendAsync(sendCtx, input.events, callback)
 				} else {
 					input.err = writer.AppendIfAsync(sendCtx, *input.ifLastPosition, input.events, callback)
 				}
 			}
 			if input.err != nil {
-				pending.complete(client.Result{Outcome: client.Refused, Err: input.err})
+				callback(client.Result{Outcome: client.Refused, Err: input.err})
 			}
 		}
 	}()

@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"iter"
 	"math"
@@ -16,7 +14,7 @@ import (
 )
 
 const (
-	// outboxRetention is how long an outbox recognizes an input that it has finished.
+	// outboxRetention is how long an outbox recognizes an input after its last use.
 	outboxRetention = 30 * day
 	// An outbox batch costs a few syncs, and bounds the memory that append uses.
 	maxOutboxBatchEntries = 8192
@@ -31,43 +29,15 @@ const (
 	shardCheckTimeout = time.Second
 )
 
-// outboxIDs names the entries of an input. An ID depends on the entry and on all before it, so a
-// second run recognizes the input, also if it has grown, while equal lines stay distinct.
-type outboxIDs struct {
-	count       uint64
-	firstHash   [sha256.Size]byte
-	runningHash [sha256.Size]byte
-}
-
-func (ids *outboxIDs) computeNextID(input inputEntry) []byte {
-	hash := sha256.New()
-	hash.Write(ids.runningHash[:])
-	if input.sourceEvents != nil {
-		input.events = input.sourceEvents
-	}
-	for _, event := range input.events {
-		for _, field := range [][]byte{[]byte(event.Type), event.Key, event.Payload} {
-			hash.Write(binary.AppendUvarint(nil, uint64(len(field))))
-			hash.Write(field)
-		}
-	}
-	if input.ifLastPosition != nil {
-		hash.Write(binary.BigEndian.AppendUint64(nil, *input.ifLastPosition))
-	}
-	hash.Sum(ids.runningHash[:0])
-	if ids.count++; ids.count == 1 {
-		ids.firstHash = ids.runningHash
-	}
-	// The prefix keeps the IDs of one input adjacent and ascending, which is cheapest to store.
-	return append(binary.BigEndian.AppendUint64(ids.firstHash[:4:4], ids.count), ids.runningHash[:16]...)
-}
-
 // outboxRun is one run of append with an outbox.
 type outboxRun struct {
 	outbox    *client.Outbox
 	logClient *client.Client
 	report    *appendReport
-	ids       outboxIDs
+	ids       *outboxIDMatcher
+	hasInput  bool
+	// batchIndexes maps the IDs of the input's entries that are being uploaded to their indexes.
+	batchIndexes map[string]int
 	// uploadErr is the failure of the last upload, which ended at uploadTime.
 	uploadErr  error
 	uploadTime time.Time
@@ -79,8 +49,8 @@ type outboxRun struct {
 
 // appendThroughOutbox queues inputs durably, and uploads them after whatever earlier runs queued.
 // It stops at an invalid line, so that a run with the corrected input continues there.
-func appendThroughOutbox(ctx context.Context, logClient *client.Client, directory string, inputs iter.Seq[inputEntry], report *appendReport) (err error) {
-	run := outboxRun{logClient: logClient, report: report}
+func appendThroughOutbox(ctx context.Context, logClient *client.Client, options appendOptions, inputs iter.Seq[inputEntry], report *appendReport) (err error) {
+	run, directory := outboxRun{logClient: logClient, report: report}, options.outboxDirectory
 	if err := run.checkShard(ctx, directory); err != nil {
 		return err
 	}
@@ -89,10 +59,14 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, director
 	}
 	defer func() { err = errors.Join(err, run.outbox.Close()) }()
 	run.outbox.ReceiptDirectory = report.receiptDirectory
-	if err := run.outbox.Prune(time.Now().Add(-outboxRetention)); err != nil {
+	run.outbox.MayRefuse = func(id []byte) bool {
+		_, isInBatch := run.batchIndexes[string(id)]
+		return isInBatch || options.refusesUnauthorized
+	}
+	if run.ids, err = newOutboxIDMatcher(run.outbox); err != nil {
 		return err
 	}
-	for batch := range batchInputs(ctx, inputs) {
+	for batch := range batchInputs(ctx, inputs, run.getRetryDelay) {
 		if err := run.appendBatch(ctx, batch); err != nil {
 			return err
 		}
@@ -110,10 +84,14 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, director
 	case ctx.Err() != nil:
 		report.isInputUnfinished = true
 		return markReported(entry.Errorf(entry.CodeCanceled, "interrupted; run the command again to continue"), exitUnknown)
-	case run.ids.count == 0:
-		return run.uploadQueue(ctx)
+	case !run.hasInput:
+		err = run.uploadQueue(ctx)
 	}
-	return nil
+	// This follows the input, which thereby counts as used. The results stand, also if the disk is too full for it.
+	if pruneErr := run.outbox.PruneUnused(outboxRetention); pruneErr != nil {
+		report.app.printNotice("warning: old receipts were not removed: %v", pruneErr)
+	}
+	return err
 }
 
 // checkShard returns an error if the cluster has no such shard. Before an outbox is created, it waits
@@ -137,8 +115,9 @@ func (r *outboxRun) checkShard(ctx context.Context, directory string) error {
 	return nil
 }
 
-// batchInputs groups the inputs that arrive without a pause, until they or ctx end.
-func batchInputs(ctx context.Context, inputs iter.Seq[inputEntry]) iter.Seq[[]inputEntry] {
+// batchInputs groups the inputs that arrive without a pause, until they or ctx end. After
+// getMaxDelay without an input, it yields an empty batch.
+func batchInputs(ctx context.Context, inputs iter.Seq[inputEntry], getMaxDelay func() time.Duration) iter.Seq[[]inputEntry] {
 	return func(yield func([]inputEntry) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -155,33 +134,33 @@ func batchInputs(ctx context.Context, inputs iter.Seq[inputEntry]) iter.Seq[[]in
 			}
 		}()
 		for {
-			if batch := receiveBatch(ctx, arrivals); len(batch) == 0 || !yield(batch) {
+			if batch, hasEnded := receiveBatch(ctx, arrivals, getMaxDelay()); hasEnded || !yield(batch) {
 				return
 			}
 		}
 	}
 }
 
-func receiveBatch(ctx context.Context, arrivals <-chan inputEntry) (batch []inputEntry) {
-	pause := time.NewTimer(math.MaxInt64) // Only the first input may take longer than outboxBatchDelay.
+func receiveBatch(ctx context.Context, arrivals <-chan inputEntry, maxDelay time.Duration) (batch []inputEntry, hasEnded bool) {
+	pause := time.NewTimer(maxDelay) // Only the first input may take longer than outboxBatchDelay.
 	defer pause.Stop()
 	for sizeBytes := 0; len(batch) < maxOutboxBatchEntries && sizeBytes < maxOutboxBatchBytes; pause.Reset(outboxBatchDelay) {
 		select {
 		case input, isOpen := <-arrivals:
 			if !isOpen {
-				return batch
+				return batch, len(batch) == 0
 			}
 			batch = append(batch, input)
 			for _, event := range input.events {
 				sizeBytes += len(event.Payload)
 			}
 		case <-pause.C:
-			return batch
+			return batch, false
 		case <-ctx.Done():
-			return nil
+			return nil, true
 		}
 	}
-	return batch
+	return batch, false
 }
 
 func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
@@ -191,7 +170,8 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 		if invalidErr = cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields()); invalidErr != nil {
 			break
 		}
-		entries = append(entries, client.OutboxEntry{ID: r.ids.computeNextID(input), Events: input.events, IfLastPosition: input.ifLastPosition})
+		id, digest := r.ids.findNextID(input)
+		entries, r.hasInput = append(entries, client.OutboxEntry{ID: id, Digest: digest, Events: input.events, IfLastPosition: input.ifLastPosition}), true
 		// The ID covers the keys as the input spells them.
 		r.report.keys.normalizeKeys(input.events)
 	}
@@ -217,8 +197,12 @@ func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEn
 			r.uploadErr, r.uploadTime = r.outbox.CheckReceipts(ctx, r.logClient), time.Now()
 		}
 	}
-	if err := r.outbox.Enqueue(entries...); err != nil {
-		return nil, err
+	if r.outbox.Enqueue(entries...) != nil {
+		// On a full disk, only an upload makes room.
+		r.uploadEntries(ctx, nil)
+		if err := r.outbox.Enqueue(entries...); err != nil {
+			return nil, err
+		}
 	}
 	results := r.uploadEntries(ctx, entries)
 	for index := range results {
@@ -251,8 +235,14 @@ func (r *outboxRun) convertStoredResult(result client.Result) client.Result {
 	return result
 }
 
-func (r *outboxRun) mayUpload() bool {
-	return r.uploadErr == nil || time.Since(r.uploadTime) >= uploadRetryInterval
+func (r *outboxRun) mayUpload() bool { return r.uploadErr == nil || r.getRetryDelay() <= 0 }
+
+// getRetryDelay returns the time until a failed upload is due again.
+func (r *outboxRun) getRetryDelay() time.Duration {
+	if r.uploadErr == nil {
+		return math.MaxInt64
+	}
+	return uploadRetryInterval - time.Since(r.uploadTime)
 }
 
 // uploadEntries uploads the queue, unless that failed recently. It returns a result for each of
@@ -262,17 +252,21 @@ func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEn
 	if !r.mayUpload() {
 		return results
 	}
-	indexes := make(map[string]int, len(entries))
+	r.batchIndexes = make(map[string]int, len(entries))
 	for index, queued := range entries {
-		indexes[string(queued.ID)] = index
+		r.batchIndexes[string(queued.ID)] = index
 	}
 	r.uploadErr = r.outbox.Upload(ctx, r.logClient, func(result client.OutboxResult) {
-		if index, isInBatch := indexes[string(result.ID)]; isInBatch {
+		if index, isInBatch := r.batchIndexes[string(result.ID)]; isInBatch {
 			results[index] = result.Result
 		} else if result.Err != nil {
-			r.report.app.printNotice("warning: an entry with key %q, queued earlier, was refused: %v", result.Events[0].Key, result.Err)
+			r.report.app.printNotice("an entry with key %q, queued earlier, was refused: %v", result.Events[0].Key, result.Err)
+			r.report.tally.add(result.Result)
 		}
 	})
+	if entry.GetCode(r.uploadErr) == entry.CodeCorruptData {
+		r.report.tally.add(client.Result{Outcome: client.Unknown, Err: r.uploadErr})
+	}
 	r.uploadTime = time.Now()
 	return results
 }
@@ -292,5 +286,11 @@ func (r *outboxRun) uploadQueue(ctx context.Context) error {
 }
 
 func newQueuedError(cause error) error {
+	switch entry.GetCode(cause) {
+	case entry.CodeCorruptData:
+		return entry.Errorf(entry.CodeOutcomeUnknown, "%v", cause)
+	case entry.CodeTypeNotAllowed:
+		return entry.Errorf(entry.CodeOutcomeUnknown, "queued in the outbox; run the command again with a new grant, or with --refuse-unauthorized (%s)", describeError(cause))
+	}
 	return entry.Errorf(entry.CodeOutcomeUnknown, "queued in the outbox; run the command again to upload it (%s)", describeError(cause))
 }

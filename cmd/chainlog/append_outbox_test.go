@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
@@ -48,4 +51,19 @@ func TestOutboxIDsOfEPCISEventsAreThoseOfTheFirstRelease(t *testing.T) {
 			t.Errorf("%s: the last ID is %s, expected %s", name, actualID, testCase.expectedID)
 		}
 	}
+}
+
+func TestFailedUploadIsDueAgainWhileTheInputIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*uploadRetryInterval)
+		defer cancel()
+		run := outboxRun{uploadErr: context.DeadlineExceeded, uploadTime: time.Now()}
+		for range batchInputs(ctx, func(func(inputEntry) bool) { <-ctx.Done() }, run.getRetryDelay) {
+			if !run.mayUpload() {
+				t.Error("an empty batch came before the upload was due")
+			}
+			return
+		}
+		t.Fatal("no batch started another upload")
+	})
 }

@@ -75,7 +75,7 @@ func (u *uploader) runUploads(ctx context.Context) {
 			}
 			if now.After(nextPruneTime) {
 				nextPruneTime = now.Add(pruneInterval)
-				logFailure("prune an outbox", u.outbox.Prune(now.Add(-u.retention)))
+				logFailure("prune an outbox", u.outbox.PruneUnused(u.retention))
 			}
 		case <-ctx.Done():
 		}

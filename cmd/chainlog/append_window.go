@@ -1,0 +1,67 @@
+package main
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+const (
+	minWindowBytes = 16 << 10
+	// An entry may spend 1/windowTimeoutShare of its timeout behind earlier ones.
+	windowTimeoutShare = 8
+)
+
+// sendWindow makes append read its input at the link's rate. An entry's timeout starts when the Writer
+// gets it, so the rest of a file must wait outside the Writer.
+type sendWindow struct {
+	maxDelay time.Duration
+
+	mutex                   sync.Mutex
+	hasSpace                sync.Cond
+	sizeBytes, pendingBytes int
+	minLatency              time.Duration
+}
+
+func newSendWindow(timeout time.Duration) *sendWindow {
+	window := &sendWindow{maxDelay: timeout / windowTimeoutShare, sizeBytes: minWindowBytes, minLatency: timeout}
+	window.hasSpace.L = &window.mutex
+	return window
+}
+
+// admitEntry waits for space, and returns the entry's callback. It wraps callback, and must be called once.
+func (w *sendWindow) admitEntry(events []entry.Event, callback func(client.Result)) func(client.Result) {
+	entryBytes := 0
+	for _, event := range events {
+		entryBytes += len(event.Key) + len(event.Payload) + eventOverheadBytes
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.pendingBytes >= w.sizeBytes {
+		w.hasSpace.Wait()
+	}
+	w.pendingBytes += entryBytes
+	startTime := time.Now()
+	return func(result client.Result) {
+		w.releaseEntry(entryBytes, time.Since(startTime), result.Outcome == client.Saved)
+		callback(result)
+	}
+}
+
+// releaseEntry doubles the size in a round trip of prompt receipts, and halves it in one of late ones.
+func (w *sendWindow) releaseEntry(entryBytes int, latency time.Duration, isSaved bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pendingBytes -= entryBytes
+	w.hasSpace.Signal()
+	if !isSaved {
+		return
+	}
+	if w.minLatency = min(w.minLatency, latency); latency-w.minLatency > w.maxDelay {
+		w.sizeBytes = max(w.sizeBytes-entryBytes/2, minWindowBytes)
+	} else {
+		w.sizeBytes = min(w.sizeBytes+entryBytes, client.DefaultMaxPendingBytes)
+	}
+}

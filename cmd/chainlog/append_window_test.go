@@ -1,0 +1,29 @@
+package main
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+func TestSendWindowFillsASlowLinkWithinTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount, transferTime, roundTripTime = 30_000, time.Millisecond, 100 * time.Millisecond
+		window, events, startTime := newSendWindow(defaultTimeout), []entry.Event{{Payload: make([]byte, 1000)}}, time.Now()
+		var latency time.Duration
+		for index, sentTime := 0, startTime; index < entryCount; index++ {
+			callback := window.admitEntry(events, func(client.Result) {})
+			sentTime = time.Now().Add(max(time.Until(sentTime), 0) + transferTime)
+			if latency = time.Until(sentTime) + roundTripTime; latency > defaultTimeout/2 {
+				t.Fatalf("entry %d has a latency of %s, expected at most half of %s", index, latency, defaultTimeout)
+			}
+			time.AfterFunc(latency, func() { callback(client.Result{Outcome: client.Saved}) })
+		}
+		if duration := time.Since(startTime) + latency; duration > entryCount*transferTime+time.Second {
+			t.Fatalf("the input took %s, expected the link's %s", duration, entryCount*transferTime)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# Correcting a refused line appended the later lines again
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** Line 2 of 100 was refused for its type. After its correction, 98 events were in the log twice.
+
+**Cause.** An ID hashes all earlier lines, the refused one too.
+
+**Fix.** The outbox keeps the running hash of each refused line. `append` also looks for the next line under that hash, so the refused one may be replaced or deleted. IDs by content alone were rejected: they would merge equal lines of unrelated inputs.
+
+**Test.** `test/commands/testdata/script/outbox.txtar`.
+
+**Cost.** About 80 bytes for each refused line, which are never pruned. A line that 85b67b10b040 refused is covered only after one run with the unchanged input.
