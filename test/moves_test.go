@@ -55,11 +55,25 @@ func TestCancellationAfterTheNewReplicaVotedRestoresTheOldSet(t *testing.T) {
 				}
 			}
 			cluster.MustRun("", "status", shard, "--wait")
-			cluster.GetNode(members[1]).Kill()
+			cluster.GetNode(members[2]).Kill()
 			_, key := generateKey(t)
 			cluster.MustRun("", "grant", shard, "--public-key", key, "--subject", "reader", "--allow", "read")
 			cluster.MustRun("", "audit", shard)
 		})
+	}
+}
+
+func TestDeadNodeIsReplacedAfterItsFirstSuccessorDied(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	first, second := addNode(t, cluster), addNode(t, cluster)
+	cluster.GetNode("nl-1").Kill()
+	openMove(t, cluster, "nl/rtm", 1, "nl-2", "nl-3", first.Name)
+	first.Kill()
+	cluster.MustRun("", "node", "replace", "nl", "nl-1", "--with", second.Name)
+	cluster.MustRun("", "status", "nl/rtm", "--wait")
+	if actual, expected := listReplicaNames(t, cluster, "nl/rtm"), []string{"nl-2", "nl-3", second.Name}; !slices.Equal(actual, expected) {
+		t.Errorf("the replicas are %v, expected %v", actual, expected)
 	}
 }
 
