@@ -71,7 +71,7 @@ func TestLogSurvivesAStartWithoutItsSegments(t *testing.T) {
 		mountVolume()
 	}
 	cluster.MustStart(cluster.Nodes[:2]...)
-	cluster.MustRun("", "recover", "nl/*")
+	recoverAfterReceipts(cluster, receipts)
 	cluster.MustRun("", "status", "--wait")
 	requireReceiptsInLog(t, cluster, receipts)
 }

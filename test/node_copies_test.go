@@ -99,7 +99,7 @@ func TestRecoverDeletesNoRecordsOfDamagedStores(t *testing.T) {
 	cluster.Nodes[1].Kill()
 	mountVolume()
 	cluster.MustStart(cluster.Nodes[1:]...)
-	recoverCountry(t, cluster)
+	recoverCountry(t, cluster, receipts)
 	requireReceiptsInLog(t, cluster, receipts)
 }
 

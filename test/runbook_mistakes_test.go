@@ -77,10 +77,15 @@ func saveOnTwoNodes(t *testing.T, cluster *harness.Cluster) []harness.ResultLine
 	return receipts
 }
 
-func recoverCountry(t *testing.T, cluster *harness.Cluster) {
+// recoverAfterReceipts recovers a country whose majority has lost data, and accepts no loss of receipts.
+func recoverAfterReceipts(cluster *harness.Cluster, receipts []harness.ResultLine) {
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", fmt.Sprint("nl/_registry=1,nl/rtm=", receipts[len(receipts)-1].Position))
+}
+
+func recoverCountry(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
 	t.Helper()
 	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(cluster.Run("", "status").Stdout, "needs_recover") })
-	cluster.MustRun("", "recover", "nl/*")
+	recoverAfterReceipts(cluster, receipts)
 	cluster.MustRun("", "status", "--wait")
 }
 
@@ -135,7 +140,7 @@ func TestRecoverUsesVolumesThatWereNotMountedAtAnEarlierStart(t *testing.T) {
 		process.Kill()
 	}
 	cluster.MustStart(cluster.Nodes...)
-	recoverCountry(t, cluster)
+	recoverCountry(t, cluster, receipts)
 	requireReceiptsInLog(t, cluster, receipts)
 }
 
@@ -152,7 +157,7 @@ func TestRecoverUsesTheIntactBatchesOfDamagedLogs(t *testing.T) {
 		testutil.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
 	}
 	cluster.MustStart(cluster.Nodes...)
-	recoverCountry(t, cluster)
+	recoverCountry(t, cluster, receipts)
 	requireReceiptsInLog(t, cluster, receipts)
 }
 

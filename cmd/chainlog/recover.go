@@ -3,17 +3,18 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
-	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 func newRecoverCommand(app *application) *cobra.Command {
 	var headPaths, lostNodes []string
+	var acceptedPositions map[string]int64
 	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "recover SHARD",
@@ -23,13 +24,15 @@ after a reboot with a node gone for good, or when a majority has lost its data. 
 nodes must run, even with empty disks. A shard that has a leader is left alone. 'nl/*' includes
 the registry.
 
-Entries that only the missing or damaged replicas hold are lost, so start every node that can start.
-If a node that does not answer may hold the only copy of an entry, it needs --lost-node.
-A lost revocation makes its key valid again, so the command first names the grants to review.
+It refuses if it cannot rule out the loss of a receipt, and names the flag that accepts that loss:
 
-A shard that was restored from a backup needs --head, and resumes only if it reaches every head
-given. Give the backup's heads, and all newer ones that views and other consumers have saved.
-A head that a running shard does not reach, or whose shard is gone, makes it exit with 5.`,
+  --lost-node          A node that does not answer may hold the only copy. Start it if you can.
+  --head               The shard was restored, or a majority has lost data. The log must reach every head
+                       given. Give the backup's heads, and all newer ones that consumers have saved.
+  --accept-loss-after  The same, if you have no head. The refusal names the position.
+
+A lost revocation makes its key valid again, so the command first names the grants to review.
+A head that the shard does not reach, or whose shard is gone, makes it exit with 5.`,
 		Example: "  chainlog recover 'nl/*'",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -44,23 +47,30 @@ A head that a running shard does not reach, or whose shard is gone, makes it exi
 			if err != nil {
 				return err
 			}
+			for shard, position := range acceptedPositions {
+				if position < 0 || !slices.Contains(shards, entry.ShardName(shard)) {
+					return newUsageError("--accept-loss-after %s=%d must name a shard of %s and a position of at least 0", shard, position, arguments[0])
+				}
+			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
 				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
-					return app.recoverShard(ctx, countryOperator, shard, heads[shard], lostNodes, isDryRun)
+					options := operator.RecoveryOptions{KnownHeads: heads[shard], LostNodes: lostNodes}
+					if position, isAccepted := acceptedPositions[string(shard)]; isAccepted {
+						options.AcceptLossAfter = new(uint64(position))
+					}
+					return app.recoverShard(ctx, countryOperator, shard, options, isDryRun)
 				})...)
 			})
 		},
 	}
 	command.Flags().StringArrayVar(&headPaths, "head", nil, "a signed head, or a directory of them, at `PATH`; may be repeated")
 	command.Flags().StringSliceVar(&lostNodes, "lost-node", nil, "accept the loss of the entries that only `NODE` holds; may be repeated")
+	command.Flags().StringToInt64Var(&acceptedPositions, "accept-loss-after", nil, "accept the loss of the receipts after `SHARD=POSITION`; may be repeated")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "name the grants to review, and resume nothing")
 	return command
 }
 
-func (app *application) recoverShard(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, heads []proof.Head, lostNodes []string, isDryRun bool) error {
-	if err := countryOperator.CheckAbsentReplicas(ctx, shard, lostNodes); err != nil {
-		return err
-	}
+func (app *application) recoverShard(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, options operator.RecoveryOptions, isDryRun bool) error {
 	grants, err := app.reviewGrants(ctx, countryOperator, shard)
 	if err != nil {
 		return err
@@ -69,9 +79,9 @@ func (app *application) recoverShard(ctx context.Context, countryOperator *opera
 		app.printResult(map[string]any{"shard": shard, "recovered": false, "grants_to_review": grants}, "%s has %d grants to review and was left alone", shard, len(grants))
 		return nil
 	}
-	nodeName, err := countryOperator.RecoverShard(ctx, shard, heads...)
+	nodeName, err := countryOperator.RecoverShard(ctx, shard, options)
 	if err == nil {
-		err = countryOperator.CheckKnownHeads(ctx, shard, heads)
+		err = countryOperator.CheckKnownHeads(ctx, shard, options.KnownHeads)
 	}
 	switch {
 	case err != nil:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,8 +20,8 @@ func newRestoreCommand(app *application) *cobra.Command {
 		Use:   "restore SHARD DIRECTORY --config NODE_CONFIG",
 		Short: "Fill a stopped node's disk from a backup, verifying every entry",
 		Long: `Verifies a backup from the registry's genesis and installs it in the data directory of a stopped node.
-'nl/*' is every shard of which the node has a replica, the registry included. A shard of which the
-node has records is left alone. An interrupted restore continues when it is run again.
+'nl/*' is every shard of which the node has a replica, the registry included; the others are named.
+A shard of which the node has records is left alone. An interrupted restore continues when it is run again.
 
 A restored replica takes no append and serves no record. If its shard still runs elsewhere, it
 catches up by itself. Otherwise start a majority of the nodes and run 'chainlog recover' with the
@@ -55,6 +56,11 @@ func (app *application) runRestore(ctx context.Context, pattern, directory strin
 	shards := []entry.ShardName{selected}
 	if isWildcard && country == restorer.Registry.GetCountry() {
 		shards = restorer.ListShards()
+		defer app.printOmittedShards(restorer)
+	}
+	if err := restorer.CheckCertificate(config); err != nil {
+		defer app.printNotice("The backup's registry does not accept certificate_file %s: %v. If the registry continues from this backup, "+
+			"start the nodes and run 'chainlog certificate renew' for each, with the CA of the backup's time.", config.CertificateFile, err)
 	}
 	bar := app.newResultProgressBar(-1, "verifying entries")
 	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
@@ -77,4 +83,15 @@ func (app *application) runRestore(ctx context.Context, pattern, directory strin
 			filepath.Join(directory, backup.HeadsDirectory))
 	}
 	return err
+}
+
+// printOmittedShards names the shards that need a restore on another node.
+func (app *application) printOmittedShards(restorer *node.Restorer) {
+	for _, shard := range restorer.ListOtherShards() {
+		var names []string
+		for _, replica := range restorer.Registry.ListReplicaNodes(shard) {
+			names = append(names, replica.Name)
+		}
+		app.printNotice("%s was not restored, because this node has no replica of it; restore it on one of %s", shard, strings.Join(names, ", "))
+	}
 }

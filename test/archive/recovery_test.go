@@ -30,7 +30,7 @@ func TestStatusNamesTheErasureThatARecoveryHasLost(t *testing.T) {
 	}
 	testutil.RequireNoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(image)))
 	cluster.MustStart(cluster.Nodes...)
-	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.Run("", "recover", "nl/*").ExitCode == 0 })
+	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
 	var remedy []string
 	harness.WaitUntil(t, "status names the erasure", func() bool {
 		remedy = regexp.MustCompile("`chainlog (erase [^`]+)`").FindStringSubmatch(cluster.Run("", "status", shard).Stdout)

@@ -57,7 +57,7 @@ func TestCheckerCatchesAMissingFsync(t *testing.T) {
 		f.MustStart(f.Nodes...)
 		if isDefective {
 			// Logs that end before their segments leave no replica current.
-			harness.WaitUntil(f.t, "the shard is recovered", func() bool { return f.Run("", "recover", string(mainShard)).ExitCode == 0 })
+			harness.WaitUntil(f.t, "the shard is recovered", func() bool { return f.RecoverWithLoss(string(mainShard)).ExitCode == 0 })
 		}
 	})
 }

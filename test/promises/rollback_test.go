@@ -109,6 +109,7 @@ func TestShardRefusesAppendsWhenEveryRunningMachineGetsAnOldImage(t *testing.T) 
 	r.MustStart(r.Nodes...)
 	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(r.Run("", "status").Stdout, "chainlog recover") })
 	r.RequireFailureAtTimeout(outageDuration, harness.Failure{ExitCode: 3}, `{"key":"k","type":"t","payload":0}`, "append", string(mainShard))
-	r.MustRun("", "recover", "nl/*")
+	r.Run("", "recover", "nl/*").RequireExitCode(t, 3)
+	r.RecoverWithLoss("nl/*").RequireExitCode(t, 0)
 	r.requireConflict(r.consumer)
 }

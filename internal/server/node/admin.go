@@ -107,11 +107,7 @@ func (s *adminService) Recover(ctx context.Context, request *connect.Request[api
 	}
 	previousState := hosted.GetStatus().State
 	s.logger.Warn("an operator requested recovery", "shard", hosted.GetName(), "state", previousState, "public_key", transport.GetPeer(ctx).PublicKey)
-	heads := request.Msg.Heads
-	if version := s.registry.GetVersion(); len(heads) > 0 && hosted.GetName().IsRegistry() && version.Size > 0 {
-		heads = append(heads, version.Note) // The copy follows every other node's.
-	}
-	return newResponse(&api.RecoverResponse{PreviousState: previousState}, hosted.Recover(ctx, heads))
+	return newResponse(&api.RecoverResponse{PreviousState: previousState}, (*Node)(s).recoverShard(ctx, hosted, request.Msg))
 }
 
 // TransferLeadership implements apiconnect.AdminServiceHandler.

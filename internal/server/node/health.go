@@ -38,6 +38,7 @@ const (
 	problemNodeRemoved         = "node_removed"
 	problemLogErasureOverdue   = "log_erasure_overdue"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
+	problemRegistryFork        = "registry_fork"
 	problemWitnessConflict     = "witness_conflict"
 	problemWitnessRejected     = "witness_rejected"
 )
@@ -50,6 +51,7 @@ var remedies = map[string]string{
 	problemNodeRemoved:         "stop this node and delete its data_directory",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
+	problemRegistryFork:        "this node applies no change of the registry; if the registry was recovered without this node, save this disk and replace it",
 	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/witnesses.md",
 	problemWitnessRejected:     "configure the witness for this shard (`chainlog witness origin` prints its keys), or correct or remove it with `chainlog witness`",
 }
@@ -106,6 +108,7 @@ func (n *Node) runHealthChecks(ctx context.Context) error {
 		case <-certificateTicker.C:
 			n.checkCertificate()
 			n.checkWitnesses()
+			n.health.recordProblem(n.logger, problemRegistryFork, n.registry.CheckFork())
 		case <-diskTicker.C:
 			n.checkDisk()
 			n.checkDuplicatePeers()

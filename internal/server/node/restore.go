@@ -107,6 +107,26 @@ func (r *Restorer) ListShards() (names []entry.ShardName) {
 	return names
 }
 
+// ListOtherShards returns the shards of Registry of which the node has no replica.
+func (r *Restorer) ListOtherShards() (names []entry.ShardName) {
+	for _, definition := range r.Registry.ListShards() {
+		if !definition.HasReplicaOn(r.self.Number) {
+			names = append(names, definition.Name)
+		}
+	}
+	return names
+}
+
+// CheckCertificate fails unless nodes that follow Registry accept the certificate in config.
+func (r *Restorer) CheckCertificate(config Config) error {
+	loaded, err := loadCredentials(config)
+	if err != nil {
+		return err
+	}
+	loaded.setAuthorities(r.Registry)
+	return loaded.verifyCertificate(loaded.certificate.Load())
+}
+
 // RestoreShard verifies a shard's backup and installs it, unless the node has
 // records of that shard. The replica takes no append and serves no record until it
 // has caught up with its peers, or has been recovered with the newest known head.

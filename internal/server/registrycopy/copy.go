@@ -51,6 +51,8 @@ type Copy struct {
 	version atomic.Pointer[Version]
 	// verifier is at the version's size. It is replaced, never changed.
 	verifier atomic.Pointer[verifier.Verifier]
+	// fork is the last conflict that a version has met, or nil.
+	fork atomic.Pointer[fork]
 	// extendMutex is held while the copy grows.
 	extendMutex sync.Mutex
 }
@@ -149,6 +151,7 @@ type extension struct {
 func (c *Copy) extend(ctx context.Context, note []byte, openSource sourceOpener) error {
 	next, err := c.verifyExtension(ctx, note, openSource)
 	if next == nil {
+		c.detectFork(note, err)
 		return err
 	}
 	c.extendMutex.Lock()

@@ -108,3 +108,27 @@ func TestCopySurvivesARestartAndIsReadAgainAfterDamage(t *testing.T) {
 		checkCreations(c)
 	})
 }
+
+func TestCopyReportsAMajoritySignedHeadOfAnotherHistory(t *testing.T) {
+	for _, forkSize := range []uint64{2, 3, 4} {
+		country := logtest.NewCountry(t, "nl")
+		country.CreateShard("nl/rtm")
+		country.CreateShard("nl/ams")
+		useCopy(t, t.TempDir(), country, func(c *Copy) {
+			extendToHead(t, c, country.Registry)
+			olderHead := country.Registry.SignHead(2)
+			country.Registry = country.Registry.Fork(1)
+			for country.Registry.GetPosition() < forkSize {
+				country.Registry.AppendCheckpoint()
+			}
+			meetHead := func(head proof.Head) entry.Code {
+				_ = c.ExtendFrom(t.Context(), logtest.Copy{Log: country.Registry}, head.Encode()) // Only a longer history fails it.
+				return entry.GetCode(c.CheckFork())
+			}
+			codes := []entry.Code{meetHead(olderHead), meetHead(country.Registry.SignHead(forkSize, country.NodeSigners[0])), meetHead(country.Registry.GetHead())}
+			if expected := []entry.Code{"", "", entry.CodeForkDetected}; !slices.Equal(codes, expected) {
+				t.Errorf("a history of size %d gave codes %q, expected %q", forkSize, codes, expected)
+			}
+		})
+	}
+}

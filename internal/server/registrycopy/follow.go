@@ -29,6 +29,8 @@ const (
 	// otherSourceInterval is how many polls go to the registry's replicas for one that goes to
 	// another node or a seed, which helps when all the replicas that the copy lists are gone.
 	otherSourceInterval = 4
+	// forkCheckInterval is how many polls there are for one that first asks for a head of any size.
+	forkCheckInterval = 5
 )
 
 // Sources gives a Copy access to other nodes.
@@ -52,6 +54,9 @@ func (c *Copy) Follow(ctx context.Context, sources Sources) error {
 		delay := pollTimeout
 		if len(targets) > 0 {
 			target := targets[index%len(targets)]
+			if turn%forkCheckInterval == 0 {
+				c.compareWithSource(ctx, sources.GetClient(target))
+			}
 			err := c.pollSource(ctx, sources.GetClient(target))
 			if errors.Is(err, storage.ErrFailed) {
 				return err

@@ -24,7 +24,9 @@ type reportCollector struct {
 	*localState
 	// frozenBy is the node whose recovery made this replica unconfirmed, or 0.
 	frozenBy NodeID
-	nonce    uint64
+	// hasCurrentDisk is true if only a reconnect has made this replica unconfirmed.
+	hasCurrentDisk bool
+	nonce          uint64
 	// answers holds each node's last answer with nonce, so each was built after the reportCollector began.
 	answers map[NodeID]*report
 	// latest holds each node's last report of any kind. It only guides membership changes.
@@ -37,6 +39,7 @@ type reportCollector struct {
 // discardReports discards the answers, and ignores those that are still in flight.
 func (c *reportCollector) discardReports() {
 	c.nonce, c.answers, c.latest = c.random.Uint64(), map[NodeID]*report{}, map[NodeID]*report{}
+	c.hasCurrentDisk = false
 	c.resetBackoff(0)
 }
 
@@ -87,13 +90,24 @@ func (s *localState) buildReport() *report {
 		last:          s.log.getLastID(),
 		applied:       s.applied.membership.getLogVersion(s.applied.id),
 		position:      s.applied.Position,
+		root:          s.applied.Root,
 		membership:    s.membership,
+		fragmentEnd:   s.fragments.findLastProposal(),
 		hasLog:        s.hasLog(),
 		isNew:         s.state.isNew,
 		isUnconfirmed: s.isUnconfirmed(),
 		hasLostWrites: s.state.hasLostWrites,
 		isRecovering:  s.recovery != nil,
 		isLeader:      s.isLeader(),
+	}
+	unapplied := s.listUnappliedEntries()
+	if count := len(unapplied); count > 0 && !own.hasLog {
+		own.applied = s.applied.membership.getLogVersion(entryID{unapplied[count-1].GetTerm(), unapplied[count-1].GetIndex()})
+	}
+	version := own.getDataThrough(own.last)
+	own.hasAcknowledgedEntries = !s.state.hasLostWrites && (own.hasLog || s.state.origin != logVersion{} && !version.isBefore(dataVersion{s.state.origin, own.position}))
+	if own.endPosition, own.hasEndPosition = own.position, !slices.ContainsFunc(unapplied, isProposal); s.reviewed.logVersion == version.logVersion {
+		own.endPosition, own.hasEndPosition = s.reviewed.position, true
 	}
 	for _, e := range s.log.getRange(s.pipeline.queuedIndex, s.log.getLastIndex()) {
 		if e.GetType() != raftpb.EntryConfChangeV2 {

@@ -22,8 +22,6 @@ type diskQueue struct {
 	held []*raftpb.Message
 	// retained lists, in order, the Writes from the first one with an entry that is not stored.
 	retained []retainedWrite
-	// fragments are part of each rewrite until the replica has an intact log again.
-	fragments fragmentSet
 }
 
 type pendingWrite struct {

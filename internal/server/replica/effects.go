@@ -70,6 +70,8 @@ type Recovery struct {
 	Err *entry.Error
 	// BestNode, if not 0, holds a more recent log than this node. Recover must run there.
 	BestNode NodeID
+	// Plan, if not nil, needs a review before the recovery can succeed.
+	Plan *RecoveryPlan
 }
 
 // Snapshot asks the caller to fetch and verify the records up to Point.Position, pass them to

@@ -52,6 +52,21 @@ func (s fragmentSet) findContinuation(generation uint64, last entryID) logFragme
 	return logFragment{}
 }
 
+// findLastProposal returns the most recent proposal in the set, or zero.
+func (s fragmentSet) findLastProposal() logVersion {
+	var last dataVersion
+	for _, fragment := range s {
+		for _, e := range slices.Backward(fragment.log.entries) {
+			if version := (dataVersion{logVersion: logVersion{fragment.generation, entryID{e.GetTerm(), e.GetIndex()}}}); !last.isBefore(version) {
+				break
+			} else if isProposal(e) {
+				last = version
+			}
+		}
+	}
+	return last.logVersion
+}
+
 // acceptsFragments reports whether the sender's log is outside Raft and may become that of a recovery.
 func (p *report) acceptsFragments() bool {
 	return p.hasLog && (p.hasLostWrites || p.isRecovering && p.isUnconfirmed)
@@ -83,4 +98,15 @@ func (s fragmentSet) buildRecords(raftID uint64) (records []walRecord) {
 		}
 	}
 	return records
+}
+
+// listUnappliedEntries returns the entries after the applied records: those of the log, or without
+// one those that were set aside. The slice is valid until the log changes.
+func (s *localState) listUnappliedEntries() []*raftpb.Entry {
+	if s.hasLog() {
+		return s.log.getRange(s.applied.id.index, s.log.getLastIndex())
+	}
+	log := memoryLog{base: s.applied.id}
+	s.fragments.extendLog(&durableState{generation: s.applied.membership.generation}, &log, logFragment{})
+	return log.entries
 }

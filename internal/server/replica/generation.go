@@ -81,15 +81,25 @@ func (c *reportCollector) isOutdated() bool {
 	})
 }
 
+// isSuperseded reports whether the recovery that froze this replica has started a generation. During a
+// move, that can reach enough voters while a quorum of this generation remains.
+func (c *reportCollector) isSuperseded() bool {
+	own := c.buildReport()
+	return c.isFrozen() && !c.membership.isProvisional && slices.ContainsFunc(c.listReports(), func(p *report) bool {
+		return p.hasLog && p.generation > own.generation && !own.mayHoldReceiptsBeyond(p)
+	})
+}
+
 // suspendProvisionalVoter makes a voter of a provisional generation unconfirmed. The answers that
 // justified the generation hold only while their senders stay connected: a node that was away may
 // have helped another generation to issue receipts, and then lost its disk.
-func (r *Replica) suspendProvisionalVoter(reason string) {
-	if r.membership.isProvisional && r.isVoter() && !r.isUnconfirmed() {
-		r.config.Logger.Warn("the new generation is unconfirmed until all nodes answer", "reason", reason)
+func (r *Replica) suspendProvisionalVoter(reason string) (isSuspended bool) {
+	if isSuspended = r.membership.isProvisional && r.isVoter() && !r.isUnconfirmed(); isSuspended {
+		r.config.Logger.Warn("the new generation is unconfirmed until its peers answer", "reason", reason)
 		r.freeze()
 		r.reports.discardReports()
 	}
+	return isSuspended
 }
 
 // shouldJoinGeneration reports whether this replica should give up its log for a leader of another
@@ -100,7 +110,9 @@ func (s *localState) shouldJoinGeneration(leader *report) bool {
 	case s.leader != 0 && s.hasLog() && !s.membership.isProvisional:
 		return false
 	case leader.membership.isProvisional:
-		return leader.generation > own.generation && !own.mayHoldReceiptsBeyond(leader)
+		// Of two provisional generations, the one with the higher number may be outdated, and then has no leader.
+		isAbandoned := s.leader == 0 && (!s.hasLog() || s.membership.isProvisional && leader.mayHoldReceiptsBeyond(own))
+		return (leader.generation > own.generation || isAbandoned) && !own.mayHoldReceiptsBeyond(leader)
 	case s.membership.isProvisional:
 		// A deposed leader of the generation that this one continues has committed nothing beyond it.
 		return own.getDataThrough(own.last).isBefore(leader.getDataThrough(leader.committed))
@@ -136,7 +148,9 @@ func (r *Replica) startGeneration() {
 	r.stopRaft()
 	r.cancelSnapshot()
 	if !r.hasLog() {
-		r.resetLog(memoryLog{base: r.applied.id}, membership{})
+		log := memoryLog{base: r.applied.id}
+		log.appendEntries(r.listUnappliedEntries())
+		r.resetLog(log, membership{})
 		r.state.commit = r.applied.id.index
 	}
 	r.state = durableState{

@@ -20,6 +20,7 @@ type durableState struct {
 	// this replica's log is as recent.
 	floor entryID
 	// isFounder is true if this Raft ID began as the only voter of its generation, with the log origin.
+	// For a replica without a log, origin is the intact log that it has set aside, or zero.
 	isFounder bool
 	origin    logVersion
 	// isNew is Config.IsNew, kept until the replica first has a log.

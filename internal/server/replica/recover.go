@@ -1,11 +1,12 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // recoveryTimeout bounds each of the two rounds of a recovery.
@@ -15,53 +16,52 @@ const recoveryTimeout = 3 * time.Second
 // be needed and possible here, it freezes them, so that the old generation cannot resume, and checks
 // their frozen state again.
 type recoveryAttempt struct {
-	tag                        any
-	hasKnownHead, isReconciled bool
-	isFreezing                 bool
-	deadline                   time.Duration
+	tag        any
+	request    RecoveryRequest
+	isFreezing bool
+	deadline   time.Duration
 }
 
-// Reconciliation shows that restored records include the newest known head.
-type Reconciliation struct {
-	chainHash entry.Hash
+// RecoveryRequest says what a recovery must preserve, and which losses an operator has accepted.
+type RecoveryRequest struct {
+	// Shard and GetNodeName serve the messages of refusals.
+	Shard       entry.ShardName
+	GetNodeName func(NodeID) string
+	// Heads have signatures that the caller has verified. The log must extend each.
+	Heads []proof.Head
+	// LostNodes need not answer, and the log need not include their records.
+	LostNodes []NodeID
+	// AcceptsLossAfterHeads accepts the loss of the receipts after Heads that no node holds.
+	AcceptsLossAfterHeads bool
+	// AcceptLossAfter, if not nil, does the same for a log that ends at exactly that position.
+	AcceptLossAfter *uint64
+	// Review answers the Recovery.Plan of the previous call, or is nil.
+	Review *RecoveryReview
 }
 
-// Reconcile checks that the applied records extend the head with headSize and headRoot, whose
-// signatures the caller has verified. Continuing from records that do not would fork the shard.
-func (a *Applier) Reconcile(headSize uint64, headRoot entry.Hash, history History) (*Reconciliation, error) {
-	if headSize > a.point.Position {
-		return nil, entry.Errorf(entry.CodeTruncated, "the records end at position %d, before the known head of size %d; restore a newer backup", a.point.Position, headSize)
-	}
-	root, err := history.GetRoot(headSize)
-	if err != nil {
-		return nil, fmt.Errorf("compute the root at size %d: %w", headSize, err)
-	}
-	if root != headRoot {
-		return nil, entry.Errorf(entry.CodeForkDetected, "the records have root %s at size %d, but the known head has %s", root, headSize, headRoot)
-	}
-	return &Reconciliation{chainHash: a.point.ChainHash}, nil
-}
-
-// Recover restarts a shard that cannot elect a leader, from the most recent log on the live nodes.
-// Receipts that only unreachable or damaged replicas held are lost, so an operator must ask for it.
-// It needs a majority of a replica set to answer, even if they hold nothing. If this replica was
-// restored from a backup, reconciliation must come from [Applier.Reconcile]; otherwise it is nil.
-func (r *Replica) Recover(tag any, reconciliation *Reconciliation) {
+// Recover restarts a shard that cannot elect a leader, from the most recent log on the live nodes. It
+// needs a majority of a replica set to answer, even if they hold nothing, and refuses if it may lose a
+// receipt whose loss request does not accept. While the answer has a Plan, the caller passes that to
+// [Applier.ReviewRecovery] and calls Recover again.
+func (r *Replica) Recover(tag any, request RecoveryRequest) {
 	r.now = r.config.Clock()
 	var err *entry.Error
 	switch {
 	case r.isClosed:
 		err = entry.Errorf(entry.CodeClosed, "node %d closed the replica", r.config.Node)
 	case r.recovery != nil:
-		err = newConcurrentRecoveryError(r.config.Node)
+		err = request.newConcurrentRecoveryError(r.config.Node)
 	case r.isLeader():
-		err = newHasLeaderError(r.config.Node)
+		err = request.newHasLeaderError(r.config.Node)
 	}
 	if err != nil {
 		r.effects.Recoveries = append(r.effects.Recoveries, Recovery{Tag: tag, Err: err})
 		return
 	}
-	r.recovery = &recoveryAttempt{tag: tag, hasKnownHead: reconciliation != nil, isReconciled: reconciliation != nil && reconciliation.chainHash == r.applied.ChainHash}
+	if review := request.Review; review != nil {
+		r.reviewed = dataVersion{review.plan.version, review.EndPosition}
+	}
+	r.recovery = &recoveryAttempt{tag: tag, request: request}
 	r.startRecoveryRound()
 }
 
@@ -74,8 +74,8 @@ func (r *Replica) startRecoveryRound() {
 
 func (r *Replica) tickRecovery() {
 	if r.recovery != nil && r.now.Monotonic >= r.recovery.deadline {
-		r.finishRecovery(entry.Errorf(entry.CodeTimeout, "live nodes %v did not answer within %s, or node %d is still applying records; run recover again",
-			r.reports.listSilentNodes(), recoveryTimeout, r.config.Node), 0)
+		r.finishRecovery(entry.Errorf(entry.CodeTimeout, "live nodes [%s] did not answer within %s, or node %s is still applying records; run recover again",
+			r.recovery.request.formatNodes(r.reports.listSilentNodes()...), recoveryTimeout, r.recovery.request.formatNodes(r.config.Node)), 0)
 	}
 }
 
@@ -87,9 +87,9 @@ func (r *Replica) finishRecovery(err *entry.Error, bestNode NodeID) {
 	}
 }
 
-// listSilentNodes returns the live nodes of the open replica sets that have not answered.
+// listSilentNodes returns the live nodes of listQuorumNodes that have not answered.
 func (c *reportCollector) listSilentNodes() []NodeID {
-	return slices.DeleteFunc(deleteNode(c.config.Placement.listNodes(), c.config.Node), func(node NodeID) bool {
+	return slices.DeleteFunc(deleteNode(c.listQuorumNodes(), c.config.Node), func(node NodeID) bool {
 		return c.answers[node] != nil || !c.getPeer(node).IsAlive
 	})
 }
@@ -105,6 +105,11 @@ func (r *Replica) evaluateRecovery() {
 		r.recovery.isFreezing = true
 		r.freeze()
 		r.startRecoveryRound()
+	} else if plan, review := r.reports.buildRecoveryPlan(), r.recovery.request.Review; review == nil || !review.plan.isEqual(plan) {
+		r.finishRecovery(nil, 0)
+		r.effects.Recoveries[len(r.effects.Recoveries)-1].Plan = plan
+	} else if review.refusal != nil {
+		r.finishRecovery(review.refusal, 0)
 	} else {
 		r.startGeneration()
 		r.finishRecovery(nil, 0)
@@ -113,45 +118,51 @@ func (r *Replica) evaluateRecovery() {
 
 // checkRecovery returns why this replica must not start a generation, given the answers.
 func (c *reportCollector) checkRecovery() (bestNode NodeID, err *entry.Error) {
-	own := c.buildReport()
-	best := own
-	for _, p := range append(c.listReports(), own) {
+	own, request := c.buildReport(), &c.recovery.request
+	reports := append([]*report{own}, c.listReports()...)
+	for _, p := range reports {
 		switch {
 		case p.isLeader:
-			return 0, newHasLeaderError(getNode(p.id))
+			return 0, request.newHasLeaderError(getNode(p.id))
 		case p.isRecovering && p != own:
-			return 0, newConcurrentRecoveryError(getNode(p.id))
-		case best.getDataThrough(best.last).isBefore(p.getDataThrough(p.last)):
-			best = p
+			return 0, request.newConcurrentRecoveryError(getNode(p.id))
 		}
 	}
-	hasMajority := slices.ContainsFunc(c.config.Placement.Sets, func(set ReplicaSet) bool {
-		answered := slices.DeleteFunc(slices.Clone(set.Nodes), func(node NodeID) bool {
-			return node != c.config.Node && c.answers[node] == nil
-		})
-		return set.isOpen() && len(answered) >= computeMajority(len(set.Nodes))
-	})
-	switch {
-	case !hasMajority:
-		return 0, entry.Errorf(entry.CodeNoQuorum, "only %d of nodes %v answered; start a majority of them, with empty disks if necessary, and run recover again",
-			len(c.answers)+1, c.config.Placement.listNodes())
-	case best != own:
-		return getNode(best.id), entry.Errorf(entry.CodeNotLeader, "node %d holds a more recent log than node %d; run recover there", getNode(best.id), c.config.Node)
-	case !own.hasLog && (c.applied.isRestored() || c.recovery.hasKnownHead) && !c.recovery.isReconciled:
-		return 0, entry.Errorf(entry.CodeNotReady, "node %d was restored from a backup at position %d; give recover the newest known head", c.config.Node, own.position)
+	if err := c.checkAbsentNodes(own); err != nil {
+		return 0, err
+	}
+	if best := findMostRecentReport(reports); best != own {
+		return getNode(best.id), entry.Errorf(entry.CodeNotLeader, "node %s holds a more recent log than node %s; run recover there",
+			request.formatNodes(getNode(best.id)), request.formatNodes(c.config.Node))
 	}
 	return 0, nil
+}
+
+// BeginRestore gives up the log of review for records that end after it, and that state has verified.
+// The caller installs the returned Snapshot and calls ReportSnapshot. It returns nil if the replica has
+// moved on since review.
+func (r *Replica) BeginRestore(review *RecoveryReview, state *verifier.Verifier) *Snapshot {
+	r.now = r.config.Clock()
+	if own := r.buildReport(); r.isClosed || r.leader != 0 || r.snapshot != nil || r.recovery != nil ||
+		own.getDataThrough(own.last).logVersion != review.plan.version || state.GetPosition() <= review.EndPosition {
+		return nil
+	}
+	r.rejoin("verified records extend beyond the log")
+	r.snapshot = &pendingSnapshot{point: newInitialPoint(state), isEmitted: true}
+	return &Snapshot{Point: r.snapshot.point}
 }
 
 // freeze makes a replica with a log unconfirmed, so it needs every voter's answer to resume.
 // The recovering replica gives none until it has finished.
 func (r *Replica) freeze() {
-	if r.hasLog() && r.state.diskEpoch != 0 {
+	if r.hasLog() && !r.isFrozen() {
 		r.stopRaft()
 		r.state.diskEpoch = 0
 		r.disk.rewriteAndHold()
 	}
 }
+
+func (s *localState) isFrozen() bool { return s.state.diskEpoch == 0 }
 
 // receiveFreeze answers once the freeze is durable; the recovering replica repeats its query.
 func (r *Replica) receiveFreeze(query *report) {
@@ -166,10 +177,10 @@ func (r *Replica) receiveFreeze(query *report) {
 	}
 }
 
-func newHasLeaderError(leader NodeID) *entry.Error {
-	return entry.Errorf(entry.CodeAlreadyExists, "node %d leads the shard, so it needs no recovery", leader)
+func (q *RecoveryRequest) newHasLeaderError(leader NodeID) *entry.Error {
+	return entry.Errorf(entry.CodeAlreadyExists, "node %s leads the shard, so it needs no recovery", q.formatNodes(leader))
 }
 
-func newConcurrentRecoveryError(node NodeID) *entry.Error {
-	return entry.Errorf(entry.CodeNotReady, "a recovery is in progress on node %d; wait for its result", node)
+func (q *RecoveryRequest) newConcurrentRecoveryError(node NodeID) *entry.Error {
+	return entry.Errorf(entry.CodeNotReady, "a recovery is in progress on node %s; wait for its result", q.formatNodes(node))
 }

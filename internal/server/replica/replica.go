@@ -103,6 +103,10 @@ type localState struct {
 	pipeline applyPipeline
 	snapshot *pendingSnapshot
 	recovery *recoveryAttempt
+	// reviewed is the log of the last RecoveryReview, with its EndPosition.
+	reviewed dataVersion
+	// fragments are part of each rewrite until the replica has an intact log again.
+	fragments fragmentSet
 	// isAheadOfLeader is true if the last snapshot ended before the applied records.
 	isAheadOfLeader bool
 
@@ -297,7 +301,9 @@ func (r *Replica) refreshPeers() {
 // handleNewSession repeats whatever the node may have missed.
 func (r *Replica) handleNewSession(view peerView) {
 	if view.IsAlive {
-		r.suspendProvisionalVoter("a node reconnected")
+		if r.suspendProvisionalVoter("a node reconnected") {
+			r.reports.hasCurrentDisk = true
+		}
 		r.reports.resetBackoff(0)
 		r.election.resetBackoff()
 	}

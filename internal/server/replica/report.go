@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
 
@@ -27,12 +28,18 @@ type report struct {
 	id, generation, term uint64
 	// last ends the log.
 	last, committed entryID
-	// position counts the sender's records, and applied is the log that produced them.
-	position   uint64
-	applied    logVersion
-	membership membership
+	// position counts the sender's records, and root is their Merkle root.
+	position uint64
+	root     entry.Hash
+	// applied is the log that produced the records. Without hasLog, it includes the entries set aside after them.
+	applied logVersion
+	// endPosition is what position would be with all entries applied. It is valid if hasEndPosition.
+	endPosition uint64
+	membership  membership
 	// pending lists the memberships in the sender's log that it has not applied.
 	pending []membership
+	// fragmentEnd is the last proposal that the sender has set aside, or zero.
+	fragmentEnd logVersion
 	// continuation extends the log of a recipient whose query acceptsFragments.
 	continuation logFragment
 
@@ -41,10 +48,13 @@ type report struct {
 	isResigning bool
 	// hasLostWrites says that the sender's log serves a recovery, but confirms no disk.
 	hasLostWrites bool
+	// hasAcknowledgedEntries says that the sender knows of no loss of an entry that it has acknowledged.
+	hasAcknowledgedEntries bool
+	hasEndPosition         bool
 }
 
 func (p *report) listFlags() []*bool {
-	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning, &p.hasLostWrites}
+	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning, &p.hasLostWrites, &p.hasAcknowledgedEntries, &p.hasEndPosition}
 }
 
 func encodeReport(p *report) [][]byte {
@@ -55,6 +65,7 @@ func encodeReport(p *report) [][]byte {
 	buffer := appendFlags([]byte{formatVersion, kindReport}, flags...)
 	buffer = appendNumbers(buffer, uint64(p.purpose), p.nonce, p.id, p.generation, p.term, p.committed.term, p.committed.index)
 	buffer = appendLogVersion(appendNumbers(buffer, p.last.term, p.last.index, p.position), p.applied)
+	buffer = appendLogVersion(append(appendNumbers(buffer, p.endPosition), p.root[:]...), p.fragmentEnd)
 	buffer = codec.AppendList(appendMembership(buffer, p.membership), p.pending, appendMembership)
 	log := &p.continuation.log
 	return appendEntryParts(appendLogVersion(buffer, logVersion{p.continuation.generation, log.base}), log.entries)
@@ -66,6 +77,7 @@ func (d *decoder) readReport() *report {
 	p.purpose, p.nonce = reportPurpose(d.ReadUvarint()), d.ReadUvarint()
 	p.id, p.generation, p.term, p.committed = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.readEntryID()
 	p.last, p.position, p.applied = d.readEntryID(), d.ReadUvarint(), d.readLogVersion()
+	p.endPosition, p.root, p.fragmentEnd = d.ReadUvarint(), d.readHash(), d.readLogVersion()
 	p.membership = d.readMembership()
 	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })
 	previous := d.readLogVersion()

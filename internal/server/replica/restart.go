@@ -25,7 +25,7 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 		isComplete, r.state.isNew = recovered.lastIndex > 0 && hasLink, false
 	}
 	members := r.applied.membership
-	if recovered.lastIndex == 0 && len(r.disk.fragments.findContinuation(members.generation, r.applied.id).log.entries) > 0 {
+	if recovered.lastIndex == 0 && !r.buildReport().hasAcknowledgedEntries && len(r.disk.fragments.findContinuation(members.generation, r.applied.id).log.entries) > 0 {
 		// The stored records that an earlier start lacked are back, and the fragments continue them.
 		r.state.generation, r.state.hasLostWrites, isComplete = members.generation, true, true
 		recovered.log = memoryLog{base: r.applied.id}
@@ -36,6 +36,9 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 	}
 	if !isComplete || members.generation != r.state.generation || getNode(r.state.id) != r.config.Node {
 		r.state.isNew = recovered.lastIndex == 0 && (r.state.isNew || r.config.IsNew)
+		if recovered.lastIndex > 0 || getNode(r.state.id) != r.config.Node {
+			r.state.origin = logVersion{}
+		}
 		if len(recovered.log.entries) > 0 {
 			r.disk.fragments.addEntries(r.state.generation, recovered.log.base, recovered.log.entries)
 		}
@@ -72,7 +75,7 @@ func (r *Replica) SetDiskEpoch(epoch uint64) {
 	r.stopRaft()
 	r.reports.discardReports()
 	if !r.hasLog() {
-		r.state.isNew = false
+		r.state.isNew, r.state.origin = false, logVersion{}
 		r.rejoin("the node has run on another disk")
 	}
 }
@@ -93,12 +96,16 @@ func (r *Replica) rejoin(reason string) {
 	r.stopRaft()
 	r.cancelSnapshot()
 	r.reports.frozenBy = 0
+	var origin logVersion
+	if own := r.buildReport(); own.hasAcknowledgedEntries {
+		origin = own.getDataThrough(own.last).logVersion
+	}
 	stored := max(r.pipeline.storedIndex, r.log.base.index)
 	if entries := r.log.getRange(stored, r.log.getLastIndex()); len(entries) > 0 {
 		r.disk.fragments.addEntries(r.state.generation, entryID{r.log.getTerm(stored), stored}, entries)
 	}
 	r.resetLog(memoryLog{}, membership{})
-	r.state = durableState{id: generateRaftID(r.config.Node, r.random), diskEpoch: r.config.DiskEpoch, isNew: r.state.isNew}
+	r.state = durableState{id: generateRaftID(r.config.Node, r.random), diskEpoch: r.config.DiskEpoch, isNew: r.state.isNew, origin: origin}
 	r.config.Logger.Info("replica joins under a new Raft ID", "raft_id", r.state.id, "reason", reason)
 	r.disk.rewriteAndHold()
 	r.reports.discardReports()
@@ -178,10 +185,14 @@ func (c *reportCollector) listMissingVoters() []uint64 {
 // listMissingNodes returns the nodes whose answers are needed to bound what this replica has lost.
 // A sole voter, or a quorum that is a minority of the replica set, commits membership changes that may
 // be lost from all those voters. Then the answers lead to the newest membership only if they come from
-// the whole placement. Any node may also hold a generation that has replaced a provisional one.
+// the whole placement. Any node may also hold a generation that has replaced a provisional
+// or a frozen one.
 func (c *reportCollector) listMissingNodes() []NodeID {
 	ids, memberships := c.listMissingVoters(), c.listCandidateMemberships()
-	if memberships[0].isProvisional || slices.ContainsFunc(memberships, func(m membership) bool { return m.isSoleVoter(c.state.id) || c.config.Placement.hasMinorityQuorum(m) }) {
+	if c.isFrozen() && c.hasCurrentDisk && c.coversEveryQuorum() {
+		return listNodesOf(ids)
+	}
+	if c.isFrozen() || memberships[0].isProvisional || slices.ContainsFunc(memberships, func(m membership) bool { return m.isSoleVoter(c.state.id) || c.config.Placement.hasMinorityQuorum(m) }) {
 		for _, node := range deleteNode(c.config.Placement.listNodes(), c.config.Node) {
 			if c.answers[node] == nil {
 				ids = append(ids, uint64(node))
@@ -215,7 +226,7 @@ func (c *reportCollector) findFloor() (floor entryID) {
 
 // confirmDisk makes an unconfirmed replica current once every required voter has answered.
 func (r *Replica) confirmDisk() {
-	if r.state.hasLostWrites || len(r.reports.listMissingNodes()) > 0 || r.reports.isOutdated() {
+	if r.state.hasLostWrites || len(r.reports.listMissingNodes()) > 0 || r.reports.isOutdated() || r.reports.isSuperseded() {
 		return
 	}
 	r.reports.frozenBy = 0

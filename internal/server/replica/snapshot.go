@@ -39,6 +39,9 @@ func (r *Replica) receiveSnapshot(m *raftpb.Message) error {
 	case point.Position < r.applied.Position:
 		// Any response would make the leader repeat the snapshot at once, without end.
 		r.isAheadOfLeader = true
+	case !r.hasLog() && !point.membership.hasMember(r.state.id):
+		// Only a point after this Raft ID's addition covers all that the node acknowledged under earlier
+		// ones. The leader repeats the snapshot after its next heartbeat.
 	default:
 		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
 		r.snapshot = &pendingSnapshot{point: point, leader: m.GetFrom(), term: m.GetTerm()}
@@ -86,6 +89,7 @@ func (r *Replica) ReportSnapshot(isInstalled bool) {
 	r.stopRaft()
 	r.resetLog(memoryLog{base: point.id}, point.membership)
 	r.state.commit, r.state.isNew = point.id.index, false
+	r.state.isFounder, r.state.origin = false, logVersion{}
 	r.clearReachedFloor()
 	r.disk.rewriteAndHold()
 	if !r.isUnconfirmed() {

@@ -155,7 +155,13 @@ func (c *reportCollector) needsRecover() bool {
 	if !slices.ContainsFunc(c.config.Placement.listNodes(), func(node NodeID) bool {
 		return node != c.config.Node && (c.answers[node] == nil || !c.getPeer(node).IsAlive)
 	}) {
-		return !c.hasLog() || !c.isVoter() || c.isUnconfirmed() || slices.ContainsFunc(c.membership.voters, isLost)
+		if !c.hasLog() || !c.isVoter() {
+			// The voters may only be cut off from each other, which they alone can tell.
+			return !slices.ContainsFunc(reports, func(p *report) bool {
+				return p.hasLog && p.membership.hasVoter(p.id) && (!p.isUnconfirmed || !slices.ContainsFunc(p.membership.voters, isLost))
+			})
+		}
+		return c.isUnconfirmed() || slices.ContainsFunc(c.membership.voters, isLost)
 	}
 	return c.hasLog() && !c.membership.hasQuorumOf(func(id uint64) bool { return !isPlaceholder(id) && !isLost(id) })
 }

@@ -105,7 +105,7 @@ func (s *Runner) performEffects(effects replica.Effects) {
 		answerRequest(read.Tag, answer{Receipt: Receipt{Position: read.Position}, err: read.Err})
 	}
 	for _, recovery := range effects.Recoveries {
-		answerRequest(recovery.Tag, answer{bestNode: recovery.BestNode, err: recovery.Err})
+		answerRequest(recovery.Tag, answer{plan: recovery.Plan, err: recovery.Err})
 	}
 }
 

@@ -15,7 +15,7 @@ const minCheckpointInterval = time.Second
 type answer struct {
 	Receipt
 	timestamp int64
-	bestNode  replica.NodeID
+	plan      *replica.RecoveryPlan
 	err       *entry.Error
 }
 
@@ -85,23 +85,4 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Re
 	}
 	chainHash, err := s.store.GetChainHash(position)
 	return Receipt{position, chainHash}, err
-}
-
-// Recover resumes a shard whose replicas cannot confirm their disks to each other, or that was
-// restored from a backup. Restored records must extend each of the signed heads in notes.
-func (s *Runner) Recover(ctx context.Context, notes [][]byte) error {
-	if err := s.checkSalvagedRecords(s.GetApplied().Position); err != nil {
-		return entry.Errorf(entry.CodeNotLeader, "%v", err)
-	}
-	// Only the replica with the most recent log has to reach the heads, so a failure waits for the peers' answers.
-	reconciliation, reconcileErr := s.reconcile(notes)
-	result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, reconciliation) })
-	if reconcileErr != nil && entry.GetCode(err) == entry.CodeNotReady {
-		return reconcileErr
-	}
-	if result.bestNode != 0 {
-		return entry.Errorf(entry.CodeNotLeader, "node %s holds a more recent log of shard %s; run `chainlog recover` for that node",
-			s.getNodeName(result.bestNode), s.name)
-	}
-	return err
 }

@@ -1,14 +1,12 @@
 package shard
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
-	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -22,26 +20,6 @@ func IsRestoreInterrupted(store *storage.ShardStore) bool {
 func FinishRestore(store *storage.ShardStore, state *verifier.Verifier) error {
 	point := applyPoint{scrub: history.ScrubProgress{CompletedAt: time.Now().UnixMicro()}, applierState: replica.EncodeRestoredState(state)}
 	return store.Sync(state.GetPosition(), point.encode())
-}
-
-// reconcile checks that the replica's records extend each of the signed heads in notes. It returns
-// nil if there are none, and with an error a value that matches no records.
-func (s *Runner) reconcile(notes [][]byte) (reconciliation *replica.Reconciliation, err error) {
-	for _, note := range notes {
-		head, err := proof.ParseHead(note)
-		if err == nil {
-			err = s.env.GetRegistry().VerifyHead(s.name, head)
-		}
-		if err == nil {
-			s.verifierMutex.Lock()
-			reconciliation, err = s.applier.Reconcile(head.Size, head.Root, storedHistory{s.store})
-			s.verifierMutex.Unlock()
-		}
-		if err != nil {
-			return new(replica.Reconciliation), fmt.Errorf("reconcile shard %s with the head of size %d: %w", s.name, head.Size, err)
-		}
-	}
-	return reconciliation, nil
 }
 
 // ListLiveGrants returns the root keys and the grants that are valid at the last applied position.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -79,6 +80,7 @@ type response struct {
 	conditionErr *entry.Error
 	wasProposed  bool
 	bestNode     replica.NodeID
+	plan         *replica.RecoveryPlan
 }
 
 // request is the tag of a call into a Replica.
@@ -148,15 +150,40 @@ func (n *node) requestCheckpoint() *request {
 	})
 }
 
-// requestRecovery runs Recover, and again on the node that it names.
-func (n *node) requestRecovery(reconciliation *replica.Reconciliation) *request {
-	n.cluster.tracef("the operator runs recover on node %d", n.id)
-	return n.sendRequest(func(target *replica.Replica, tag *request) { target.Recover(tag, reconciliation) }, func(result response) {
-		n.cluster.tracef("recover on node %d returned %v", n.id, result.err)
+// requestRecovery runs recoverHere, and again on the node that it names. options may be nil.
+func (n *node) requestRecovery(options *replica.RecoveryRequest) *request {
+	return n.recoverHere(options, func(result response) {
 		if result.bestNode != 0 {
-			n.cluster.schedule(time.Millisecond, func() { n.cluster.getNode(result.bestNode).requestRecovery(nil) })
+			n.cluster.schedule(time.Millisecond, func() { n.cluster.getNode(result.bestNode).requestRecovery(options) })
 		}
 	})
+}
+
+// recoverHere runs Recover, and again with the review of each plan. options may be nil.
+func (n *node) recoverHere(options *replica.RecoveryRequest, onFinish func(response)) *request {
+	c, outcome, arguments := n.cluster, &request{onFinish: onFinish}, *cmp.Or(options, &replica.RecoveryRequest{})
+	c.tracef("the operator runs recover on node %d", n.id)
+	arguments.Shard, arguments.GetNodeName = "nl", func(id replica.NodeID) string { return fmt.Sprint("nl-", id) }
+	var send func()
+	send = func() {
+		n.sendRequest(func(target *replica.Replica, tag *request) { target.Recover(tag, arguments) }, func(result response) {
+			if result.plan == nil {
+				c.tracef("recover on node %d returned %v", n.id, result.err)
+				outcome.finish(result)
+				return
+			}
+			applier, err := replica.NewApplier(getFixture().id, n.process.applier.EncodeState())
+			if err == nil {
+				arguments.Review, err = applier.ReviewRecovery(result.plan, arguments, n.process)
+			}
+			if err != nil {
+				c.failf("node %d cannot review its recovery: %v", n.id, err)
+			}
+			c.schedule(time.Millisecond, send)
+		})
+	}
+	send()
+	return outcome
 }
 
 // writer sends one stream's entries, a few at a time, and retries each until it has a receipt.

@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
@@ -317,8 +320,7 @@ func (f *faultInjector) recoverWithout(absent ...*node) *node {
 	c := f.cluster
 	c.runFor(time.Second)
 	for _, n := range excludeNodes(c.listMembers(), absent) {
-		c.tracef("the operator runs recover on node %d", n.id)
-		r := n.sendRequest(func(target *replica.Replica, tag *request) { target.Recover(tag, nil) }, func(response) {})
+		r := n.recoverHere(acceptLossOfNodes(absent...), func(response) {})
 		if c.runUntil(10*time.Second, func() bool { return r.isFinished }); r.isSuccessful() {
 			f.recoveryCount++
 			return n
@@ -397,5 +399,22 @@ func (f *faultInjector) recoverIfAdvised() {
 		c.failf("no progress: node %d asks for recover, but no disk was damaged", index+1)
 	}
 	f.recoveryCount++
-	c.nodes[index].requestRecovery(nil)
+	f.followRecoveryAdvice(c.nodes[index], nil)
+}
+
+// followRecoveryAdvice runs recover on n, and then whatever a refusal names. Nodes that have yet to
+// join look like emptied ones, so it may have to accept a loss, which must include no receipt.
+func (f *faultInjector) followRecoveryAdvice(n *node, options *replica.RecoveryRequest) {
+	c := f.cluster
+	n.recoverHere(options, func(result response) {
+		if result.bestNode != 0 {
+			c.schedule(time.Millisecond, func() { f.followRecoveryAdvice(c.getNode(result.bestNode), options) })
+		} else if _, text, isFound := strings.Cut(fmt.Sprint(result.err), "--accept-loss-after nl="); isFound {
+			position, err := strconv.ParseUint(text, 10, 64)
+			if err != nil || position < c.checker.lastReceiptPosition {
+				c.failf("lost receipt: recover offers to continue after position %s, expected at least %d", text, c.checker.lastReceiptPosition)
+			}
+			c.schedule(time.Millisecond, func() { f.followRecoveryAdvice(n, &replica.RecoveryRequest{AcceptLossAfter: &position}) })
+		}
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 )
 
 // saveOnlyInLogs saves entryCount entries, and kills nodes with their stores as they were before. It
@@ -52,7 +54,7 @@ func TestRecoverMergesLogsThatLackDifferentEntries(t *testing.T) {
 		s.a.start()
 		s.b.start()
 		s.requireNoElection(s.nodes...)
-		s.waitForResponse(s.a.requestRecovery(nil))
+		s.waitForResponse(s.a.requestRecovery(&replica.RecoveryRequest{LostNodes: []replica.NodeID{s.c.id}, AcceptLossAfter: new(s.checker.getSize())}))
 		s.requireRecovery()
 	})
 }
@@ -71,7 +73,7 @@ func TestRecoverUsesTheLogOfAReplicaThatLostItsStore(t *testing.T) {
 		s.a.start()
 		s.c.start()
 		s.requireNoElection(s.nodes...)
-		s.require(s.waitForResponse(s.c.requestRecovery(nil)).err == nil, "recover must succeed")
+		s.require(s.waitForResponse(s.c.requestRecovery(acceptLossOfNodes(s.b))).err == nil, "recover must succeed")
 		s.requireRecovery()
 	})
 }
@@ -84,7 +86,7 @@ func TestReplicaThatMissedALossyRecoveryKeepsItsEntries(t *testing.T) {
 		s.a.start()
 		s.c.start()
 		s.requireNoElection(s.nodes...)
-		s.require(s.waitForResponse(s.c.requestRecovery(nil)).err == nil, "recover must succeed")
+		s.require(s.waitForResponse(s.c.requestRecovery(acceptLossOfNodes(s.b))).err == nil, "recover must succeed")
 		s.waitUntilCurrent(s.a)
 		for range 2 {
 			s.rewriteAndRestart(s.b)

@@ -38,6 +38,8 @@ type process struct {
 	isCatchingUp  bool
 	isDirty       bool
 	publishedSize uint64
+	// isApplierStalled holds batches back, as a full disk does.
+	isApplierStalled bool
 }
 
 func startProcess(n *node) *process {
@@ -257,7 +259,7 @@ func (p *process) answerRequests(effects replica.Effects) {
 		read.Tag.(*request).finish(response{position: read.Position, err: read.Err})
 	}
 	for _, recovery := range effects.Recoveries {
-		recovery.Tag.(*request).finish(response{err: recovery.Err, bestNode: recovery.BestNode})
+		recovery.Tag.(*request).finish(response{err: recovery.Err, bestNode: recovery.BestNode, plan: recovery.Plan})
 	}
 }
 

@@ -39,7 +39,7 @@ func TestRecoverUsesTheLogsOfReplicasThatLostWrites(t *testing.T) {
 			n.start()
 		}
 		s.requireNoElection(s.nodes...)
-		s.require(s.waitForResponse(s.c.requestRecovery(nil)).bestNode != 0, "the lagging C must refer to another node")
+		s.require(s.waitForResponse(s.c.requestRecovery(&replica.RecoveryRequest{AcceptLossAfter: new(s.checker.getSize())})).bestNode != 0, "the lagging C must refer to another node")
 		s.requireRecovery()
 	})
 }
@@ -105,14 +105,10 @@ func TestRestoredBackupServesNothingUntilReconciled(t *testing.T) {
 		s.requireNever("a restored replica served", func() bool { return s.a.getStatus().CanServe })
 		s.requireRefusal(s.a.requestRecovery(nil), entry.CodeNotReady)
 
-		p, size := s.a.process, s.checker.getSize()
-		_, err := p.applier.Reconcile(size+1, entry.Hash{}, p)
-		s.require(entry.GetCode(err) == entry.CodeTruncated, "a newer head gave %v", err)
-		_, err = p.applier.Reconcile(size, entry.Hash{1}, p)
-		s.require(entry.GetCode(err) == entry.CodeForkDetected, "a different head gave %v", err)
-		reconciliation, err := p.applier.Reconcile(size, s.checker.roots[size-1], p)
-		s.require(err == nil, "the newest head gave %v", err)
-		s.require(s.waitForResponse(s.a.requestRecovery(reconciliation)).err == nil, "recover must succeed")
+		size := s.checker.getSize()
+		s.requireRefusal(s.a.requestRecovery(acceptLossAfterHead(size+1, entry.Hash{})), entry.CodeTruncated)
+		s.requireRefusal(s.a.requestRecovery(acceptLossAfterHead(size, entry.Hash{1})), entry.CodeForkDetected)
+		s.require(s.waitForResponse(s.a.requestRecovery(acceptLossAfterHead(size, s.checker.roots[size-1]))).err == nil, "recover must succeed")
 		s.requireRecovery()
 	})
 }

@@ -89,6 +89,9 @@ func (p *process) queueBatches(batches []replica.Batch) {
 }
 
 func (p *process) applyBatches() {
+	if p.isApplierStalled {
+		return
+	}
 	c := p.node.cluster
 	batches := p.batches
 	p.batches, p.isDirty = nil, true

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"time"
 
@@ -44,21 +46,27 @@ func (o *Operator) findNodeWithoutMajority(ctx context.Context, name string) (*r
 }
 
 // diagnoseConnection returns the problems of a node that was last seen at address, which it cannot report itself.
-func diagnoseConnection(ctx context.Context, country string, node entry.Node, address string, hasAnswered bool) (problems []Problem) {
+func diagnoseConnection(ctx context.Context, state *registry.State, node entry.Node, address string, hasAnswered bool) (problems []Problem) {
+	country := state.GetCountry()
 	if !hasAnswered {
 		connection, err := transport.Dial(ctx, nil, transport.Target{Address: address, PublicKey: node.PublicKey}, transport.ProtocolTail)
 		if err != nil {
 			return nil
 		}
 		connection.Close()
-		expiry := connection.Peer.Certificates[0].NotAfter
-		if time.Now().Before(expiry) {
+		remedy := fmt.Sprintf("run 'chainlog certificate renew %s %s --output node.crt' and copy the file to the node; no restart is needed", country, node.Name)
+		if certificate := connection.Peer.Certificates[0]; !time.Now().Before(certificate.NotAfter) {
+			problems = append(problems, Problem{
+				"certificate_expired", fmt.Sprintf("node %s runs, but its certificate expired at %s", node.Name, certificate.NotAfter.UTC().Format(time.RFC3339)), remedy,
+			})
+		} else if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](connection.Peer.VerifyChain(buildAuthorityPool(state, nil))); isUntrusted && len(state.ListCAs()) > 0 {
+			problems = append(problems, Problem{
+				"certificate_untrusted", fmt.Sprintf("node %s runs, but the registry does not list its certificate's CA %q", node.Name, certificate.Issuer.CommonName),
+				"with the --ca-directory of a CA that the registry lists, " + remedy,
+			})
+		} else {
 			return nil
 		}
-		problems = append(problems, Problem{
-			"certificate_expired", fmt.Sprintf("node %s runs, but its certificate expired at %s", node.Name, expiry.UTC().Format(time.RFC3339)),
-			fmt.Sprintf("run 'chainlog certificate renew %s %s --output node.crt' and copy the file to the node; no restart is needed", country, node.Name),
-		})
 	}
 	if address != node.Address {
 		problems = append(problems, Problem{

@@ -55,13 +55,7 @@ func (o *Operator) RemoveCA(ctx context.Context, certificate *x509.Certificate) 
 	if err != nil || !hasCA(state, certificate) {
 		return err
 	}
-	remaining := x509.NewCertPool()
-	for _, encoded := range state.ListCAs() {
-		// A certificate that does not parse vouches for no node.
-		if other, err := x509.ParseCertificate(encoded); err == nil && !other.Equal(certificate) {
-			remaining.AddCert(other)
-		}
-	}
+	remaining := buildAuthorityPool(state, certificate)
 	for _, node := range state.ListNodes() {
 		if err := checkNodeCertificate(ctx, node, remaining); err != nil {
 			return newUnsafeChangeError("node %s would be cut off; start it with a certificate from another CA first (%v)", node.Name, err)
@@ -69,6 +63,18 @@ func (o *Operator) RemoveCA(ctx context.Context, certificate *x509.Certificate) 
 	}
 	_, err = o.Client.Configure(ctx, o.Country, entry.RemoveCA{Certificate: certificate.Raw})
 	return err
+}
+
+// buildAuthorityPool returns the CAs of state other than excluded, which may be nil.
+func buildAuthorityPool(state *registry.State, excluded *x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, encoded := range state.ListCAs() {
+		// A certificate that does not parse vouches for no node.
+		if certificate, err := x509.ParseCertificate(encoded); err == nil && !certificate.Equal(excluded) {
+			pool.AddCert(certificate)
+		}
+	}
+	return pool
 }
 
 func checkNodeCertificate(ctx context.Context, node entry.Node, authorities *x509.CertPool) error {

@@ -12,11 +12,24 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
+// RecoveryOptions holds the fields of an [api.RecoverRequest].
+type RecoveryOptions struct {
+	KnownHeads      []proof.Head
+	LostNodes       []string
+	AcceptLossAfter *uint64
+}
+
 // RecoverShard makes a shard that cannot elect a leader continue from the most recent log on the
 // nodes that answer, and returns the node that holds it. It returns "" if the shard has a leader.
-// Entries that only the other replicas hold are lost. Records that were restored from a backup must
-// extend each of knownHeads, of which there must be one.
-func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, knownHeads ...proof.Head) (nodeName string, err error) {
+// It fails if that may lose a receipt whose loss options does not accept.
+func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, options RecoveryOptions) (nodeName string, err error) {
+	if nodeName, err = o.resumeShard(ctx, name, options); err != nil {
+		return "", err
+	}
+	return nodeName, o.CoverPosition(ctx, name)
+}
+
+func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, options RecoveryOptions) (nodeName string, err error) {
 	status, err := GetShardStatus(ctx, o.Client, name)
 	if err != nil || status.Leader != "" {
 		return "", err
@@ -32,12 +45,13 @@ func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, known
 		}
 	}
 	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
-	for _, replica := range status.Replicas {
+	// A restored replica defers to a log with unapplied entries until that log's node has been asked.
+	for _, replica := range slices.Repeat(status.Replicas, 2) {
 		if replica.report == nil {
 			continue
 		}
 		// Every replica but the one with the most recent log answers that it is not the leader.
-		if err = o.recoverReplica(ctx, name, replica.Name, knownHeads); entry.GetCode(err) != entry.CodeNotLeader {
+		if err = o.recoverReplica(ctx, name, replica.Name, options); entry.GetCode(err) != entry.CodeNotLeader {
 			nodeName = replica.Name
 			break
 		}
@@ -48,9 +62,9 @@ func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, known
 	return nodeName, nil
 }
 
-func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, knownHeads []proof.Head) error {
-	request := &api.RecoverRequest{Shard: string(shard)}
-	for _, head := range knownHeads {
+func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, options RecoveryOptions) error {
+	request := &api.RecoverRequest{Shard: string(shard), LostNodes: options.LostNodes, AcceptLossAfter: options.AcceptLossAfter}
+	for _, head := range options.KnownHeads {
 		request.Heads = append(request.Heads, head.Encode())
 	}
 	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)

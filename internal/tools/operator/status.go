@@ -102,7 +102,7 @@ func fetchNodeStates(ctx context.Context, logClient *client.Client, state *regis
 			if err == nil {
 				response, err = service.GetStatus(ctx, connect.NewRequest(&api.GetStatusRequest{Shards: shards}))
 			}
-			problems := diagnoseConnection(ctx, state.GetCountry(), node, logClient.GetNodeAddress(state.GetCountry(), node), err == nil)
+			problems := diagnoseConnection(ctx, state, node, logClient.GetNodeAddress(state.GetCountry(), node), err == nil)
 			mutex.Lock()
 			defer mutex.Unlock()
 			result.connectionProblems[node.Number] = problems

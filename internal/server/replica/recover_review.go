@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// RecoveryPlan is the log from which a recovery would continue, and what the other nodes hold. It is immutable.
+type RecoveryPlan struct {
+	node    NodeID
+	version logVersion
+	// entries end the log, and include all that are not applied.
+	entries []*raftpb.Entry
+	peers   []peerRecords
+	// damagedQuorum lists the nodes that have lost data, if they may have held every copy of a receipt.
+	damagedQuorum []NodeID
+	// mayBeSuperseded is true if only the founders' clocks say that no other generation is later.
+	mayBeSuperseded bool
+	// unlinkedNodes have set aside entries that may follow the log, but after a gap.
+	unlinkedNodes []NodeID
+	isRestored    bool
+}
+
+// peerRecords describes the records that another node has applied. They cover every head that it holds.
+type peerRecords struct {
+	node     NodeID
+	position uint64
+	root     entry.Hash
+	// generation is that of its logVersion.
+	generation          uint64
+	hasUnappliedEntries bool
+}
+
+func (p *RecoveryPlan) isEqual(other *RecoveryPlan) bool {
+	return p.version == other.version && slices.Equal(p.peers, other.peers) && slices.Equal(p.damagedQuorum, other.damagedQuorum) &&
+		slices.Equal(p.unlinkedNodes, other.unlinkedNodes) && p.mayBeSuperseded == other.mayBeSuperseded
+}
+
+func (c *reportCollector) buildRecoveryPlan() *RecoveryPlan {
+	own := c.buildReport()
+	plan := &RecoveryPlan{
+		node: c.config.Node, version: own.getDataThrough(own.last).logVersion, entries: slices.Clone(c.listUnappliedEntries()),
+		damagedQuorum: c.findQuorumNodes(own, hasLostData), isRestored: !own.hasLog && c.applied.isRestored(),
+	}
+	plan.mayBeSuperseded = plan.damagedQuorum != nil && (!own.hasLog || own.membership.isProvisional || c.findQuorumVoters(own, hasLostData) != nil)
+	for _, p := range c.listReports() {
+		plan.peers = append(plan.peers, peerRecords{
+			node: getNode(p.id), position: p.position, root: p.root, generation: p.getDataThrough(p.last).generation,
+			hasUnappliedEntries: !p.hasEndPosition || p.endPosition > p.position,
+		})
+	}
+	for _, p := range append(c.listReports(), own) {
+		if (dataVersion{logVersion: plan.version}).isBefore(dataVersion{logVersion: p.fragmentEnd}) {
+			plan.unlinkedNodes = append(plan.unlinkedNodes, getNode(p.id))
+		}
+	}
+	return plan
+}
+
+// RecoveryReview is the verdict on a RecoveryPlan.
+type RecoveryReview struct {
+	// EndPosition is the position of the last record that the plan's log produces.
+	EndPosition uint64
+	plan        *RecoveryPlan
+	refusal     *entry.Error
+}
+
+// ReviewRecovery applies the rest of plan's log, committed or not, and compares the result with
+// request.Heads and with the other nodes' records. So a must be a disposable copy of the replica's
+// Applier, and history must reach its position.
+func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, history History) (*RecoveryReview, error) {
+	chain := a.verifier.GetChain()
+	log := &replayedLog{history: history, frontier: chain.GetFrontier(), lastEvents: map[entry.KeyHash]uint64{}}
+	for _, e := range plan.entries {
+		if e.GetIndex() <= a.point.id.index || !isProposal(e) {
+			continue
+		}
+		batch := Batch{id: entryID{e.GetTerm(), e.GetIndex()}, proposal: newReceivedProposal(a.verifier.GetShardID(), e.GetData())}
+		if err := a.ResolveConditions(&batch, log.findLastEvents); err != nil {
+			return nil, fmt.Errorf("evaluate the conditions after position %d: %w", a.point.Position, err)
+		}
+		for _, record := range a.Apply(batch).Verified.GetRecords() {
+			log.chainHashes = append(log.chainHashes, record.ChainHash)
+			for _, event := range record.Entry.Events {
+				log.lastEvents[event.KeyHash] = record.Position
+			}
+		}
+	}
+	return &RecoveryReview{EndPosition: a.point.Position, plan: plan, refusal: plan.checkLog(log, &request)}, nil
+}
+
+// checkLog returns why continuing from log may lose a receipt whose loss request does not accept.
+func (p *RecoveryPlan) checkLog(log *replayedLog, request *RecoveryRequest) *entry.Error {
+	name, end := request.formatNodes(p.node), log.getEndPosition()
+	for _, head := range request.Heads {
+		if head.Size > end {
+			return entry.Errorf(entry.CodeTruncated, "the most recent log, on node %s, lacks positions %d to %d of a known head; restore a newer backup, or accept the loss by leaving that head out", name, end+1, head.Size)
+		}
+		if root, err := log.computeRoot(head.Size); err != nil {
+			return entry.Errorf(entry.CodeUnavailable, "node %s cannot compare its log with the known head of size %d: %v", name, head.Size, err)
+		} else if root != head.Root {
+			return entry.Errorf(entry.CodeForkDetected, "the log on node %s has root %s at size %d, but a known head has %s", name, root, head.Size, head.Root)
+		}
+	}
+	for _, peer := range p.peers {
+		if conflict := p.describeConflict(log, peer); conflict != "" && !slices.Contains(request.LostNodes, peer.node) {
+			return entry.Errorf(entry.CodeUnsafeChange, "node %[1]s holds %[3]s that the log on node %[2]s, which ends at position %[4]d, is not known to include; "+
+				"to discard them add --lost-node %[1]s, or to keep them stop %[2]s and add --lost-node %[2]s", request.formatNodes(peer.node), name, conflict, end)
+		}
+	}
+	acceptance := fmt.Sprintf("accept the loss with --accept-loss-after %s=%d", request.Shard, end)
+	remedy := "give the newest known head with --head, or " + acceptance
+	switch {
+	case request.AcceptLossAfter != nil && *request.AcceptLossAfter == end:
+	case len(p.damagedQuorum) > 0 && len(p.unlinkedNodes) > 0:
+		return entry.Errorf(entry.CodeUnsafeChange, "the write-ahead logs of nodes %s hold entries that may be receipts after position %d, but no node holds what precedes them; "+
+			"copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), end, acceptance)
+	case request.AcceptsLossAfterHeads:
+	case p.isRestored:
+		return entry.Errorf(entry.CodeNotReady, "node %s was restored to position %d, and later receipts may be lost; %s", name, end, remedy)
+	case len(p.damagedQuorum) > 0:
+		return entry.Errorf(entry.CodeUnsafeChange, "nodes %s have lost data, and may have held the only copies of receipts after position %d; "+
+			"bring back their disks or restore a backup if you can, then %s", request.formatNodes(p.damagedQuorum...), end, remedy)
+	}
+	return nil
+}
+
+// describeConflict names the data of peer that log may lack, or returns "".
+func (p *RecoveryPlan) describeConflict(log *replayedLog, peer peerRecords) string {
+	isSameGeneration := peer.generation != 0 && peer.generation == p.version.generation
+	isIncluded := peer.position == 0
+	if !isIncluded && peer.position <= log.getEndPosition() {
+		// During a backfill, old roots are unknown. Raft has then ordered the logs of one generation.
+		root, err := log.computeRoot(peer.position)
+		isIncluded = err == nil && root == peer.root || err != nil && isSameGeneration
+	}
+	switch {
+	case !isIncluded:
+		return fmt.Sprintf("records up to position %d", peer.position)
+	case peer.generation != 0 && !isSameGeneration && peer.hasUnappliedEntries && p.version.generation != 0 && p.mayBeSuperseded:
+		return fmt.Sprintf("entries of another recovery after position %d", peer.position)
+	}
+	return ""
+}
+
+// replayedLog is a replica's applied records, followed by those that the rest of its Raft log produces.
+type replayedLog struct {
+	history History
+	// frontier is that of the applied records. chainHashes and lastEvents describe the later ones.
+	frontier    proof.Frontier
+	chainHashes []entry.Hash
+	lastEvents  map[entry.KeyHash]uint64
+}
+
+func (l *replayedLog) getEndPosition() uint64 {
+	return l.frontier.GetSize() + uint64(len(l.chainHashes))
+}
+
+func (l *replayedLog) computeRoot(size uint64) (entry.Hash, error) {
+	frontier := l.frontier
+	if size < frontier.GetSize() {
+		return l.history.GetRoot(size)
+	}
+	for _, chainHash := range l.chainHashes[:size-frontier.GetSize()] {
+		frontier.Append(chainHash)
+	}
+	return frontier.ComputeRoot(), nil
+}
+
+// findLastEvents is a LastEventFinder for a range that ends with the log.
+func (l *replayedLog) findLastEvents(keyHashes []entry.KeyHash, from, _ uint64) (positions []uint64, err error) {
+	if appliedCount := l.frontier.GetSize(); from > appliedCount {
+		positions = make([]uint64, len(keyHashes))
+	} else if positions, err = l.history.FindLastEvents(keyHashes, from, appliedCount); err != nil {
+		return nil, err
+	}
+	for i, keyHash := range keyHashes {
+		if position := l.lastEvents[keyHash]; position >= from {
+			positions[i] = position
+		}
+	}
+	return positions, nil
+}
+
+func isProposal(e *raftpb.Entry) bool {
+	return e.GetType() != raftpb.EntryConfChangeV2 && len(e.GetData()) > 0
+}

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Recover runs [replica.Replica.Recover] to its end. It returns the last review, if there was one.
+func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest) (*replica.RecoveryReview, error) {
+	if err := s.checkSalvagedRecords(s.GetApplied().Position); err != nil {
+		return nil, entry.Errorf(entry.CodeNotLeader, "%v", err)
+	}
+	request.Shard, request.GetNodeName = s.name, s.getNodeName
+	for {
+		result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, request) })
+		if result.plan == nil {
+			return request.Review, err
+		}
+		applier, err := s.cloneApplier()
+		if err == nil {
+			request.Review, err = applier.ReviewRecovery(result.plan, request, storedHistory{s.store})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// cloneApplier returns a copy of the applier at a position that the store has reached.
+func (s *Runner) cloneApplier() (*replica.Applier, error) {
+	s.applyMutex.Lock()
+	s.verifierMutex.Lock()
+	encoded := s.applier.EncodeState()
+	s.verifierMutex.Unlock()
+	s.applyMutex.Unlock()
+	return replica.NewApplier(s.id, encoded)
+}
+
+// RestoreRegistry extends a registry's replica, whose log review has found to end before head, with the
+// records in source. It then is a restored replica.
+func (s *Runner) RestoreRegistry(ctx context.Context, review *replica.RecoveryReview, source batch.Copy, head proof.Head) error {
+	applier, err := s.cloneApplier()
+	if err != nil {
+		return err
+	}
+	state := applier.GetVerifier()
+	batches, err := batch.Reader{ShardID: s.id, Source: (&batch.Copies{Head: head, List: []batch.Copy{source}}).ReadPage}.ReadRegistry(ctx, state, head)
+	if err != nil {
+		return fmt.Errorf("continue the replica of %s from the node's copy of size %d: %w", s.name, head.Size, err)
+	}
+	_, err = s.callReplica(ctx, func(tag any) {
+		snapshot := s.replica.BeginRestore(review, state)
+		if snapshot == nil || !s.applyCalls.post(func() {
+			err := s.installRecords(*snapshot, batches, state)
+			s.raftCalls.post(func() { s.replica.ReportSnapshot(err == nil) })
+			answerRequest(tag, answer{err: entry.AsError(err)})
+		}) {
+			answerRequest(tag, answer{err: entry.Errorf(entry.CodeNotReady, "the replica of %s changed during the recovery; run recover again", s.name)})
+		}
+	})
+	return err
+}
+
+// installRecords stores batches and makes snapshot, which state has reached, durable. It runs on the apply task.
+func (s *Runner) installRecords(snapshot replica.Snapshot, batches []batch.Verified, state *verifier.Verifier) error {
+	for _, verified := range batches {
+		if err := s.storeFetched(verified); err != nil {
+			s.failIfFatal(err)
+			return err
+		}
+	}
+	if err := s.installSnapshot(snapshot, state); err != nil {
+		return err
+	}
+	if s.syncs.markDirty(); !s.syncs.syncWithRetries(s.ctx) {
+		return s.newStoppedError()
+	}
+	return nil
+}
