@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -38,4 +40,30 @@ func TestWriterKeepsASlowReplicaThatAnswersBeforeAnyHandshake(t *testing.T) {
 	f.requireSaved(writer, "delayed")
 	f.requireSaved(writer, "next")
 	f.requirePayloads("delayed", "next")
+}
+
+func TestWriterDoesNotMoveBackToAReplicaThatHasJustFailed(t *testing.T) {
+	f := newFixture(t, 2)
+	failing := f.Nodes[1]
+	var refusalCount atomic.Int32
+	failing.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
+		refusalCount.Add(1)
+		return &api.AppendResult{Outcome: api.Outcome_OUTCOME_REFUSED, Error: &api.Error{Code: string(entry.CodeNotReady)}}
+	}})
+	f.Nodes[0].SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		if response, ok := message.(*api.AppendResponse); ok && len(response.Results) > 0 {
+			response.MoveTo = failing.Name
+		}
+	}})
+	writer := f.newWriter(client.WriterOptions{})
+	testutil.WaitUntil(t, "the Writer has tried the failing replica", func() bool {
+		f.requireSaved(writer, "earlier")
+		return refusalCount.Load() > 0
+	})
+	expectedCount := refusalCount.Load()
+	for range 20 {
+		f.requireSaved(writer, "later")
+		time.Sleep(10 * time.Millisecond)
+	}
+	requireEqual(t, "number of refusals", refusalCount.Load(), expectedCount)
 }

@@ -129,7 +129,7 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 			connection.failureTime = now
 		}
 	}
-	if name := response.GetMoveTo(); name != "" && !connection.isMoving {
+	if name := response.GetMoveTo(); name != "" && !connection.isMoving && !w.selector.hasFailed(name, now) {
 		w.startMove(connection, name)
 	}
 	w.finishMove()

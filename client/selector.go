@@ -49,6 +49,11 @@ func (s *replicaSelector) selectNode(replicas []node) node {
 	return replicas[index]
 }
 
+// hasFailed reports whether the replica has failed recently. The node that proposes it cannot know that.
+func (s *replicaSelector) hasFailed(nodeName string, now time.Time) bool {
+	return now.Sub(s.failureTime) <= failureRetention && slices.Contains(s.failedNames, nodeName)
+}
+
 func (s *replicaSelector) reportFailure(now time.Time) {
 	if now.Sub(s.failureTime) > failureRetention {
 		s.failedNames, s.failureCount = nil, 0
