@@ -129,10 +129,13 @@ func (s *ServedShard) authorize(ctx context.Context, peer transport.Peer, permis
 	if err == nil || peer.PublicKey == (entry.PublicKey{}) {
 		return err
 	}
-	if _, isConfirmed := s.confirmHead(ctx); !isConfirmed {
-		return err
+	if _, isConfirmed := s.confirmHead(ctx); isConfirmed {
+		return s.checkPermission(peer, permission)
 	}
-	return s.checkPermission(peer, permission)
+	if code := entry.GetCode(err); code == entry.CodePermissionDenied || code == entry.CodeNetworkNotAllowed {
+		return entry.Errorf(entry.CodeNoQuorum, "no majority of shard %s confirms this replica's refusal (%v)", s.name, err)
+	}
+	return err
 }
 
 // confirmHead returns a head that covers every entry acknowledged before the

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -26,6 +27,8 @@ type Replica struct {
 	// Mux takes further handlers.
 	Mux    *http.ServeMux
 	Target transport.Target
+	// IsIsolated makes ConfirmPosition fail.
+	IsIsolated atomic.Bool
 
 	t     testing.TB
 	shard *readservice.ServedShard
@@ -108,7 +111,12 @@ func (r *Replica) Authorize(peer transport.Peer, permission entry.Permissions) e
 }
 
 // ConfirmPosition implements readservice.Replica.
-func (r *Replica) ConfirmPosition(context.Context) (uint64, error) { return r.Store.GetPosition(), nil }
+func (r *Replica) ConfirmPosition(context.Context) (uint64, error) {
+	if r.IsIsolated.Load() {
+		return 0, entry.Errorf(entry.CodeNoQuorum, "shard %s has no leader", r.Log.Name)
+	}
+	return r.Store.GetPosition(), nil
+}
 
 // ReportError implements readservice.Replica.
 func (r *Replica) ReportError(err error) { r.t.Errorf("storage error: %v", err) }
