@@ -2,6 +2,7 @@ package commit
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -95,7 +96,11 @@ func (q *Queue) resolveRejection(rejected *attempt) {
 }
 
 func (q *Queue) describeFailure(result *api.AppendResult, err *entry.Error) {
-	result.Error = transport.EncodeError(err)
+	// MaxRequestEntries results of this size fit a response, also as JSON.
+	const maxErrorMessageBytes = 640
+	if result.Error = transport.EncodeError(err); len(result.Error.Message) > maxErrorMessageBytes {
+		result.Error.Message = strings.ToValidUTF8(result.Error.Message[:maxErrorMessageBytes], "") + "..."
+	}
 	if result.Outcome == api.Outcome_OUTCOME_UNKNOWN {
 		q.Statistics.UnknownCount.Add(1)
 	} else {
