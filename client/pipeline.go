@@ -11,6 +11,9 @@ import (
 var errQueuedTooLong = entry.Errorf(entry.CodeOverloaded,
 	"the entry waited behind earlier ones until too little time was left to save it; append more slowly or raise the timeout")
 
+var errStreamTaken = entry.Errorf(entry.CodeOverloaded,
+	"another writer with this key took the entry's stream; a grant has 256 streams, so share a Writer or use more keys")
+
 // pendingEntry is an entry between AppendAsync and its callback.
 type pendingEntry struct {
 	// content has no header and no signature. Only the sender accesses it.
@@ -69,6 +72,8 @@ type pipeline struct {
 	isStalled bool
 	// lastFailure is the latest transient error since the last saved entry. It explains a timeout.
 	lastFailure *entry.Error
+	// streamLossTime is when another session last took the stream. It explains the timeout of an entry that was pending then.
+	streamLossTime time.Time
 }
 
 // action is what the sender must do next.
@@ -199,6 +204,8 @@ func (p *pipeline) handleResult(now time.Time, sequence uint64, result Result) b
 		pending.isAmbiguous = pending.isAmbiguous || result.Outcome == Unknown
 		if retry.IsRetriable(failure.Code) {
 			p.lastFailure = failure
+		} else if failure.Code == entry.CodeSequenceConflict {
+			p.streamLossTime = now
 		}
 		return true
 	}
@@ -298,8 +305,12 @@ func (p *pipeline) abandon(pending *pendingEntry, cause *entry.Error) {
 	if pending.hasResult() {
 		return
 	}
-	if cause.Code == entry.CodeTimeout && p.lastFailure != nil {
+	isExpired := cause.Code == entry.CodeTimeout
+	if isExpired && p.lastFailure != nil {
 		cause = p.lastFailure
+	}
+	if (isExpired || cause == errQueuedTooLong) && p.streamLossTime.After(pending.queueTime) && cause.Code != entry.CodeNoQuorum {
+		cause = errStreamTaken
 	}
 	pending.result = newFailedResult(cause, pending.isAmbiguous || pending.isInFlight)
 }

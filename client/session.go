@@ -5,6 +5,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -45,9 +47,20 @@ type session struct {
 	firstSequence uint64
 }
 
-// newSession picks a random stream, so that processes that share a key rarely collide.
+// streamCounters maps a grantKey to the *atomic.Uint32 that selects the stream of this process's next session.
+var streamCounters sync.Map
+
+type grantKey struct {
+	shardID  entry.Hash
+	position uint64
+}
+
+// newSession takes a grant's streams in turn. It starts at a random one, so that processes that share a key rarely collide.
 func newSession(shardID entry.Hash, grant HeldGrant) *session {
-	s := &session{shardID: shardID, grant: grant, stream: uint8(rand.Uint32()), id: rand.Uint32(), firstSequence: 1}
+	initial := new(atomic.Uint32)
+	initial.Store(rand.Uint32())
+	counter, _ := streamCounters.LoadOrStore(grantKey{shardID, grant.Position}, initial)
+	s := &session{shardID: shardID, grant: grant, stream: uint8(counter.(*atomic.Uint32).Add(1)), id: rand.Uint32(), firstSequence: 1}
 	for _, stream := range grant.streams {
 		if stream.GetStream() == uint32(s.stream) {
 			s.firstSequence = stream.GetNextSequence()

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 func newSubmitCommand(app *application) *cobra.Command {
@@ -26,6 +27,9 @@ again is safe: entries that are saved give their original receipts.`,
 			var tally resultTally
 			for index, result := range logClient.SubmitProposal(command.Context(), proposal) {
 				app.printResultLine(proposal.Entries[index].Shard, result, &tally)
+			}
+			if entry.GetCode(tally.cause) == entry.CodeSequenceConflict {
+				return tally.getError("Another proposal has taken the stream; prepare the refused entries again.")
 			}
 			return tally.getError("Once the cause is fixed, submit the file again.")
 		},
