@@ -38,7 +38,7 @@ var (
 	entriesBucket = []byte("entries/1")
 	// shardBucket maps the shard's name to the ID that it had at the first upload.
 	shardBucket = []byte("shard/1")
-	// refusedBucket maps the ID of an entry that was ever refused to its Digest. The first upload creates it.
+	// refusedBucket maps the ID of an entry that was ever refused, or has waited for a grant, to its Digest. It is created on first use.
 	refusedBucket = []byte("refused/1")
 )
 
@@ -50,7 +50,7 @@ type OutboxEntry struct {
 	Events []entry.Event
 	// IfLastPosition, if not nil, is the condition of Writer.AppendIf, which is evaluated at the upload.
 	IfLastPosition *uint64
-	// Digest is the caller's. If it is not zero and the entry is refused, ListRefusedDigests returns it.
+	// Digest is the caller's. If it is not zero and the entry is refused or has to wait for a grant, ListRefused returns it.
 	Digest entry.Hash
 }
 
@@ -71,8 +71,10 @@ type Outbox struct {
 	ReceiptDirectory string
 	// MayRefuse, if set before Upload, reports whether the entry with id, which no live grant allows, is
 	// refused. Otherwise it and all later entries wait for a grant. By default an entry is refused only
-	// by the first Upload after an Enqueue of its ID, since the grant of an older one may have expired meanwhile.
+	// by the first Upload after it has joined the queue, since the grant of an older one may have expired meanwhile.
 	MayRefuse func(id []byte) bool
+	// IsUnordered, if set before Upload, lets later entries pass those that wait for a grant.
+	IsUnordered bool
 
 	shard       entry.ShardName
 	database    outboxDatabase
@@ -82,7 +84,7 @@ type Outbox struct {
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
 	shardMismatch        atomic.Pointer[entry.Error]
 	areReceiptsConfirmed atomic.Bool
-	// enqueuedIDs has the IDs, as strings, that Enqueue has got since the last Upload ended.
+	// enqueuedIDs has the IDs, as strings, that have joined the queue since the last Upload ended.
 	enqueuedIDs sync.Map
 }
 
@@ -269,7 +271,6 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
 				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
 			}
-			o.enqueuedIDs.Store(string(queued.ID), nil)
 			if encoded := records.Get(queued.ID); encoded != nil {
 				record, err := decodeOutboxRecord(queued.ID, encoded)
 				if err == nil && record.outcome == Saved && now-record.finishTime > finishTimePrecision.Microseconds() {
@@ -293,9 +294,9 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 				return salted.result.Err
 			}
 			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition, chainHash: queued.Digest}
+			o.enqueuedIDs.Store(string(queued.ID), nil)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))
-			counter, err := queue.NextSequence()
-			if err := cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(nil, counter), queued.ID), records.Put(queued.ID, record.encode())); err != nil {
+			if err := cmp.Or(pushQueuedID(queue, queued.ID), records.Put(queued.ID, record.encode())); err != nil {
 				return err
 			}
 		}
@@ -306,19 +307,9 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 	}))
 }
 
-// ListRefusedDigests returns, by ID, the Digest of each entry that has one and was ever refused. Pruning keeps them.
-func (o *Outbox) ListRefusedDigests() (map[string]entry.Hash, error) {
-	digests := map[string]entry.Hash{}
-	return digests, o.convertError(o.runReadTransaction(func(tx *bbolt.Tx) error {
-		refused := tx.Bucket(refusedBucket)
-		if refused == nil {
-			return nil
-		}
-		return refused.ForEach(func(id, digest []byte) error {
-			digests[string(id)] = entry.Hash(digest)
-			return nil
-		})
-	}))
+func pushQueuedID(queue *bbolt.Bucket, id []byte) error {
+	counter, err := queue.NextSequence()
+	return cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(nil, counter), id))
 }
 
 // GetResult returns the state of the entry with id. If there is none, the error has

@@ -24,6 +24,10 @@ func TestQueuedEntryWaitsForItsGrantWhileTheKeyHoldsAnother(t *testing.T) {
 	grant := entry.Grant{Subject: "device", Permissions: entry.PermissionAppend, TypePrefixes: []string{"gate_"}}
 	device, outbox := f.NewClient(f.Log.Admin.Delegate(grant).Signers[0]), openOutbox(t, directory)
 	testutil.RequireCode(t, outbox.Upload(t.Context(), device, nil), entry.CodeTypeNotAllowed)
+	enqueuePayloads(t, outbox, "first")
+	outbox.IsUnordered = true
+	testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte("passing"), Events: []entry.Event{{Type: "gate_in", Key: []byte("k"), Payload: []byte("passing")}}}))
+	testutil.RequireCode(t, outbox.Upload(t.Context(), device, nil), entry.CodeTypeNotAllowed)
 	requireQueuedCount(t, outbox, 2)
 
 	outbox.MayRefuse = func(id []byte) bool { return string(id) == "first" }
@@ -31,7 +35,7 @@ func TestQueuedEntryWaitsForItsGrantWhileTheKeyHoldsAnother(t *testing.T) {
 	grant.TypePrefixes = []string{"scan"}
 	f.Log.Admin.Delegate(grant)
 	testutil.RequireNoError(t, outbox.Upload(t.Context(), device, nil))
-	f.requireUploaded(outbox, "second")
+	f.requireUploaded(outbox, "passing", "second")
 }
 
 func TestEntryThatIsTooLargeOnceSignedDoesNotBlockTheOutbox(t *testing.T) {

@@ -46,6 +46,8 @@ type upload struct {
 	endedGrants  endedGrants
 	// damageErr describes the damaged records that this upload has taken out of the queue.
 	damageErr error
+	// isPassed has the IDs of the entries that this upload has moved to the end of the queue.
+	isPassed map[string]bool
 }
 
 // Upload appends the queued entries in order under c's key, until the queue is empty. It calls
@@ -61,7 +63,7 @@ func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResu
 	o.uploadMutex.Lock()
 	defer o.uploadMutex.Unlock()
 	defer o.enqueuedIDs.Clear()
-	u := upload{Outbox: o, client: c, onResult: onResult}
+	u := upload{Outbox: o, client: c, onResult: onResult, isPassed: map[string]bool{}}
 	err := u.uploadQueue(ctx)
 	if u.damageErr != nil {
 		return errors.Join(u.damageErr, err)
@@ -180,12 +182,30 @@ func (u *upload) refuseLeadingEntries(batch []queuedEntry) error {
 			return u.storeBatch(batch[:i])
 		}
 		if !u.mayRefuse(batch[i].id) {
-			return cmp.Or(u.storeBatch(batch[:i]), error(entry.Errorf(refusal.Code,
-				"the queue waits for a grant that allows its first entry, with key %.200q: %s", batch[i].content.Events[0].Key, refusal.Message)))
+			if i > 0 {
+				return u.storeBatch(batch[:i])
+			}
+			return u.keepUnauthorized(batch[0], refusal)
 		}
 		batch[i].record.outcome, batch[i].record.refusal = Refused, *refusal
 	}
 	return u.storeBatch(batch)
+}
+
+// keepUnauthorized leaves the first entry queued. It ends the upload, unless others may pass the entry.
+func (u *upload) keepUnauthorized(first queuedEntry, refusal *entry.Error) error {
+	mayPass := u.IsUnordered && !u.isPassed[string(first.id)]
+	u.isPassed[string(first.id)] = true
+	err := u.database.Update(func(tx *bbolt.Tx) error {
+		if !mayPass {
+			return putRefusedDigest(tx, first.id, first.record.chainHash)
+		}
+		return cmp.Or(tx.Bucket(queueBucket).Delete(first.queueKey), pushQueuedID(tx.Bucket(queueBucket), first.id))
+	})
+	if err != nil || mayPass {
+		return u.convertError(err)
+	}
+	return entry.Errorf(refusal.Code, "a queued entry with key %.200q waits for a grant: %s", first.content.Events[0].Key, refusal.Message)
 }
 
 func (o *Outbox) mayRefuse(id []byte) bool {
@@ -279,10 +299,7 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 
 func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 	queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
-	refused, err := tx.CreateBucketIfNotExists(refusedBucket)
-	if err != nil {
-		return err
-	}
+	var err error
 	for _, last := range slices.Backward(batch) {
 		if last.record.outcome == Saved {
 			err = cmp.Or(tx.Bucket(shardBucket).Put(lastReceiptKey, last.record.encode()), putLogTime(tx, last.proof.Record.Timestamp))
@@ -297,8 +314,8 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
 			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id))
 		}
-		if record.outcome == Refused && record.chainHash != (entry.Hash{}) {
-			err = cmp.Or(err, refused.Put(id, record.chainHash[:]))
+		if record.outcome == Refused {
+			err = cmp.Or(err, putRefusedDigest(tx, id, record.chainHash))
 		}
 		err = cmp.Or(err, records.Put(id, record.encode()))
 	}

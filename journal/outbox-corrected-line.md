@@ -6,8 +6,8 @@
 
 **Cause.** An ID hashes all earlier lines, the refused one too.
 
-**Fix.** The outbox keeps the running hash of each refused line. `append` also looks for the next line under that hash, so the refused one may be replaced or deleted. IDs by content alone were rejected: they would merge equal lines of unrelated inputs.
+**Fix.** The outbox keeps the running hash of each refused line. `append` also looks for the next line under that hash, so the refused one may be replaced or deleted. IDs by content alone were rejected: they would merge equal lines of unrelated inputs. An independent model-run review found two gaps, now closed: a mistyped line that is still queued, and one that 85b67b10b040 refused, whose hash is computed from its events.
 
 **Test.** `test/commands/testdata/script/outbox.txtar`.
 
-**Cost.** About 80 bytes for each refused line, which are never pruned. A line that 85b67b10b040 refused is covered only after one run with the unchanged input.
+**Cost.** About 80 bytes for each refused line, which are never pruned. An earlier run's queue is uploaded before the first new line is stored, if the cluster answers.

@@ -6,7 +6,7 @@
 
 **Cause.** The live grant gave `type_not_allowed`, which the upload took as final. A checkpoint prunes an expired grant, so the shard cannot tell that case from a mistyped type.
 
-**Fix.** Such an entry is refused only to the call or run that has just supplied its events. Otherwise the queue waits for a grant, or for `--refuse-unauthorized`. Letting later entries pass was rejected, because it breaks their order. The refusal of an earlier entry now also sets the exit code.
+**Fix.** Such an entry is refused only by the first upload after it has joined the queue. Otherwise the queue waits for a grant, or for `--refuse-unauthorized`. Later entries pass it only in the proxy, whose requests have no order. A first version also refused an entry whose input was repeated, which an independent model-run review showed to lose the same hold. The refusal of an earlier entry now also sets the exit code.
 
 **Test.** `client.TestQueuedEntryWaitsForItsGrantWhileTheKeyHoldsAnother`, and `outbox.txtar`.
 

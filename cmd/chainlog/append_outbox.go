@@ -34,10 +34,14 @@ type outboxRun struct {
 	outbox    *client.Outbox
 	logClient *client.Client
 	report    *appendReport
-	ids       *outboxIDMatcher
-	hasInput  bool
-	// batchIndexes maps the IDs of the input's entries that are being uploaded to their indexes.
-	batchIndexes map[string]int
+	ids       outboxIDMatcher
+	// hasEarlierQueue reports that an earlier run has left entries, which no upload of this one has tried.
+	hasEarlierQueue bool
+	// isOnline reports that the cluster answered at the start.
+	isOnline bool
+	hasInput bool
+	// isNew has the IDs that have joined the queue just before the running upload.
+	isNew map[string]bool
 	// uploadErr is the failure of the last upload, which ended at uploadTime.
 	uploadErr  error
 	uploadTime time.Time
@@ -59,13 +63,14 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 	}
 	defer func() { err = errors.Join(err, run.outbox.Close()) }()
 	run.outbox.ReceiptDirectory = report.receiptDirectory
-	run.outbox.MayRefuse = func(id []byte) bool {
-		_, isInBatch := run.batchIndexes[string(id)]
-		return isInBatch || options.refusesUnauthorized
-	}
-	if run.ids, err = newOutboxIDMatcher(run.outbox); err != nil {
+	run.outbox.MayRefuse = func(id []byte) bool { return run.isNew[string(id)] || options.refusesUnauthorized }
+	run.ids = outboxIDMatcher{outbox: run.outbox, candidates: []outboxIDs{{}}}
+	queuedCount, err := run.outbox.CountQueued()
+	if err := cmp.Or(err, run.ids.loadRefused()); err != nil {
 		return err
 	}
+	run.hasEarlierQueue = queuedCount > 0
+	startTime := time.Now().Round(0) // A monotonic clock stops while the device sleeps.
 	for batch := range batchInputs(ctx, inputs, run.getRetryDelay) {
 		if err := run.appendBatch(ctx, batch); err != nil {
 			return err
@@ -88,7 +93,7 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 		err = run.uploadQueue(ctx)
 	}
 	// This follows the input, which thereby counts as used. The results stand, also if the disk is too full for it.
-	if pruneErr := run.outbox.PruneUnused(outboxRetention); pruneErr != nil {
+	if pruneErr := run.outbox.PruneUnused(outboxRetention + max(time.Since(startTime), 0)); pruneErr != nil {
 		report.app.printNotice("warning: old receipts were not removed: %v", pruneErr)
 	}
 	return err
@@ -109,7 +114,7 @@ func (r *outboxRun) checkShard(ctx context.Context, directory string) error {
 	if code := entry.GetCode(err); code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
 		return err
 	}
-	if isNew {
+	if r.isOnline = err == nil; isNew {
 		r.uploadErr, r.uploadTime = err, time.Now()
 	}
 	return nil
@@ -165,28 +170,48 @@ func receiveBatch(ctx context.Context, arrivals <-chan inputEntry, maxDelay time
 
 func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 	var entries []client.OutboxEntry
-	var invalidErr error
-	for _, input := range batch {
-		if invalidErr = cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields()); invalidErr != nil {
-			break
+	var numbers []int
+	r.isNew = map[string]bool{}
+	flushEntries := func() error {
+		results, err := r.appendEntries(ctx, entries)
+		for index, result := range results {
+			r.report.printResult(numbers[index], result)
 		}
-		id, digest := r.ids.findNextID(input)
-		entries, r.hasInput = append(entries, client.OutboxEntry{ID: id, Digest: digest, Events: input.events, IfLastPosition: input.ifLastPosition}), true
-		// The ID covers the keys as the input spells them.
-		r.report.keys.normalizeKeys(input.events)
-	}
-	results, err := r.appendEntries(ctx, entries)
-	if err != nil {
+		entries, numbers = nil, nil
+		clear(r.isNew)
 		return err
 	}
-	for index, result := range results {
-		r.report.printResult(batch[index].number, result)
+	for _, input := range batch {
+		if invalidErr := cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields()); invalidErr != nil {
+			if err := flushEntries(); err != nil {
+				return err
+			}
+			r.report.printResult(input.number, client.Result{Outcome: client.Refused, Err: invalidErr})
+			r.report.isInputUnfinished = true
+			return r.report.app.flushOutput()
+		}
+		match, err := r.ids.findMatch(input)
+		if err == nil && !match.isKnown && r.hasEarlierQueue && r.isOnline {
+			// The entry may correct a queued one, whose refusal only an upload shows.
+			if err = flushEntries(); err == nil {
+				match, err = r.ids.findMatch(input)
+			}
+		}
+		if err == nil && match.err != nil {
+			err = flushEntries()
+			r.report.printResult(input.number, client.Result{Outcome: client.Unknown, Err: newQueuedError(match.err)})
+		}
+		if err != nil {
+			return err
+		}
+		if r.ids.candidates, r.hasInput = match.candidates, true; match.err == nil {
+			entries = append(entries, client.OutboxEntry{ID: match.id, Digest: match.digest, Events: input.events, IfLastPosition: input.ifLastPosition})
+			numbers, r.isNew[string(match.id)] = append(numbers, input.number), !match.isKnown
+			// The ID covers the keys as the input spells them.
+			r.report.keys.normalizeKeys(input.events)
+		}
 	}
-	if invalidErr != nil {
-		r.report.printResult(batch[len(entries)].number, client.Result{Outcome: client.Refused, Err: invalidErr})
-		r.report.isInputUnfinished = true
-	}
-	return r.report.app.flushOutput()
+	return cmp.Or(flushEntries(), r.report.app.flushOutput())
 }
 
 // appendEntries queues and uploads entries, and returns their results.
@@ -205,6 +230,12 @@ func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEn
 		}
 	}
 	results := r.uploadEntries(ctx, entries)
+	if r.hasEarlierQueue {
+		r.hasEarlierQueue = false
+		if err := r.ids.loadRefused(); err != nil {
+			return nil, err
+		}
+	}
 	for index := range results {
 		if results[index].Outcome == "" {
 			stored, err := r.outbox.GetResult(entries[index].ID)
@@ -237,8 +268,11 @@ func (r *outboxRun) convertStoredResult(result client.Result) client.Result {
 
 func (r *outboxRun) mayUpload() bool { return r.uploadErr == nil || r.getRetryDelay() <= 0 }
 
-// getRetryDelay returns the time until a failed upload is due again.
+// getRetryDelay returns the time until the queue is uploaded without further input.
 func (r *outboxRun) getRetryDelay() time.Duration {
+	if r.hasEarlierQueue {
+		return shardCheckTimeout
+	}
 	if r.uploadErr == nil {
 		return math.MaxInt64
 	}
@@ -252,12 +286,12 @@ func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEn
 	if !r.mayUpload() {
 		return results
 	}
-	r.batchIndexes = make(map[string]int, len(entries))
+	indexes := make(map[string]int, len(entries))
 	for index, queued := range entries {
-		r.batchIndexes[string(queued.ID)] = index
+		indexes[string(queued.ID)] = index
 	}
 	r.uploadErr = r.outbox.Upload(ctx, r.logClient, func(result client.OutboxResult) {
-		if index, isInBatch := r.batchIndexes[string(result.ID)]; isInBatch {
+		if index, isInBatch := indexes[string(result.ID)]; isInBatch {
 			results[index] = result.Result
 		} else if result.Err != nil {
 			r.report.app.printNotice("an entry with key %q, queued earlier, was refused: %v", result.Events[0].Key, result.Err)

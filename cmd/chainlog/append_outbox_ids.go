@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -49,65 +50,92 @@ func (ids *outboxIDs) computeNextID(input inputEntry) []byte {
 // corrected or deleted.
 type outboxIDMatcher struct {
 	outbox *client.Outbox
-	// refused holds the state after each refused entry, by the offset before it.
-	refused map[inputOffset][]outboxIDs
+	// refused holds each refused entry by the offset before it.
+	refused map[inputOffset][]client.OutboxEntry
 	// candidates are the states from which an earlier run may have named the next entry. The first names a new one.
 	candidates []outboxIDs
 }
 
-func newOutboxIDMatcher(outbox *client.Outbox) (*outboxIDMatcher, error) {
-	digests, err := outbox.ListRefusedDigests()
-	matcher := &outboxIDMatcher{outbox: outbox, refused: map[inputOffset][]outboxIDs{}, candidates: []outboxIDs{{}}}
-	for id, digest := range digests {
-		after, before := outboxIDs{runningHash: digest}, inputOffset{}
-		if _, err := binary.Decode([]byte(id[copy(after.firstHash[:], id):]), binary.BigEndian, &after.count); err != nil {
-			continue // Another program chose this ID.
-		}
-		if after.count > 1 {
-			before = inputOffset{after.firstHash, after.count - 1}
-		}
-		matcher.refused[before] = append(matcher.refused[before], after)
-	}
-	return matcher, err
+// outboxMatch is the name of an entry of the input.
+type outboxMatch struct {
+	id     []byte
+	digest entry.Hash
+	// isKnown reports that an earlier run has queued the entry, and that it is not refused.
+	isKnown bool
+	// err is the failure to read its record.
+	err error
+	// candidates are those for the following entry.
+	candidates []outboxIDs
 }
 
-// findNextID returns the ID and the digest of the input's next entry.
-func (m *outboxIDMatcher) findNextID(input inputEntry) ([]byte, entry.Hash) {
-	next := m.candidates[0]
-	id := next.computeNextID(input)
-	skipped := m.listSkippedStates()
-	if states := slices.Concat(m.candidates, skipped); len(states) > 1 {
-		for _, state := range states {
-			matched := state
-			if matchedID := matched.computeNextID(input); m.isSavedOrQueued(matchedID) {
-				isPassed := func(other outboxIDs) bool { return other.count <= state.count }
-				m.candidates = append([]outboxIDs{matched}, slices.DeleteFunc(skipped, isPassed)...)
-				return matchedID, matched.runningHash
-			}
+// parseOffset returns the offset after the entry with id, or zero if another program chose that ID.
+func parseOffset(id []byte) (offset inputOffset) {
+	if _, err := binary.Decode(id[copy(offset.firstHash[:], id):], binary.BigEndian, &offset.count); err != nil {
+		return inputOffset{}
+	}
+	return offset
+}
+
+func (m *outboxIDMatcher) loadRefused() error {
+	entries, err := m.outbox.ListRefused()
+	m.refused = map[inputOffset][]client.OutboxEntry{}
+	for _, refused := range entries {
+		before := parseOffset(refused.ID)
+		if before.count--; before.count == 0 {
+			before = inputOffset{}
+		}
+		m.refused[before] = append(m.refused[before], refused)
+	}
+	return err
+}
+
+// findMatch names the input's next entry. The caller advances by setting m.candidates.
+func (m *outboxIDMatcher) findMatch(input inputEntry) (match outboxMatch, _ error) {
+	skipped, err := m.listSkippedStates()
+	for index, state := range slices.Concat(m.candidates, skipped) {
+		next := state
+		id := next.computeNextID(input)
+		stored, readErr := m.outbox.GetResult(id)
+		isKnown := entry.GetCode(readErr) != entry.CodeNotFound && stored.Outcome != client.Refused
+		if index == 0 || isKnown {
+			// The entry may stand for refused ones after state.
+			isPassed := func(other outboxIDs) bool { return other.count <= state.count }
+			match = outboxMatch{id: id, digest: next.runningHash, candidates: append([]outboxIDs{next}, slices.DeleteFunc(slices.Clone(skipped), isPassed)...)}
+		}
+		if isKnown {
+			match.isKnown, match.err = true, readErr
+			break
 		}
 	}
-	// This entry may stand for the skipped ones.
-	m.candidates = append(append(m.candidates[:0], next), skipped...)
-	return id, next.runningHash
+	return match, err
 }
 
 // listSkippedStates returns the states that follow a candidate after one or more refused entries.
-func (m *outboxIDMatcher) listSkippedStates() (skipped []outboxIDs) {
+func (m *outboxIDMatcher) listSkippedStates() (skipped []outboxIDs, _ error) {
 	if len(m.refused) == 0 {
-		return nil
+		return nil, nil
 	}
-	isVisited := map[inputOffset]bool{}
+	isListed := map[outboxIDs]bool{}
 	for queue := slices.Clone(m.candidates); len(queue) > 0; queue = queue[1:] {
-		if offset := queue[0].inputOffset; !isVisited[offset] {
-			isVisited[offset] = true
-			queue, skipped = append(queue, m.refused[offset]...), append(skipped, m.refused[offset]...)
+		successors := m.refused[queue[0].inputOffset]
+		for index := range successors {
+			refused := &successors[index]
+			if err := m.completeDigest(refused, queue[0]); err != nil {
+				return nil, err
+			}
+			if after := (outboxIDs{parseOffset(refused.ID), refused.Digest}); refused.Digest != (entry.Hash{}) && !isListed[after] {
+				queue, skipped, isListed[after] = append(queue, after), append(skipped, after), true
+			}
 		}
 	}
-	return skipped
+	return skipped, nil
 }
 
-// isSavedOrQueued is also true for a damaged record, which Enqueue then reports.
-func (m *outboxIDMatcher) isSavedOrQueued(id []byte) bool {
-	result, err := m.outbox.GetResult(id)
-	return entry.GetCode(err) != entry.CodeNotFound && result.Outcome != client.Refused
+// completeDigest stores the digest of an entry that was queued without one, if it follows state.
+func (m *outboxIDMatcher) completeDigest(refused *client.OutboxEntry, state outboxIDs) error {
+	if refused.Digest != (entry.Hash{}) || !bytes.Equal(state.computeNextID(inputEntry{events: refused.Events}), refused.ID) {
+		return nil
+	}
+	refused.Digest = state.runningHash
+	return m.outbox.SetRefusedDigest(refused.ID, refused.Digest)
 }

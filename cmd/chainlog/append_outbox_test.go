@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -66,4 +67,23 @@ func TestFailedUploadIsDueAgainWhileTheInputIsIdle(t *testing.T) {
 		}
 		t.Fatal("no batch started another upload")
 	})
+}
+
+// Commit 85b67b10b040 stored no digests.
+func TestLinesAfterACorrectedOneWithoutADigestAreRecognized(t *testing.T) {
+	outbox := testutil.Must(client.OpenOutbox(t.TempDir(), "nl/rtm"))
+	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
+	newInput := func(eventType string) inputEntry {
+		return inputEntry{events: []entry.Event{{Type: eventType, Key: []byte("key")}}}
+	}
+	var ids outboxIDs
+	for _, input := range []inputEntry{newInput("mistyped"), newInput("later")} {
+		testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: ids.computeNextID(input), Events: input.events}))
+	}
+	matcher := outboxIDMatcher{outbox: outbox, candidates: []outboxIDs{{}}}
+	testutil.RequireNoError(t, matcher.loadRefused())
+	matcher.candidates = testutil.Must(matcher.findMatch(newInput("corrected"))).candidates
+	if !testutil.Must(matcher.findMatch(newInput("later"))).isKnown {
+		t.Fatal("the second line counts as new")
+	}
 }

@@ -112,6 +112,7 @@ func (a *Appender) getUploader(shard entry.ShardName) (*uploader, error) {
 		if err != nil {
 			return nil, err
 		}
+		outbox.IsUnordered = true // The requests are independent.
 		created := &uploader{client: a.client, outbox: outbox, retention: a.retention, requests: make(chan *request, maxBatchRequests)}
 		a.uploaders[shard] = created
 		a.uploads.Go(func() { created.runUploads(a.ctx) })
