@@ -108,6 +108,8 @@ the case where two of five nodes reboot while a third is down, so they were not 
 
 ## Costs and limits
 
+The `recover-*.md` entries have since narrowed the limits of `recover` in this list.
+
 - With three replicas, a reboot while a peer is down waits for that peer or for `recover`. A restarted
   process does not wait. `TrustDisk` removes the wait, and with it the protection against old images.
 - A lost disk followed by a reboot of another replica, before the leader has removed the lost Raft ID,
