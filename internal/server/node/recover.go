@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -13,6 +14,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
+
+// registryCopyTimeout bounds the question about another node's copy of the registry, and the wait for its records.
+const registryCopyTimeout = 3 * time.Second
 
 // recoverShard resumes a shard from this node's replica.
 func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) error {
@@ -76,14 +80,20 @@ func (n *Node) checkRegistryCopies(ctx context.Context, request replica.Recovery
 	statuses := make([]*api.GetStatusResponse, len(nodes))
 	var group sync.WaitGroup
 	for i, node := range nodes {
-		group.Go(func() { statuses[i] = n.fetchStatus(ctx, node) })
+		group.Go(func() { statuses[i] = n.fetchStatusWithin(ctx, node, registryCopyTimeout) })
 	}
 	group.Wait()
+	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
+	defer cancel()
 	var absentNames []string
 	for i, node := range nodes {
-		if size := statuses[i].GetRegistryPosition(); size > version.Size {
-			return entry.Errorf(entry.CodeNotReady, "node %s has the registry up to position %d, of which node %s has copied %d; run recover again",
-				node.Name, size, n.config.Name, version.Size)
+		for size := statuses[i].GetRegistryPosition(); size > version.Size; version = n.registry.GetVersion() {
+			select {
+			case <-version.Replaced:
+			case <-ctx.Done():
+				return entry.Errorf(entry.CodeNotReady, "node %[1]s has the registry up to position %[2]d, of which node %[3]s has copied %[4]d; "+
+					"run recover again, or if %[1]s reports registry_fork add --lost-node %[1]s", node.Name, size, n.config.Name, version.Size)
+			}
 		}
 		// The replica judges the absence of the other replicas.
 		if statuses[i] == nil && !slices.Contains(version.ListReplicaNodes(version.GetName()), node) {

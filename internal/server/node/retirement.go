@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -64,7 +65,11 @@ func hasIntactHistory(status *api.ShardStatus) bool {
 
 // fetchStatus returns another node's status, or nil if it does not answer.
 func (n *Node) fetchStatus(ctx context.Context, node entry.Node) *api.GetStatusResponse {
-	ctx, cancel := context.WithTimeout(ctx, recheckInterval)
+	return n.fetchStatusWithin(ctx, node, recheckInterval)
+}
+
+func (n *Node) fetchStatusWithin(ctx context.Context, node entry.Node, timeout time.Duration) *api.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	target := getTarget(node)
 	client := transport.NewAdminClient(n.credentials.getHTTPClient(target, false), target.GetURL())

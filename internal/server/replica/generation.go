@@ -104,20 +104,21 @@ func (r *Replica) suspendProvisionalVoter(reason string) (isSuspended bool) {
 
 // shouldJoinGeneration reports whether this replica should give up its log for a leader of another
 // generation.
-func (s *localState) shouldJoinGeneration(leader *report) bool {
-	own := s.buildReport()
+func (c *reportCollector) shouldJoinGeneration(leader *report) bool {
+	own := c.buildReport()
 	switch {
-	case s.leader != 0 && s.hasLog() && !s.membership.isProvisional:
+	case c.leader != 0 && c.hasLog() && !c.membership.isProvisional:
 		return false
 	case leader.membership.isProvisional:
 		// Of two provisional generations, the one with the higher number may be outdated, and then has no leader.
-		isAbandoned := s.leader == 0 && (!s.hasLog() || s.membership.isProvisional && leader.mayHoldReceiptsBeyond(own))
+		hasLeader := c.leader != 0 || slices.ContainsFunc(c.listGroupReports(), func(p *report) bool { return p.isLeader && c.getPeer(getNode(p.id)).IsAlive })
+		isAbandoned := !hasLeader && (!c.hasLog() || c.membership.isProvisional && leader.mayHoldReceiptsBeyond(own))
 		return (leader.generation > own.generation || isAbandoned) && !own.mayHoldReceiptsBeyond(leader)
-	case s.membership.isProvisional:
+	case c.membership.isProvisional:
 		// A deposed leader of the generation that this one continues has committed nothing beyond it.
 		return own.getDataThrough(own.last).isBefore(leader.getDataThrough(leader.committed))
 	}
-	return leader.generation > own.generation || !s.isVoter()
+	return leader.generation > own.generation || !c.isVoter()
 }
 
 // foundShard starts the first generation. Only the first node of the only replica set does, and
@@ -162,7 +163,7 @@ func (r *Replica) startGeneration() {
 		isFounder:  true,
 		origin:     own.getDataThrough(own.last).logVersion,
 	}
-	r.membership = newFounderMembership(r.state)
+	r.membership, r.hasSupersededDisk = newFounderMembership(r.state), false
 	r.config.Logger.Info("starting a generation", "generation", generation, "raft_id", r.state.id, "position", r.applied.Position)
 	r.disk.rewriteAndHold()
 	latest := r.reports.latest

@@ -72,10 +72,11 @@ func (r *Replica) SetDiskEpoch(epoch uint64) {
 		return
 	}
 	r.now, r.config.DiskEpoch, r.effects.Messages = r.config.Clock(), epoch, nil
+	r.hasSupersededDisk = true
 	r.stopRaft()
 	r.reports.discardReports()
 	if !r.hasLog() {
-		r.state.isNew, r.state.origin = false, logVersion{}
+		r.state.isNew = false
 		r.rejoin("the node has run on another disk")
 	}
 }
@@ -83,7 +84,7 @@ func (r *Replica) SetDiskEpoch(epoch uint64) {
 // rejoinOnceStored calls rejoin if the records of all committed entries are durable, and otherwise requests
 // that, for the caller's next attempt. The other replicas may have skipped those records.
 func (r *Replica) rejoinOnceStored(reason string) {
-	if p := &r.pipeline; p.storedIndex < p.queuedIndex {
+	if p := &r.pipeline; slices.ContainsFunc(r.log.getRange(p.storedIndex, p.queuedIndex), isProposal) {
 		p.requestedStoreIndex = p.queuedIndex
 		return
 	}
@@ -100,6 +101,7 @@ func (r *Replica) rejoin(reason string) {
 	if own := r.buildReport(); own.hasAcknowledgedEntries {
 		origin = own.getDataThrough(own.last).logVersion
 	}
+	r.hasSupersededDisk = false
 	stored := max(r.pipeline.storedIndex, r.log.base.index)
 	if entries := r.log.getRange(stored, r.log.getLastIndex()); len(entries) > 0 {
 		r.disk.fragments.addEntries(r.state.generation, entryID{r.log.getTerm(stored), stored}, entries)
@@ -229,7 +231,7 @@ func (r *Replica) confirmDisk() {
 	if r.state.hasLostWrites || len(r.reports.listMissingNodes()) > 0 || r.reports.isOutdated() || r.reports.isSuperseded() {
 		return
 	}
-	r.reports.frozenBy = 0
+	r.reports.frozenBy, r.hasSupersededDisk = 0, false
 	if r.reports.findNewestMembership().isSoleVoter(r.state.id) {
 		r.confirmSoleVoter()
 		return
@@ -309,7 +311,7 @@ func (r *Replica) receiveLeaderReport(leader *report) {
 		r.rejoinOnceStored("the log has lost writes, and the leader's is as recent")
 	case r.isRemovedBy(leader):
 		r.rejoinOnceStored("the leader has removed the Raft ID")
-	case leader.generation != r.state.generation && r.shouldJoinGeneration(leader):
+	case leader.generation != r.state.generation && r.reports.shouldJoinGeneration(leader):
 		r.rejoinOnceStored("the shard continues in another generation")
 	}
 }

@@ -256,3 +256,36 @@ func TestRecoveredGenerationResumesAfterAReconnectWhileANodeIsGone(t *testing.T)
 		s.requireRecovery()
 	})
 }
+
+func TestRecoverDoesNotTrustADiskThatItsNodeHasSuperseded(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.b.kill()
+		p := s.a.process
+		p.run(func() { p.replica.SetDiskEpoch(s.a.disk.epoch + 2) })
+		s.runFor(observationPeriod)
+		s.requireRecoverRefusal(s.c, nil, entry.CodeUnsafeChange, "--lost-node nl-2")
+	})
+}
+
+func TestJoinerKeepsItsEntriesWhileTheLeadersSnapshotLacksThem(t *testing.T) {
+	runWithLeader(t, options{replicaCount: 5, preferredLeader: 2}, func(s *transcript) {
+		s.b.wipeDisk()
+		s.rebootAll()
+		s.runFor(observationPeriod)
+		founder := s.requireRecoverSuccess(s.a, nil)
+		p := founder.process
+		p.isApplierStalled = true
+		s.waitUntil("the founder has committed its log", func() bool { return len(p.batches) > 1 })
+		// Its snapshot belongs to the new generation, but precedes the joiners' addition.
+		p.batches, p.isApplierStalled = p.batches[:1], false
+		p.run(p.applyBatches)
+		p.isApplierStalled = true
+		s.requireNever("a joiner installed a snapshot from before its addition", func() bool {
+			return slices.ContainsFunc(founder.listOthers(), func(n *node) bool {
+				return n.getStatus().Generation == founder.getStatus().Generation && n.getStatus().LastIndex > 0
+			})
+		})
+		founder.kill()
+		s.requireRecovery()
+	})
+}

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestKnownHeadsSkipAConsumersEvidence(t *testing.T) {
+	directory, head := t.TempDir(), logtest.NewCountry(t, "nl").CreateShard("nl/rtm").GetHead()
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "rtm.head"), head.Encode(), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "chainlog-fork_detected-01-02.json"), []byte(`{"heads":[]}`), 0o600))
+	if heads := testutil.Must(loadKnownHeads([]string{directory})); len(heads) != 1 || len(heads["nl/rtm"]) != 1 {
+		t.Errorf("the heads are %v, expected one of nl/rtm", heads)
+	}
+}
