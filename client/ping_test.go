@@ -3,6 +3,7 @@ package client
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -25,4 +26,21 @@ func TestPingBeforeTheFirstBatchNamesTheShard(t *testing.T) {
 	if request.GetShard() != "nl/rtm" || len(request.GetEntries()) > 0 {
 		t.Fatalf("the first request is {%v}, expected a ping for shard nl/rtm", &request)
 	}
+}
+
+// An entry with a short deadline expires before the Writer's timer, and leaves its attempt in flight.
+func TestEntryAfterAnExpiredOneChecksTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, _ := net.Pipe()
+		defer local.Close()
+		writer := &Writer{
+			ctx: t.Context(), isSending: true, pipeline: pipeline{inFlightCount: 1},
+			options:    WriterOptions{Timeout: stallTimeout, MaxPendingEntries: 1, MaxPendingBytes: 1},
+			connection: &appendConnection{Conn: transport.NewConn(local, transport.Peer{}), activityTime: time.Now().Add(-stallTimeout)},
+		}
+		testutil.RequireNoError(t, writer.enqueue(t.Context(), &pendingEntry{}))
+		if writer.timer.Stop(); writer.connection.pingTime.IsZero() {
+			t.Fatal("the silent replica got no ping")
+		}
+	})
 }

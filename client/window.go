@@ -34,7 +34,8 @@ func (w *window) halve(sentCount int) { w.size, w.isOverloaded = float64(max(sen
 
 // observeSaved adapts to an attempt that took latency, for an entry with the given timeout.
 func (w *window) observeSaved(latency, timeout time.Duration, inFlightCount int) {
-	if w.latency = latency; w.minLatency == 0 || latency < w.minLatency {
+	// The only attempt of a window waited behind no other, so a higher latency is the path's own.
+	if w.latency = latency; w.minLatency == 0 || latency < w.minLatency || w.size < 2 && inFlightCount == 0 {
 		w.minLatency = latency
 	}
 	switch {

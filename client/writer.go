@@ -212,6 +212,8 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 	}
 	if len(w.pipeline.undelivered) == 0 {
 		w.armTimer(now, pending.deadline)
+		// An entry with a short deadline ends before the timer checks the connection.
+		w.checkConnection(now)
 	}
 	w.pipeline.push(pending)
 	w.acceptedCount++
