@@ -8,8 +8,9 @@
 drops the entries that are acknowledged but not applied, although only one peer was known to hold them.
 
 **Fix.** A backfilling replica replays, and `StartAt` refuses to delete records. A replica with records starts from a checkpoint only
-after other replicas that form a majority have proved that they hold the whole history. A replay that a peer's compaction interrupts keeps its progress.
+after other replicas that form a majority have proved that they hold the whole history, and the next record continues its own chain (unless that record is evicted).
+A replay that a peer's compaction interrupts keeps its progress.
 
-**Tests.** `TestSecondStartDuringABackfillIsRefused`, `TestReplicaSkipsOnlyWhileAMajorityHoldsTheWholeHistory`.
+**Tests.** `TestSecondStartDuringABackfillIsRefused`, `TestReplicaSkipsOnlyWhileAMajorityHoldsTheWholeHistory`, `TestCatchUpDoesNotSkipToAnotherHistory`.
 
 **Cost.** While another replica of three is down or backfilling, a lagging one replays its whole lag before it acknowledges entries.

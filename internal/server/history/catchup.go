@@ -88,7 +88,11 @@ func (c CatchUp) hasCompletePeers(ctx context.Context, shardID entry.Hash) bool 
 
 // shouldSkip also holds if a peer has evicted the next record, so that a vote does not wait for the object store.
 func (c CatchUp) shouldSkip(ctx context.Context, position uint64) bool {
-	return c.Target.Size-position > c.MaxReplayedRecords || c.MaxReplayedRecords != math.MaxUint64 && slices.ContainsFunc(c.Peers[:min(1, len(c.Peers))], func(peer Peer) bool {
+	return c.Target.Size-position > c.MaxReplayedRecords || c.MaxReplayedRecords != math.MaxUint64 && c.isNextRecordEvicted(ctx, position)
+}
+
+func (c CatchUp) isNextRecordEvicted(ctx context.Context, position uint64) bool {
+	return slices.ContainsFunc(c.Peers[:min(1, len(c.Peers))], func(peer Peer) bool {
 		archived, isArchived := peer.(storage.ArchivedCopy)
 		if !isArchived {
 			return false
@@ -104,6 +108,12 @@ func (c CatchUp) newCopies(state *verifier.Verifier) *batch.Copies {
 
 // skipRecords verifies from a peer's checkpoint after current to the target. It returns nil if there is none.
 func (c CatchUp) skipRecords(ctx context.Context, current *verifier.Verifier) (*verifier.Verifier, error) {
+	// Replaying one record proves that the target continues the replica's own chain.
+	if position := current.GetPosition(); position > 0 && !c.isNextRecordEvicted(ctx, position) {
+		if err := c.replayRecords(ctx, current, position+1); err != nil || position+2 >= c.Target.Size {
+			return nil, err
+		}
+	}
 	var failures []error
 	for _, peer := range c.Peers {
 		state, err := c.replayFromCheckpoint(ctx, peer, current)

@@ -181,3 +181,12 @@ func damageKeptEvent(t *testing.T, directory string) {
 	path := testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "*", "*", "*.records")))[0]
 	testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(testutil.Must(os.ReadFile(path)), []byte("kept payload"), []byte("lost payload"), 1), 0o600))
 }
+
+func TestCatchUpDoesNotSkipToAnotherHistory(t *testing.T) {
+	log := newTestLog(t)
+	fork := log.Fork(log.kept)
+	fork.Admin.AppendEvent("scan", "diverged", "diverged payload")
+	catchUp := CatchUp{Target: log.GetHead(), Peers: []Peer{log.newHonestPeer()}, MaxReplayedRecords: 10, Logger: discardLogger}
+	_, _, err := catchUp.Run(t.Context(), fork.CopyVerifier())
+	testutil.RequireCode(t, err, entry.CodeChainMismatch)
+}
