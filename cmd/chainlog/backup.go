@@ -58,7 +58,7 @@ func (app *application) runBackup(ctx context.Context, pattern, directory string
 	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
 	options.OnProgress = func(recordCount int) { _ = bar.Add(recordCount) }
 
-	// The registry goes last, so that it lists the replicas that signed each shard's head.
+	// The registry goes last, so that it is at least as recent as each shard.
 	// One shard's failure does not keep the others from being copied and compacted.
 	for _, shard := range append(slices.DeleteFunc(shards, entry.ShardName.IsRegistry), registryName) {
 		result, updateErr := destination.Update(ctx, app.logClient, shard, options)

@@ -15,10 +15,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -50,13 +50,15 @@ type progress struct {
 	LastCitedPosition uint64 `json:"last_cited_position"`
 }
 
-// Backup is an open backup directory. Its methods may run concurrently for different shards.
+// Backup is an open backup directory. It is not safe for concurrent use.
 type Backup struct {
 	directory string
 	store     *storage.Store
 	logger    *slog.Logger
-	// manifestMutex is held while the manifest is rewritten.
-	manifestMutex sync.Mutex
+	// registry is the result of the last VerifyRegistry for an Update, or nil.
+	registry *registry.State
+	// registryResult has the counts of the registry's updates that Update has not returned yet.
+	registryResult UpdateResult
 }
 
 func readManifest(directory string) (found manifest, err error) {
@@ -151,8 +153,6 @@ func (b *Backup) recordCompletion(name entry.ShardName, head proof.Head) error {
 	if err := fileutil.WriteFile(getHeadPath(b.directory, name), head.Encode(), 0o644); err != nil {
 		return err
 	}
-	b.manifestMutex.Lock()
-	defer b.manifestMutex.Unlock()
 	current, err := readManifest(b.directory)
 	if err != nil || slices.Contains(current.Shards, name) {
 		return err

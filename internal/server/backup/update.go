@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/pagesource"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 const (
@@ -65,6 +67,9 @@ func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entr
 		return UpdateResult{}, err
 	}
 	u := &update{client: logClient, replicas: pagesource.Replicas{Client: logClient, Shard: name, Logger: b.logger}, options: options, result: UpdateResult{Shard: name}}
+	if name.IsRegistry() {
+		u.result.CopiedCount, u.result.RepairedCount, b.registryResult = b.registryResult.CopiedCount, b.registryResult.RepairedCount, UpdateResult{}
+	}
 	if u.shard, u.progress, err = b.openShard(name, shardID); err != nil {
 		return UpdateResult{}, err
 	}
@@ -72,14 +77,12 @@ func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entr
 	if err := u.chooseHead(ctx); err != nil {
 		return UpdateResult{}, err
 	}
-	// Copying needs intact records since the last checkpoint, and a repair may need new tombstones.
-	repairErr := u.repairRecords(ctx)
-	if err := u.copyRecords(ctx); err != nil {
-		return UpdateResult{}, errors.Join(err, repairErr)
+	if err := u.copyAndRepair(ctx); err != nil {
+		return UpdateResult{}, err
 	}
-	if repairErr != nil {
-		if err := u.repairRecords(ctx); err != nil {
-			return UpdateResult{}, err
+	if !name.IsRegistry() {
+		if err := b.updateRegistryFor(ctx, u); err != nil {
+			return UpdateResult{}, fmt.Errorf("back up the registry that verifies its head: %w", err)
 		}
 	}
 	u.progress.Head, u.result.Position = &u.head, u.head.Size
@@ -90,6 +93,48 @@ func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entr
 		return UpdateResult{}, err
 	}
 	return u.result, b.recordCompletion(name, u.head)
+}
+
+// copyAndRepair runs each step again after the other, since a repair may need new tombstones, and the
+// copy's final check needs intact chain hashes.
+func (u *update) copyAndRepair(ctx context.Context) error {
+	repairErr := u.repairRecords(ctx)
+	err := u.copyRecords(ctx)
+	if _, isDamage := storage.FindDamage(err); repairErr != nil && (err == nil || isDamage) {
+		if err = u.sync(); err == nil {
+			err = u.repairRecords(ctx)
+		}
+		if err == nil {
+			err = u.copyRecords(ctx)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, repairErr)
+	}
+	return u.sync()
+}
+
+// updateRegistryFor makes the backup's registry verify u.head, before that replaces a head which it does verify.
+func (b *Backup) updateRegistryFor(ctx context.Context, u *update) error {
+	country := u.result.Shard.GetCountry()
+	registryName := entry.GetRegistryName(country)
+	registryID, err := u.client.GetShardID(ctx, registryName)
+	if err != nil {
+		return err
+	}
+	if b.registry == nil {
+		b.registry, _ = b.VerifyRegistry(ctx, country, registryID) // The update reports what it cannot correct.
+	}
+	if b.registry != nil && b.registry.VerifyHead(u.result.Shard, u.head) == nil {
+		return nil
+	}
+	if b.registryResult, err = b.Update(ctx, u.client, registryName, u.options); err != nil {
+		return err
+	}
+	if b.registry, err = b.VerifyRegistry(ctx, country, registryID); err != nil {
+		return err
+	}
+	return b.registry.VerifyHead(u.result.Shard, u.head)
 }
 
 // chooseHead gets the current head, and checks that the shard has not lost what the backup holds.
@@ -124,15 +169,39 @@ func (u *update) repairRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.result.RepairedCount = 0
-	for _, damaged := range damage.Ranges {
-		u.result.RepairedCount += damaged.To - damaged.From + 1
-	}
 	sources, err := u.replicas.ListSources(ctx)
 	if err != nil {
 		return err
 	}
-	return u.shard.Repair(ctx, damage, sources...)
+	if err := u.shard.Repair(ctx, damage, sources...); err != nil {
+		return err
+	}
+	for _, damaged := range damage.Ranges {
+		u.result.RepairedCount += damaged.To - damaged.From + 1
+	}
+	return nil
+}
+
+// fetchVerifier returns the verifier after the stored records, without reading any of them.
+func (u *update) fetchVerifier(ctx context.Context, reader batch.Reader) (*verifier.Verifier, error) {
+	state, position := verifier.New(u.shard.GetShardID()), u.shard.GetPosition()
+	if checkpoint, err := u.client.GetCheckpoint(ctx, u.result.Shard, position); err == nil {
+		state = checkpoint.Verifier
+	} else if entry.GetCode(err) != entry.CodeNotFound {
+		return nil, err
+	}
+	for verified, err := range reader.Advance(ctx, state, position) {
+		if err != nil {
+			return nil, err
+		}
+		verified.Recycle()
+	}
+	stored, err := u.shard.GetChainHash(position)
+	if err == nil && stored != state.GetChainHash() {
+		err = entry.Errorf(entry.CodeForkDetected, "the backup of shard %s has chain hash %s at position %d, but the shard has %s; keep this backup as evidence",
+			u.result.Shard, stored, position, state.GetChainHash())
+	}
+	return state, err
 }
 
 // isComplete reports whether the records reach u.head. It moves u.head forward if
@@ -167,6 +236,9 @@ func (u *update) copyRecords(ctx context.Context) error {
 	source, stopReadAhead := u.replicas.StartReadAhead(ctx, 1)
 	defer stopReadAhead()
 	reader := batch.Reader{ShardID: u.shard.GetShardID(), Source: source, Checks: batch.Checks{CheckStubs: tombstones.CheckStubs}}
+	if _, isDamage := storage.FindDamage(err); isDamage && u.options.Scrub {
+		state, err = u.fetchVerifier(ctx, reader)
+	}
 	for isComplete := false; !isComplete && err == nil; {
 		if err = u.appendBatches(ctx, reader.Advance(ctx, state, u.head.Size)); err == nil {
 			isComplete, err = u.isComplete(ctx)

@@ -1,0 +1,53 @@
+package erasure
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestBackupThatStopsAfterOneShardStaysRestorable(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", "nl-1")
+	backUp(t, cluster, directory)
+	cluster.MustRun("", "shard", "move", "nl/ams", "--from", "nl-1", "--to", "nl-2")
+	cluster.MustRun(harness.FormatEvents("later", 3), "append", "nl/ams")
+
+	ctx := harness.NewContext(t)
+	interrupted := testutil.Must(backup.Open(directory, "nl", testutil.Must(cluster.Client.GetShardID(ctx, "nl/_registry")), slog.Default()))
+	expected, err := interrupted.Update(ctx, cluster.Client, "nl/ams", backup.UpdateOptions{})
+	testutil.RequireNoError(t, errors.Join(err, interrupted.Close()))
+
+	cluster.MustRun("", "fsck", "--backup", directory)
+	restored := cluster.GetNode("nl-2")
+	wipeProcesses(t, restored)
+	if actual := harness.DecodeLine[node.RestoreResult](t, runOnNode(t, restored, "restore", "nl/ams", directory).RequireExitCode(t, 0)); actual.ChainHash != expected.ChainHash {
+		t.Fatalf("restore gave %+v after the backup %+v", actual, expected)
+	}
+}
+
+func TestScrubRepairsARecordThatWasErasedSince(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	appendMarker(t, cluster, "erased", "erased")
+	appendMarker(t, cluster, "kept", "kept")
+	first := backUp(t, cluster, directory)
+	path := testutil.Must(filepath.Glob(filepath.Join(directory, "storage", "shards", "nl.rtm", "*", "*.records")))[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(testutil.Must(os.ReadFile(path)), []byte("erased-payload"), []byte("erased-pbyload"), 1), 0o600))
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "MARKER-erased-key")
+	if second := backUp(t, cluster, directory, "--scrub"); second.RepairedCount != 1 || second.Position <= first.Position {
+		t.Fatalf("the scrub after %+v gave %+v", first, second)
+	}
+	cluster.MustRun("", "fsck", "--backup", directory)
+	requireNoMarkers(t, directory, "MARKER-erased-key")
+}
