@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
@@ -62,10 +65,30 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 	if report.DamagedSnapshotFiles, err = snapshotstore.Check(ctx, filepath.Join(config.DataDirectory, snapshotDirectory)); err != nil {
 		return nil, err
 	}
-	log, err := wal.Check(filepath.Join(config.DataDirectory, walDirectory), markerPath, func(uint64, wal.Record) error {
+	// A repair or a backfill can store a stub whose tombstone is durable only in the write-ahead log.
+	targetsByGroup := map[uint64]map[entry.Target]bool{}
+	for _, checked := range report.Shards {
+		if len(checked.UnsyncedStubs) > 0 {
+			targetsByGroup[shard.ComputeGroup(checked.ShardID)] = map[entry.Target]bool{}
+		}
+	}
+	log, err := wal.Check(filepath.Join(config.DataDirectory, walDirectory), markerPath, func(_ uint64, record wal.Record) error {
 		report.LogRecordCount++
+		if targets := targetsByGroup[record.Group]; targets != nil {
+			for _, tombstone := range replica.ListRecordTombstones(record.Data) {
+				for _, target := range tombstone.Targets {
+					targets[target] = true
+				}
+			}
+		}
 		return ctx.Err()
 	})
+	for i := range report.Shards {
+		targets := targetsByGroup[shard.ComputeGroup(report.Shards[i].ShardID)]
+		report.Shards[i].CheckUnsyncedStubs(func(stub storage.Stub) bool {
+			return targets[stub.Target] || targets[entry.Target{KeyHash: stub.KeyHash}]
+		})
+	}
 	report.HasTornTail = log.HasTornTail
 	switch _, isCorrupt := errors.AsType[*wal.CorruptionError](err); {
 	case isCorrupt || errors.Is(err, os.ErrNotExist):

@@ -92,7 +92,6 @@ func (c snapshotCopy) copySnapshot(ctx context.Context, hash entry.Hash) error {
 		if err != nil {
 			return err
 		}
-		// Views check the tombstones that a chunk's stubs cite.
 		chunk, err := snapshot.DecodeChunk(data)
 		if err == nil {
 			err = c.checkSpace(len(data), listGrants)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -36,4 +37,22 @@ func TestCopyTakesOnlyAttestedSnapshotsAndNoErasedRow(t *testing.T) {
 	f.expectManifestCount(3)
 	f.expectRetention(true, "fully-attested", "singly-attested")
 	f.expectRetention(false, "erased-key", "not-attested")
+}
+
+func TestCopyRefusesAStubThatNoTombstoneCovers(t *testing.T) {
+	f := newFixture(t)
+	uploaded := f.upload(f.buildSnapshot("withheld-key"), f.attesters[:]...)
+	unrelated := f.attesters[0].EraseKey("other-key")
+	f.Publish()
+	f.directory = t.TempDir()
+	target := f.openStore()
+	for cited, code := range map[uint64]entry.Code{unrelated: entry.CodeInvalidStub, unrelated + 100: entry.CodePositionNotReached} {
+		var forged snapshot.Erasures
+		forged.AddTombstone(cited, &entry.Tombstone{Targets: []entry.Target{{KeyHash: uploaded.chunk.Rows[0].KeyHash}}})
+		stubbed, _, err := snapshot.StubChunk(uploaded.chunk.Encode(), &forged)
+		testutil.RequireNoError(t, err)
+		testutil.RequireCode(t, target.CopyFrom(t.Context(), forgingSource{f.store, stubbed}, f.Log.Name, f.Store), code)
+	}
+	testutil.RequireNoError(t, target.CopyFrom(t.Context(), f.store, f.Log.Name, f.Store))
+	f.expectRetention(true, "withheld-key")
 }

@@ -27,16 +27,43 @@ func (e *erasureSet) extend(log *storage.ShardStore, position uint64) (err error
 	return err
 }
 
-// stubUpload applies to an uploaded chunk every tombstone since the manifest's checkpoint.
-func (m *storedManifest) stubUpload(log *storage.ShardStore, chunk []byte) ([]byte, error) {
-	m.uploadMutex.Lock()
-	defer m.uploadMutex.Unlock()
+// loadUploadErasures returns every tombstone since the manifest's checkpoint. The caller holds m.uploadMutex.
+func (m *storedManifest) loadUploadErasures(log *storage.ShardStore) (*erasureSet, error) {
 	erasures := &m.uploadErasures
 	erasures.through = max(erasures.through, m.Checkpoint)
 	for position := log.GetPosition(); erasures.through < position; {
 		if err := erasures.extend(log, position); err != nil {
 			return nil, err
 		}
+	}
+	return erasures, nil
+}
+
+// checkStubs fails unless each stub of chunk cites the first tombstone since the manifest's checkpoint that matches its row.
+func (m *storedManifest) checkStubs(log *storage.ShardStore, chunk *snapshot.Chunk) error {
+	if chunk == nil || chunk.StubCount == 0 {
+		return nil
+	}
+	m.uploadMutex.Lock()
+	defer m.uploadMutex.Unlock()
+	erasures, err := m.loadUploadErasures(log)
+	for index := 0; index < len(chunk.Rows) && err == nil; index++ {
+		if row := &chunk.Rows[index]; row.ErasedBy > erasures.through {
+			err = entry.Errorf(entry.CodePositionNotReached, "row %d is a stub that cites position %d, but this replica is at position %d", index, row.ErasedBy, erasures.through)
+		} else if row.IsStub() && erasures.FindTombstone(row) != row.ErasedBy {
+			err = entry.Errorf(entry.CodeInvalidStub, "row %d is a stub that cites position %d, which is not its first tombstone after the checkpoint at %d", index, row.ErasedBy, m.Checkpoint)
+		}
+	}
+	return err
+}
+
+// stubUpload applies to an uploaded chunk every tombstone since the manifest's checkpoint.
+func (m *storedManifest) stubUpload(log *storage.ShardStore, chunk []byte) ([]byte, error) {
+	m.uploadMutex.Lock()
+	defer m.uploadMutex.Unlock()
+	erasures, err := m.loadUploadErasures(log)
+	if err != nil {
+		return nil, err
 	}
 	if erasures.IsEmpty() {
 		return chunk, nil

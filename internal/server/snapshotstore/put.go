@@ -31,6 +31,9 @@ func (s *shardStore) putChunk(log *storage.ShardStore, upload chunkUpload) error
 		return entry.Errorf(entry.CodeNotFound, "manifest %s is not stored; call PutManifest first", upload.manifestHash)
 	}
 	chunk, base, err := s.assembleUpload(manifest, upload)
+	if err == nil {
+		err = manifest.checkStubs(log, upload.changed)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -28,6 +30,28 @@ type Report struct {
 	// HasJournal means that a compaction was interrupted. Opening the shard finishes
 	// it, and until then one segment may appear damaged.
 	HasJournal bool `json:"has_journal,omitempty"`
+
+	ShardID entry.Hash `json:"-"`
+	// UnsyncedStubs cite positions above Position. See CheckUnsyncedStubs.
+	UnsyncedStubs []Stub `json:"-"`
+}
+
+// Stub is an erased event, and the position of the tombstone that it cites.
+type Stub struct {
+	entry.Target
+	ErasedBy uint64
+}
+
+// CheckUnsyncedStubs adds the records of those UnsyncedStubs to Damage for which isJustified is false.
+func (r *Report) CheckUnsyncedStubs(isJustified func(Stub) bool) {
+	var found Damage
+	for _, stub := range r.UnsyncedStubs {
+		if !isJustified(stub) {
+			found.addPosition(stub.Position)
+		}
+	}
+	r.Damage.Ranges = append(r.Damage.Ranges, found.Ranges...)
+	slices.SortFunc(r.Damage.Ranges, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
 }
 
 // IsIntact reports whether the check found nothing wrong.
@@ -81,7 +105,7 @@ func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) 
 	if err != nil {
 		return report, err
 	}
-	report.FirstPosition, report.Position, report.ChainHash = state.Log.Base+1, state.Log.Position, state.Log.ChainHash
+	report.ShardID, report.FirstPosition, report.Position, report.ChainHash = state.ShardID, state.Log.Base+1, state.Log.Position, state.Log.ChainHash
 	log := newLogFiles(files, directory, state.ShardID, &state.Log)
 	if report.HasJournal, err = hasFile(files, log.directory+"/"+journalName); err != nil {
 		return report, err
@@ -89,9 +113,14 @@ func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) 
 	checker := scrubber{
 		logFiles: &log, readLock: new(sync.Mutex), onBatch: onBatch,
 		checkpoints: &checkpointStore{files: files, directory: directory + "/" + checkpointsDirectory},
+		onUncheckedStub: func(stub Stub) {
+			if stub.ErasedBy > report.Position {
+				report.UnsyncedStubs = append(report.UnsyncedStubs, stub)
+			}
+		},
 		readTombstone: func(position uint64) (*entry.Tombstone, error) {
 			if position > report.Position {
-				return nil, nil // It may be in the write-ahead log.
+				return nil, nil
 			}
 			var batch readBatch
 			if err := log.readFiles(&batch, position, position, 1); err != nil {

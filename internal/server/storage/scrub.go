@@ -61,6 +61,8 @@ type scrubber struct {
 	// readTombstone returns nil if the record at position is unknown, so the stubs that cite it are not checked.
 	readTombstone func(position uint64) (*entry.Tombstone, error)
 	onBatch       func(*readBatch) error
+	// onUncheckedStub, if set, receives those stubs.
+	onUncheckedStub func(Stub)
 
 	targets     map[uint64]map[entry.Target]bool
 	targetCount int
@@ -201,8 +203,11 @@ func (s *scrubber) checkStub(position uint64, eventIndex int, stub *entry.Event)
 		}
 		s.targets[stub.ErasedBy], s.targetCount = targets, s.targetCount+1+len(targets)
 	}
-	return targets == nil || targets[entry.Target{KeyHash: stub.KeyHash}] ||
-		targets[entry.Target{KeyHash: stub.KeyHash, Position: position, Index: eventIndex}], nil
+	target := entry.Target{KeyHash: stub.KeyHash, Position: position, Index: eventIndex}
+	if targets == nil && s.onUncheckedStub != nil {
+		s.onUncheckedStub(Stub{target, stub.ErasedBy})
+	}
+	return targets == nil || targets[entry.Target{KeyHash: stub.KeyHash}] || targets[target], nil
 }
 
 // readCitedTombstone is readTombstone for log and later, the log that follows it or log itself. It

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+func TestCheckAcceptsAnUnsyncedStubOnlyWithItsTombstoneInTheLog(t *testing.T) {
+	for key, isExpectedIntact := range map[string]bool{"stubbed": true, "other": false} {
+		t.Run("tombstone of "+key, func(t *testing.T) {
+			c := startCluster(t, 1, nil)
+			node, writer := c.nodes[0], c.writers[testShard]
+			position := writer.appendEntry(newEventEntry("stubbed", "payload")).Position
+			target := entry.Target{KeyHash: entry.HashKey(writer.shardID, []byte(key))}
+			tombstone := writer.appendEntry(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}}).Position
+			c.stopNodes(node)
+
+			store := requireValue(storage.Open(filepath.Join(node.config.DataDirectory, storageDirectory), storage.Options{}))(t)
+			page, _, err := requireValue(store.OpenShard(testShard, writer.shardID))(t).ReadRecords(1, position, 1<<20)
+			testutil.RequireNoError(t, errors.Join(err, store.RemoveShard(testShard)))
+			records := requireValue(entry.DecodeRecords(1, page))(t)
+			records[position-1].Data, _ = entry.EraseEvents(writer.shardID, records[position-1].Data, func(int, entry.KeyHash) uint64 { return tombstone })
+			shortened := requireValue(store.OpenShard(testShard, writer.shardID))(t)
+			testutil.RequireNoError(t, shortened.Append(logtest.VerifyRecords(verifier.New(writer.shardID), records)))
+			testutil.RequireNoError(t, errors.Join(shortened.Sync(position, nil), store.Close()))
+			if report := requireValue(Check(t.Context(), node.config, func(int) {}))(t); report.IsIntact() != isExpectedIntact {
+				t.Fatalf("the report is %+v, expected IsIntact to be %t", report, isExpectedIntact)
+			}
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# fsck passed a stub that cited a position beyond the log
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** A stopped node with 5 entries had a stub that cited position 100. `fsck` reported it as intact.
+
+**Cause.** The check assumed that the write-ahead log held any tombstone beyond the last sync.
+
+**Fix.** It looks there for a tombstone that covers the stub, and otherwise reports the record as damaged.
+
+**Test.** `TestCheckAcceptsAnUnsyncedStubOnlyWithItsTombstoneInTheLog`.
+
+**Cost.** None.
