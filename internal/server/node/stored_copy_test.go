@@ -22,6 +22,23 @@ func (c *cluster) wipeWriteAheadLogs() (position uint64) {
 	return position
 }
 
+func TestSoleReplicaWithADamagedStateKeepsItsRecordsAcrossRestarts(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	node := c.nodes[0]
+	testutil.RequireNoError(t, c.writers[testShard].appendEvents(20))
+	position := c.wipeWriteAheadLogs()
+	c.stopNodes(node)
+	corruptMarker(t, filepath.Join(node.config.DataDirectory, storageDirectory, "shards", "nl.rtm"), "apply_point")
+	for range 2 {
+		c.startNodes(node)
+		node.waitForStatus(t, "needs a recovery", func(status *api.ShardStatus) bool { return hasProblem(status.GetProblems(), "needs_recover") })
+		if actual := node.getStatus(testShard).Position; actual != position {
+			t.Fatalf("the replica is at position %d, expected %d", actual, position)
+		}
+		c.stopNodes(node)
+	}
+}
+
 func TestReplicasWithoutIndexesRepairTheirDifferentDamagedRecords(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	writer := c.writers[testShard]

@@ -116,6 +116,7 @@ type replay struct {
 // replayRecords rebuilds the log after point. isComplete is false if the replica had no log, or if
 // neither records nor point cover some of its entries.
 func replayRecords(records [][]byte, point entryID) (result replay, isComplete bool, err error) {
+	point = findReplayBase(records, point)
 	for i, data := range records {
 		record, err := decodeRecord(data)
 		if err != nil {

@@ -35,6 +35,23 @@ func (s *Runner) restoreApplier() (point applyPoint, err error) {
 	return point, err
 }
 
+// restoreSalvagedRecords makes the salvaged records those of a restored replica, which its peers and
+// a recovery count as a copy. They stay set aside if one after their last checkpoint is damaged.
+func (s *Runner) restoreSalvagedRecords() (applyPoint, error) {
+	state, err := s.store.VerifySalvagedRecords(s.ctx)
+	if err != nil {
+		s.logger.Warn("the salvaged records do not verify, and stay set aside until a peer repairs them", "error", err)
+		return s.restoreApplier()
+	}
+	if err = s.store.StartAt(getStart(state), nil); err == nil {
+		err = FinishRestore(s.store, state)
+	}
+	if err != nil {
+		return applyPoint{}, err
+	}
+	return s.restoreApplier()
+}
+
 func getStart(state *verifier.Verifier) storage.Start {
 	chain := state.GetChain()
 	return storage.Start{Position: state.GetPosition(), ChainHash: state.GetChainHash(), Frontier: chain.GetFrontier()}

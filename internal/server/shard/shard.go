@@ -167,7 +167,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s.applyCalls.task, s.heads.calls.task = s.tasks.NewTask(s.applyCalls.runCalls), s.tasks.NewTask(s.heads.calls.runCalls)
 	s.queue = commit.NewQueue(s.name, s.id, (*commitTarget)(s), env.Budget, s.observeStages, s.commitTask.Schedule)
 	s.permissions.Store(&sync.Map{})
-	point, _, err := s.openStore()
+	point, isSalvaged, err := s.openStore()
 	if err != nil {
 		return nil, fmt.Errorf("open the storage of shard %s: %w", s.name, err)
 	}
@@ -180,6 +180,13 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s.log, config.Records = env.Log.OpenGroup(s.group, s.syncs.requestRelease)
 	config.HasLostWrites = s.log.HasLostWrites()
 	s.replica, err = replica.New(config)
+	// A write-ahead log that reaches back to the genesis refills the store by itself.
+	if err == nil && isSalvaged && s.replica.GetStatus().State == replica.StateStale {
+		if point, err = s.restoreSalvagedRecords(); err == nil {
+			config.Point = s.applier.GetPoint()
+			s.replica, err = replica.New(config)
+		}
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the replica of shard %s: %w", s.name, err), s.store.Close())
 	}
