@@ -125,8 +125,8 @@ func (c *Client) ListEndpoints(ctx context.Context, shard entry.ShardName) ([]En
 
 // CallReplicas returns the first successful result of call on a replica of shard. It adds the next
 // replica when one fails or is slow, so calls can overlap, and it retries transient errors. An
-// error with an integrity code excludes that replica; any other permanent error is returned once a
-// majority has given one.
+// error with an integrity code or entry.CodeRangeUnavailable excludes that replica; any other
+// permanent error is returned once a majority has given one.
 func CallReplicas[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (T, error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
@@ -180,7 +180,7 @@ func collectAnswers[T any](ctx context.Context, c *Client, shard entry.ShardName
 		failure = retry.SelectFailure(failure, latest)
 		if latest.Code.IsIntegrityFailure() {
 			c.cluster.logger.Warn("a node's answer does not verify", "shard", shard, "node", nodeName, "error", latest)
-		} else if !retry.IsRetriable(latest.Code) {
+		} else if !retry.IsRetriable(latest.Code) && latest.Code != entry.CodeRangeUnavailable {
 			if refusalCount++; refusalCount > len(nodes)/2 {
 				return failure
 			}

@@ -2,10 +2,12 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 // minCheckpointInterval limits the checkpoints that readers can cause.
@@ -75,7 +77,7 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Re
 	}
 	releaseSlot := func() { s.checkpointSlot.Release(1) }
 	position, err := s.store.FindCheckpoint(s.applied.Load().Position)
-	if err == nil && position < minPosition {
+	if err == nil && position < minPosition || errors.Is(err, storage.ErrNotStored) {
 		defer time.AfterFunc(minCheckpointInterval, releaseSlot)
 		return s.CreateCheckpoint(ctx)
 	}

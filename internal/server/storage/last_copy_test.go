@@ -155,3 +155,13 @@ func TestErasuresThatAnIncompleteIndexMissedAreRepeated(t *testing.T) {
 	testutil.Must(shard.Compact(t.Context()))
 	h.checkMarkers(t, fileSystem, 220)
 }
+
+func TestCheckpointBeforeTheFirstPositionIsNotReportedAsAbsent(t *testing.T) {
+	h := newHistory(t, 28).extend(20)
+	checkpoint := h.AppendCheckpoint()
+	shard := h.openShard(t, openTestStore(t, newTestOptions(vfs.NewMem())))
+	testutil.RequireNoError(t, shard.StartAt(h.getStart(checkpoint), nil))
+	if position, err := shard.FindCheckpoint(checkpoint); !errors.Is(err, ErrNotStored) {
+		t.Fatalf("FindCheckpoint returned %d, %v; expected ErrNotStored", position, err)
+	}
+}

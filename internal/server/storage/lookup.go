@@ -188,7 +188,7 @@ func (l *recordLog) findSequence(grant uint64, stream uint8, sequence uint64) (p
 	return position, err
 }
 
-// findLastCheckpoint returns the last checkpoint at or below maxPosition, or 0.
+// findLastCheckpoint returns the last checkpoint at or below maxPosition, 0 if the shard has none, or ErrNotStored.
 // It searches windows of growing size, so its cost follows the distance, not the history.
 func (l *recordLog) findLastCheckpoint(maxPosition uint64) (uint64, error) {
 	to := min(maxPosition, l.getPosition())
@@ -202,6 +202,9 @@ func (l *recordLog) findLastCheckpoint(maxPosition uint64) (uint64, error) {
 			return positions[len(positions)-1], nil
 		}
 		to = from - 1
+	}
+	if l.base > 0 {
+		return 0, fmt.Errorf("no checkpoint from position %d to %d: %w", l.base+1, maxPosition, ErrNotStored)
 	}
 	return 0, nil
 }

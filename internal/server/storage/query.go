@@ -142,7 +142,8 @@ func (s *ShardStore) FindKind(kind entry.Kind, from, to uint64, limit int) ([]ui
 	})
 }
 
-// FindCheckpoint returns the position of the last checkpoint from GetFirstPosition to maxPosition, or 0.
+// FindCheckpoint returns the position of the last checkpoint up to maxPosition, or 0. It returns
+// ErrNotStored if that could be below GetFirstPosition.
 func (s *ShardStore) FindCheckpoint(maxPosition uint64) (uint64, error) {
 	return useLog(s, func(log *recordLog) (uint64, error) { return log.findLastCheckpoint(maxPosition) })
 }

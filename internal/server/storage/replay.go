@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -15,9 +14,6 @@ func (s *ShardStore) restoreCheckpoint(log *recordLog, maxPosition uint64) (*ver
 		position, err := log.findLastCheckpoint(maxPosition)
 		if err != nil {
 			return nil, err
-		}
-		if position == 0 && log.base > 0 {
-			return nil, fmt.Errorf("no checkpoint from position %d to %d: %w", log.base+1, maxPosition, ErrNotStored)
 		}
 		if position == 0 {
 			return verifier.New(s.id), nil
