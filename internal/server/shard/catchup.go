@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,6 +19,8 @@ import (
 
 // catchUpRetryDelay keeps a failing catch-up from spinning.
 const catchUpRetryDelay = 200 * time.Millisecond
+
+var errBelowReserve = errors.New("the replica catches up once more than reserve_bytes are free")
 
 // handleSnapshot brings the replica to a point that the leader's Raft log no longer reaches.
 func (s *Runner) handleSnapshot(snapshot replica.Snapshot) {
@@ -42,6 +45,9 @@ func (s *Runner) handleSnapshot(snapshot replica.Snapshot) {
 func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 	if err := s.checkSalvagedRecords(snapshot.Point.Position); err != nil {
 		return err
+	}
+	if s.isBelowReserve() && !s.admitIntoReserve(0) {
+		return errBelowReserve
 	}
 	state, err := s.takeCatchUpState(snapshot.Point.Position)
 	if err != nil {
@@ -145,6 +151,9 @@ func (s *Runner) installSnapshot(snapshot replica.Snapshot, state *verifier.Veri
 func (s *Runner) storeFetched(verified batch.Verified) error {
 	if err := s.store.CheckWritable(); err != nil {
 		return err
+	}
+	if s.isBelowReserve() && slices.ContainsFunc(verified.GetRecords(), func(record batch.Record) bool { return !s.admitIntoReserve(len(record.Data)) }) {
+		return errBelowReserve
 	}
 	return s.storeBatch(verified)
 }

@@ -20,6 +20,9 @@ const maxInboundBytes = 128 << 20
 // Receive queues a peer's FrameRaft or FrameHead message, and retains data. It returns false if it
 // had to drop the message.
 func (s *Runner) Receive(from replica.NodeID, frameType transport.FrameType, data []byte) bool {
+	if frameType == FrameRaft && s.isBelowReserve() && replica.IsAppendMessage(data) && !s.admitIntoReserve(len(data)) {
+		return true // The leader repeats a dropped append after its next heartbeat.
+	}
 	const overheadBytes = 128
 	byteCount := int64(len(data)) + overheadBytes
 	if s.inboundBytes.Add(byteCount) > maxInboundBytes {

@@ -81,6 +81,9 @@ type Environment struct {
 	RequestSalvage func()
 	// Fail stops the node, after an error that leaves the state of its disk unknown.
 	Fail func(error)
+
+	// reserveEntryBytes counts the entries that followers were offered since the disk fell below its reserve.
+	reserveEntryBytes atomic.Int64
 }
 
 // Runner is a running replica. Its methods are safe for concurrent use.

@@ -8,19 +8,47 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 )
 
-// diskFullRetryDelay is the retry hint of an entry that is refused for lack of space.
-const diskFullRetryDelay = time.Second
+const (
+	// diskFullRetryDelay is the retry hint of an entry that is refused for lack of space.
+	diskFullRetryDelay = time.Second
+	// maxReserveEntryBytes bounds the entries that a node below reserve_bytes stores without a majority needing it.
+	maxReserveEntryBytes = 8 << 20
+)
 
-// checkSpace fails if this node is at level, or if so many voters are that the others are no majority.
-func (s *Runner) checkSpace(level replica.SpaceLevel) *entry.Error {
-	voters := s.status.Load().Voters
-	var fullNodes []replica.NodeID
+// findFullVoters returns the voters at level, and whether the live others are a majority.
+func (s *Runner) findFullVoters(level replica.SpaceLevel) (fullNodes []replica.NodeID, hasMajority bool) {
+	voters, availableCount := s.status.Load().Voters, 0
 	for _, node := range voters {
-		if s.env.Monitor.GetPeer(node).Space >= level {
+		if state := s.env.Monitor.GetPeer(node); state.Space >= level {
 			fullNodes = append(fullNodes, node)
+		} else if state.IsAlive {
+			availableCount++
 		}
 	}
-	if len(fullNodes) == 0 || !slices.Contains(fullNodes, s.env.Self) && len(voters)-len(fullNodes) > len(voters)/2 {
+	return fullNodes, availableCount > len(voters)/2
+}
+
+// isBelowReserve also renews the node's maxReserveEntryBytes once its disk has space.
+func (s *Runner) isBelowReserve() bool {
+	isBelow := s.env.Monitor.GetPeer(s.env.Self).Space >= replica.SpaceBelowReserve
+	if !isBelow && s.env.reserveEntryBytes.Load() > 0 {
+		s.env.reserveEntryBytes.Store(0)
+	}
+	return isBelow
+}
+
+// admitIntoReserve reports whether a replica below the reserve should store byteCount bytes of the
+// leader's entries. While the other voters take events without it, those would fill its disk, and
+// its node could then not even store the registry change that moves the shard away.
+func (s *Runner) admitIntoReserve(byteCount int) bool {
+	_, hasMajority := s.findFullVoters(replica.SpaceBelowReserve)
+	return !hasMajority || s.name.IsRegistry() || s.status.Load().IsLeader || s.env.reserveEntryBytes.Add(int64(byteCount)) <= maxReserveEntryBytes
+}
+
+// checkSpace fails if this node is at level, or if a voter is and the live others are no majority.
+func (s *Runner) checkSpace(level replica.SpaceLevel) *entry.Error {
+	fullNodes, hasMajority := s.findFullVoters(level)
+	if len(fullNodes) == 0 || hasMajority && !slices.Contains(fullNodes, s.env.Self) {
 		return nil
 	}
 	err := entry.Errorf(entry.CodeOverloaded, "the disk is full on nodes %v of shard %s, which keep the rest of reserve_bytes for revocations and tombstones; free some space",
