@@ -93,7 +93,7 @@ func TestRecoverDeletesNoRecordsOfDamagedStores(t *testing.T) {
 		testutil.RequireNoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
 	}
 	cluster.MustStart(cluster.Nodes[:2]...)
-	if result := cluster.Run("", "recover", "nl/rtm", "--lost-node", "nl-3"); result.ExitCode == 0 || !strings.Contains(result.String(), "save this disk") {
+	if result := cluster.Run("", "recover", "nl/rtm", "--lost-node", "nl-3"); result.ExitCode == 0 || !strings.Contains(result.String(), "--accept-loss-after nl/rtm=11") {
 		t.Fatalf("expected a refusal: %s", result)
 	}
 	cluster.Nodes[1].Kill()

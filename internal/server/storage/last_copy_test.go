@@ -127,8 +127,13 @@ func TestSalvagedRecordsStayUntilTheShardHoldsTheirPositionsAgain(t *testing.T) 
 		if count := countMarkers(fileSystem); count != expectedCount {
 			t.Fatalf("the files hold %d markers, expected %d", count, expectedCount)
 		}
-		testutil.RequireNoError(t, h.syncTo(shard, 250))
-		testutil.Must(shard.Compact(t.Context()))
+		// No compaction counts as complete while the salvaged files remain.
+		for _, step := range []struct{ position, expected uint64 }{{20, 0}, {249, 0}, {250, 250}} {
+			testutil.RequireNoError(t, h.syncTo(shard, step.position))
+			if testutil.Must(shard.Compact(t.Context())); shard.GetCompactedPosition() != step.expected {
+				t.Fatalf("at position %d the compacted position is %d, expected %d", step.position, shard.GetCompactedPosition(), step.expected)
+			}
+		}
 		h.checkMarkers(t, fileSystem, 250)
 	}
 }

@@ -305,7 +305,8 @@ func (s *ShardStore) GetErasureBacklog() ErasureBacklog {
 
 // GetCompactedPosition returns a position up to which no tombstone covers a body in the shard's files.
 func (s *ShardStore) GetCompactedPosition() uint64 {
-	if s.state.Load().RetainedPosition > 0 {
+	// Salvaged records may be unindexed or of another history, so only their deletion erases them.
+	if s.GetSalvagedPosition() > 0 {
 		return 0
 	}
 	log, prefix := s.getLogs()
