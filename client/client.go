@@ -61,6 +61,8 @@ type cluster struct {
 	timeout   time.Duration
 	logger    *slog.Logger
 	countries map[string]*country
+	// trustedSets is Trust.ReplicaSets.
+	trustedSets []entry.Hash
 	// leaderLookupTimeout bounds the call that lets a new Consumer prefer followers.
 	leaderLookupTimeout time.Duration
 
@@ -106,7 +108,7 @@ func New(options Options) (*Client, error) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "Options.Trust is required, and Options.Timeout (%s) must not be negative", options.Timeout)
 	}
 	shared := &cluster{
-		timeout: cmp.Or(options.Timeout, DefaultTimeout), logger: cmp.Or(options.Logger, slog.Default()),
+		timeout: cmp.Or(options.Timeout, DefaultTimeout), logger: cmp.Or(options.Logger, slog.Default()), trustedSets: slices.Clone(options.Trust.ReplicaSets),
 		countries: map[string]*country{}, shards: map[entry.ShardName]*sharedShard{}, leaderLookupTimeout: defaultLeaderLookupTimeout,
 	}
 	for code, registryID := range options.Trust.Countries {

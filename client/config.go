@@ -53,6 +53,9 @@ type CountryConfig struct {
 type Trust struct {
 	// Countries maps a country code to the ID of its registry, which is the hash of its genesis.
 	Countries map[string]entry.Hash `json:"countries"`
+	// ReplicaSets are the digests of the registries' replica sets that need no endorsement. Only a
+	// registry that an earlier release moved has such sets.
+	ReplicaSets []entry.Hash `json:"trusted_replica_sets,omitempty"`
 }
 
 type fileHeader struct {

@@ -31,7 +31,8 @@ func (c *Client) CheckHeadOrigin(ctx context.Context, kept proof.Head) error {
 // registry again from its genesis.
 func (c *country) newIndependentClient() (*Client, error) {
 	code := c.name.GetCountry()
-	options := Options{Trust: &Trust{Countries: map[string]entry.Hash{code: c.registryID}}, Seeds: map[string][]string{}, Logger: c.cluster.logger}
+	trust := &Trust{Countries: map[string]entry.Hash{code: c.registryID}, ReplicaSets: c.current.Load().state.ListSetDigests()}
+	options := Options{Trust: trust, Seeds: map[string][]string{}, Logger: c.cluster.logger}
 	for _, source := range c.listSources() {
 		options.Seeds[code] = append(options.Seeds[code], source.Address)
 	}

@@ -239,7 +239,7 @@ func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition
 		}
 		return transport.NewPageSource(service, c.name)(ctx, from, to, accept)
 	}
-	batches, err := batch.Reader{ShardID: c.registryID, Source: readPage}.ReadRegistry(ctx, replay, log.Head)
+	batches, err := batch.Reader{ShardID: c.registryID, Source: readPage}.ReadRegistry(ctx, replay, log.Head, c.cluster.trustedSets)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ type Configure struct {
 }
 
 // Change is a value of one of these types: PutNode, RemoveNode, AddCA, RemoveCA, PutWitness,
-// RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet, ExtendReplicaSet.
+// RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet, ExtendReplicaSet, EndorseRegistry.
 type Change interface{ fields }
 
 // Node describes one node of a country.
@@ -92,6 +92,15 @@ type ExtendReplicaSet struct {
 	StartPosition uint64
 }
 
+// EndorseRegistry vouches for the registry's own replica sets, as the entries before it define them. A reader
+// accepts a registry only from a set that the genesis lists or that is endorsed. It is its entry's only change.
+type EndorseRegistry struct {
+	// Root is the Merkle root of all entries before this one.
+	Root Hash
+	// Head is the note in which a replica set's majority signed Root. It is empty if the root keys sign the entry.
+	Head []byte
+}
+
 // The first byte of each encoded change.
 const (
 	changePutNode = iota + 1
@@ -105,6 +114,7 @@ const (
 	changeAddReplicaSet
 	changeEndReplicaSet
 	changeExtendReplicaSet
+	changeEndorseRegistry
 )
 
 const maxNetworks = 1000
@@ -163,6 +173,11 @@ func readChange(reader *codec.Reader) Change {
 		return EndReplicaSet{Shard: ShardName(reader.ReadString()), Index: reader.ReadUint32(), EndPosition: reader.ReadUvarint()}
 	case changeExtendReplicaSet:
 		return ExtendReplicaSet{Shard: ShardName(reader.ReadString()), Index: reader.ReadUint32(), StartPosition: reader.ReadUvarint()}
+	case changeEndorseRegistry:
+		var change EndorseRegistry
+		reader.ReadInto(change.Root[:])
+		change.Head = append(change.Head, reader.ReadBytes()...)
+		return change
 	default:
 		reader.Fail("unknown registry change type %d", changeType)
 		return nil
@@ -269,6 +284,12 @@ func (c ExtendReplicaSet) appendEncoding(buffer []byte) []byte {
 }
 
 func (c ExtendReplicaSet) validate() error { return validateShardName(c.Shard) }
+
+func (c EndorseRegistry) appendEncoding(buffer []byte) []byte {
+	return codec.AppendBytes(append(append(buffer, changeEndorseRegistry), c.Root[:]...), c.Head)
+}
+
+func (EndorseRegistry) validate() error { return nil }
 
 func readNodeNumbers(reader *codec.Reader) []uint16 {
 	return codec.ReadList(reader, MaxReplicas, (*codec.Reader).ReadUint16)

@@ -72,6 +72,7 @@ func drawChange(t *rapid.T) entry.Change {
 		entry.CreateShard{Genesis: drawBytes(t, 1, 50), Nodes: nodes},
 		entry.AddReplicaSet{Shard: "nl/rtm", Nodes: nodes, StartPosition: drawPosition(t)},
 		entry.ExtendReplicaSet{Shard: "nl", Index: rapid.Uint32().Draw(t, "index"), StartPosition: drawPosition(t)},
+		entry.EndorseRegistry{Root: entry.Hash(drawBytes(t, 32, 32)), Head: drawBytes(t, 1, 50)},
 		entry.EndReplicaSet{Shard: "nl", Index: rapid.Uint32().Draw(t, "index"), EndPosition: drawPosition(t)},
 	}).Draw(t, "change")
 }

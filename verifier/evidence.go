@@ -22,6 +22,8 @@ const fileVersion = 1
 type Trust struct {
 	// RegistryIDs has each country's registry shard ID, from the trust file.
 	RegistryIDs map[string]entry.Hash
+	// ReplicaSets are the digests of the registries' replica sets that need no endorsement, from the trust file.
+	ReplicaSets []entry.Hash
 	// WitnessPolicy applies to the shard's head. Without Witnesses it uses the registry's.
 	WitnessPolicy proof.WitnessPolicy
 }
@@ -61,7 +63,7 @@ func (l *RegistryLog) Verify(country string, trust Trust) (*Registry, error) {
 	if v.chain.CheckHead(l.Head, nil) != nil {
 		return nil, newProofError("registry's %d records do not match its head of size %d", len(l.Records), l.Head.Size)
 	}
-	return v.registry, v.registry.VerifyHead(v.name, l.Head)
+	return v.registry, v.registry.VerifyOwnHead(l.Head, trust.ReplicaSets)
 }
 
 // FileHeader starts every proof file, fork file and export manifest.

@@ -149,6 +149,9 @@ func (v *Verifier) judgeConfigure(grant *authority.Grant, changes []entry.Change
 	if err == nil {
 		err = registry.CheckCreators(changes, &v.authority.GetGrant(entry.RootGrant).Roots, &grant.GrantState)
 	}
+	if err == nil {
+		err = registry.CheckEndorsements(changes, v.chain.ComputeRoot(), &grant.GrantState)
+	}
 	return judgment{grant: grant, registry: state}, err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
@@ -17,7 +18,7 @@ import (
 const maxPrintedRangeCount = 10
 
 func newFsckCommand(app *application) *cobra.Command {
-	var backupDirectory string
+	var backupDirectory, trustPath string
 	command := &cobra.Command{
 		Use:   "fsck (--config NODE_CONFIG | --backup DIRECTORY)",
 		Short: "Check the files of a stopped node, or of a backup",
@@ -28,19 +29,27 @@ A node repairs damage from its peers, and 'chainlog backup --scrub' repairs a ba
 		Example: "  chainlog fsck --config /etc/chainlog/node.json\n  chainlog fsck --backup /backup/nl",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.runFsck(command.Context(), backupDirectory)
+			return app.runFsck(command.Context(), backupDirectory, trustPath)
 		},
 	}
 	command.Flags().StringVar(&backupDirectory, "backup", "", "check the backup in `DIRECTORY` instead of a node")
+	command.Flags().StringVar(&trustPath, "trust", "", "trust `FILE` with the trusted_replica_sets of a backup that lacks endorsements")
 	return command
 }
 
-func (app *application) checkFiles(ctx context.Context, backupDirectory string) (*node.CheckReport, error) {
+func (app *application) checkFiles(ctx context.Context, backupDirectory, trustPath string) (*node.CheckReport, error) {
 	bar := app.newProgressBar(-1, "checking records")
 	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
 	onProgress := func(recordCount int) { _ = bar.Add(recordCount) }
 	if backupDirectory != "" {
-		shards, omitted, err := backup.Check(ctx, backupDirectory, onProgress)
+		trust := new(client.Trust)
+		if trustPath != "" {
+			var err error
+			if trust, err = client.LoadTrust(trustPath); err != nil {
+				return nil, asUsageError(err)
+			}
+		}
+		shards, omitted, err := backup.Check(ctx, backupDirectory, trust.ReplicaSets, onProgress)
 		if len(omitted) > 0 {
 			app.printNotice("warning: the registry also lists %v, which no run has copied to this backup", omitted)
 		}
@@ -53,8 +62,8 @@ func (app *application) checkFiles(ctx context.Context, backupDirectory string) 
 	return node.Check(ctx, config, onProgress)
 }
 
-func (app *application) runFsck(ctx context.Context, backupDirectory string) error {
-	report, err := app.checkFiles(ctx, backupDirectory)
+func (app *application) runFsck(ctx context.Context, backupDirectory, trustPath string) error {
+	report, err := app.checkFiles(ctx, backupDirectory, trustPath)
 	if err != nil {
 		return err
 	}

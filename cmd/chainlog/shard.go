@@ -19,7 +19,7 @@ const (
 
 func newShardCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "shard", Short: "Create, move and rebalance shards"}
-	command.AddCommand(newShardCreateCommand(app), newShardCopyGrantsCommand(app), newShardMoveCommand(app), newShardRebalanceCommand(app))
+	command.AddCommand(newShardCreateCommand(app), newShardCopyGrantsCommand(app), newShardEndorseCommand(app), newShardMoveCommand(app), newShardRebalanceCommand(app))
 	return command
 }
 

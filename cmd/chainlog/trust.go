@@ -50,7 +50,7 @@ func (app *application) loadTrust(flags trustFlags) (verifier.Trust, error) {
 	if err != nil {
 		return verifier.Trust{}, asUsageError(err)
 	}
-	return verifier.Trust{RegistryIDs: trust.Countries, WitnessPolicy: policy}, nil
+	return verifier.Trust{RegistryIDs: trust.Countries, ReplicaSets: trust.ReplicaSets, WitnessPolicy: policy}, nil
 }
 
 // openClusterSources returns a source for each shard that pattern names.

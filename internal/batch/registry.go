@@ -15,7 +15,11 @@ const maxRegistryBytes = 256 << 20
 // ReadRegistry advances state, the verifier of a registry, to head, and returns the batches between. The
 // replica set that must have signed head follows from those records, so the caller need not have
 // verified head or the pages' anchors. After an error, state must be discarded.
-func (r Reader) ReadRegistry(ctx context.Context, state *verifier.Verifier, head proof.Head) (batches []Verified, _ error) {
+// The replica sets in state, and those with the digests in trustedSets, need no endorsement.
+func (r Reader) ReadRegistry(ctx context.Context, state *verifier.Verifier, head proof.Head, trustedSets []entry.Hash) (batches []Verified, _ error) {
+	if verified := state.GetRegistry(); verified != nil {
+		trustedSets = append(verified.ListSetDigests(), trustedSets...)
+	}
 	byteCount := 0
 	for verified, err := range r.Advance(ctx, state, head.Size) {
 		if err != nil {
@@ -32,7 +36,7 @@ func (r Reader) ReadRegistry(ctx context.Context, state *verifier.Verifier, head
 	if registry == nil {
 		return nil, entry.Errorf(entry.CodeChainMismatch, "the first record is not the genesis of registry %s", r.ShardID)
 	}
-	if err := cmp.Or(chain.CheckHead(head, nil), registry.VerifyHead(registry.GetName(), head)); err != nil {
+	if err := cmp.Or(chain.CheckHead(head, nil), registry.VerifyOwnHead(head, trustedSets)); err != nil {
 		return nil, err
 	}
 	return batches, nil

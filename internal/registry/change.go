@@ -25,10 +25,14 @@ func NewState(genesis *entry.Genesis, data []byte) (*State, *entry.Error) {
 		witnesses:   map[string]entry.Witness{},
 	}
 	state, err := initial.ApplyChanges(entry.GenesisPosition, genesis.Changes)
-	if err == nil && len(state.shards[genesis.Name].ReplicaSets) == 0 {
+	if err != nil {
+		return nil, err
+	}
+	if len(state.shards[genesis.Name].ReplicaSets) == 0 {
 		return nil, entry.Errorf(entry.CodeInvalidConfiguration, "genesis of %s does not add the registry's own replica set", genesis.Name)
 	}
-	return state, err
+	state.addEndorsement(nil)
+	return state, nil
 }
 
 func newShard(name entry.ShardName, genesis []byte, position uint64) ShardDefinition {
@@ -46,6 +50,10 @@ func (s *State) ApplyChanges(position uint64, changes []entry.Change) (*State, *
 	next.shards, next.witnesses = maps.Clone(s.shards), maps.Clone(s.witnesses)
 	next.certificates = slices.Clone(s.certificates)
 	for i, change := range changes {
+		// The signed root must cover every set that an endorsement counts.
+		if _, isEndorsement := change.(entry.EndorseRegistry); isEndorsement && len(changes) > 1 {
+			return nil, entry.Errorf(entry.CodeInvalidConfiguration, "change %d: an endorsement must be its entry's only change", i)
+		}
 		if err := next.applyChange(change); err != nil {
 			return nil, entry.Errorf(entry.CodeInvalidConfiguration, "change %d: %v", i, err)
 		}
@@ -135,6 +143,8 @@ func (s *State) applyChange(change entry.Change) error {
 		return s.endReplicaSet(change)
 	case entry.ExtendReplicaSet:
 		return s.extendReplicaSet(change)
+	case entry.EndorseRegistry:
+		return s.applyEndorsement(change)
 	default:
 		return fmt.Errorf("type %T is not a registry change", change)
 	}

@@ -76,6 +76,8 @@ type State struct {
 	certificates [][]byte
 	witnesses    map[string]entry.Witness
 	networks     []netip.Prefix
+	// endorsements start with that of the genesis.
+	endorsements []endorsement
 }
 
 // GetName returns the registry shard's name.

@@ -1,4 +1,4 @@
-import { type Decoder, KEY_SIZE } from "./encoding.js";
+import { type Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { ChainlogError } from "./errors.js";
 import { decodeShardName } from "./names.js";
 
@@ -27,6 +27,7 @@ export type Change =
   | { type: "removeWitness"; name: string }
   | { type: "setNetworks"; networks: { address: Buffer; prefixLength: number }[] }
   | { type: "createShard"; genesis: Buffer; nodes: number[] }
+  | { type: "endorseRegistry"; root: Buffer; head: Buffer }
   | { type: "addReplicaSet"; shard: string; nodes: number[]; start: bigint }
   | { type: "endReplicaSet"; shard: string; index: number; end: bigint }
   | { type: "extendReplicaSet"; shard: string; index: number; start: bigint };
@@ -100,6 +101,8 @@ export function decodeChange(decoder: Decoder): Change {
       const shard = decodeShardName(decoder);
       return { type: "extendReplicaSet", shard, index: decoder.readUint32(), start: decoder.readVarint() };
     }
+    case 12:
+      return { type: "endorseRegistry", root: decoder.readFixed(HASH_SIZE), head: decoder.readBytes() };
     default:
       throw new ChainlogError("malformed_entry", `unknown change type ${type}`);
   }

@@ -199,7 +199,7 @@ export class Country {
       );
       ensure(isExtension, "fork_detected", `two sources serve different records of ${shard}`);
       const registryLog = { records, head: page.head };
-      this.registry = verifyRegistry(this.trust, shard, registryLog);
+      this.registry = verifyRegistry(this.trust, shard, registryLog, this.registry);
       this.registryLog = registryLog;
       return;
     }

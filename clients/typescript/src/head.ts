@@ -2,7 +2,7 @@ import type { Witness } from "./changes.js";
 import { computeHash, decodeBase64, HASH_SIZE, KEY_SIZE, splitFixed } from "./encoding.js";
 import { ensure } from "./errors.js";
 import type { Tree } from "./merkle.js";
-import type { Registry, Shard } from "./registry.js";
+import type { Registry, ReplicaSet, Shard } from "./registry.js";
 import { SIGNATURE_SIZE, verifySignature } from "./signature.js";
 
 const MAX_HEAD_SIZE = 65536;
@@ -66,19 +66,24 @@ export function encodeReplicaHead(shard: Shard, { size, root }: Tree, signatures
   return `${origin}\n${size}\n${root.toString("base64")}\n\n${lines.join("")}`;
 }
 
+/** Returns the shard's replica sets that cover `head` and whose majority signed it. */
+export function listSignerSets(head: Head, shard: Shard): ReplicaSet[] {
+  const hasSigned = ({ key }: { key: Buffer }) =>
+    findSignatures(head, formatOrigin(shard), Algorithm.replica, key).some((signature) =>
+      verifySignature(key, Buffer.from(head.body), signature),
+    );
+  return shard.replicaSets.filter(
+    ({ nodes, start, end }) =>
+      start <= head.size && head.size <= (end ?? head.size) && nodes.filter(hasSigned).length * 2 > nodes.length,
+  );
+}
+
 /** Parses a head, and throws `invalid_head` unless a majority of one of the shard's covering replica sets signed it. */
 export function verifyHead(note: string, shard: Shard): Head {
   const head = parseHead(note);
   const origin = formatOrigin(shard);
   ensure(head.origin === origin, "invalid_head", `the origin is ${JSON.stringify(head.origin)}, expected ${origin}`);
-  const hasSigned = ({ key }: { key: Buffer }) =>
-    findSignatures(head, origin, Algorithm.replica, key).some((signature) =>
-      verifySignature(key, Buffer.from(head.body), signature),
-    );
-  const hasMajority = shard.replicaSets.some(
-    ({ nodes, start, end }) =>
-      start <= head.size && head.size <= (end ?? head.size) && nodes.filter(hasSigned).length * 2 > nodes.length,
-  );
+  const hasMajority = listSignerSets(head, shard).length > 0;
   ensure(hasMajority, "invalid_head", `no majority of a replica set signed ${shard.name} at size ${head.size}`);
   return head;
 }

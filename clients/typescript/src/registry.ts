@@ -1,4 +1,5 @@
 import type { Change, RegisteredNode, Witness } from "./changes.js";
+import { type Endorsement, readEndorsement } from "./endorsement.js";
 import { decodeEntry, type Entry, type Genesis } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { getCountry } from "./names.js";
@@ -46,6 +47,8 @@ const getOpenSets = (shard: Shard) => shard.replicaSets.filter((set) => set.end 
 
 /** A country's configuration. It is immutable: `applyChanges` returns a copy. */
 export class Registry {
+  /** The first is that of the genesis. */
+  endorsements: readonly Endorsement[] = [];
   private nodes = new Map<number, RegisteredNode>();
   private removedNodeNumbers = new Set<number>();
   private certificates = new Map<string, Buffer>();
@@ -97,22 +100,29 @@ export class Registry {
   }
 
   /** Returns the changed registry and the geneses of the created shards, or throws `invalid_configuration`. */
-  applyChanges(changes: readonly Change[]): { registry: Registry; createdShards: Genesis[] } {
+  applyChanges(position: bigint, changes: readonly Change[]): { registry: Registry; createdShards: Genesis[] } {
     const registry = new Registry(this.name, this.id);
     registry.nodes = new Map(this.nodes);
     registry.removedNodeNumbers = new Set(this.removedNodeNumbers);
     registry.certificates = new Map(this.certificates);
     registry.witnessesByName = new Map(this.witnessesByName);
     registry.shards = new Map(this.shards);
+    registry.endorsements = this.endorsements;
     const createdShards: Genesis[] = [];
     for (const change of changes) {
       if (change.type === "createShard") createdShards.push(registry.createShard(change.genesis, change.nodes));
-      else registry.applyChange(change);
+      else if (change.type === "endorseRegistry") {
+        ensureValid(changes.length === 1, "an endorsement must be its entry's only change");
+        registry.endorsements = [...this.endorsements, readEndorsement(this.getShard(this.name), position, change)];
+      } else registry.applyChange(change);
+    }
+    if (position === 1n) {
+      registry.endorsements = [{ signerSets: [], setCount: registry.getShard(this.name).replicaSets.length }];
     }
     return { registry, createdShards };
   }
 
-  private applyChange(change: Exclude<Change, { type: "createShard" }>): void {
+  private applyChange(change: Exclude<Change, { type: "createShard" | "endorseRegistry" }>): void {
     switch (change.type) {
       case "putNode":
         this.putNode(change.node);

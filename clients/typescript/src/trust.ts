@@ -1,5 +1,6 @@
 import { readFile } from "node:fs/promises";
 import { z } from "zod";
+import { checkEndorsed, computeSetDigest } from "./endorsement.js";
 import { ensure } from "./errors.js";
 import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
 import { getCountry, getRegistryName } from "./names.js";
@@ -10,7 +11,10 @@ import { createInitialState } from "./state.js";
 import { Verifier } from "./verifier.js";
 
 /** The shard ID of each country's registry. */
-export type Trust = ReadonlyMap<string, Buffer>;
+export type Trust = ReadonlyMap<string, Buffer> & {
+  /** The digests of the registries' replica sets that need no endorsement. */
+  readonly replicaSets?: readonly Buffer[];
+};
 
 /** A registry's records from its genesis, and the signed head at the last of them. */
 export interface RegistryLog {
@@ -21,12 +25,13 @@ export interface RegistryLog {
 const trustSchema = z.strictObject({
   version: z.literal(1),
   countries: z.record(z.string().regex(/^[a-z]{2}$/), hashSchema),
+  trusted_replica_sets: z.array(hashSchema).default([]),
 });
 
 /** Reads a trust file. */
 export async function loadTrust(path: string): Promise<Trust> {
-  const { countries } = parseJson(await readFile(path, "utf8"), trustSchema, "invalid_configuration");
-  return new Map(Object.entries(countries));
+  const file = parseJson(await readFile(path, "utf8"), trustSchema, "invalid_configuration");
+  return Object.assign(new Map(Object.entries(file.countries)), { replicaSets: file.trusted_replica_sets });
 }
 
 /** Returns the pinned ID of the registry of `shard`'s country. */
@@ -36,8 +41,16 @@ export function getRegistryId(trust: Trust, shard: string): Buffer {
   return registryId;
 }
 
-/** Replays the complete registry of `shard`'s country from its pinned genesis, and checks it against its head. */
-export function verifyRegistry(trust: Trust, shard: string, { records, head: note }: RegistryLog): Registry {
+/**
+ * Replays the complete registry of `shard`'s country from its pinned genesis, and checks it against its head.
+ * The replica sets of `verified`, an earlier result, need no endorsement.
+ */
+export function verifyRegistry(
+  trust: Trust,
+  shard: string,
+  { records, head: note }: RegistryLog,
+  verified?: Registry,
+): Registry {
   const name = getRegistryName(shard);
   const verifier = new Verifier(createInitialState(getRegistryId(trust, shard)));
   for (const record of verifier.hashRecords(records)) verifier.applyRecord(record);
@@ -46,6 +59,11 @@ export function verifyRegistry(trust: Trust, shard: string, { records, head: not
   const head = verifyHead(note, registry.getShard(name));
   const isSigned = head.size === verifier.position && head.root.equals(state.frontier.root);
   ensure(isSigned, "chain_mismatch", `the ${records.length} records of ${name} do not hash to its head`);
+  const known = verified?.getShard(name);
+  checkEndorsed(head, registry.getShard(name), registry.endorsements, [
+    ...(trust.replicaSets?.map((digest) => digest.toString("hex")) ?? []),
+    ...(known?.replicaSets.map((set) => computeSetDigest(known, set)) ?? []),
+  ]);
   return registry;
 }
 

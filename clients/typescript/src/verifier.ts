@@ -65,10 +65,11 @@ export class Verifier {
     readonly state: State,
     private readonly isSparse = false,
   ) {
-    for (const { data } of state.registryEntries) {
+    for (const { position, data } of state.registryEntries) {
       const { fields } = decodeEntry(data);
       ensure("changes" in fields, "invalid_state", `a registry entry has the kind ${fields.kind}`);
       this.registry = (this.registry ?? new Registry(state.shardName, state.shardId)).applyChanges(
+        position,
         fields.changes,
       ).registry;
     }
@@ -134,7 +135,10 @@ export class Verifier {
     ensure(genesis.kind === "genesis" && isFirst, "invalid_genesis", "expected the shard's genesis at position 1");
     checkGenesisKeys(entry, genesis);
     if (genesis.shard === getRegistryName(genesis.shard)) {
-      const { registry, createdShards } = new Registry(genesis.shard, state.shardId).applyChanges(genesis.changes);
+      const { registry, createdShards } = new Registry(genesis.shard, state.shardId).applyChanges(
+        position,
+        genesis.changes,
+      );
       ensure(
         registry.getReplicas(genesis.shard).length > 0,
         "invalid_configuration",
@@ -254,7 +258,15 @@ export class Verifier {
   private applyChanges({ position, data }: DecodedRecord, signer: Grant, changes: Change[]): void {
     const rootGrant = this.state.grants.get(0n);
     ensure(this.registry && rootGrant, "invalid_configuration", "the shard is not a registry");
-    const { registry, createdShards } = this.registry.applyChanges(changes);
+    const { registry, createdShards } = this.registry.applyChanges(position, changes);
+    for (const { root, head } of changes.filter((change) => change.type === "endorseRegistry")) {
+      ensure(root.equals(this.state.frontier.root), "invalid_configuration", "the endorsement is of another root");
+      ensure(
+        head.length > 0 || signer === rootGrant,
+        "invalid_configuration",
+        "an endorsement needs a head or the root keys",
+      );
+    }
     for (const { roots, creator } of createdShards) {
       ensure(isSameKeySet(roots, rootGrant), "invalid_configuration", "a created shard has other root keys");
       if (signer === rootGrant) continue;

@@ -34,7 +34,7 @@ type checker struct {
 // Check verifies the backup in directory without changing it: its checksums and hash chains, and that
 // every shard which a run has copied is present and reaches a majority-signed head. It also returns
 // the registry's shards that no run has copied.
-func Check(ctx context.Context, directory string, onProgress func(recordCount int)) (reports []storage.Report, omitted []entry.ShardName, _ error) {
+func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onProgress func(recordCount int)) (reports []storage.Report, omitted []entry.ShardName, _ error) {
 	found, err := readManifest(directory)
 	if err != nil {
 		return nil, nil, err
@@ -58,7 +58,7 @@ func Check(ctx context.Context, directory string, onProgress func(recordCount in
 		}
 	}
 	log := verifier.RegistryLog{Records: c.registryRecords, Head: c.heads[registryName]}
-	state, registryErr := log.Verify(found.Country, verifier.Trust{RegistryIDs: map[string]entry.Hash{found.Country: found.RegistryID}})
+	state, registryErr := log.Verify(found.Country, verifier.Trust{RegistryIDs: map[string]entry.Hash{found.Country: found.RegistryID}, ReplicaSets: trustedSets})
 	if registryErr != nil {
 		state = nil
 		c.headErrors[registryName] = cmp.Or(c.headErrors[registryName], registryErr)

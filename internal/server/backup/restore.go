@@ -36,11 +36,11 @@ func (b *Backup) ReadShard(name entry.ShardName, shardID entry.Hash, read func(r
 }
 
 // VerifyRegistry verifies the backup of a country's registry from the genesis with registryID.
-func (b *Backup) VerifyRegistry(ctx context.Context, country string, registryID entry.Hash) (state *registry.State, err error) {
+func (b *Backup) VerifyRegistry(ctx context.Context, country string, registryID entry.Hash, trustedSets ...entry.Hash) (state *registry.State, err error) {
 	err = b.ReadShard(entry.GetRegistryName(country), registryID, func(source *storage.ShardStore, head proof.Head) error {
 		replay := verifier.New(registryID)
 		copies := &batch.Copies{ShardID: registryID, Head: head, List: []batch.Copy{storage.Copy{Records: source}}}
-		if _, err := copies.NewReader().ReadRegistry(ctx, replay, head); err != nil {
+		if _, err := copies.NewReader().ReadRegistry(ctx, replay, head, trustedSets); err != nil {
 			return err
 		}
 		state = replay.GetRegistry()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	// SeedAddresses lists nodes to read the registry from, in addition to those that the node's
 	// own copy names. A node needs them when every node of the genesis has been removed.
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
+	// TrustedReplicaSets is as in a trust file. It lets a node restore or fetch a registry that an earlier release moved.
+	TrustedReplicaSets []entry.Hash `json:"trusted_replica_sets,omitempty"`
 	// MarkerDirectory holds the marker that shows, after a process restart, that DataDirectory is
 	// current. It shows that only on a tmpfs that does not hold DataDirectory, and during one boot.
 	MarkerDirectory string `json:"marker_directory,omitempty"`

@@ -221,7 +221,7 @@ func (n *Node) openFiles(context.Context) error {
 		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
 	}
 	n.addCleanup(n.env.Store.Close)
-	n.registry, err = registrycopy.Open(n.env.Store, initial, n.logger)
+	n.registry, err = registrycopy.Open(n.env.Store, initial, n.logger, n.config.TrustedReplicaSets...)
 	return err
 }
 

@@ -118,6 +118,7 @@ func computePlacements(version *registrycopy.Version) []replica.Placement {
 		for _, set := range definition.ReplicaSets {
 			placements[i].Sets = append(placements[i].Sets, replica.ReplicaSet{
 				Number: uint64(set.Index) + 1, Nodes: set.Nodes, StartPosition: set.StartPosition, EndPosition: set.EndPosition, IsRollback: set.IsRollback,
+				IsPending: creation.Name.IsRegistry() && !set.IsRollback && version.NeedsEndorsement(set),
 			})
 		}
 		openSets := definition.ListOpenSets()

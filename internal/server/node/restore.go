@@ -58,7 +58,7 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, lo
 			err = errors.Join(err, r.Close())
 		}
 	}()
-	if r.Registry, err = r.backup.VerifyRegistry(ctx, initial.GetCountry(), definition.ID); err != nil {
+	if r.Registry, err = r.backup.VerifyRegistry(ctx, initial.GetCountry(), definition.ID, config.TrustedReplicaSets...); err != nil {
 		return nil, err
 	}
 	var isListed bool
@@ -74,7 +74,7 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, lo
 	if err := createMissingLog(config.fillDefaults(), r.Registry, logger); err != nil {
 		return nil, err
 	}
-	registryCopy, err := registrycopy.Open(r.store, initial, logger)
+	registryCopy, err := registrycopy.Open(r.store, initial, logger, config.TrustedReplicaSets...)
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,8 @@ type Copy struct {
 	store   *storage.ShardStore
 	logger  *slog.Logger
 	version atomic.Pointer[Version]
+	// trustedSets are the digests of the replica sets that need no endorsement.
+	trustedSets []entry.Hash
 	// verifier is at the version's size. It is replaced, never changed.
 	verifier atomic.Pointer[verifier.Verifier]
 	// fork is the last conflict that a version has met, or nil.
@@ -81,9 +83,9 @@ func DecodeGenesis(genesis []byte) (*registry.State, error) {
 
 // Open verifies the stored copy of the registry whose genesis defines initial. A damaged copy is
 // deleted, and then read again from other nodes.
-func Open(store *storage.Store, initial *registry.State, logger *slog.Logger) (*Copy, error) {
+func Open(store *storage.Store, initial *registry.State, logger *slog.Logger, trustedSets ...entry.Hash) (*Copy, error) {
 	definition, _ := initial.GetShard(initial.GetName())
-	c := &Copy{name: definition.Name, id: definition.ID, logger: logger}
+	c := &Copy{name: definition.Name, id: definition.ID, logger: logger, trustedSets: trustedSets}
 	first := &Version{State: initial, Replaced: make(chan struct{})}
 	for _, shard := range initial.ListShards() {
 		first.Creations = append(first.Creations, Creation{shard.Name, 1})
@@ -107,7 +109,15 @@ func (c *Copy) load(store *storage.Store, first *Version) (err error) {
 	if c.store, err = store.OpenShard(getStorageName(c.name), c.id); err != nil || c.store.GetPosition() == 0 {
 		return err
 	}
-	loaded, err := c.verifyExtension(context.Background(), c.store.GetApplyPoint(), readFrom(storage.Copy{Records: c.store}))
+	// The node accepted the stored sets earlier, perhaps under a release without endorsements.
+	stored, err := c.store.RestoreVerifier(context.Background(), c.store.GetPosition())
+	if err != nil {
+		return err
+	}
+	if stored.GetRegistry() == nil {
+		return entry.Errorf(entry.CodeChainMismatch, "the first record is not the genesis of registry %s", c.id)
+	}
+	loaded, err := c.verifyExtension(context.Background(), c.store.GetApplyPoint(), readFrom(storage.Copy{Records: c.store}), stored.GetRegistry().ListSetDigests())
 	if loaded != nil {
 		c.verifier.Store(loaded.verifier)
 		c.version.Store(loaded.version)
@@ -149,7 +159,7 @@ type extension struct {
 
 // extend verifies the records that lead to the head in note, and stores the new ones.
 func (c *Copy) extend(ctx context.Context, note []byte, openSource sourceOpener) error {
-	next, err := c.verifyExtension(ctx, note, openSource)
+	next, err := c.verifyExtension(ctx, note, openSource, c.trustedSets)
 	if next == nil {
 		c.detectFork(note, err)
 		return err
@@ -177,7 +187,7 @@ func (c *Copy) extend(ctx context.Context, note []byte, openSource sourceOpener)
 
 // verifyExtension advances a clone of the verifier to the head in note. It returns nil if the copy
 // already reaches that head.
-func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sourceOpener) (*extension, error) {
+func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sourceOpener, trustedSets []entry.Hash) (*extension, error) {
 	c.extendMutex.Lock()
 	previous, current := c.GetVersion(), c.verifier.Load()
 	c.extendMutex.Unlock()
@@ -189,7 +199,7 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 	if err != nil {
 		return nil, err
 	}
-	batches, err := batch.Reader{ShardID: c.id, Source: openSource(head)}.ReadRegistry(ctx, state, head)
+	batches, err := batch.Reader{ShardID: c.id, Source: openSource(head)}.ReadRegistry(ctx, state, head, trustedSets)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ type ReplicaSet struct { //nolint:revive // The name matches the registry's; Set
 	StartPosition, EndPosition uint64
 	// IsRollback is true if the set cancels the change to the set before it.
 	IsRollback bool
+	// IsPending keeps a change to the set from starting, since readers would not accept its heads yet.
+	IsPending bool
 }
 
 func (s ReplicaSet) isOpen() bool { return s.EndPosition == 0 }

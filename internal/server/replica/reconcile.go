@@ -81,6 +81,10 @@ func (r *Replica) reconcileMembership() {
 	}
 	current, placement := r.membership, r.config.Placement
 	target, hasCurrentRegistry := placement.getTargetSet(), placement.hasSet(current.targetSet)
+	isDeferred := target.IsPending && current.targetSet < target.Number && placement.getActiveSet(0).Number < target.Number
+	if isDeferred {
+		target = placement.getActiveSet(0)
+	}
 	var change *raftpb.ConfChangeV2
 	if current.isJoint() {
 		change = &raftpb.ConfChangeV2{}
@@ -97,7 +101,7 @@ func (r *Replica) reconcileMembership() {
 		return
 	}
 	next.targetSet = max(next.targetSet, target.Number)
-	if hasCurrentRegistry && placement.canActivateTarget(next) {
+	if hasCurrentRegistry && !isDeferred && placement.canActivateTarget(next) {
 		next.activeSet = max(next.activeSet, target.Number)
 	}
 	if placement.hasEnoughVoters(next) {

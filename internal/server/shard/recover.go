@@ -50,7 +50,7 @@ func (s *Runner) RestoreRegistry(ctx context.Context, review *replica.RecoveryRe
 		return err
 	}
 	state := applier.GetVerifier()
-	batches, err := batch.Reader{ShardID: s.id, Source: (&batch.Copies{Head: head, List: []batch.Copy{source}}).ReadPage}.ReadRegistry(ctx, state, head)
+	batches, err := batch.Reader{ShardID: s.id, Source: (&batch.Copies{Head: head, List: []batch.Copy{source}}).ReadPage}.ReadRegistry(ctx, state, head, s.env.GetRegistry().ListSetDigests())
 	if err != nil {
 		return fmt.Errorf("continue the replica of %s from the node's copy of size %d: %w", s.name, head.Size, err)
 	}

@@ -214,6 +214,9 @@ func (o *Operator) finishOpenMove(ctx context.Context, name entry.ShardName) err
 			return "", nil
 		}
 		status, openSets := cluster.getShardStatus(shard), shard.ListOpenSets()
+		if needsEndorsement(cluster.registry, name) {
+			return fmt.Sprintf("the endorsement of the new replica set of %s", name), o.endorseOpenMove(ctx, name)
+		}
 		if missing := status.findMissingStep(move, openSets[1]); missing != "" {
 			return missing, nil
 		}
@@ -297,6 +300,10 @@ func (o *Operator) cancelMove(ctx context.Context, cluster *clusterState, shard 
 	if !isRollingBack(shard) {
 		changes, err := cluster.planRollback(shard)
 		if err != nil {
+			return err
+		}
+		// The canceled set signs heads until the rollback is active.
+		if err := o.endorseOpenMove(ctx, shard.Name); err != nil {
 			return err
 		}
 		if isApplied, err := o.changeSets(ctx, shard, changes...); !isApplied {
