@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"reflect"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -103,7 +104,7 @@ func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Hea
 }
 
 // DecodeFile decodes the JSON of a *ProofFile, a *ForkFile or an export manifest into file. Unlike
-// json.Unmarshal it refuses unknown and missing members and values that are not canonical, so that
+// json.Unmarshal it refuses unknown, missing and duplicate members and values that are not canonical, so that
 // no alteration of a file goes unnoticed.
 func DecodeFile(data []byte, file any) error {
 	if err := json.Unmarshal(data, file); err != nil {
@@ -113,7 +114,38 @@ func DecodeFile(data []byte, file any) error {
 	if err != nil || !reflect.DeepEqual(decodeGenericJSON(data), decodeGenericJSON(canonical)) {
 		return newProofError("file has an unknown or missing member, or a value that is not in canonical form")
 	}
-	return nil
+	return CheckUniqueMembers(data)
+}
+
+// CheckUniqueMembers fails if an object in data, which is valid JSON, has two members whose names differ at
+// most in case. Parsers disagree on which of them counts.
+func CheckUniqueMembers(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	return checkNextValue(decoder)
+}
+
+func checkNextValue(decoder *json.Decoder) error {
+	opening, err := decoder.Token()
+	if _, isContainer := opening.(json.Delim); !isContainer {
+		return err
+	}
+	for names := map[string]bool{}; decoder.More(); {
+		if opening == json.Delim('{') {
+			token, _ := decoder.Token() // The member's value reports a syntax error.
+			name, _ := token.(string)
+			folded := strings.ToLower(strings.ToUpper(name))
+			if names[folded] {
+				return newProofError("an object has the duplicate member %.80q", name)
+			}
+			names[folded] = true
+		}
+		if err := checkNextValue(decoder); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }
 
 // decodeGenericJSON decodes valid JSON without rounding its numbers.

@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // parseReceipts reads a sequence of JSON objects, and skips those of entries that were not saved.
@@ -23,7 +24,12 @@ func parseReceipts(path string, data []byte) ([]client.Receipt, error) {
 			Outcome client.Outcome `json:"outcome"`
 			client.Receipt
 		}
-		switch err := decoder.Decode(&line); {
+		start := decoder.InputOffset()
+		err := decoder.Decode(&line)
+		if err == nil {
+			err = verifier.CheckUniqueMembers(data[start:decoder.InputOffset()])
+		}
+		switch {
 		case errors.Is(err, io.EOF) && len(receipts) == 0:
 			return nil, newUsageError("%s has no receipt of a saved entry", path)
 		case errors.Is(err, io.EOF):

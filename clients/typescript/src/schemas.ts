@@ -37,10 +37,17 @@ export const fileSchema = z.strictObject({
   registry: z.strictObject({ records: z.array(recordSchema), head: z.string() }),
 });
 
+/** Counts the colons outside the strings of valid JSON. */
+const countMembers = (text: string) => text.replace(/\\./g, "").replace(/"[^"]*"|[^:"]+/g, "").length;
+
 /** Parses JSON text with `schema`, or throws a ChainlogError with `errorCode`. */
 export function parseJson<T>(text: string, schema: z.ZodType<T>, errorCode: string): T {
   try {
-    return schema.parse(JSON.parse(text));
+    const value: unknown = JSON.parse(text);
+    // Parsers disagree on which of two members with one name counts.
+    if (countMembers(text) !== countMembers(JSON.stringify(value)))
+      throw new SyntaxError("an object has a duplicate member");
+    return schema.parse(value);
   } catch (error) {
     throw new ChainlogError(errorCode, error instanceof z.ZodError ? z.prettifyError(error) : String(error));
   }

@@ -194,3 +194,10 @@ test("a log that is shorter than a known head, or differs from one, fails", () =
     { code: "fork_detected" },
   );
 });
+
+test("a proof with a duplicate member is refused", () => {
+  for (const name of ["data", "d\\u0061ta"]) {
+    const forged = JSON.stringify(vectors.proofs[0]).replace('"data":', `"${name}":"Zm9yZ2Vk","data":`);
+    assert.throws(() => verifyProof(forged, trust), { code: "invalid_proof", message: /duplicate/ });
+  }
+});
