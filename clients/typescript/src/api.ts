@@ -62,6 +62,7 @@ export const responseSchemas = {
     signature: bytes,
     registryPosition: uint64,
   }),
+  "ReadService/GetConsistencyProof": z.object({ hashes: listOf(hash) }),
   "ReadService/GetRecords": z.object({ head: note, registryPosition: uint64, records: listOf(provedRecord) }),
   "ReadService/Read": z.object({
     page: z.object({ records: bytes, head: note, consistencyProof: listOf(bytesSchema), registryPosition: uint64 }),

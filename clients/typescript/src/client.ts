@@ -1,7 +1,8 @@
 import { Country } from "./country.js";
-import { ensure } from "./errors.js";
+import { ChainlogError, ensure } from "./errors.js";
 import { type Head, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
+import { verifyConsistency } from "./merkle.js";
 import { getCountry, SHARD_NAME_PATTERN } from "./names.js";
 import { type DecodedRecord, decodePage, type HashedRecord } from "./record.js";
 import type { Registry } from "./registry.js";
@@ -63,8 +64,7 @@ export class Client {
    * their positions, each record is proved into a signed head, and each stub is checked against its tombstone.
    */
   async *findRecords(shard: string, query: Query): AsyncGenerator<DecodedRecord, void> {
-    const registered = (await this.getRegistry(shard)).getShard(shard);
-    yield* new Search(this.getCountry(shard), registered, () => this.createDeadline()).findRecords(query);
+    yield* (await this.createSearch(shard)).findRecords(query);
   }
 
   /** Returns all records that `findRecords` yields for `key`. */
@@ -76,13 +76,13 @@ export class Client {
 
   /**
    * Yields every record from the genesis to at least the head of `getHead`, each with its verdict. The log must extend
-   * `knownHeads`. A tombstone follows its stubs, so stubs and known heads are confirmed only when the iteration ends.
+   * `knownHeads`. They are checked before the first record, and each stub against its tombstone before its record.
    */
   async *readShard(shard: string, knownHeads: readonly string[] = []): AsyncGenerator<JudgedRecord, void> {
     let head = await this.getHead(shard);
     const registered = (await this.getRegistry(shard)).getShard(shard);
     const replay = new Replay(createInitialState(registered.id));
-    for (const note of knownHeads) replay.expectHead(verifyHead(note, registered));
+    for (const note of knownHeads) await this.checkExtension(shard, verifyHead(note, registered), head);
     while (replay.position < head.size) {
       replay.expectHead(head);
       while (replay.position < head.size) {
@@ -99,6 +99,26 @@ export class Client {
     for (const country of this.countries.values()) country.close();
   }
 
+  /** Throws unless `head`, which is confirmed, extends `known`. */
+  private async checkExtension(shard: string, known: Head, head: Head): Promise<void> {
+    ensure(known.size <= head.size, "truncated", `the log ends before the head of size ${known.size}`, head.size + 1n);
+    const country = this.getCountry(shard);
+    const signal = this.createDeadline();
+    const failedNodes: number[] = [];
+    await country.callReplicas(shard, signal, async (endpoint, node) => {
+      const request = { shard, oldSize: known.size, newSize: head.size };
+      const { hashes } = await endpoint.callMethod("ReadService/GetConsistencyProof", request, signal);
+      if (verifyConsistency(known, head, hashes)) return;
+      failedNodes.push(node.number);
+      const isFork = (await country.getRegistry(shard, signal)).hasMajority(shard, failedNodes);
+      throw new ChainlogError(
+        isFork ? "fork_detected" : "invalid_proof",
+        "the log does not extend a signed head",
+        known.size,
+      );
+    });
+  }
+
   private async fetchPage(shard: string, replay: Replay, toPosition: bigint): Promise<HashedRecord[]> {
     const country = this.getCountry(shard);
     const signal = this.createDeadline();
@@ -111,8 +131,14 @@ export class Client {
       const chainHashes = records.map(({ chainHash }) => chainHash);
       const isSigned = records.length > 0 && replay.isSignedExtension(chainHashes, head, page.consistencyProof);
       ensure(isSigned, "chain_mismatch", `the page of ${shard} does not hash to its head`, fromPosition);
+      await (await this.createSearch(shard)).checkStubs(records, head);
       return records;
     });
+  }
+
+  private async createSearch(shard: string): Promise<Search> {
+    const registered = (await this.getRegistry(shard)).getShard(shard);
+    return new Search(this.getCountry(shard), registered, () => this.createDeadline());
   }
 
   private createDeadline(): AbortSignal {

@@ -4,6 +4,7 @@ import type { RegisteredNode } from "./changes.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { type Head, parseHead, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
+import { closeWhenSilent } from "./liveness.js";
 import { getRegistryName } from "./names.js";
 import { decodePage } from "./record.js";
 import type { Registry } from "./registry.js";
@@ -44,6 +45,8 @@ export class Country {
   private readonly endpoints = new Map<string, Endpoint>();
   /** The name of the node to call first, by shard. */
   private readonly preferredNodes = new Map<string, string>();
+  /** The names of the nodes that did not answer their last call. They are called last. */
+  private readonly unavailableNodes = new Set<string>();
 
   constructor(
     private readonly name: string,
@@ -119,8 +122,17 @@ export class Country {
       const remaining = registry.getReplicas(shard).filter(({ name }) => !faultyNodes.has(name));
       let lastError = integrityError;
       for (let node; (node = this.takePreferredNode(shard, remaining)) && !signal.aborted;) {
+        const endpoint = this.getEndpoint(node, registry);
+        const listOthers = () =>
+          registry
+            .getReplicas(shard)
+            .map((other) => this.getEndpoint(other, registry))
+            .filter((other) => other !== endpoint);
+        const probing = new AbortController();
+        void closeWhenSilent(endpoint, listOthers, registry.name, probing.signal);
         try {
-          const result = await attempt(this.getEndpoint(node, registry), node);
+          const result = await attempt(endpoint, node);
+          this.unavailableNodes.delete(node.name);
           this.preferNode(shard, node.name);
           return result;
         } catch (error) {
@@ -130,7 +142,11 @@ export class Country {
             integrityError = error;
           } else if (!TRANSIENT_CODES.has(error.code)) throw error;
           if (this.preferredNodes.get(shard) === node.name) this.preferredNodes.delete(shard);
+          if (error.code === "unavailable") this.unavailableNodes.add(node.name);
+          else this.unavailableNodes.delete(node.name);
           lastError = error;
+        } finally {
+          probing.abort();
         }
       }
       if (integrityError && registry.getReplicas(shard).every(({ name }) => faultyNodes.has(name)))
@@ -152,8 +168,9 @@ export class Country {
   }
 
   private takePreferredNode(shard: string, nodes: RegisteredNode[]): RegisteredNode | undefined {
-    const index = nodes.findIndex(({ name }) => name === this.preferredNodes.get(shard));
-    return nodes.splice(Math.max(index, 0), 1)[0];
+    const getRank = ({ name }: RegisteredNode) =>
+      this.unavailableNodes.has(name) ? 2 : Number(name !== this.preferredNodes.get(shard));
+    return nodes.sort((a, b) => getRank(a) - getRank(b)).shift();
   }
 
   private getEndpoint(node: RegisteredNode, registry: Registry): Endpoint {

@@ -20,7 +20,8 @@ export const KEY_HASH_SIZE = 16;
 export const ENTRY_VERSION = 1;
 /** The bit of the kind byte that marks an entry as continuing its session. */
 export const CONTINUES_FLAG = 0x80;
-const MAX_ENTRY_SIZE = 1 << 20;
+/** The limit of an encoded entry, in bytes. */
+export const MAX_ENTRY_SIZE = 1 << 20;
 const MAX_LIST_LENGTH = 1000;
 
 /** An event with its content. */

@@ -18,8 +18,10 @@ import {
   type Header,
   isStub,
   KEY_HASH_SIZE,
+  MAX_ENTRY_SIZE,
 } from "./entry.js";
 import { catchError, ChainlogError } from "./errors.js";
+import { ensure } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import { verifySignature } from "./signature.js";
 
@@ -119,6 +121,11 @@ export function signEvents(key: SigningKey, shardId: Buffer, header: Header, eve
   const digest = computeHash("CL1D", shardId, encodedHeader, encodePermanentFields(shardId, events));
   const signature = Buffer.concat([key.publicKey, key.signMessage(digest)]);
   const data = Buffer.concat([encodedHeader, encodeList(events.map(encodeEvent)), encodeList([signature])]);
+  ensure(
+    data.length <= MAX_ENTRY_SIZE,
+    "entry_too_large",
+    `the entry has ${data.length} bytes, and the limit is ${MAX_ENTRY_SIZE}`,
+  );
   decodeEntry(data);
   return data;
 }

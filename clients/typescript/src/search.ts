@@ -4,7 +4,7 @@ import { ensure } from "./errors.js";
 import type { Head } from "./head.js";
 import { checkListBounds, computeListDigest, KIND_NUMBERS, matchesSelector, type PositionList } from "./positions.js";
 import { verifyRecord } from "./proof.js";
-import { computeKeyHash, type DecodedRecord, hasValidSignatures } from "./record.js";
+import { computeKeyHash, type DecodedRecord, type HashedRecord, hasValidSignatures } from "./record.js";
 import type { Shard } from "./registry.js";
 import { verifySignature } from "./signature.js";
 
@@ -111,7 +111,7 @@ export class Search {
   }
 
   /** Throws `invalid_stub` unless each stub of `records`, which are in `head`, cites a tombstone that covers it. */
-  private async checkStubs(records: readonly DecodedRecord[], head: Head): Promise<void> {
+  async checkStubs(records: readonly HashedRecord[], head: Head): Promise<void> {
     const claims = records.flatMap(getErasureClaims);
     if (claims.some(({ erasedBy }) => erasedBy > head.size)) {
       // Only a confirmed head shows that a cited position does not exist, so that nothing waits for it.

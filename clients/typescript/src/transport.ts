@@ -13,6 +13,8 @@ import { parseJson } from "./schemas.js";
 
 /** A node that sends nothing for this long is abandoned, so that the deadline leaves time for another. */
 const IDLE_TIMEOUT_MS = 3000;
+/** An upload looks idle once the kernel has buffered it, so the idle timeout grows by its duration at 32 kbit/s. */
+const MIN_UPLOAD_BYTES_PER_MS = 4;
 /** A message of 16 MiB in base64, with its JSON framing. */
 const MAX_RESPONSE_SIZE = 24 << 20;
 
@@ -83,9 +85,10 @@ export class Endpoint {
   private async postJson(path: string, body: string, signal: AbortSignal) {
     let FailureType = ConnectionError;
     try {
-      const options = { method: "POST", headers: { "Content-Type": "application/json" }, timeout: IDLE_TIMEOUT_MS };
+      const timeout = IDLE_TIMEOUT_MS + Math.floor(body.length / MIN_UPLOAD_BYTES_PER_MS);
+      const options = { method: "POST", headers: { "Content-Type": "application/json" }, timeout };
       const request = createRequest(`https://${this.address}${path}`, { ...options, agent: this.agent, signal });
-      request.on("timeout", () => request.destroy(new Error(`no response for ${IDLE_TIMEOUT_MS} ms`)));
+      request.on("timeout", () => request.destroy(new Error(`no response for ${timeout} ms`)));
       const response = await new Promise<IncomingMessage>((resolve, reject) => {
         request.on("response", resolve).on("error", reject);
         request.on("socket", (socket: Socket) => {

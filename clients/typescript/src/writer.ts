@@ -169,8 +169,10 @@ export class Writer {
       const grant = await this.selectGrant(events, signal);
       const header = { grant: grant.position, stream: this.stream, sequence: grant.nextSequence };
       const shardId = registry.getShard(this.shard).id;
+      // Without a random session, the fallbacks of two writers with one sequence number would be the same entry.
+      const session = randomBytes(4).readUInt32BE();
       const signEntry = (bodies: EventBody[]) =>
-        signEvents(this.key, shardId, { ...header, session: 0, continues: false }, bodies);
+        signEvents(this.key, shardId, { ...header, session, continues: false }, bodies);
       const entry = signEntry(events);
       const data = lastPosition === undefined ? entry : packEntry(entry, { lastPosition, fallback: signEntry([]) });
       const result = await submitEntry(this.country, this.shard, data, signal);

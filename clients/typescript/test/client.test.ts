@@ -2,9 +2,11 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { writeFile } from "node:fs/promises";
 import { createServer } from "node:https";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream/promises";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createCertificate } from "../src/certificate.js";
 import { type AppendResult, type Client, isStub, type JudgedRecord, SigningKey } from "../src/index.js";
 import { ConnectionError, Endpoint } from "../src/transport.js";
@@ -181,6 +183,66 @@ test("a failed condition needs its proof, and an unknown entry keeps its conditi
   const settled = await admin.submitEntry(SHARD, result.entry);
   assert.ok(settled.outcome === "refused", getOutcome(settled));
   assert.equal(settled.lastPosition, position);
+});
+
+test("another writer's failed condition on the same stream does not refuse a true one", async () => {
+  const [first, second] = [admin.createWriter(SHARD, 26), admin.createWriter(SHARD, 26)];
+  const events = [createEvent("shared fallback")];
+  getReceipt(await first.appendEvents([createEvent("other key")]));
+  assert.equal(getOutcome(await second.appendEvents(events, { ifLastPosition: 1n })), "refused condition_failed");
+  const { position } = getReceipt(await admin.createWriter(SHARD, 27).appendEvents(events));
+  assert.equal(getOutcome(await first.appendEvents(events, { ifLastPosition: position })), "saved");
+});
+
+test("a large entry is saved over a link of 512 kbit/s, and an oversized one is refused", async (context) => {
+  const BYTES_PER_MS = 64;
+  async function* throttleChunks(chunks: AsyncIterable<Buffer>) {
+    for await (const chunk of chunks) yield await sleep(chunk.length / BYTES_PER_MS, chunk);
+  }
+  const proxyAddresses = new Map<string, string>();
+  for (const { address } of cluster.nodes) {
+    const { hostname, port } = new URL(`https://${address}`);
+    const proxy = createTcpServer((socket) => {
+      pipeline(socket, throttleChunks, connect(Number(port), hostname), socket).catch(() => undefined);
+    });
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    context.after(() => proxy.close());
+    proxyAddresses.set(address, `127.0.0.1:${(proxy.address() as AddressInfo).port}`);
+  }
+  const createEndpoint = Endpoint.createAuthenticated.bind(Endpoint);
+  context.mock.method(
+    Endpoint,
+    "createAuthenticated",
+    (...[node, certificates, key]: Parameters<typeof createEndpoint>) =>
+      createEndpoint({ ...node, address: proxyAddresses.get(node.address) ?? "" }, certificates, key),
+  );
+  const writer = cluster.createClient().createWriter(SHARD, 28);
+  const appendBytes = async (size: number) =>
+    getOutcome(await writer.appendEvents([{ type: "scan", key: "large", payload: Buffer.alloc(size) }]));
+  assert.equal(await appendBytes(400_000), "saved");
+  assert.equal(await appendBytes(1 << 20), "refused entry_too_large");
+});
+
+test("an append with a timeout of 3 s leaves a silent replica for the others", async (context) => {
+  const silent = createTcpServer((socket) => socket.on("error", () => undefined).resume());
+  await once(silent.listen(0, "127.0.0.1"), "listening");
+  context.after(() => silent.close());
+  const address = `127.0.0.1:${(silent.address() as AddressInfo).port}`;
+  const createEndpoint = Endpoint.createAuthenticated.bind(Endpoint);
+  context.mock.method(
+    Endpoint,
+    "createAuthenticated",
+    (...[node, certificates, key]: Parameters<typeof createEndpoint>) =>
+      createEndpoint(node.number === 1 ? { ...node, address } : node, certificates, key),
+  );
+  let hasAskedAnother = false;
+  alterResponses(context, (response) => {
+    hasAskedAnother ||= "grants" in response;
+  });
+  const writer = cluster.createClient({ timeoutMs: 3000 }).createWriter(SHARD, 29);
+  await writer.appendEvents([createEvent("silent replica")]);
+  assert.ok(hasAskedAnother);
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("silent replica")])), "saved");
 });
 
 test("an unanswered append is unknown, and the same bytes later return its one receipt", async () => {

@@ -2,10 +2,11 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { encodeVarint } from "../src/encoding.js";
+import { computeHash, encodeBytes, encodeInt64, encodeVarint } from "../src/encoding.js";
+import { encodeReplicaHead } from "../src/head.js";
 import { type Client, type DecodedRecord, isStub, type Query, SigningKey, verifyHistory } from "../src/index.js";
 import { computeListDigest } from "../src/positions.js";
-import { computeCommitment, computeKeyHash } from "../src/record.js";
+import { computeCommitment, computeKeyHash, decodePage } from "../src/record.js";
 import { alterResponses, Cluster, SHARD } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -83,6 +84,56 @@ test("withheld content comes from another replica, and fails the read if all wit
     await assert.rejects(admin.getHistory(SHARD, "A"), { code: "invalid_stub" });
     context.mock.restoreAll();
   }
+});
+
+test("a read yields no stub that its tombstone does not cover", async (context) => {
+  const original = (await admin.getHistory(SHARD, "A"))[2];
+  const event = getFirstEvent(original);
+  assert.ok(original && event && !isStub(event));
+  const withheld = Buffer.concat([
+    original.data.subarray(0, original.data.indexOf(event.salt) - 1),
+    encodeVarint(tombstone),
+    keyHash,
+    computeCommitment(event),
+    original.data.subarray(original.data.indexOf(event.payload) + event.payload.length),
+  ]);
+  let remainingFaultCount = 2;
+  alterResponses(context, (response, _address, { shard, fromPosition }) => {
+    if (!("page" in response) || shard !== SHARD || fromPosition !== 1n || remainingFaultCount-- <= 0) return;
+    response.page.records = Buffer.concat(
+      decodePage(response.page.records, 1n).flatMap(({ position, timestamp, data }) => [
+        encodeInt64(timestamp),
+        encodeBytes(position === original.position ? withheld : data),
+      ]),
+    );
+  });
+  const readOriginal = async () => {
+    for await (const { position, data } of admin.readShard(SHARD)) if (position === original.position) return data;
+    return undefined;
+  };
+  assert.deepEqual(await readOriginal(), original.data);
+  remainingFaultCount = 3;
+  await assert.rejects(readOriginal(), { code: "invalid_stub" });
+});
+
+test("a read yields nothing of a log that does not extend a known head", async () => {
+  const head = await admin.getHead(SHARD);
+  const shard = (await admin.getRegistry(SHARD)).getShard(SHARD);
+  const nodeKeys = await Promise.all(
+    cluster.nodes.map((node) => SigningKey.load(join(node.data_directory, "../node.key"))),
+  );
+  const signOtherHead = (size: bigint) => {
+    const root = Buffer.alloc(32);
+    const body = Buffer.from(`${head.origin}\n${size}\n${root.toString("base64")}\n`);
+    const signatures = nodeKeys.flatMap((nodeKey) => [
+      computeHash(head.origin, "\n\x01", nodeKey.publicKey).subarray(0, 4),
+      nodeKey.signMessage(body),
+    ]);
+    return encodeReplicaHead(shard, { size, root }, Buffer.concat(signatures));
+  };
+  await admin.readShard(SHARD, [head.note]).next();
+  await assert.rejects(admin.readShard(SHARD, [signOtherHead(3n)]).next(), { code: "fork_detected" });
+  await assert.rejects(admin.readShard(SHARD, [signOtherHead(1000n)]).next(), { code: "truncated" });
 });
 
 test("a history file of the command verifies, with and without content", async () => {
