@@ -105,6 +105,11 @@ func (s *State) FindNodeByKey(key entry.PublicKey) (entry.Node, bool) {
 	return s.findNode(func(node entry.Node) bool { return node.PublicKey == key })
 }
 
+// IsRemovedKey reports whether a node with key was removed.
+func (s *State) IsRemovedKey(key entry.PublicKey) bool {
+	return slices.Contains(listSortedValues(s.removedKeys), key)
+}
+
 func (s *State) findNode(matches func(entry.Node) bool) (entry.Node, bool) {
 	for _, node := range s.nodes {
 		if matches(node) {

@@ -98,7 +98,11 @@ func (s *peerService) findReplica(ctx context.Context, name string) (*hostedShar
 	if err := (*Node)(s).authenticateNode(transport.GetPeer(ctx)); err != nil {
 		return nil, err
 	}
-	return (*Node)(s).findShard(name)
+	hosted, err := (*Node)(s).findShard(name)
+	if err != nil {
+		return nil, err
+	}
+	return hosted, hosted.CheckNetwork(transport.GetPeer(ctx))
 }
 
 // findRange is findReplica, and also returns the end of the applied part of the requested range.

@@ -37,7 +37,7 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 	}
 	if !s.HasPermission(caller.PublicKey, permission) {
 		if permission == entry.PermissionRead && s.env.AuthenticateNode(caller) == nil {
-			return nil
+			return s.CheckNetwork(caller)
 		}
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in shard %s; issue one with `chainlog grant`",
 			caller.PublicKey, permission, s.name)
@@ -45,13 +45,21 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 	if permission != entry.PermissionRead {
 		return nil
 	}
-	if !s.env.GetRegistry().AllowsAddress(caller.Address) {
-		return entry.Errorf(entry.CodeNetworkNotAllowed, "address %s is outside the networks to which the records of shard %s are served", caller.Address, s.name)
+	if err := s.CheckNetwork(caller); err != nil {
+		return err
 	}
 	if err := s.staleness.CheckServing(); err != nil {
 		return err
 	}
 	return s.compactions.CheckServing()
+}
+
+// CheckNetwork fails if the allowlist keeps the shard's records from caller's address. A registry's are public.
+func (s *Runner) CheckNetwork(caller transport.Peer) error {
+	if !s.name.IsRegistry() && !s.env.GetRegistry().AllowsAddress(caller.Address) {
+		return entry.Errorf(entry.CodeNetworkNotAllowed, "address %s is outside the networks to which the records of shard %s are served", caller.Address, s.name)
+	}
+	return nil
 }
 
 // HasPermission reports whether key holds a live grant with permission. It takes no lock while the

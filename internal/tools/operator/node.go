@@ -14,12 +14,12 @@ import (
 )
 
 // AddNode writes a new node's directory and adds the node to the registry. It holds no replica
-// until one is moved to it. If directory is from an earlier attempt, its key is used.
+// until one is moved to it. If directory is from an earlier attempt, its key is used, unless it is a removed node's.
 func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *provision.CA, directory string) (entry.Node, error) {
 	if err := spec.Validate(); err != nil {
 		return entry.Node{}, err
 	}
-	state, err := o.Client.GetRegistry(ctx, o.Country)
+	state, err := o.Client.GetConfirmedRegistry(ctx, o.Country)
 	if err != nil {
 		return entry.Node{}, err
 	}
@@ -45,6 +45,13 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 	}
 	if _, err := os.Stat(filepath.Join(directory, provision.DataDirectoryName)); err == nil {
 		return entry.Node{}, entry.Errorf(entry.CodeAlreadyExists, "%s holds the data of an earlier node; choose a new directory", directory)
+	}
+	// The removed node's machine may still have its key.
+	if state.IsRemovedKey(files.Signer.GetPublicKey()) {
+		if err := os.Remove(keyPath); err != nil {
+			return entry.Node{}, err
+		}
+		files.Signer = entry.GenerateSigner()
 	}
 	if err := files.Write(directory); err != nil {
 		return entry.Node{}, err
