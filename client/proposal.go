@@ -19,11 +19,16 @@ type ProposedEntry struct {
 	Shard   entry.ShardName
 	ShardID entry.Hash
 	Entry   entry.Entry
+	// Genesis is the shard's first entry. Signatures bind only ShardID, and Genesis shows that Shard is its name.
+	// It is empty in a file of an earlier release, whose Shard is then unchecked.
+	Genesis []byte
 }
 
 type proposalFile struct {
 	fileHeader
 	Entries []proposalFileEntry `json:"entries"`
+	// Geneses holds the genesis of each shard ID.
+	Geneses map[entry.Hash][]byte `json:"geneses,omitempty"`
 }
 
 type proposalFileEntry struct {
@@ -39,13 +44,18 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 	if err != nil {
 		return nil, err
 	}
+	route, err := c.cluster.resolveShard(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	definition, _ := route.state.GetShard(shard)
 	rootSession := newSession(state.shardID, state.getRootGrant())
 	proposed := make([]ProposedEntry, len(entries))
 	for i, content := range entries {
 		if content.Signatures = nil; content.ValidateFields() != nil {
 			return nil, content.ValidateFields()
 		}
-		proposed[i] = ProposedEntry{Shard: shard, ShardID: state.shardID, Entry: rootSession.addHeader(content, rootSession.firstSequence+uint64(i))}
+		proposed[i] = ProposedEntry{Shard: shard, ShardID: state.shardID, Genesis: definition.Genesis, Entry: rootSession.addHeader(content, rootSession.firstSequence+uint64(i))}
 	}
 	return proposed, nil
 }
@@ -59,8 +69,11 @@ func (p *Proposal) Sign(signer *entry.Signer) {
 
 // SaveProposal atomically replaces the file at path.
 func SaveProposal(path string, proposal *Proposal) error {
-	file := proposalFile{fileHeader: fileHeader{fileVersion}}
+	file := proposalFile{fileHeader: fileHeader{fileVersion}, Geneses: map[entry.Hash][]byte{}}
 	for _, proposed := range proposal.Entries {
+		if len(proposed.Genesis) > 0 {
+			file.Geneses[proposed.ShardID] = proposed.Genesis
+		}
 		if len(proposed.Entry.Signatures) == 0 {
 			proposed.Entry.Signatures = make([]entry.Signature, 1)
 		}
@@ -81,10 +94,19 @@ func LoadProposal(path string) (*Proposal, error) {
 		if err != nil {
 			return nil, entry.Errorf(entry.CodeInvalidArgument, "entry %d of proposal file %s: %v", i, path, err)
 		}
+		genesis := file.Geneses[saved.ShardID]
+		if len(genesis) > 0 && !isGenesisOf(genesis, saved.Shard, saved.ShardID) {
+			return nil, entry.Errorf(entry.CodeInvalidProof, "entry %d of proposal file %s names shard %.80q, which is not the name of shard ID %s; the file was altered", i, path, saved.Shard, saved.ShardID)
+		}
 		decoded.Signatures = slices.DeleteFunc(decoded.Signatures, func(signature entry.Signature) bool { return signature == entry.Signature{} })
-		proposal.Entries = append(proposal.Entries, ProposedEntry{Shard: saved.Shard, ShardID: saved.ShardID, Entry: *decoded})
+		proposal.Entries = append(proposal.Entries, ProposedEntry{Shard: saved.Shard, ShardID: saved.ShardID, Entry: *decoded, Genesis: genesis})
 	}
 	return &proposal, nil
+}
+
+func isGenesisOf(genesis []byte, name entry.ShardName, shardID entry.Hash) bool {
+	decoded, err := entry.Decode(genesis)
+	return err == nil && decoded.Kind == entry.KindGenesis && decoded.Genesis.Name == name && entry.ComputeShardID(genesis) == shardID
 }
 
 // SubmitProposal submits each shard's entries in order, and returns one result for each entry.

@@ -54,9 +54,12 @@ func (app *application) printProposal(proposal *client.Proposal) {
 		for _, signature := range content.Signatures {
 			signers = append(signers, signature.PublicKey)
 		}
-		app.printResult(
-			map[string]any{"shard": proposed.Shard, "shard_id": proposed.ShardID, "kind": content.Kind, "details": getEntryDetails(content), "signers": signers},
-			"%s (shard ID %s)\n  %s\n  signed by %v", quoteUnprintable(string(proposed.Shard)), proposed.ShardID, describeEntry(content), signers)
+		result := map[string]any{"shard_id": proposed.ShardID, "kind": content.Kind, "details": getEntryDetails(content), "signers": signers}
+		name := "a shard whose name the file does not prove"
+		if len(proposed.Genesis) > 0 {
+			name, result["shard"] = string(proposed.Shard), proposed.Shard
+		}
+		app.printResult(result, "%s (shard ID %s)\n  %s\n  signed by %v", name, proposed.ShardID, describeEntry(content), signers)
 		if content.Tombstone != nil {
 			for _, target := range content.Tombstone.Targets {
 				app.printText("  erases %s", describeTarget(target))
