@@ -45,3 +45,15 @@ func TestWildcardAndPortRoutingFailWithoutAConfirmedRegistry(t *testing.T) {
 	// The revocation must not wait for the registry in the shards that are known.
 	cluster.Run(events, "append", "nl", "--key-file", stolenKeyFile).RequireExitCode(t, 3)
 }
+
+func TestShardCreationFailsWithoutAMajorityOfTheRegistry(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1})
+	otherNode := findSpareNode(t, cluster, "nl/_registry")
+	cluster.MustFindLeader("nl/_registry").Kill()
+	// Without --timeout the operation may last for days, but no request may.
+	result := harness.Run(t, "", "shard", "create", "nl/ams", "--nodes", otherNode.Name, "--grants-from", "none", "--config", cluster.ConfigPath)
+	if result.ExitCode <= 0 || result.Stderr == "" {
+		t.Fatalf("expected an error: %s", result)
+	}
+}

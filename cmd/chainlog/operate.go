@@ -43,6 +43,13 @@ func (app *application) newShardRunner(shard *entry.ShardName, run operation) fu
 	}
 }
 
+// operationContext ends at an operation's deadline without reporting it. A client applies --timeout only
+// to a request whose context reports none.
+type operationContext struct{ context.Context }
+
+// Deadline implements context.Context.
+func (operationContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+
 func (app *application) runOperation(ctx context.Context, country string, arguments []string, run operation) error {
 	logClient, err := app.openClient()
 	if err != nil {
@@ -50,7 +57,7 @@ func (app *application) runOperation(ctx context.Context, country string, argume
 	}
 	ctx, cancel := app.withLongTimeout(ctx, operationTimeout)
 	defer cancel()
-	return run(ctx, &operator.Operator{
+	return run(operationContext{ctx}, &operator.Operator{
 		Client: logClient, Country: country, OnWait: app.newWaitNotifier(),
 		OnMove: func(move operator.Move) {
 			app.printResult(move, "moved %s from %s to %s", move.Shard, move.From, move.To)
