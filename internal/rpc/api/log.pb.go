@@ -723,8 +723,16 @@ type GetWriterStateRequest struct {
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Defaults to the key of the TLS client certificate.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// Omit the live grants below this position.
-	FromGrant     uint64 `protobuf:"varint,3,opt,name=from_grant,json=fromGrant,proto3" json:"from_grant,omitempty"`
+	// The next_grant of the previous response.
+	FromGrant uint64 `protobuf:"varint,3,opt,name=from_grant,json=fromGrant,proto3" json:"from_grant,omitempty"`
+	// Also list the grants that the key has not accepted. docs/client.md has the rule.
+	IncludeUnaccepted bool `protobuf:"varint,4,opt,name=include_unaccepted,json=includeUnaccepted,proto3" json:"include_unaccepted,omitempty"`
+	// Fill former_grants.
+	IncludeFormer bool `protobuf:"varint,5,opt,name=include_former,json=includeFormer,proto3" json:"include_former,omitempty"`
+	// Up to 64 grants that the key is about to revoke or rotate.
+	Targets []uint64 `protobuf:"varint,6,rep,packed,name=targets,proto3" json:"targets,omitempty"`
+	// The grant under which the caller last signed, or 0. It counts as used after a checkpoint has pruned it.
+	PreviousGrant uint64 `protobuf:"varint,7,opt,name=previous_grant,json=previousGrant,proto3" json:"previous_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,12 +788,41 @@ func (x *GetWriterStateRequest) GetFromGrant() uint64 {
 	return 0
 }
 
+func (x *GetWriterStateRequest) GetIncludeUnaccepted() bool {
+	if x != nil {
+		return x.IncludeUnaccepted
+	}
+	return false
+}
+
+func (x *GetWriterStateRequest) GetIncludeFormer() bool {
+	if x != nil {
+		return x.IncludeFormer
+	}
+	return false
+}
+
+func (x *GetWriterStateRequest) GetTargets() []uint64 {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *GetWriterStateRequest) GetPreviousGrant() uint64 {
+	if x != nil {
+		return x.PreviousGrant
+	}
+	return 0
+}
+
 type GetWriterStateResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId []byte                 `protobuf:"bytes,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The position of the state, which covers every entry acknowledged before the call.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// The key's live grants, in order of position.
+	// The live grants that the key has accepted, in the order in which it received them. Sign under
+	// the first that allows the entry.
 	Grants []*WriterGrant `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The streams of the root keys (grant 0) that hold entries.
 	RootStreams []*StreamState `protobuf:"bytes,4,rep,name=root_streams,json=rootStreams,proto3" json:"root_streams,omitempty"`
@@ -794,9 +831,13 @@ type GetWriterStateResponse struct {
 	// The position of the entry that revoked that grant, or 0.
 	RevokedAt uint64 `protobuf:"varint,6,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	// If not 0, grants ended after 2 MiB, and this is the from_grant of the next call.
-	NextGrant     uint64 `protobuf:"varint,7,opt,name=next_grant,json=nextGrant,proto3" json:"next_grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextGrant uint64 `protobuf:"varint,7,opt,name=next_grant,json=nextGrant,proto3" json:"next_grant,omitempty"`
+	// The first 1,000 live grants that a rotation took from the key.
+	FormerGrants []*FormerGrant `protobuf:"bytes,8,rep,name=former_grants,json=formerGrants,proto3" json:"former_grants,omitempty"`
+	// The first live grant that the key has not accepted, or 0.
+	UnacceptedGrant uint64 `protobuf:"varint,9,opt,name=unaccepted_grant,json=unacceptedGrant,proto3" json:"unaccepted_grant,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetWriterStateResponse) Reset() {
@@ -878,6 +919,82 @@ func (x *GetWriterStateResponse) GetNextGrant() uint64 {
 	return 0
 }
 
+func (x *GetWriterStateResponse) GetFormerGrants() []*FormerGrant {
+	if x != nil {
+		return x.FormerGrants
+	}
+	return nil
+}
+
+func (x *GetWriterStateResponse) GetUnacceptedGrant() uint64 {
+	if x != nil {
+		return x.UnacceptedGrant
+	}
+	return 0
+}
+
+type FormerGrant struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The key that holds it now.
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The position of its latest rotation.
+	RotatedAt     uint64 `protobuf:"varint,3,opt,name=rotated_at,json=rotatedAt,proto3" json:"rotated_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerGrant) Reset() {
+	*x = FormerGrant{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerGrant) ProtoMessage() {}
+
+func (x *FormerGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerGrant.ProtoReflect.Descriptor instead.
+func (*FormerGrant) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FormerGrant) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *FormerGrant) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *FormerGrant) GetRotatedAt() uint64 {
+	if x != nil {
+		return x.RotatedAt
+	}
+	return 0
+}
+
 type WriterGrant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -888,15 +1005,21 @@ type WriterGrant struct {
 	Expiry int64  `protobuf:"varint,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Depth  uint32 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
 	// The streams that hold entries. Any other stream starts at sequence number 1.
-	Streams       []*StreamState `protobuf:"bytes,6,rep,name=streams,proto3" json:"streams,omitempty"`
-	Subject       string         `protobuf:"bytes,7,opt,name=subject,proto3" json:"subject,omitempty"`
+	Streams []*StreamState `protobuf:"bytes,6,rep,name=streams,proto3" json:"streams,omitempty"`
+	Subject string         `protobuf:"bytes,7,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The position of the issuer's grant.
+	Parent uint64 `protobuf:"varint,8,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Such a grant is listed only with include_unaccepted, or for its targets.
+	IsUnaccepted bool `protobuf:"varint,9,opt,name=is_unaccepted,json=isUnaccepted,proto3" json:"is_unaccepted,omitempty"`
+	// The request's targets that are this grant or descend from it, and those that do not exist.
+	Targets       []uint64 `protobuf:"varint,10,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriterGrant) Reset() {
 	*x = WriterGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1031,7 @@ func (x *WriterGrant) String() string {
 func (*WriterGrant) ProtoMessage() {}
 
 func (x *WriterGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1044,7 @@ func (x *WriterGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterGrant.ProtoReflect.Descriptor instead.
 func (*WriterGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriterGrant) GetPosition() uint64 {
@@ -973,6 +1096,27 @@ func (x *WriterGrant) GetSubject() string {
 	return ""
 }
 
+func (x *WriterGrant) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *WriterGrant) GetIsUnaccepted() bool {
+	if x != nil {
+		return x.IsUnaccepted
+	}
+	return false
+}
+
+func (x *WriterGrant) GetTargets() []uint64 {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
 type StreamState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -983,7 +1127,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1139,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1152,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamState) GetStream() uint32 {
@@ -1043,7 +1187,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1199,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1212,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHeadRequest) GetShard() string {
@@ -1121,7 +1265,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1277,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1290,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHeadResponse) GetHead() []byte {
@@ -1182,7 +1326,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1338,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1351,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetPositionsRequest) GetNonce() []byte {
@@ -1233,13 +1377,15 @@ type GetPositionsResponse struct {
 	ErasureDeadlineMs uint64 `protobuf:"varint,3,opt,name=erasure_deadline_ms,json=erasureDeadlineMs,proto3" json:"erasure_deadline_ms,omitempty"`
 	// For each of positions, one after which no entry up to it erases content or withdraws a permission.
 	RestrictionPositions []uint64 `protobuf:"varint,4,rep,packed,name=restriction_positions,json=restrictionPositions,proto3" json:"restriction_positions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node's clock, in Unix microseconds.
+	Clock         int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1397,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1410,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetPositionsResponse) GetNonce() []byte {
@@ -1295,6 +1441,13 @@ func (x *GetPositionsResponse) GetRestrictionPositions() []uint64 {
 	return nil
 }
 
+func (x *GetPositionsResponse) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
 type GetConsistencyProofRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1306,7 +1459,7 @@ type GetConsistencyProofRequest struct {
 
 func (x *GetConsistencyProofRequest) Reset() {
 	*x = GetConsistencyProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1471,7 @@ func (x *GetConsistencyProofRequest) String() string {
 func (*GetConsistencyProofRequest) ProtoMessage() {}
 
 func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1484,7 @@ func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetConsistencyProofRequest) GetShard() string {
@@ -1364,7 +1517,7 @@ type GetConsistencyProofResponse struct {
 
 func (x *GetConsistencyProofResponse) Reset() {
 	*x = GetConsistencyProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1529,7 @@ func (x *GetConsistencyProofResponse) String() string {
 func (*GetConsistencyProofResponse) ProtoMessage() {}
 
 func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1542,7 @@ func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetConsistencyProofResponse) GetHashes() [][]byte {
@@ -1411,7 +1564,7 @@ type GetLeafProofRequest struct {
 
 func (x *GetLeafProofRequest) Reset() {
 	*x = GetLeafProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1576,7 @@ func (x *GetLeafProofRequest) String() string {
 func (*GetLeafProofRequest) ProtoMessage() {}
 
 func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1589,7 @@ func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofRequest.ProtoReflect.Descriptor instead.
 func (*GetLeafProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetLeafProofRequest) GetShard() string {
@@ -1470,7 +1623,7 @@ type GetLeafProofResponse struct {
 
 func (x *GetLeafProofResponse) Reset() {
 	*x = GetLeafProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1635,7 @@ func (x *GetLeafProofResponse) String() string {
 func (*GetLeafProofResponse) ProtoMessage() {}
 
 func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1648,7 @@ func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofResponse.ProtoReflect.Descriptor instead.
 func (*GetLeafProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetLeafProofResponse) GetLeafHash() []byte {
@@ -1529,7 +1682,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1694,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1707,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Page) GetFirstPosition() uint64 {
@@ -1616,7 +1769,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1781,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1794,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -1688,7 +1841,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1853,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1866,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadResponse) GetPage() *Page {
@@ -1739,7 +1892,7 @@ type ProvedRecord struct {
 
 func (x *ProvedRecord) Reset() {
 	*x = ProvedRecord{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1904,7 @@ func (x *ProvedRecord) String() string {
 func (*ProvedRecord) ProtoMessage() {}
 
 func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1917,7 @@ func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedRecord.ProtoReflect.Descriptor instead.
 func (*ProvedRecord) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProvedRecord) GetPosition() uint64 {
@@ -1818,7 +1971,7 @@ type GetRecordsRequest struct {
 
 func (x *GetRecordsRequest) Reset() {
 	*x = GetRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1983,7 @@ func (x *GetRecordsRequest) String() string {
 func (*GetRecordsRequest) ProtoMessage() {}
 
 func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1996,7 @@ func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRecordsRequest) GetShard() string {
@@ -1886,7 +2039,7 @@ type GetRecordsResponse struct {
 
 func (x *GetRecordsResponse) Reset() {
 	*x = GetRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2051,7 @@ func (x *GetRecordsResponse) String() string {
 func (*GetRecordsResponse) ProtoMessage() {}
 
 func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2064,7 @@ func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRecordsResponse) GetHead() []byte {
@@ -1959,7 +2112,7 @@ type FindRecordsRequest struct {
 
 func (x *FindRecordsRequest) Reset() {
 	*x = FindRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2124,7 @@ func (x *FindRecordsRequest) String() string {
 func (*FindRecordsRequest) ProtoMessage() {}
 
 func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2137,7 @@ func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsRequest.ProtoReflect.Descriptor instead.
 func (*FindRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindRecordsRequest) GetShard() string {
@@ -2085,7 +2238,7 @@ type FindRecordsResponse struct {
 
 func (x *FindRecordsResponse) Reset() {
 	*x = FindRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2250,7 @@ func (x *FindRecordsResponse) String() string {
 func (*FindRecordsResponse) ProtoMessage() {}
 
 func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2263,7 @@ func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsResponse.ProtoReflect.Descriptor instead.
 func (*FindRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FindRecordsResponse) GetHead() []byte {
@@ -2163,7 +2316,7 @@ type FindPositionsRequest struct {
 
 func (x *FindPositionsRequest) Reset() {
 	*x = FindPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2328,7 @@ func (x *FindPositionsRequest) String() string {
 func (*FindPositionsRequest) ProtoMessage() {}
 
 func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2341,7 @@ func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FindPositionsRequest) GetShard() string {
@@ -2294,7 +2447,7 @@ type FindPositionsResponse struct {
 
 func (x *FindPositionsResponse) Reset() {
 	*x = FindPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2459,7 @@ func (x *FindPositionsResponse) String() string {
 func (*FindPositionsResponse) ProtoMessage() {}
 
 func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2472,7 @@ func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FindPositionsResponse) GetPositions() []uint64 {
@@ -2372,7 +2525,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2537,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2550,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCheckpointRequest) GetShard() string {
@@ -2437,7 +2590,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2602,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2615,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetCheckpointResponse) GetHead() []byte {
@@ -2514,7 +2667,7 @@ type CheckReadPermissionRequest struct {
 
 func (x *CheckReadPermissionRequest) Reset() {
 	*x = CheckReadPermissionRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2679,7 @@ func (x *CheckReadPermissionRequest) String() string {
 func (*CheckReadPermissionRequest) ProtoMessage() {}
 
 func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2692,7 @@ func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionRequest.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckReadPermissionRequest) GetShard() string {
@@ -2578,7 +2731,7 @@ type CheckReadPermissionResponse struct {
 
 func (x *CheckReadPermissionResponse) Reset() {
 	*x = CheckReadPermissionResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2743,7 @@ func (x *CheckReadPermissionResponse) String() string {
 func (*CheckReadPermissionResponse) ProtoMessage() {}
 
 func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2756,7 @@ func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionResponse.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 // RelayOffer tells a source that the caller will serve what it receives to others.
@@ -2621,7 +2774,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2786,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2799,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RelayOffer) GetPort() uint32 {
@@ -2682,7 +2835,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2847,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2860,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Relay) GetAddress() string {
@@ -2779,13 +2932,17 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"after_term\x18\x02 \x01(\x04R\tafterTerm\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"D\n" +
 	"\x11GetLeaderResponse\x12/\n" +
-	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"k\n" +
+	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\x82\x02\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
-	"from_grant\x18\x03 \x01(\x04R\tfromGrant\"\xb1\x02\n" +
+	"from_grant\x18\x03 \x01(\x04R\tfromGrant\x12-\n" +
+	"\x12include_unaccepted\x18\x04 \x01(\bR\x11includeUnaccepted\x12%\n" +
+	"\x0einclude_former\x18\x05 \x01(\bR\rincludeFormer\x12\x18\n" +
+	"\atargets\x18\x06 \x03(\x04R\atargets\x12%\n" +
+	"\x0eprevious_grant\x18\a \x01(\x04R\rpreviousGrant\"\x9b\x03\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -2796,7 +2953,15 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"revoked_at\x18\x06 \x01(\x04R\trevokedAt\x12\x1d\n" +
 	"\n" +
-	"next_grant\x18\a \x01(\x04R\tnextGrant\"\xec\x01\n" +
+	"next_grant\x18\a \x01(\x04R\tnextGrant\x12=\n" +
+	"\rformer_grants\x18\b \x03(\v2\x18.chainlog.v1.FormerGrantR\fformerGrants\x12)\n" +
+	"\x10unaccepted_grant\x18\t \x01(\x04R\x0funacceptedGrant\"g\n" +
+	"\vFormerGrant\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
+	"\n" +
+	"rotated_at\x18\x03 \x01(\x04R\trotatedAt\"\xc3\x02\n" +
 	"\vWriterGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12 \n" +
 	"\vpermissions\x18\x02 \x01(\rR\vpermissions\x12#\n" +
@@ -2804,7 +2969,11 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x06expiry\x18\x04 \x01(\x03R\x06expiry\x12\x14\n" +
 	"\x05depth\x18\x05 \x01(\rR\x05depth\x122\n" +
 	"\astreams\x18\x06 \x03(\v2\x18.chainlog.v1.StreamStateR\astreams\x12\x18\n" +
-	"\asubject\x18\a \x01(\tR\asubject\"J\n" +
+	"\asubject\x18\a \x01(\tR\asubject\x12\x16\n" +
+	"\x06parent\x18\b \x01(\x04R\x06parent\x12#\n" +
+	"\ris_unaccepted\x18\t \x01(\bR\fisUnaccepted\x12\x18\n" +
+	"\atargets\x18\n" +
+	" \x03(\x04R\atargets\"J\n" +
 	"\vStreamState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"\x9e\x01\n" +
@@ -2821,12 +2990,13 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x11registry_position\x18\x03 \x01(\x04R\x10registryPosition\"W\n" +
 	"\x13GetPositionsRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12*\n" +
-	"\x11shard_id_prefixes\x18\x02 \x03(\x06R\x0fshardIdPrefixes\"\xaf\x01\n" +
+	"\x11shard_id_prefixes\x18\x02 \x03(\x06R\x0fshardIdPrefixes\"\xc5\x01\n" +
 	"\x14GetPositionsResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12.\n" +
 	"\x13erasure_deadline_ms\x18\x03 \x01(\x04R\x11erasureDeadlineMs\x123\n" +
-	"\x15restriction_positions\x18\x04 \x03(\x04R\x14restrictionPositions\"h\n" +
+	"\x15restriction_positions\x18\x04 \x03(\x04R\x14restrictionPositions\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\"h\n" +
 	"\x1aGetConsistencyProofRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\x04R\aoldSize\x12\x19\n" +
@@ -2970,7 +3140,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -2984,32 +3154,33 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*GetLeaderResponse)(nil),           // 9: chainlog.v1.GetLeaderResponse
 	(*GetWriterStateRequest)(nil),       // 10: chainlog.v1.GetWriterStateRequest
 	(*GetWriterStateResponse)(nil),      // 11: chainlog.v1.GetWriterStateResponse
-	(*WriterGrant)(nil),                 // 12: chainlog.v1.WriterGrant
-	(*StreamState)(nil),                 // 13: chainlog.v1.StreamState
-	(*GetHeadRequest)(nil),              // 14: chainlog.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),             // 15: chainlog.v1.GetHeadResponse
-	(*GetPositionsRequest)(nil),         // 16: chainlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),        // 17: chainlog.v1.GetPositionsResponse
-	(*GetConsistencyProofRequest)(nil),  // 18: chainlog.v1.GetConsistencyProofRequest
-	(*GetConsistencyProofResponse)(nil), // 19: chainlog.v1.GetConsistencyProofResponse
-	(*GetLeafProofRequest)(nil),         // 20: chainlog.v1.GetLeafProofRequest
-	(*GetLeafProofResponse)(nil),        // 21: chainlog.v1.GetLeafProofResponse
-	(*Page)(nil),                        // 22: chainlog.v1.Page
-	(*ReadRequest)(nil),                 // 23: chainlog.v1.ReadRequest
-	(*ReadResponse)(nil),                // 24: chainlog.v1.ReadResponse
-	(*ProvedRecord)(nil),                // 25: chainlog.v1.ProvedRecord
-	(*GetRecordsRequest)(nil),           // 26: chainlog.v1.GetRecordsRequest
-	(*GetRecordsResponse)(nil),          // 27: chainlog.v1.GetRecordsResponse
-	(*FindRecordsRequest)(nil),          // 28: chainlog.v1.FindRecordsRequest
-	(*FindRecordsResponse)(nil),         // 29: chainlog.v1.FindRecordsResponse
-	(*FindPositionsRequest)(nil),        // 30: chainlog.v1.FindPositionsRequest
-	(*FindPositionsResponse)(nil),       // 31: chainlog.v1.FindPositionsResponse
-	(*GetCheckpointRequest)(nil),        // 32: chainlog.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 33: chainlog.v1.GetCheckpointResponse
-	(*CheckReadPermissionRequest)(nil),  // 34: chainlog.v1.CheckReadPermissionRequest
-	(*CheckReadPermissionResponse)(nil), // 35: chainlog.v1.CheckReadPermissionResponse
-	(*RelayOffer)(nil),                  // 36: chainlog.v1.RelayOffer
-	(*Relay)(nil),                       // 37: chainlog.v1.Relay
+	(*FormerGrant)(nil),                 // 12: chainlog.v1.FormerGrant
+	(*WriterGrant)(nil),                 // 13: chainlog.v1.WriterGrant
+	(*StreamState)(nil),                 // 14: chainlog.v1.StreamState
+	(*GetHeadRequest)(nil),              // 15: chainlog.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),             // 16: chainlog.v1.GetHeadResponse
+	(*GetPositionsRequest)(nil),         // 17: chainlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),        // 18: chainlog.v1.GetPositionsResponse
+	(*GetConsistencyProofRequest)(nil),  // 19: chainlog.v1.GetConsistencyProofRequest
+	(*GetConsistencyProofResponse)(nil), // 20: chainlog.v1.GetConsistencyProofResponse
+	(*GetLeafProofRequest)(nil),         // 21: chainlog.v1.GetLeafProofRequest
+	(*GetLeafProofResponse)(nil),        // 22: chainlog.v1.GetLeafProofResponse
+	(*Page)(nil),                        // 23: chainlog.v1.Page
+	(*ReadRequest)(nil),                 // 24: chainlog.v1.ReadRequest
+	(*ReadResponse)(nil),                // 25: chainlog.v1.ReadResponse
+	(*ProvedRecord)(nil),                // 26: chainlog.v1.ProvedRecord
+	(*GetRecordsRequest)(nil),           // 27: chainlog.v1.GetRecordsRequest
+	(*GetRecordsResponse)(nil),          // 28: chainlog.v1.GetRecordsResponse
+	(*FindRecordsRequest)(nil),          // 29: chainlog.v1.FindRecordsRequest
+	(*FindRecordsResponse)(nil),         // 30: chainlog.v1.FindRecordsResponse
+	(*FindPositionsRequest)(nil),        // 31: chainlog.v1.FindPositionsRequest
+	(*FindPositionsResponse)(nil),       // 32: chainlog.v1.FindPositionsResponse
+	(*GetCheckpointRequest)(nil),        // 33: chainlog.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 34: chainlog.v1.GetCheckpointResponse
+	(*CheckReadPermissionRequest)(nil),  // 35: chainlog.v1.CheckReadPermissionRequest
+	(*CheckReadPermissionResponse)(nil), // 36: chainlog.v1.CheckReadPermissionResponse
+	(*RelayOffer)(nil),                  // 37: chainlog.v1.RelayOffer
+	(*Relay)(nil),                       // 38: chainlog.v1.Relay
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3019,45 +3190,46 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	1,  // 4: chainlog.v1.AppendResult.error:type_name -> chainlog.v1.Error
 	2,  // 5: chainlog.v1.AppendResult.leader:type_name -> chainlog.v1.LeaderHint
 	2,  // 6: chainlog.v1.GetLeaderResponse.leader:type_name -> chainlog.v1.LeaderHint
-	12, // 7: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
-	13, // 8: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
+	13, // 7: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
+	14, // 8: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
 	1,  // 9: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
-	13, // 10: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	22, // 11: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	25, // 12: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	25, // 13: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	25, // 14: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 15: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 16: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 17: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	14, // 18: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	16, // 19: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	18, // 20: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	20, // 21: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	23, // 22: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	26, // 23: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	28, // 24: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	30, // 25: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	32, // 26: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	34, // 27: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 28: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 29: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	11, // 30: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	15, // 31: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	17, // 32: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	19, // 33: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	21, // 34: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	24, // 35: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	27, // 36: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	29, // 37: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	31, // 38: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	33, // 39: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	35, // 40: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	28, // [28:41] is the sub-list for method output_type
-	15, // [15:28] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 10: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
+	14, // 11: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	23, // 12: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	26, // 13: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	26, // 14: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	26, // 15: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 16: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 17: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 18: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	15, // 19: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	17, // 20: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	19, // 21: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	21, // 22: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	24, // 23: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	27, // 24: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	29, // 25: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	31, // 26: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	33, // 27: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	35, // 28: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 29: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 30: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	11, // 31: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	16, // 32: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	18, // 33: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	20, // 34: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	22, // 35: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	25, // 36: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	28, // 37: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	30, // 38: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	32, // 39: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	34, // 40: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	36, // 41: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }
@@ -3067,23 +3239,23 @@ func file_chainlog_v1_log_proto_init() {
 	}
 	file_chainlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_chainlog_v1_log_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_log_proto_msgTypes[27].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[28].OneofWrappers = []any{
 		(*FindRecordsRequest_KeyHash)(nil),
 		(*FindRecordsRequest_Kind)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[29].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[30].OneofWrappers = []any{
 		(*FindPositionsRequest_KeyHash)(nil),
 		(*FindPositionsRequest_Kind)(nil),
 		(*FindPositionsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[31].OneofWrappers = []any{}
+	file_chainlog_v1_log_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
