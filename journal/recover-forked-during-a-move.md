@@ -9,6 +9,7 @@
 **Fix.** The absent nodes must be fewer than a majority of every open set, and no quorum of any known membership, unless they are named as lost.
 A frozen replica resumes only once every node has answered and none has started a generation that covers its log.
 
-**Tests.** `TestRecoverDuringAMoveLeavesNoQuorumUnfrozen` and `TestRecoverOnARemovedReplicaLeavesNoQuorumUnfrozen`. The second rule came from reading, and has no test of its own.
+**Tests.** `TestRecoverDuringAMoveLeavesNoQuorumUnfrozen`, `TestRecoverOnARemovedReplicaLeavesNoQuorumUnfrozen` and
+`TestFrozenVotersDoNotResumeBehindARecoveryOnALearner`.
 
 **Cost.** While one of three replicas moves, `recover` needs three of the four nodes.

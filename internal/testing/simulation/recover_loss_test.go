@@ -289,3 +289,32 @@ func TestJoinerKeepsItsEntriesWhileTheLeadersSnapshotLacksThem(t *testing.T) {
 		s.requireRecovery()
 	})
 }
+
+func TestFrozenVotersDoNotResumeBehindARecoveryOnALearner(t *testing.T) {
+	runWithLeader(t, options{replicaCount: 3, spareCount: 1, preferredLeader: 2}, func(s *transcript) {
+		incoming := s.getNode(4)
+		voters := incoming.listOthers()
+		s.addReplicaSet(2, 3, 4)
+		s.waitUntil("node 4 has a log", func() bool { return incoming.getStatus().LastIndex > 0 })
+		for _, n := range voters {
+			s.network.isolateNode(n)
+		}
+		s.runFor(time.Second)
+		s.rebootAll()
+		for _, n := range voters {
+			s.network.connectPair(n, incoming)
+		}
+		s.runFor(observationPeriod)
+		s.require(s.requireRecoverSuccess(incoming, nil) == incoming, "node 4 must recover")
+		s.network.restoreAllLinks()
+		s.network.isolateNode(incoming)
+		s.runFor(time.Second)
+		s.rebootAll()
+		s.requireNoElection(voters...)
+		// Without C's answer, node 4 stays unconfirmed and admits nobody.
+		s.network.connectPair(s.a, incoming)
+		s.network.connectPair(s.b, incoming)
+		s.requireNoElection(voters...)
+		s.requireRecovery()
+	})
+}
