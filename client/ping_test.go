@@ -38,6 +38,7 @@ func TestEntryAfterAnExpiredOneChecksTheConnection(t *testing.T) {
 			options:    WriterOptions{Timeout: stallTimeout, MaxPendingEntries: 1, MaxPendingBytes: 1},
 			connection: &appendConnection{Conn: transport.NewConn(local, transport.Peer{}), activityTime: time.Now().Add(-stallTimeout)},
 		}
+		writer.sender.Writer = writer
 		testutil.RequireNoError(t, writer.enqueue(t.Context(), &pendingEntry{}))
 		if writer.timer.Stop(); writer.connection.pingTime.IsZero() {
 			t.Fatal("the silent replica got no ping")
