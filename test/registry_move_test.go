@@ -66,3 +66,34 @@ func TestRegistryKeepsItsOldSetUntilTheNewOneIsEndorsed(t *testing.T) {
 		})
 	}
 }
+
+func TestMovedRegistryIsRestoredFromABackup(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4})
+	members, spare := listReplicaNames(t, cluster, "nl/_registry"), findSpareNode(t, cluster, "nl/_registry")
+	state := testutil.Must(cluster.Client.GetRegistry(harness.NewContext(t), "nl"))
+	addition := entry.AddReplicaSet{Shard: "nl/_registry", StartPosition: 1}
+	for _, name := range []string{members[1], members[2], spare.Name} {
+		node, _ := state.FindNodeByName(name)
+		addition.Nodes = append(addition.Nodes, node.Number)
+	}
+	// The first move is canceled while its new node is down.
+	spare.Stop()
+	testutil.Must(cluster.Client.Configure(harness.NewContext(t), "nl", addition))
+	cluster.MustRun("", "shard", "move", "nl/_registry", "--cancel")
+	requireNewReadersAccept(t, cluster)
+	cluster.MustStart(spare)
+	cluster.MustRun("", "shard", "move", "nl/_registry", "--from", members[1], "--to", spare.Name)
+
+	backupDirectory := t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", backupDirectory)
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		testutil.RequireNoError(t, node.Wipe())
+		harness.Run(t, "", "restore", "nl/*", backupDirectory, "--config", filepath.Join(cluster.Directory, "nl", node.Name, "node.json")).RequireExitCode(t, 0)
+	}
+	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun("", "recover", "nl/*", "--head", filepath.Join(backupDirectory, "heads"))
+	cluster.MustRun("", "network", "clear", "nl")
+	requireNewReadersAccept(t, cluster)
+}
