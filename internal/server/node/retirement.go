@@ -22,7 +22,7 @@ func (f *registryFollower) listRetiredShards() []*hostedShard {
 }
 
 // removeReplacedShards deletes each retired replica whose records and snapshots all its successors hold, and
-// whose vote they no longer count. Until then it may have the only copy of the history.
+// that they no longer list as a voter or in an open set. Until then it may have the only copy of the history.
 func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*hostedShard) error {
 	statuses := map[uint16]*api.GetStatusResponse{}
 	for _, hosted := range retired {
@@ -35,7 +35,8 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 			}
 			return !slices.ContainsFunc(statuses[node.Number].GetShards(), func(status *api.ShardStatus) bool {
 				return status.Shard == string(hosted.GetName()) && hasIntactHistory(status) && (isOverdue || !status.IsCopyingSnapshots) &&
-					status.HeadPosition >= max(1, hosted.GetApplied().Position) && !slices.Contains(status.Voters, f.config.Name)
+					status.HeadPosition >= max(1, hosted.GetApplied().Position) && !slices.Contains(status.Voters, f.config.Name) &&
+					!slices.ContainsFunc(status.Replicas, func(listed *api.ReplicaStatus) bool { return listed.Name == f.config.Name })
 			})
 		}
 		successors := f.version.ListReplicaNodes(hosted.GetName())

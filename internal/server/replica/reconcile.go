@@ -108,7 +108,7 @@ func (r *Replica) reconcileMembership() {
 		next.isProvisional, next.origin = false, logVersion{}
 	}
 	next.allowsConditions = next.allowsConditions || r.shouldAllowConditions(next)
-	if !changesMembers && current.removedVoter == 0 && next.activeSet == current.activeSet &&
+	if !changesMembers && current.removedVoter == 0 && next.targetSet == current.targetSet && next.activeSet == current.activeSet &&
 		next.isProvisional == current.isProvisional && next.allowsConditions == current.allowsConditions {
 		return
 	}
@@ -187,7 +187,8 @@ func (p membershipPlanner) planChange(target ReplicaSet) *raftpb.ConfChangeV2 {
 // outgoing voter in one joint change: as two ordinary voters they could give one failure domain half the votes.
 func (p membershipPlanner) planPromotion(target ReplicaSet, learner uint64) *raftpb.ConfChangeV2 {
 	m, placement := p.membership, p.config.Placement
-	if !target.hasNodeOf(learner) || !p.canPromote(learner) {
+	// A learner from an earlier set may have deleted its replica since, so it must first apply a change for target.
+	if m.targetSet < target.Number || !target.hasNodeOf(learner) || !p.canPromote(learner) {
 		return nil
 	}
 	if placement.hasEnoughVoters(m) {

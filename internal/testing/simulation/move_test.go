@@ -137,3 +137,20 @@ func TestRemovedReplicaStoresItsRecordsBeforeItGivesUpItsLog(t *testing.T) {
 		s.require(uint64(len(s.a.disk.stored)) >= position, "node 1 has stored %d records, expected %d", len(s.a.disk.stored), position)
 	})
 }
+
+func TestLeaderDoesNotPromoteALearnerThatWasDeletedBetweenTwoMoves(t *testing.T) {
+	runWithLeader(t, options{replicaCount: 1, spareCount: 1, preferredLeader: 1}, func(s *transcript) {
+		s.addReplicaSet(2)
+		s.waitUntil("B is a learner", func() bool { return len(s.a.getStatus().Learners) > 0 })
+		s.a.isRegistryFrozen, s.b.isRegistryFrozen = true, true
+		s.waitUntil("A is a learner", func() bool { return slices.Contains(s.a.getStatus().Learners, 1) })
+		s.runFor(time.Second)
+		s.a.isRegistryFrozen = false
+		s.waitUntil("A deletes its replica", func() bool { return s.a.process.replica == nil })
+		s.addReplicaSet(1)
+		s.a.isRegistryFrozen, s.b.isRegistryFrozen = true, false
+		s.runFor(time.Second)
+		s.a.isRegistryFrozen = false
+		s.requireRecovery()
+	})
+}
