@@ -31,6 +31,12 @@ func openMove(t *testing.T, cluster *harness.Cluster, shard entry.ShardName, sta
 	}
 	_, err = cluster.Client.Configure(ctx, "nl", addition)
 	testutil.RequireNoError(t, err)
+	if shard.IsRegistry() {
+		head, err := cluster.Client.GetConfirmedHead(ctx, shard, 0)
+		testutil.RequireNoError(t, err)
+		_, err = cluster.Client.Configure(ctx, "nl", entry.EndorseRegistry{Root: head.Root, Head: head.Encode()})
+		testutil.RequireNoError(t, err)
+	}
 	harness.WaitUntil(t, "the new replica votes", func() bool {
 		status, _ := operator.GetShardStatus(ctx, cluster.Client, shard) // A failed query lists no replica.
 		return slices.ContainsFunc(status.Replicas, func(replica operator.ReplicaStatus) bool {
