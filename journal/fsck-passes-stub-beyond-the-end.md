@@ -6,8 +6,8 @@
 
 **Cause.** The check assumed that the write-ahead log held any tombstone beyond the last sync.
 
-**Fix.** It looks there for a tombstone that covers the stub, and otherwise reports the record as damaged.
+**Fix.** It looks there for a tombstone that covers the stub, and otherwise reports the record as damaged. In a backup, only the records after the head may have such a stub.
 
-**Test.** `TestCheckAcceptsAnUnsyncedStubOnlyWithItsTombstoneInTheLog`.
+**Test.** `TestCheckAcceptsAnUnsyncedStubOnlyWithItsTombstoneInTheLog`, `TestCheckReportsAStubThatCitesAPositionBeyondTheBackup`.
 
 **Cost.** None.

@@ -51,3 +51,16 @@ func TestScrubRepairsARecordThatWasErasedSince(t *testing.T) {
 	cluster.MustRun("", "fsck", "--backup", directory)
 	requireNoMarkers(t, directory, "MARKER-erased-key")
 }
+
+func TestBackupSucceedsWhileAnyOneNodeIsPaused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	for _, paused := range cluster.Nodes {
+		receipt := appendMarker(t, cluster, "kept", "kept")
+		testutil.RequireNoError(t, paused.Pause())
+		if result := backUp(t, cluster, t.TempDir()); result.Position < receipt.Position {
+			t.Fatalf("with %s paused, the backup gave %+v, expected position %d", paused.Name, result, receipt.Position)
+		}
+		testutil.RequireNoError(t, errors.Join(paused.Resume(), cluster.WaitUntilHealthy(harness.NewContext(t))))
+	}
+}

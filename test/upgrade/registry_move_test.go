@@ -48,6 +48,7 @@ func TestRootKeysEndorseAReleasedMoveOfTheRegistry(t *testing.T) {
 	r := extractArchive(t, movedRegistryArchive)
 	r.MustStart(r.Nodes...)
 	setTrustedSets(t, r.TrustPath, requireUnendorsed(t, r.Run("", "read", "nl/rtm")))
+	r.MustRun("", "backup", "nl/*", t.TempDir())
 	r.MustRun("", "status", "--wait", "--timeout", harness.Timeout.String())
 	proposalPath := r.getPath("endorsement.json")
 	r.MustRun("", "shard", "endorse", "nl/_registry", "--prepare", proposalPath)

@@ -64,6 +64,8 @@ func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onPr
 		c.headErrors[registryName] = cmp.Or(c.headErrors[registryName], registryErr)
 	}
 	for i := range reports {
+		// Only an interrupted run, whose records are not restored, may lack a cited tombstone.
+		reports[i].CheckUnsyncedStubs(func(stub storage.Stub) bool { return stub.Position > c.heads[reports[i].Shard].Size })
 		if err := c.checkHead(reports[i].Shard, state); err != nil && reports[i].IsIntact() {
 			reports[i].HeadError = err.Error()
 		}

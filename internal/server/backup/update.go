@@ -122,8 +122,16 @@ func (b *Backup) updateRegistryFor(ctx context.Context, u *update) error {
 	if err != nil {
 		return err
 	}
+	loadRegistry := func() error {
+		// The client may trust replica sets that have no endorsement.
+		accepted, err := u.client.GetCachedRegistry(ctx, country)
+		if err == nil {
+			b.registry, err = b.VerifyRegistry(ctx, country, registryID, accepted.ListSetDigests()...)
+		}
+		return err
+	}
 	if b.registry == nil {
-		b.registry, _ = b.VerifyRegistry(ctx, country, registryID) // The update reports what it cannot correct.
+		_ = loadRegistry() // The update reports what it cannot correct.
 	}
 	if b.registry != nil && b.registry.VerifyHead(u.result.Shard, u.head) == nil {
 		return nil
@@ -131,7 +139,7 @@ func (b *Backup) updateRegistryFor(ctx context.Context, u *update) error {
 	if b.registryResult, err = b.Update(ctx, u.client, registryName, u.options); err != nil {
 		return err
 	}
-	if b.registry, err = b.VerifyRegistry(ctx, country, registryID); err != nil {
+	if err := loadRegistry(); err != nil {
 		return err
 	}
 	return b.registry.VerifyHead(u.result.Shard, u.head)

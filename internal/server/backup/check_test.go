@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// writeBackup stores the registry of log, and records as those of log, as a complete run does.
+func writeBackup(t *testing.T, directory string, log *logtest.Log, records []entry.Record) {
+	registryLog := log.Country.Registry
+	b := testutil.Must(Create(directory, "nl", registryLog.ID, slog.Default()))
+	storeRecords(t, b, registryLog, registryLog.ListRecords(1, registryLog.GetPosition()), registryLog.GetHead())
+	storeRecords(t, b, log, records, log.GetHead())
+	testutil.RequireNoError(t, errors.Join(b.recordCompletion(registryLog.Name, registryLog.GetHead()), b.recordCompletion(log.Name, log.GetHead()), b.Close()))
+}
+
+func TestCheckReportsAStubThatCitesAPositionBeyondTheBackup(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	position := log.Admin.AppendEvent("scan", "withheld", "payload")
+	records := slices.Clone(log.ListRecords(1, position))
+	records[position-1].Data, _ = entry.EraseEvents(log.ID, records[position-1].Data, func(int, entry.KeyHash) uint64 { return position + 100 })
+	writeBackup(t, directory, log, records)
+	reports, _, err := Check(t.Context(), directory, nil, func(int) {})
+	if err != nil || !slices.ContainsFunc(reports, func(report storage.Report) bool {
+		return slices.Equal(report.Damage.Ranges, []storage.Range{{From: position, To: position}})
+	}) {
+		t.Fatalf("Check returned %+v, %v; expected damage at position %d", reports, err, position)
+	}
+}
