@@ -33,14 +33,46 @@ type snapshotOffer struct {
 	attestations []client.Record
 }
 
-// listDistinctGrants returns the grants of the attestations that count: those that
-// checkGrant accepts, and that share neither key nor grant with an earlier one.
-func (o *snapshotOffer) listDistinctGrants(checkGrant func(position uint64) error) (grants []uint64) {
-	var keys []entry.PublicKey
+// heldKeys maps the position of each rotated grant to every key that has held it.
+type heldKeys map[uint64][]entry.PublicKey
+
+// addGrant reads the keys of grant from the entries that issued and rotated it.
+func (h heldKeys) addGrant(ctx context.Context, source viewsource.Source, grant *entry.GrantState) error {
+	if len(grant.Rotations) == 0 || len(h[grant.Position]) > len(grant.Rotations) {
+		return nil
+	}
+	records, err := source.GetRecords(ctx, append([]uint64{grant.Position}, grant.Rotations...))
+	if err != nil {
+		return err
+	}
+	keys := make([]entry.PublicKey, len(records))
+	for index, record := range records {
+		switch decoded, err := entry.Decode(record.Data); {
+		case err == nil && decoded.Kind == entry.KindGrant:
+			keys[index] = decoded.NewGrant.PublicKey
+		case err == nil && decoded.Kind == entry.KindRotate:
+			keys[index] = decoded.Rotate.PublicKey
+		default:
+			return entry.Errorf(entry.CodeInvalidState, "position %d neither issues nor rotates grant %d", record.Position, grant.Position)
+		}
+	}
+	h[grant.Position] = keys
+	return nil
+}
+
+// listDistinctGrants returns the grants of the attestations that count: those that checkGrant
+// accepts, and of which no two were ever held by one key.
+func (o *snapshotOffer) listDistinctGrants(held heldKeys, checkGrant func(position uint64) error) (grants []uint64) {
+	isCounted := map[entry.PublicKey]bool{}
 	for _, record := range o.attestations {
-		key, grant := record.Entry.Signatures[0].PublicKey, record.Entry.Grant
-		if !slices.Contains(keys, key) && !slices.Contains(grants, grant) && checkGrant(grant) == nil {
-			keys, grants = append(keys, key), append(grants, grant)
+		grant := record.Entry.Grant
+		keys := append([]entry.PublicKey{record.Entry.Signatures[0].PublicKey}, held[grant]...)
+		if slices.Contains(grants, grant) || slices.ContainsFunc(keys, func(key entry.PublicKey) bool { return isCounted[key] }) || checkGrant(grant) != nil {
+			continue
+		}
+		grants = append(grants, grant)
+		for _, key := range keys {
+			isCounted[key] = true
 		}
 	}
 	return grants
@@ -53,22 +85,32 @@ func (o *snapshotOffer) getLastPosition() uint64 {
 // offerList is ordered by view name, version and descending checkpoint.
 type offerList []*snapshotOffer
 
-// addAttestations adds the attest entries that filter selects, and reports whether there are any.
+// addAttestations adds the attest entries that filter selects, except repetitions, and reports whether there are any.
 func (l *offerList) addAttestations(records []client.Record, filter SnapshotFilter) (hasAdded bool) {
+	offers := make(map[entry.Attest]*snapshotOffer, len(*l))
+	for _, offer := range *l {
+		offers[offer.Attest] = offer
+	}
 	for _, record := range records {
 		attest := record.Entry.Attest
 		if !filter.isMatch(attest) {
 			continue
 		}
-		index, exists := slices.BinarySearchFunc(*l, attest, func(a *snapshotOffer, b *entry.Attest) int {
-			return cmp.Or(cmp.Compare(a.ViewName, b.ViewName), cmp.Compare(a.ViewVersion, b.ViewVersion),
-				cmp.Compare(b.Checkpoint, a.Checkpoint), slices.Compare(a.ManifestHash[:], b.ManifestHash[:]))
-		})
-		if !exists {
-			*l = slices.Insert(*l, index, &snapshotOffer{Attest: *attest})
+		offer := offers[*attest]
+		if offer == nil {
+			offer = &snapshotOffer{Attest: *attest}
+			offers[*attest], *l = offer, append(*l, offer)
 		}
-		(*l)[index].attestations, hasAdded = append((*l)[index].attestations, record), true
+		if !slices.ContainsFunc(offer.attestations, func(other client.Record) bool {
+			return other.Entry.Grant == record.Entry.Grant && other.Entry.Signatures[0].PublicKey == record.Entry.Signatures[0].PublicKey
+		}) {
+			offer.attestations, hasAdded = append(offer.attestations, record), true
+		}
 	}
+	slices.SortFunc(*l, func(a, b *snapshotOffer) int {
+		return cmp.Or(cmp.Compare(a.ViewName, b.ViewName), cmp.Compare(a.ViewVersion, b.ViewVersion),
+			cmp.Compare(b.Checkpoint, a.Checkpoint), slices.Compare(a.ManifestHash[:], b.ManifestHash[:]))
+	})
 	return hasAdded
 }
 
@@ -83,13 +125,15 @@ type snapshotCatalog struct {
 	// invalidGrants and invalidManifests hold what a start has refused for good, with the reasons.
 	invalidGrants    map[uint64]error
 	invalidManifests map[entry.Hash]error
+	// heldKeys covers the attesters that a start has traced.
+	heldKeys heldKeys
 }
 
 // searchUpTo adds the attestations between the last search and head.
 func (c *snapshotCatalog) searchUpTo(ctx context.Context, head uint64) error {
 	if c.searchedTo == 0 {
 		c.searchedAfter, c.searchedTo = head, head
-		c.invalidGrants, c.invalidManifests = map[uint64]error{}, map[entry.Hash]error{}
+		c.invalidGrants, c.invalidManifests, c.heldKeys = map[uint64]error{}, map[entry.Hash]error{}, heldKeys{}
 	}
 	if head > c.searchedTo {
 		if err := c.searchRange(ctx, c.searchedTo, head); err != nil {
@@ -135,7 +179,7 @@ func (c *snapshotCatalog) checkOffer(offer *snapshotOffer, minAttestationCount i
 		return err
 	}
 	var reasons strings.Builder
-	grants := offer.listDistinctGrants(func(grant uint64) error {
+	grants := offer.listDistinctGrants(c.heldKeys, func(grant uint64) error {
 		err := c.invalidGrants[grant]
 		if err != nil {
 			fmt.Fprintf(&reasons, "; one under grant %d does not count: %v", grant, err)
@@ -159,13 +203,18 @@ func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Str
 			continue
 		}
 		var positions []uint64
+		var grant verifier.Grant
 		var verdict error
 		stream.InspectVerifier(func(state *verifier.Verifier) {
 			verdict = checkAttesterGrant(state, record.Entry.Grant)
+			grant, _ = state.GetGrant(record.Entry.Grant)
 			positions = state.ListAuthorityPositions(record.Entry.Grant, record.Position)
 		})
 		if verdict == nil {
 			authorityRecords, err := s.source.GetRecords(ctx, positions)
+			if err == nil {
+				err = s.catalog.heldKeys.addGrant(ctx, s.source, &grant.GrantState)
+			}
 			if err != nil && !entry.GetCode(err).IsIntegrityFailure() {
 				return err
 			}

@@ -114,6 +114,22 @@ func TestBadSnapshotIsRefusedWithReasonAndOlderOneIsUsed(t *testing.T) {
 			s.a.Rotate(s.a, logtest.NewSigner("second key"))
 			s.attestManifest(s.manifest, s.a)
 		}, "1 of 2 attestations"},
+		"renewed key that rotates one of its grants": {func(s attack) {
+			renewed := s.Log.AddWriter("a", entry.PermissionAttest)
+			s.a.Rotate(s.a, logtest.NewSigner("second key"))
+			s.attestManifest(s.manifest, s.a, renewed)
+		}, "1 of 2 attestations"},
+		"renewed key that rotates both of its grants": {func(s attack) {
+			renewed := s.Log.AddWriter("a", entry.PermissionAttest)
+			s.a.Rotate(s.a, logtest.NewSigner("second key"))
+			renewed.Rotate(renewed, logtest.NewSigner("third key"))
+			s.attestManifest(s.manifest, s.a, renewed)
+		}, "1 of 2 attestations"},
+		"renewal for the key of a later rotation": {func(s attack) {
+			s.attestManifest(s.manifest, s.a)
+			s.a.Rotate(s.a, logtest.NewSigner("second key"))
+			s.attestManifest(s.manifest, s.Log.AddWriter("second key", entry.PermissionAttest))
+		}, "1 of 2 attestations"},
 		"revoked attester": {func(s attack) { s.attestManifest(s.manifest, s.a, s.b); s.admin.Revoke(s.b) }, "revoked or expired"},
 		"revoked and pruned attester": {func(s attack) {
 			s.attestManifest(s.manifest, s.a, s.b)

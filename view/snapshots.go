@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // snapshotPollInterval is how often WaitForSnapshot looks for new attestations.
@@ -24,8 +25,8 @@ type Snapshot struct {
 	ManifestHash entry.Hash `json:"manifest_hash"`
 	RowCount     uint64     `json:"row_count"`
 	ChunkCount   int        `json:"chunk_count"`
-	// Attesters are the subjects of the attestations that count: those by distinct
-	// keys under distinct live leaf grants.
+	// Attesters are the subjects of the attestations that count: those under live leaf
+	// grants of which no two were ever held by one key.
 	Attesters []string `json:"attesters"`
 	// Disagreement names the first differing page if another snapshot of the same
 	// view version and checkpoint exists.
@@ -92,10 +93,11 @@ type snapshotLister struct {
 	filter     SnapshotFilter
 	searchedTo uint64
 	offers     offerList
+	heldKeys   heldKeys
 }
 
 func newSnapshotLister(c *client.Client, shard entry.ShardName, filter SnapshotFilter) *snapshotLister {
-	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint}
+	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint, heldKeys: heldKeys{}}
 }
 
 func (l *snapshotLister) updateOffers(ctx context.Context) (hasChanged bool, err error) {
@@ -120,15 +122,27 @@ func (l *snapshotLister) describeOffers(ctx context.Context) ([]Snapshot, error)
 		return nil, err
 	}
 	var snapshots []Snapshot
-	missingCounts := map[SnapshotFilter]int{}
+	// Replicas retain the snapshots of each single attester separately from those of several.
+	type retentionClass struct {
+		version   SnapshotFilter
+		onlyGrant uint64
+	}
+	missingCounts := map[retentionClass]int{}
 	for _, offer := range l.offers {
-		version := SnapshotFilter{ViewName: offer.ViewName, ViewVersion: offer.ViewVersion}
-		if missingCounts[version] == maxOfferCount {
+		grants, err := l.listCountedGrants(ctx, state, offer)
+		if err != nil {
+			return nil, err
+		}
+		class := retentionClass{version: SnapshotFilter{ViewName: offer.ViewName, ViewVersion: offer.ViewVersion}}
+		if len(grants) < DefaultMinAttestationCount {
+			class.onlyGrant = offer.attestations[0].Entry.Grant
+		}
+		if missingCounts[class] == maxOfferCount {
 			continue
 		}
 		manifest, err := l.source.GetManifest(ctx, offer.ManifestHash)
 		if entry.GetCode(err) == entry.CodeNotFound {
-			missingCounts[version]++
+			missingCounts[class]++
 			continue
 		} else if err != nil {
 			return nil, err
@@ -137,7 +151,7 @@ func (l *snapshotLister) describeOffers(ctx context.Context) ([]Snapshot, error)
 			ViewName: offer.ViewName, ViewVersion: offer.ViewVersion, Checkpoint: offer.Checkpoint, ManifestHash: offer.ManifestHash,
 			RowCount: manifest.GetRowCount(), ChunkCount: len(manifest.Chunks), Attesters: []string{},
 		}
-		for _, position := range offer.listDistinctGrants(func(grant uint64) error { return checkAttesterGrant(state, grant) }) {
+		for _, position := range grants {
 			grant, _ := state.GetGrant(position)
 			listed.Attesters = append(listed.Attesters, grant.Subject)
 		}
@@ -150,4 +164,14 @@ func (l *snapshotLister) describeOffers(ctx context.Context) ([]Snapshot, error)
 		snapshots = append(snapshots, listed)
 	}
 	return snapshots, nil
+}
+
+func (l *snapshotLister) listCountedGrants(ctx context.Context, state *verifier.Verifier, offer *snapshotOffer) ([]uint64, error) {
+	for _, record := range offer.attestations {
+		grant, _ := state.GetGrant(record.Entry.Grant)
+		if err := l.heldKeys.addGrant(ctx, l.source, &grant.GrantState); err != nil {
+			return nil, err
+		}
+	}
+	return offer.listDistinctGrants(l.heldKeys, func(grant uint64) error { return checkAttesterGrant(state, grant) }), nil
 }
