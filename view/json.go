@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // NewJSONReducer returns a Reducer whose state is a value of type S in JSON.
-// reduce gets the zero S for a key's first event, and changes it in place.
+// reduce gets the zero S for a key's first event, and changes it in place. An event
+// is skipped if the state after it cannot be encoded and decoded again.
 func NewJSONReducer[S any](reduce func(state *S, event *Event) error) Reducer {
 	return func(encoded []byte, event *Event) ([]byte, error) {
 		state, err := DecodeJSON[S](encoded)
@@ -19,7 +21,14 @@ func NewJSONReducer[S any](reduce func(state *S, event *Event) error) Reducer {
 		if err := reduce(&state, event); err != nil {
 			return nil, err
 		}
-		return json.Marshal(&state)
+		if encoded, err = json.Marshal(&state); err != nil {
+			return nil, err
+		}
+		// json.Marshal accepts states that json.Unmarshal refuses, such as one of over 10,000 levels.
+		if _, err := DecodeJSON[S](encoded); err != nil {
+			return nil, err
+		}
+		return encoded, nil
 	}
 }
 
@@ -65,7 +74,10 @@ func (i *jsonIndex[S]) OnChange(change Change) {
 
 func (i *jsonIndex[S]) decodeTerms(encoded []byte) []string {
 	state, err := DecodeJSON[S](encoded)
-	if err != nil {
+	if err != nil && strings.Contains(err.Error(), "exceeded max depth") {
+		// A stored snapshot can have such a state, for which every read fails too.
+		return nil
+	} else if err != nil {
 		// Continuing would serve an index that silently lacks rows.
 		panic(fmt.Sprintf("view: NewJSONIndex and Reduce disagree on the state's type: %v", err))
 	}
