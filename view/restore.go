@@ -159,6 +159,7 @@ func checkPageSizes(manifest *snapshot.Manifest) error {
 // loadChunks starts the chunks in the manifest's order, so that all views need each at about the same time.
 func (s *shardView) loadChunks(ctx context.Context, offer *snapshotOffer, manifest *snapshot.Manifest) error {
 	download := s.source.OpenDownload(offer.ManifestHash)
+	cited := &citedTombstones{table: &s.table, checkpoint: manifest.Checkpoint}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChunks)
 	for _, reference := range manifest.Chunks {
@@ -166,7 +167,7 @@ func (s *shardView) loadChunks(ctx context.Context, offer *snapshotOffer, manife
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			chunk, err := s.fetchChunk(ctx, download, reference, manifest.Checkpoint)
+			chunk, err := s.fetchChunk(ctx, download, reference, cited)
 			if err != nil {
 				return err
 			}
@@ -182,10 +183,10 @@ func (s *shardView) loadChunks(ctx context.Context, offer *snapshotOffer, manife
 }
 
 // fetchChunk returns the first valid copy of a chunk: from the cache, a relay or a replica.
-func (s *shardView) fetchChunk(ctx context.Context, download viewsource.Download, reference snapshot.ChunkReference, checkpoint uint64) (*snapshot.Chunk, error) {
+func (s *shardView) fetchChunk(ctx context.Context, download viewsource.Download, reference snapshot.ChunkReference, cited *citedTombstones) (*snapshot.Chunk, error) {
 	var chunk *snapshot.Chunk
 	check := func(data []byte) (err error) {
-		chunk, err = s.decodeChunk(ctx, data, reference, checkpoint)
+		chunk, err = s.decodeChunk(ctx, data, reference, cited)
 		return err
 	}
 	if data := s.cache.readChunk(reference.Hash); data != nil && check(data) == nil {
@@ -208,7 +209,7 @@ func (s *shardView) fetchChunk(ctx context.Context, download viewsource.Download
 }
 
 // decodeChunk checks a chunk against its reference, and each stub against the tombstone that it cites.
-func (s *shardView) decodeChunk(ctx context.Context, data []byte, reference snapshot.ChunkReference, checkpoint uint64) (*snapshot.Chunk, error) {
+func (s *shardView) decodeChunk(ctx context.Context, data []byte, reference snapshot.ChunkReference, cited *citedTombstones) (*snapshot.Chunk, error) {
 	chunk, err := snapshot.DecodeChunk(data)
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidSnapshot, "a copy of chunk %s: %v", reference.Hash, err)
@@ -216,21 +217,5 @@ func (s *shardView) decodeChunk(ctx context.Context, data []byte, reference snap
 	if chunk.Hash != reference.Hash || len(chunk.Rows) != int(reference.RowCount) {
 		return nil, entry.Errorf(entry.CodeInvalidSnapshot, "a copy of chunk %s, of %d rows, has hash %s and %d rows", reference.Hash, reference.RowCount, chunk.Hash, len(chunk.Rows))
 	}
-	for index := range chunk.Rows {
-		row := &chunk.Rows[index]
-		if !row.IsStub() {
-			continue
-		}
-		tombstone, err := s.table.getCitedTombstone(ctx, row.ErasedBy, checkpoint)
-		if err != nil {
-			return nil, err
-		}
-		isMatch := func(target entry.Target) bool {
-			return target.KeyHash == row.KeyHash && row.IsMatchedBy(row.ErasedBy, target.Position)
-		}
-		if !slices.ContainsFunc(tombstone.Targets, isMatch) {
-			return nil, entry.Errorf(entry.CodeInvalidStub, "row %d of a copy of chunk %s cites position %d, which does not erase it after the checkpoint at %d", index, reference.Hash, row.ErasedBy, checkpoint)
-		}
-	}
-	return chunk, nil
+	return chunk, cited.checkStubs(ctx, chunk)
 }

@@ -116,6 +116,10 @@ func (d *Download) fetchFromSources(ctx context.Context, hash entry.Hash, check 
 				return fetchedChunk{}, entry.Errorf(entry.CodeInvalidSnapshot, "chunk %s: %v", hash, err)
 			}
 		}
+		// The time that check takes does not count against the source.
+		if accepted.response != nil {
+			return accepted, nil
+		}
 		return accepted, ctx.Err()
 	}
 	for source := d.acquireSource(ctx, hash); source != nil; source = d.acquireSource(ctx, hash) {
