@@ -147,6 +147,8 @@ func containsMarker(t *testing.T, directory string) (found bool) {
 			// A file that vanishes during the walk holds nothing.
 			data, _ := os.ReadFile(path)
 			found = found || bytes.Contains(data, []byte("marker-"))
+		} else if path != directory && os.IsNotExist(err) {
+			return nil
 		}
 		return err
 	})
@@ -180,9 +182,11 @@ func TestErasureReachesRunningAndReturningViewsAndTheirCaches(t *testing.T) {
 		if digest := c.getDigest(process); digest != c.getDigest(c.Views[1]) || digest.RowCount != 1 || digest.RestoredFrom != checkpoint {
 			t.Errorf("%s has digest %+v, expected one row from checkpoint %d", process.Name, digest, checkpoint)
 		}
+		if containsMarker(t, process.DataDirectory) {
+			t.Errorf("the cache of the running %s holds a marker", process.Name)
+		}
 	}
 	for _, process := range c.Views {
-		harness.WaitUntil(t, "the running view's cache holds no marker", func() bool { return !containsMarker(t, process.DataDirectory) })
 		if process.Stop(); containsMarker(t, process.DataDirectory) || strings.Contains(process.ReadLogTail(), "marker-") {
 			t.Errorf("the cache or the log of %s holds a marker", process.Name)
 		}

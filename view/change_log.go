@@ -1,9 +1,6 @@
 package view
 
 import (
-	"sync/atomic"
-	"time"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -26,10 +23,6 @@ type changeSet struct {
 	// changeCount keeps counting once hasOverflowed is set, and blocks is nil.
 	changeCount   int
 	hasOverflowed bool
-	// erasedPrefixes marks the first bytes of the key hashes in tombstones.
-	erasedPrefixes [prefixCount]bool
-	// erasureDeadline is the pendingDeadline of the changeLog from which the set was taken.
-	erasureDeadline *time.Time
 }
 
 // changeLog tells a stateSaver what to save. The table's writer owns the changeSet.
@@ -37,10 +30,8 @@ type changeLog struct {
 	changeSet
 	// changeLimit is as of the last attempt to save.
 	changeLimit int
-	// changed and erased are signaled at the first change and the first tombstone of a changeSet.
-	changed, erased wait.Signal
-	// pendingDeadline is erasureTimeout after the changeSet's first tombstone, or nil. Any goroutine may read it.
-	pendingDeadline atomic.Pointer[time.Time]
+	// changed is signaled at the first change of a changeSet.
+	changed wait.Signal
 }
 
 func (l *changeLog) addKey(keyHash entry.KeyHash) {
@@ -57,26 +48,8 @@ func (l *changeLog) addKey(keyHash entry.KeyHash) {
 	*last = append(*last, keyHash)
 }
 
-func (l *changeLog) addTombstone(tombstone *entry.Tombstone) {
-	for _, target := range tombstone.Targets {
-		l.erasedPrefixes[target.KeyHash[0]] = true
-	}
-	if l.pendingDeadline.Load() == nil {
-		l.pendingDeadline.Store(new(time.Now().Add(erasureTimeout)))
-		l.erased.Notify()
-	}
-}
-
-// takeErasures removes and returns only the marks of the tombstones.
-func (l *changeLog) takeErasures() (erasures changeSet) {
-	erasures.erasedPrefixes, l.erasedPrefixes = l.erasedPrefixes, [prefixCount]bool{}
-	erasures.erasureDeadline = l.pendingDeadline.Swap(nil)
-	return erasures
-}
-
 // takeChanges removes and returns the whole changeSet.
 func (l *changeLog) takeChanges() (changes changeSet) {
 	changes, l.changeSet = l.changeSet, changeSet{}
-	changes.erasureDeadline = l.pendingDeadline.Swap(nil)
 	return changes
 }

@@ -139,6 +139,9 @@ func RecomputeManifestHash(ctx context.Context, c *client.Client, definition Def
 	}
 	shard := v.shards.Load().byName[shardName]
 	head, err := shard.source.GetHeadPosition(ctx)
+	if err == nil && head < checkpoint {
+		head, err = shard.source.GetConfirmedHeadPosition(ctx)
+	}
 	if err != nil {
 		return entry.Hash{}, err
 	}

@@ -90,11 +90,18 @@ func (s *shardView) loadSavedState(ctx context.Context, start *startState) error
 	} else if err != nil {
 		return stateRefusal{err}
 	}
+	if err := json.Unmarshal(encoded, &start.saved); err != nil {
+		return stateRefusal{err}
+	}
 	head, err := s.source.GetHeadPosition(ctx)
+	if err == nil && head < start.saved.Position {
+		// The head of a lagging replica does not show where the shard ends.
+		head, err = s.source.GetConfirmedHeadPosition(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	if err := start.decodeSavedHeader(encoded, head); err != nil {
+	if err := start.decodeSavedHeader(head); err != nil {
 		return stateRefusal{err}
 	}
 	if err := s.checkSavedState(ctx, start, head); err != nil {
@@ -117,11 +124,7 @@ func (s *shardView) loadSavedState(ctx context.Context, start *startState) error
 	return s.cache.retainChunks(nil)
 }
 
-func (start *startState) decodeSavedHeader(encoded []byte, head uint64) error {
-	err := json.Unmarshal(encoded, &start.saved)
-	if err != nil {
-		return err
-	}
+func (start *startState) decodeSavedHeader(head uint64) (err error) {
 	for _, record := range start.saved.Attestations {
 		decoded, err := entry.Decode(record.Data)
 		if err != nil {

@@ -164,8 +164,10 @@ func (m *restartModel) runCycle() {
 	m.startView()
 	for range m.random.IntN(5) {
 		m.changeLog()
-		pause := []time.Duration{0, minErasurePause, minSavePause, erasureTimeout}[m.random.IntN(4)]
-		if time.Sleep(pause); pause == erasureTimeout {
+		m.view.getAtHead("absent key")
+		m.requireNoErasedMarker()
+		pause := []time.Duration{0, minErasurePause, minSavePause, time.Minute}[m.random.IntN(4)]
+		if time.Sleep(pause); pause == time.Minute {
 			m.requireNoErasedMarker()
 		}
 	}

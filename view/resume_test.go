@@ -303,7 +303,7 @@ func TestStateIsDeletedIfARebuildKeepsErasedContentInIt(t *testing.T) {
 			if v.getAtHead("other"); isClosed {
 				testutil.RequireNoError(t, v.Close())
 			} else {
-				time.Sleep(erasureTimeout + time.Second)
+				synctest.Wait()
 			}
 			if hasSavedText(t, options.CacheDirectory, "marker") {
 				t.Errorf("the saved state has erased content; closed: %t", isClosed)
@@ -396,11 +396,11 @@ func TestBusyViewSavesOnlyOnCloseAndAQuietOneOnceItsBudgetAllows(t *testing.T) {
 			}
 		}
 		f.appendToKeys(0, keyCount, "large", "a")
-		f.admin.EraseKey("k")
-		if applyLoad(erasureTimeout - time.Second); v.getStatus().SavedPosition != position {
+		if applyLoad(time.Minute); v.getStatus().SavedPosition != position {
 			t.Errorf("the busy view has status %+v, expected no save after position %d", v.getStatus(), position)
 		}
-		applyLoad(4 * time.Second)
+		f.admin.EraseKey("k")
+		v.getAtHead("k")
 		if synctest.Wait(); hasSavedText(t, options.CacheDirectory, "marker") {
 			t.Error("the busy view keeps erased content")
 		}

@@ -58,7 +58,7 @@ func TestStartDeletesTheFilesThatAKilledCompactionHasReplaced(t *testing.T) {
 	})
 }
 
-func TestErasureTimeoutStartsAtTheTombstone(t *testing.T) {
+func TestSavedStateHasNoErasedContentOnceTheTombstoneIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 		erased := f.admin.AppendEvent("plain", "k", "marker")
@@ -67,9 +67,11 @@ func TestErasureTimeoutStartsAtTheTombstone(t *testing.T) {
 		time.Sleep(3 * minErasurePause / 2)
 		f.admin.EraseEvent("k", erased, 0)
 		v.getAtHead("other")
-		time.Sleep(erasureTimeout)
-		if synctest.Wait(); hasSavedText(t, options.CacheDirectory, "marker") {
-			t.Errorf("the saved state has erased content after %s", erasureTimeout)
+		for _, delay := range []time.Duration{0, 2 * maxSavePause} {
+			time.Sleep(delay)
+			if synctest.Wait(); hasSavedText(t, options.CacheDirectory, "marker") {
+				t.Errorf("the saved state has erased content after %s", delay)
+			}
 		}
 	})
 }

@@ -2,7 +2,6 @@ package view
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// The pause after a save is pauseFactor times its work, within the next two limits. A tombstone
-	// lowers the minimum to minErasurePause.
+	// The pause after a save is pauseFactor times its work, within the next two limits. A tombstone,
+	// which deletes the state, lowers the minimum to minErasurePause.
 	pauseFactor     = 19
 	minSavePause    = 10 * time.Second
 	maxSavePause    = 30 * time.Second
@@ -32,8 +32,6 @@ const (
 	budgetPause = time.Second
 	// failurePause follows an error of the disk.
 	failurePause = 10 * time.Minute
-	// erasureTimeout is how long erased content may wait for a save, before the whole state is deleted.
-	erasureTimeout = time.Minute
 
 	// finalChangeCount is the number of changes that a save may copy while the tail waits. It doubles
 	// every roundsPerDoubling rounds, for a view whose batches are larger.
@@ -67,8 +65,8 @@ type stateSaver struct {
 
 	// lacksRows is set while the store may lack rows that no changeSet lists.
 	lacksRows bool
-	// erasureDeadline is when the store's erased content must be gone, or nil.
-	erasureDeadline *time.Time
+	// pausedUntil is the earliest time of the next save, unless that is the last.
+	pausedUntil time.Time
 	// buffered has the versions of each bucket that are not yet appended.
 	buffered [savedstate.MaxBucketCount]savedstate.Versions
 	pacer    workPacer
@@ -84,7 +82,7 @@ func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *sta
 	if s.savedState == nil || s.view.options.IgnoreSnapshots {
 		return nil
 	}
-	saver := &stateSaver{shard: s, stream: stream, store: s.savedState, lacksRows: start.saved == nil, log: changeLog{changed: wait.NewSignal(), erased: wait.NewSignal()}}
+	saver := &stateSaver{shard: s, stream: stream, store: s.savedState, lacksRows: start.saved == nil, log: changeLog{changed: wait.NewSignal()}}
 	if start.saved != nil {
 		saver.header = *start.saved
 	} else if start.offer != nil {
@@ -94,11 +92,35 @@ func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *sta
 		}
 	}
 	saver.budget = newSaveBudget(s.view.options.SaveBytesPerSecond)
-	saver.aborted, saver.abort = context.WithCancel(context.Background())
-	saver.stopping, saver.stop = context.WithCancel(saver.aborted)
 	s.table.changes = &saver.log
-	saver.group.Go(saver.runSaves)
+	saver.startSaves()
 	return saver
+}
+
+func (a *stateSaver) startSaves() {
+	a.aborted, a.abort = context.WithCancel(context.Background())
+	a.stopping, a.stop = context.WithCancel(a.aborted)
+	a.group.Go(a.runSaves)
+}
+
+// applyRecord applies record to the table. Before a tombstone it aborts the current save and deletes
+// the saved state, so that no file has the erased content once the tombstone's position is served.
+func (s *shardView) applyRecord(ctx context.Context, record *client.Record, saver *stateSaver) error {
+	if saver != nil && record.Rejected == nil && record.Entry.Kind == entry.KindTombstone {
+		saver.abort()
+		saver.group.Wait()
+		saver.discardState()
+		saver.pausedUntil = time.Now().Add(max(time.Until(saver.pausedUntil), minErasurePause))
+		defer saver.startSaves()
+	}
+	return s.table.applyRecord(ctx, record)
+}
+
+// discardState deletes the saved state, so that the next save writes all rows.
+func (a *stateSaver) discardState() {
+	a.lacksRows = true
+	clear(a.buffered[:])
+	a.shard.deleteSavedState()
 }
 
 // keepReplayedVerifier is called between batches until the view serves, so that its first save has a recent earlier verifier.
@@ -124,7 +146,7 @@ func (a *stateSaver) updateHeader() (isUpdated bool) {
 }
 
 // stopSaver is called by the shard's goroutine with the error that ends its start. It saves a view
-// that is closed between two batches, and deletes the state of one that has failed.
+// that is closed between two batches, and deletes the state of one that has failed, unless by an outage.
 func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 	if a == nil {
 		return
@@ -137,77 +159,52 @@ func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 		a.abort()
 		a.group.Wait()
 	}
-	if a.shard.table.changes = nil; ctx.Err() == nil || a.log.pendingDeadline.Load() != nil || a.store.HasErased() {
+	if a.shard.table.changes = nil; ctx.Err() == nil && !isOutage(cause) {
 		a.shard.deleteSavedState()
 	}
+}
+
+// isOutage reports whether err means only that the replicas could not answer.
+func isOutage(err error) bool {
+	code := entry.GetCode(err)
+	return code == entry.CodeUnavailable || code == entry.CodeTimeout || code == entry.CodeNotReady || code == entry.CodeNoQuorum || code == entry.CodePositionNotReached
 }
 
 func (a *stateSaver) runSaves() {
 	a.store.Yield = func() { a.pacer.yieldProcessor(a.stopping) }
 	defer func() { a.store.Yield = func() {} }()
 	for {
+		wait.Sleep(a.stopping, time.Until(a.pausedUntil))
 		isLast := a.stopping.Err() != nil
+		if a.aborted.Err() != nil {
+			return
+		}
 		a.pacer = workPacer{resumedAt: time.Now()}
 		err := a.saveWithinBudget(isLast)
-		a.updateErasureDeadline()
 		pause := min(max(pauseFactor*a.pacer.getWorkTime(), minErasurePause), maxSavePause)
-		hasFailed := err != nil && !errors.Is(err, errNotSaved)
+		hasFailed := err != nil && !errors.Is(err, errNotSaved) || a.store.HasUndeletedFiles()
 		if hasFailed {
 			a.shard.logger.Warn("state not saved; the next start needs a snapshot or a replay", "error", err)
 			pause = failurePause
+			a.discardState()
 		} else if errors.Is(err, errOverBudget) {
 			pause = budgetPause
-		}
-		if hasFailed || a.isErasureOverdue() {
-			a.lacksRows, a.erasureDeadline = true, nil
-			clear(a.buffered[:])
-			a.shard.deleteSavedState()
-			a.updateErasureDeadline()
 		}
 		if isLast {
 			return
 		}
-		if deadline := a.getErasureDeadline(); deadline != nil && (!hasFailed || a.store.HasErased()) {
-			pause = min(pause, time.Until(*deadline))
-		}
-		if wait.Sleep(a.stopping, pause); err == nil {
-			a.waitForChanges(minSavePause - pause + rand.N(minSavePause/4))
+		if a.pausedUntil = time.Now().Add(pause); err == nil {
+			a.waitForChanges(minSavePause + rand.N(minSavePause/4))
 		}
 	}
 }
 
-// updateErasureDeadline ends the deadline with the store's marks, and starts one for those of an
-// earlier process or of a failed deletion.
-func (a *stateSaver) updateErasureDeadline() {
-	if !a.store.HasErased() {
-		a.erasureDeadline = nil
-	} else if a.erasureDeadline == nil {
-		a.erasureDeadline = new(time.Now().Add(erasureTimeout))
-	}
-}
-
-// getErasureDeadline includes the tombstones that no round has taken yet.
-func (a *stateSaver) getErasureDeadline() *time.Time {
-	return cmp.Or(a.erasureDeadline, a.log.pendingDeadline.Load())
-}
-
-func (a *stateSaver) isErasureOverdue() bool {
-	deadline := a.getErasureDeadline()
-	return deadline != nil && time.Until(*deadline) <= 0
-}
-
-// waitForChanges returns at a tombstone, or at any change once minDelay has passed.
+// waitForChanges returns at any change once minDelay has passed.
 func (a *stateSaver) waitForChanges(minDelay time.Duration) {
-	var changed wait.Signal
-	for delayed := time.After(minDelay); ; changed = a.log.changed {
-		select {
-		case <-delayed:
-			continue
-		case <-changed:
-		case <-a.log.erased:
-		case <-a.stopping.Done():
-		}
-		return
+	wait.Sleep(a.stopping, minDelay)
+	select {
+	case <-a.log.changed:
+	case <-a.stopping.Done():
 	}
 }
 
@@ -223,35 +220,24 @@ type saveRound struct {
 
 // saveWithinBudget ignores the budget for the last save.
 func (a *stateSaver) saveWithinBudget(isLast bool) error {
-	var erasures changeSet
 	var changeCount int
 	usage, changedFraction := a.shard.table.store.GetUsage(), 1.0
 	a.pacer.excludeWait(func() {
 		a.shard.table.writer.borrowTable(a.aborted, func() {
-			erasures, changeCount, a.log.changeLimit = a.log.takeErasures(), a.log.changeCount, max(usage.RowCount/rowsPerChange, a.budget.getChangeLimit())
+			changeCount, a.log.changeLimit = a.log.changeCount, max(usage.RowCount/rowsPerChange, a.budget.getChangeLimit())
 			a.lacksRows = a.lacksRows || a.log.hasOverflowed
 		})
 	})
-	a.markErased(&erasures)
 	a.lacksRows = a.lacksRows || a.store.NeedsMoreBuckets(usage.MemoryBytes)
 	if !a.lacksRows && changeCount < usage.RowCount {
 		changedFraction = float64(changeCount) / float64(usage.RowCount)
 	}
-	costBytes := int((changedFraction + a.store.GetErasedFraction()) * float64(usage.MemoryBytes))
+	costBytes := int(changedFraction * float64(usage.MemoryBytes))
 	if !a.budget.allowsSave(costBytes, usage.MemoryBytes, changeCount) && !isLast {
 		return errOverBudget
 	}
 	defer func() { a.budget.chargeSave(a.store.WrittenBytes.Swap(0)) }()
 	return a.saveState()
-}
-
-func (a *stateSaver) markErased(changes *changeSet) {
-	a.erasureDeadline = cmp.Or(a.erasureDeadline, changes.erasureDeadline)
-	for prefix, isErased := range changes.erasedPrefixes {
-		if isErased {
-			a.store.MarkErased(a.store.GetBucketIndex(prefix))
-		}
-	}
 }
 
 func (a *stateSaver) saveState() error {
@@ -260,7 +246,6 @@ func (a *stateSaver) saveState() error {
 		a.pacer.excludeWait(func() {
 			a.shard.table.writer.borrowTable(a.aborted, func() { round = a.takeRound(finalChangeCount << (roundCount / roundsPerDoubling)) })
 		})
-		a.markErased(&round.changeSet)
 		switch {
 		case round.swept != nil:
 			a.pacer.excludeWait(func() {
@@ -300,8 +285,6 @@ func (a *stateSaver) takeRound(maxFinalCount int) (round saveRound) {
 	}
 	if round.header != nil || round.isExact && (a.lacksRows || a.log.changeCount > maxFinalCount) {
 		round.changeSet = a.log.takeChanges()
-	} else {
-		round.changeSet = a.log.takeErasures()
 	}
 	return round
 }
@@ -327,7 +310,7 @@ func (a *stateSaver) listChangedKeys(changes *changeSet) (keys [prefixCount][]en
 	}
 	rows := a.shard.table.store
 	rows.VisitKeys(addKeys)
-	a.lacksRows, a.erasureDeadline = false, nil
+	a.lacksRows = false
 	clear(a.buffered[:])
 	a.shard.savedPosition.Store(0)
 	return keys, a.store.Reset(rows.GetUsage().MemoryBytes)
@@ -371,7 +354,7 @@ func (a *stateSaver) writeChanges(changes *changeSet) error {
 func (a *stateSaver) bufferRows(bucketIndex int, keyHashes []entry.KeyHash) error {
 	slices.SortFunc(keyHashes, func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
 	for group := range slices.Chunk(slices.Compact(keyHashes), rowstore.MaxPrefetchCount) {
-		if a.aborted.Err() != nil || a.isErasureOverdue() {
+		if a.aborted.Err() != nil {
 			return errNotSaved
 		}
 		a.shard.table.store.VisitRows(group, a.bufferRow)

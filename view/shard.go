@@ -151,7 +151,7 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 	saver := s.startSaver(stream, start)
 	defer func() { saver.stopSaver(ctx, err) }()
 	for goal := newCatchUpGoal(startPosition); ; {
-		if err := s.applyNextRecords(ctx, stream, snapshots); err != nil {
+		if err := s.applyNextRecords(ctx, stream, snapshots, saver); err != nil {
 			return err
 		}
 		if !s.table.isServing {
@@ -167,7 +167,7 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 	}
 }
 
-func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stream, snapshots *attester) error {
+func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stream, snapshots *attester, saver *stateSaver) error {
 	var records []client.Record
 	var err error
 	s.table.writer.lendTable(func() { records, err = stream.ReadRecords(ctx) })
@@ -182,7 +182,7 @@ func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stre
 		// Verifying a long batch has evicted its payloads from the cache.
 		prefetch.RequestBytes(records[min(index+2, len(records)-1)].Data)
 		record := &records[index]
-		if err := s.table.applyRecord(ctx, record); err != nil {
+		if err := s.applyRecord(ctx, record, saver); err != nil {
 			return err
 		}
 		if record.Rejected == nil && record.Entry.Kind != entry.KindEvents {

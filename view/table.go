@@ -89,9 +89,6 @@ func (t *table) applyRecord(ctx context.Context, record *client.Record) error {
 	case record.Entry.Kind == entry.KindTombstone:
 		// A tombstone can take long, so publish what is complete first.
 		t.commitRows()
-		if t.changes != nil {
-			t.changes.addTombstone(record.Entry.Tombstone)
-		}
 		if err := t.applyTombstone(ctx, record.Position, record.Entry.Tombstone); err != nil {
 			return err
 		}

@@ -62,6 +62,15 @@ func (c *Cluster) GetHeadPosition(ctx context.Context) (uint64, error) {
 	return c.raiseHeadPosition(head.Size), err
 }
 
+// GetConfirmedHeadPosition implements Source.
+func (c *Cluster) GetConfirmedHeadPosition(ctx context.Context) (uint64, error) {
+	head, isConfirmed, err := c.Client.GetHead(ctx, c.Shard, 0)
+	if err == nil && !isConfirmed {
+		return 0, entry.Errorf(entry.CodeNoQuorum, "no majority of the replicas of shard %s confirms its head at position %d", c.Shard, head.Size)
+	}
+	return c.raiseHeadPosition(head.Size), err
+}
+
 func (c *Cluster) raiseHeadPosition(position uint64) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

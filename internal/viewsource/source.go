@@ -21,6 +21,8 @@ type Source interface {
 	GetShardID() entry.Hash
 	// GetHeadPosition returns the size of a current signed head.
 	GetHeadPosition(ctx context.Context) (uint64, error)
+	// GetConfirmedHeadPosition is GetHeadPosition that fails with CodeNoQuorum unless a majority confirms the head.
+	GetConfirmedHeadPosition(ctx context.Context) (uint64, error)
 	// OpenStream starts to verify the log.
 	OpenStream(ctx context.Context, options StreamOptions) (Stream, error)
 	// GetRecords returns the records at positions, each proved into a signed head.

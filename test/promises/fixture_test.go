@@ -18,7 +18,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
@@ -253,30 +252,11 @@ func (f *fixture) finishHistory() history.History {
 		for _, process := range excludeNodes(f.Nodes, replicas[shard]...) {
 			f.waitUntilHoldsNoContent(shard, process)
 		}
-		kept := findMarkers(shard, replicas[shard][0])
-		if f.objectStore != nil {
-			kept = append(kept, shard.FindMarkers(f.objectStore.decompressObjects())...)
-		}
 		for _, process := range f.Views {
-			f.waitForViewErasure(shard, process, kept)
 			recordScan(shard, process, history.Scan{CompactedPosition: position.(uint64)})
 		}
 	}
 	return f.recorder.TakeHistory()
-}
-
-// waitForViewErasure waits until a view's files hold only the events in kept, for at most the
-// documented minute in which it erases its saved state. The checker reports whatever remains.
-func (f *fixture) waitForViewErasure(shard *recorder.Shard, process *devcluster.Process, kept []history.EventID) {
-	isKept := make(map[history.EventID]bool, len(kept))
-	for _, id := range kept {
-		isKept[id] = true
-	}
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-	defer cancel()
-	_ = wait.PollUntil(ctx, 100*time.Millisecond, func() bool {
-		return !slices.ContainsFunc(findMarkers(shard, process), func(id history.EventID) bool { return !isKept[id] })
-	})
 }
 
 // findMarkers searches the process's data and its log.

@@ -42,7 +42,6 @@ type bucket struct {
 	// CompactedSize is the Size after the last rewrite, or at the first commit.
 	Size, CompactedSize int64
 	LastTag             [tagSize]byte
-	HasErased           bool
 }
 
 func (b *bucket) getFileName() string { return hex.EncodeToString(b.FileID[:]) }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// MaxBucketCount is the number of buckets of a large state. Erasing one key rewrites one of them.
+	// MaxBucketCount is the number of buckets of a large state.
 	MaxBucketCount = 256
 	// A state has bucketCountFactor times more buckets once they would exceed maxBucketBytes.
 	bucketCountFactor = 16
@@ -28,7 +28,7 @@ const (
 
 	manifestName = "manifest"
 	// keyContext carries the format's version.
-	keyContext = "chainlog/v2/saved-state/"
+	keyContext = "chainlog/v3/saved-state/"
 	// maxManifestBytes bounds what is read before its authentication.
 	maxManifestBytes = 1 << 30
 )
@@ -48,6 +48,8 @@ type Store struct {
 	manifest
 	// content is the reused memory of Compact.
 	content bucketContent
+
+	hasUndeletedFiles bool
 }
 
 // manifest is the start of the manifest's file. The caller's header and a tag follow.
@@ -174,39 +176,25 @@ func (s *Store) removeUnlistedFiles() error {
 	return err
 }
 
-// Delete empties the Store and removes its directory. If that fails, HasErased is true.
+// Delete empties the Store and removes its directory. If that fails, HasUndeletedFiles is true.
 func (s *Store) Delete() error {
 	s.manifest = manifest{BucketCount: 1}
 	err := os.RemoveAll(s.directory)
-	s.Buckets[0].HasErased = err != nil
+	s.hasUndeletedFiles = err != nil
 	return err
 }
 
-// MarkErased records that outdated versions in a bucket may hold erased content. Commits keep the
-// mark until the bucket is compacted.
-func (s *Store) MarkErased(bucketIndex int) { s.Buckets[bucketIndex].HasErased = true }
+// HasUndeletedFiles reports whether the last Delete failed.
+func (s *Store) HasUndeletedFiles() bool { return s.hasUndeletedFiles }
 
-// HasErased reports whether a bucket has the mark of MarkErased.
-func (s *Store) HasErased() bool { return s.GetErasedFraction() > 0 }
-
-// GetErasedFraction returns the fraction of the buckets that have the mark of MarkErased.
-func (s *Store) GetErasedFraction() (fraction float64) {
-	for index := range s.Buckets {
-		if s.Buckets[index].HasErased {
-			fraction += 1 / float64(s.BucketCount)
-		}
-	}
-	return fraction
-}
-
-// Compact follows Commit, and rewrites buckets without their outdated versions: each marked or wasteful one.
+// Compact follows Commit, and rewrites the wasteful buckets without their outdated versions.
 func (s *Store) Compact(header []byte) error {
 	// bucketsPerCommit bounds the temporary space.
 	const bucketsPerCommit = 16
 	defer func() { s.content = bucketContent{} }()
 	rewrittenCount := 0
 	for index := range s.Buckets {
-		if b := &s.Buckets[index]; !b.HasErased && !b.isWasteful(index) {
+		if !s.Buckets[index].isWasteful(index) {
 			continue
 		}
 		if err := s.rewriteBucket(index); err != nil {

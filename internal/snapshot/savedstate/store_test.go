@@ -58,7 +58,7 @@ func readAllFiles(store *Store) (content []byte) {
 	return content
 }
 
-func TestKillLeavesTheLastCommitAndItsErasureMarks(t *testing.T) {
+func TestKillLeavesTheLastCommit(t *testing.T) {
 	store := New(t.TempDir(), []byte("secret"))
 	appendState(t, store, 1, "erased")
 	appendState(t, store, 2, "kept")
@@ -66,12 +66,10 @@ func TestKillLeavesTheLastCommitAndItsErasureMarks(t *testing.T) {
 	appendState(t, store, 1, strings.Repeat("erased and uncommitted", 20))
 	store = requireStates(t, store, map[byte]string{1: "erased", 2: "kept"})
 	appendState(t, store, 1, "")
-	store.MarkErased(0)
 	testutil.RequireNoError(t, store.Commit(nil))
 	store = requireStates(t, store, map[byte]string{2: "kept"})
-	testutil.RequireNoError(t, store.Compact(nil))
-	if store = requireStates(t, store, map[byte]string{2: "kept"}); store.HasErased() || bytes.Contains(readAllFiles(store), []byte("erased")) {
-		t.Error("erased content remains after Compact")
+	if testutil.RequireNoError(t, store.Delete()); len(readAllFiles(store)) != 0 {
+		t.Error("content remains after Delete")
 	}
 }
 
@@ -114,7 +112,7 @@ func TestEveryChangeToABucketIsDetected(t *testing.T) {
 }
 
 // Yield follows each frame and each deletion, so it is where a kill can leave different files.
-func TestKillDuringAnyWriteLeavesACommitWhoseCompactionRemovesErasedContent(t *testing.T) {
+func TestKillDuringAnyWriteLeavesACommitWhoseCompactionRemovesOutdatedVersions(t *testing.T) {
 	store, committed := New(t.TempDir(), []byte("secret")), map[byte]string{}
 	testutil.RequireNoError(t, store.Reset(2*bucketCountFactor*maxBucketBytes))
 	// More buckets than Compact rewrites in one commit.
@@ -125,7 +123,6 @@ func TestKillDuringAnyWriteLeavesACommitWhoseCompactionRemovesErasedContent(t *t
 		}
 		for number := range byte(rowCount) {
 			committed[number] = state
-			store.MarkErased(int(number))
 		}
 		testutil.RequireNoError(t, store.Commit(nil))
 	}
@@ -139,6 +136,7 @@ func TestKillDuringAnyWriteLeavesACommitWhoseCompactionRemovesErasedContent(t *t
 			t.Fatalf("after a kill and Compact, the files do not match the committed state %q", committed[0])
 		}
 	}
-	saveRows("kept")
+	// This size makes every bucket due for compaction.
+	saveRows(strings.Repeat("k", minWasteBytes+1024))
 	testutil.RequireNoError(t, store.Compact(nil))
 }

@@ -76,6 +76,11 @@ func (s *Source) GetShardID() entry.Hash { return s.Log.ID }
 // GetHeadPosition implements viewsource.Source.
 func (s *Source) GetHeadPosition(context.Context) (uint64, error) { return s.Log.GetPosition(), nil }
 
+// GetConfirmedHeadPosition implements viewsource.Source.
+func (s *Source) GetConfirmedHeadPosition(ctx context.Context) (uint64, error) {
+	return s.GetHeadPosition(ctx)
+}
+
 // GetRecords implements viewsource.Source.
 func (s *Source) GetRecords(_ context.Context, positions []uint64) ([]entry.Record, error) {
 	records := make([]entry.Record, len(positions))
