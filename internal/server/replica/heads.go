@@ -12,7 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-// maxSignedHeads bounds the unpublished heads kept for each node. The oldest are dropped.
+// maxSignedHeads bounds the unpublished heads kept for each node.
 const maxSignedHeads = 1024
 
 // HeadConfig identifies a HeadCollector's replica.
@@ -216,8 +216,22 @@ func (c *HeadCollector) storeHead(node NodeID, head signedHead) {
 		heads[index] = head
 		return
 	}
-	heads = slices.Insert(heads, index, head)
-	c.heads[node] = heads[max(0, len(heads)-maxSignedHeads):]
+	if heads = slices.Insert(heads, index, head); len(heads) > maxSignedHeads {
+		heads = dropDensestHead(heads)
+	}
+	c.heads[node] = heads
+}
+
+// dropDensestHead deletes the head of the older half that leaves the smallest gap. The rest still span
+// every unpublished size, so a replica that lags by any number of batches soon signs one of them.
+func dropDensestHead(heads []signedHead) []signedHead {
+	dropped := 1
+	for i := 2; i < len(heads)/2; i++ {
+		if heads[i+1].size-heads[i-1].size < heads[dropped+1].size-heads[dropped-1].size {
+			dropped = i
+		}
+	}
+	return slices.Delete(heads, dropped, dropped+1)
 }
 
 func (c *HeadCollector) publishNewest() *proof.Head {

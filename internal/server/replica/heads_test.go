@@ -163,3 +163,18 @@ func TestNoHeadIsPublishedWhileTheRegistryLacksTheActiveSet(t *testing.T) {
 	g.execute(1, g.collectors[1].SetPlacement(g.placement, 2, g.keys))
 	g.requirePublished(1, 5, 1, 2)
 }
+
+func TestHeadsFollowAReplicaThatLagsByMoreThanMaxSignedHeads(t *testing.T) {
+	const lag, followerSize = 3 * maxSignedHeads, 100
+	g := newHeadGroup(t)
+	for size := uint64(1); size <= lag+followerSize; size++ {
+		if g.applyHead(size, 1, 1); size > lag {
+			g.applyHead(size-lag, 1, 2)
+		}
+	}
+	for _, node := range []NodeID{1, 2} {
+		if head := g.published[node]; head == nil || head.Size < followerSize-16 {
+			t.Errorf("node %d published %+v, expected a size within 16 of %d", node, head, followerSize)
+		}
+	}
+}
