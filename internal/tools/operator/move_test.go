@@ -1,6 +1,10 @@
 package operator
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
 
 func TestPositionIgnoresAnAbandonedHistory(t *testing.T) {
 	cluster := newClusterState(t, 0, "a", "b", "c")
@@ -8,5 +12,13 @@ func TestPositionIgnoresAnAbandonedHistory(t *testing.T) {
 	diverged.State, diverged.Position = "stale", 3000
 	if status := cluster.getShardStatus(cluster.registry.ListShards()[0]); status.Position != 100 || status.Replicas[2].Lag != 0 {
 		t.Errorf("the status is %+v, expected position 100 and no lag", status)
+	}
+}
+
+func TestStatusReportsTheProblemsOfANodeWithoutReplicas(t *testing.T) {
+	cluster := newClusterState(t, 0, "a", "b", "c", "d")
+	cluster.reports[4].Problems = []*api.Problem{{Code: "certificate"}}
+	if problems := cluster.getShardStatus(cluster.registry.ListShards()[0]).Problems; len(problems) != 1 || problems[0].Code != "certificate" {
+		t.Errorf("the problems are %+v, expected that of the certificate of n4", problems)
 	}
 }

@@ -65,7 +65,7 @@ type ShardStatus struct {
 	Replicas  []ReplicaStatus `json:"replicas"`
 	// UnderReplicated lists the ranges of which the nodes that answer hold fewer copies than the shard has replicas.
 	UnderReplicated []RangeCopies `json:"under_replicated,omitempty"`
-	// Problems includes those of the replicas' nodes.
+	// Problems includes those of the replicas' nodes, and for a registry those of the queried nodes without a replica.
 	Problems []Problem `json:"problems"`
 }
 
@@ -233,6 +233,9 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		status.Replicas[index].setLag(status.Position, leaderReport)
 	}
 	s.addProblems(&status, shard)
+	if shard.Name.IsRegistry() {
+		status.Problems = append(status.Problems, s.listSpareNodeProblems()...)
+	}
 	expectedCount := len(listMembers(s.registry, shard))
 	status.UnderReplicated = status.listUnderReplicated(expectedCount)
 	for _, copies := range status.UnderReplicated {
@@ -291,10 +294,27 @@ func (s *clusterState) addProblems(status *ShardStatus, shard registry.ShardDefi
 		if replica.State != StateUnreachable && !replica.isVoting() && len(replica.report.GetProblems()) == 0 {
 			add("not_voting", fmt.Sprintf("the replica of %s on %s is %s", shard.Name, replica.Name, replica.State), "wait for it before you stop another node")
 		}
-		for _, problem := range slices.Concat(s.reports[replica.node.Number].GetProblems(), replica.report.GetProblems()) {
-			add(problem.Code, fmt.Sprintf("node %s: %s", replica.Name, problem.Message), problem.Remedy)
+		reported := slices.Concat(s.reports[replica.node.Number].GetProblems(), replica.report.GetProblems())
+		status.Problems = append(status.Problems, convertProblems(replica.Name, reported)...)
+	}
+}
+
+// listSpareNodeProblems returns the problems of the running nodes that hold no replica.
+func (s *clusterState) listSpareNodeProblems() (problems []Problem) {
+	shards := s.registry.ListShards()
+	for _, node := range s.registry.ListNodes() {
+		if !slices.ContainsFunc(shards, func(shard registry.ShardDefinition) bool { return shard.HasReplicaOn(node.Number) }) {
+			problems = slices.Concat(problems, s.connectionProblems[node.Number], convertProblems(node.Name, s.reports[node.Number].GetProblems()))
 		}
 	}
+	return problems
+}
+
+func convertProblems(nodeName string, reported []*api.Problem) (problems []Problem) {
+	for _, problem := range reported {
+		problems = append(problems, Problem{problem.Code, fmt.Sprintf("node %s: %s", nodeName, problem.Message), problem.Remedy})
+	}
+	return problems
 }
 
 // NodeStatus is a node's entry in the registry, with its state.
