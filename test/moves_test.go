@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -81,6 +83,36 @@ func TestDeadNodeIsReplacedAfterItsFirstSuccessorDied(t *testing.T) {
 	if actual, expected := listReplicaNames(t, cluster, "nl/rtm"), []string{"nl-2", "nl-3", second.Name}; !slices.Equal(actual, expected) {
 		t.Errorf("the replicas are %v, expected %v", actual, expected)
 	}
+}
+
+func TestControllerFinishesAnOpenMoveAndReplacesADeadReplicaBesideAStalledMove(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	ctx, stop := context.WithCancel(harness.NewContext(t))
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	controller := operator.Controller{Operator: &operator.Operator{Client: cluster.Client, Country: "nl"}, DeadAfter: 2 * time.Second, OnError: func(err error) { t.Log(err) }}
+
+	// The rollback of nl/ams cannot end, because a draining node takes no leadership.
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", "nl-3")
+	added := addNode(t, cluster)
+	openMove(t, cluster, "nl/ams", 1, added.Name)
+	harness.WaitUntil(t, "the new replica leads", func() bool { return cluster.MustFindLeader("nl/ams") == added })
+	testutil.RequireNoError(t, controller.SetDraining(ctx, "nl-3", true))
+	_, err := cluster.Client.Configure(ctx, "nl", entry.EndReplicaSet{Shard: "nl/ams", EndPosition: 1}, entry.AddReplicaSet{Shard: "nl/ams", Nodes: []uint16{3}, StartPosition: 1})
+	testutil.RequireNoError(t, err)
+
+	openMove(t, cluster, "nl/rtm", 1, "nl-2", "nl-3", added.Name)
+	cluster.GetNode("nl-2").Kill()
+	running.Go(func() {
+		if err := controller.Run(ctx, func() error { return nil }); err != nil {
+			t.Error(err)
+		}
+	})
+	harness.WaitUntil(t, "the dead replica is replaced", func() bool {
+		return slices.Equal(listReplicaNames(t, cluster, "nl/rtm"), []string{"nl-1", "nl-3", added.Name})
+	})
 }
 
 func TestConcurrentMovesOfOneShardBothTakeEffect(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 
 const (
 	controllerInterval = time.Second
-	// controllerStepTimeout ends the wait for a move, so that the next step notices if its new node has died.
+	// controllerStepTimeout ends the wait for a move, so that a slow or stalled one delays no other shard.
 	controllerStepTimeout = 15 * time.Second
 )
 
-// Controller replaces the replicas of dead nodes, one at a time. Its only durable state is the
-// registry, so it may be restarted at any time.
+// Controller replaces the replicas of dead nodes, and finishes every open move. Its only durable
+// state is the registry, so it may be restarted at any time.
 type Controller struct {
 	*Operator
 	// DeadAfter is how long a node must be unreachable to count as dead.
@@ -26,8 +26,6 @@ type Controller struct {
 	OnError func(error)
 
 	unreachableSince map[string]time.Time
-	// started is the last move that this Controller began. It is finished even if its old node returns.
-	started Move
 }
 
 // Run returns nil when ctx ends, or an error if the client's key may not change the registry. It
@@ -71,10 +69,11 @@ func (c *Controller) runStep(ctx context.Context) error {
 		move, isOpen := findOpenMove(cluster.registry, shard)
 		switch {
 		case !isOpen || cluster.getShardStatus(shard).Leader == "":
-		case c.isDead(move.To):
-			return c.cancelMove(ctx, cluster, shard)
-		case isRollingBack(shard) || c.isDead(move.From) || move.Shard == c.started.Shard && move.From == c.started.From:
-			return c.finishOpenMove(ctx, shard.Name)
+		case c.isDead(move.To) && !isRollingBack(shard):
+			err = errors.Join(err, c.startRollback(ctx, cluster, shard))
+		default:
+			_, finishErr := c.tryFinishOpenMove(ctx, cluster, shard)
+			err = errors.Join(err, finishErr)
 		}
 	}
 	for _, shard := range shards {
@@ -88,7 +87,6 @@ func (c *Controller) runStep(ctx context.Context) error {
 			err = errors.Join(err, planErr)
 			continue
 		}
-		c.started = move
 		return c.MoveReplica(ctx, move)
 	}
 	return err

@@ -209,34 +209,41 @@ func (o *Operator) finishOpenMove(ctx context.Context, name entry.ShardName) err
 		if err != nil {
 			return "", err
 		}
-		move, isOpen := findOpenMove(cluster.registry, shard)
-		if !isOpen {
-			return "", nil
-		}
-		status, openSets := cluster.getShardStatus(shard), shard.ListOpenSets()
-		if needsEndorsement(cluster.registry, name) {
-			return fmt.Sprintf("the endorsement of the new replica set of %s", name), o.endorseOpenMove(ctx, name)
-		}
-		if missing := status.findMissingStep(move, openSets[1]); missing != "" {
-			return missing, nil
-		}
-		// The positions above may precede a replica's switch to the new set. These follow it, so
-		// they cover every head that was published under the old one.
-		if status, err = GetShardStatus(ctx, o.Client, name); err != nil || status.Leader == "" {
-			return fmt.Sprintf("a leader of %s", name), err
-		}
-		isApplied, err := o.changeSets(ctx, shard, status.endOlderSet(openSets))
-		if err != nil {
-			return "", fmt.Errorf("finish moving %s to %s: %w", name, move.To, err)
-		}
-		if !isApplied {
-			return fmt.Sprintf("another change of the replica sets of %s", name), nil
-		}
-		if o.OnMove != nil && !isRollingBack(shard) {
-			o.OnMove(move)
-		}
-		return "", nil
+		return o.tryFinishOpenMove(ctx, cluster, shard)
 	})
+}
+
+// tryFinishOpenMove is one attempt of finishOpenMove. It returns what the move waits for, or "".
+func (o *Operator) tryFinishOpenMove(ctx context.Context, cluster *clusterState, shard registry.ShardDefinition) (string, error) {
+	name := shard.Name
+	move, isOpen := findOpenMove(cluster.registry, shard)
+	if !isOpen {
+		return "", nil
+	}
+	status, openSets := cluster.getShardStatus(shard), shard.ListOpenSets()
+	if needsEndorsement(cluster.registry, name) {
+		return fmt.Sprintf("the endorsement of the new replica set of %s", name), o.endorseOpenMove(ctx, name)
+	}
+	if missing := status.findMissingStep(move, openSets[1]); missing != "" {
+		return missing, nil
+	}
+	// The positions above may precede a replica's switch to the new set. These follow it, so
+	// they cover every head that was published under the old one.
+	status, err := GetShardStatus(ctx, o.Client, name)
+	if err != nil || status.Leader == "" {
+		return fmt.Sprintf("a leader of %s", name), err
+	}
+	isApplied, err := o.changeSets(ctx, shard, status.endOlderSet(openSets))
+	if err != nil {
+		return "", fmt.Errorf("finish moving %s to %s: %w", name, move.To, err)
+	}
+	if !isApplied {
+		return fmt.Sprintf("another change of the replica sets of %s", name), nil
+	}
+	if o.OnMove != nil && !isRollingBack(shard) {
+		o.OnMove(move)
+	}
+	return "", nil
 }
 
 // endOlderSet returns the change that ends the first of two openSets after every position that a replica reports.
@@ -287,30 +294,30 @@ func (s *ShardStatus) findMissingStep(move Move, newSet registry.ReplicaSet) str
 // CancelMove returns the shard to the nodes that it had before its open move, if it has one.
 func (o *Operator) CancelMove(ctx context.Context, name entry.ShardName) error {
 	cluster, shard, err := o.fetchShardStateAfterElections(ctx, name)
+	if err != nil || len(shard.ListOpenSets()) == 1 {
+		return err
+	}
+	if !isRollingBack(shard) {
+		if err := o.startRollback(ctx, cluster, shard); err != nil {
+			return err
+		}
+	}
+	return o.finishOpenMove(ctx, name)
+}
+
+func (o *Operator) startRollback(ctx context.Context, cluster *clusterState, shard registry.ShardDefinition) error {
+	changes, err := cluster.planRollback(shard)
 	if err != nil {
 		return err
 	}
-	return o.cancelMove(ctx, cluster, shard)
-}
-
-func (o *Operator) cancelMove(ctx context.Context, cluster *clusterState, shard registry.ShardDefinition) error {
-	if len(shard.ListOpenSets()) == 1 {
-		return nil
+	// The canceled set signs heads until the rollback is active.
+	if err := o.endorseOpenMove(ctx, shard.Name); err != nil {
+		return err
 	}
-	if !isRollingBack(shard) {
-		changes, err := cluster.planRollback(shard)
-		if err != nil {
-			return err
-		}
-		// The canceled set signs heads until the rollback is active.
-		if err := o.endorseOpenMove(ctx, shard.Name); err != nil {
-			return err
-		}
-		if isApplied, err := o.changeSets(ctx, shard, changes...); !isApplied {
-			return cmp.Or(err, newUnsafeChangeError("another command has ended the move of %s; see 'chainlog status %s'", shard.Name, shard.Name))
-		}
+	if isApplied, err := o.changeSets(ctx, shard, changes...); !isApplied {
+		return cmp.Or(err, newUnsafeChangeError("another command has ended the move of %s; see 'chainlog status %s'", shard.Name, shard.Name))
 	}
-	return o.finishOpenMove(ctx, shard.Name)
+	return nil
 }
 
 // planRollback returns the changes that add the old set's nodes again, as the newest set. That covers every size
