@@ -52,8 +52,8 @@ func TestCancellationAfterTheNewReplicaVotedRestoresTheOldSet(t *testing.T) {
 	for _, shard := range []string{"nl/rtm", "nl/_registry"} {
 		t.Run(shard, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4})
-			members, spare := listReplicaNames(t, cluster, shard), findSpareNode(t, cluster, shard)
+			cluster := harness.StartCluster(t, devcluster.Options{})
+			members, spare := listReplicaNames(t, cluster, shard), addNode(t, cluster)
 			openMove(t, cluster, entry.ShardName(shard), 1, members[1], members[2], spare.Name)
 			spare.Kill()
 			for range 2 {
@@ -62,11 +62,14 @@ func TestCancellationAfterTheNewReplicaVotedRestoresTheOldSet(t *testing.T) {
 					t.Fatalf("after --cancel the replicas are %v, expected %v", actual, members)
 				}
 			}
-			cluster.MustRun("", "status", shard, "--wait")
-			cluster.GetNode(members[2]).Kill()
-			_, key := generateKey(t)
-			cluster.MustRun("", "grant", shard, "--public-key", key, "--subject", "reader", "--allow", "read")
-			cluster.MustRun("", "audit", shard)
+			for _, name := range members {
+				cluster.MustRun("", "status", "--wait")
+				cluster.GetNode(name).Kill()
+				_, key := generateKey(t)
+				cluster.MustRun("", "grant", shard, "--public-key", key, "--subject", "reader", "--allow", "read")
+				cluster.MustRun("", "audit", shard)
+				cluster.MustStart(cluster.GetNode(name))
+			}
 		})
 	}
 }
