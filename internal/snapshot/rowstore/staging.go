@@ -106,10 +106,15 @@ func (s *staging) getGroup(start int) []stagedChange {
 	return s.changes[start:min(start+MaxPrefetchCount, len(s.changes))]
 }
 
-func (s *staging) copyBytes(data []byte) []byte {
+// copyBytes overwrites previous, an earlier result or nil, if data fits. Otherwise it at least doubles
+// the capacity, so that repeated changes of one row take memory in proportion to its size.
+func (s *staging) copyBytes(previous, data []byte) []byte {
+	if len(data) <= cap(previous) {
+		return append(previous[:0], data...)
+	}
 	start := len(s.buffer)
-	s.buffer = append(s.buffer, data...)
-	return s.buffer[start:len(s.buffer):len(s.buffer)]
+	s.buffer = append(append(s.buffer, data...), make([]byte, max(2*cap(previous)-len(data), 0))...)
+	return s.buffer[start : start+len(data) : len(s.buffer)]
 }
 
 func (s *staging) clearRows() {
@@ -126,7 +131,7 @@ func (s *staging) clearRows() {
 
 // GetRow fills row with the latest row of keyHash, staged or committed, and
 // reports whether there is one. The key and state must not be modified, and are
-// valid until the next commit.
+// valid until the next commit, or StageRow of keyHash.
 func (s *Store) GetRow(keyHash entry.KeyHash, row *snapshot.Row) bool {
 	s.latest = latestLookup{lookup{fingerprint: s.getFingerprint(keyHash)}, keyHash, s.commitCount}
 	return s.getRow(&s.latest.lookup, keyHash, true, row) && !isExpired(row.Expiry, s.expiredThrough)
@@ -158,8 +163,9 @@ func (s *Store) StageRow(row *snapshot.Row, newPage uint32) {
 	if !change.putsNew {
 		change.page = newPage
 	}
+	key, state := s.staging.copyBytes(change.row.Key, row.Key), s.staging.copyBytes(change.row.State, row.State)
 	change.row, change.putsNew = *row, true
-	change.row.Key, change.row.State = s.staging.copyBytes(row.Key), s.staging.copyBytes(row.State)
+	change.row.Key, change.row.State = key, state
 }
 
 // StageDeletion stages the removal of the row of keyHash, if there is one.

@@ -346,3 +346,18 @@ func TestOnlyChangedPagesGetNewVersion(t *testing.T) {
 		t.Errorf("ReadPage after Clear: error = %v, expected ErrCaptureClosed", err)
 	}
 }
+
+func TestRepeatedChangesOfOneRowTakeBoundedMemory(t *testing.T) {
+	const stateBytes, changeCount = 64 << 10, 1000
+	store := newStore(t)
+	for index := range changeCount {
+		store.StageRow(newRow(1, stateBytes+index+1, 2), 0)
+	}
+	if stagedBytes := len(store.staging.buffer); stagedBytes > 4*stateBytes {
+		t.Errorf("%d changes of a row of %d bytes staged %d bytes", changeCount, stateBytes, stagedBytes)
+	}
+	store.Commit(2)
+	if row, _, _ := store.ReadRow(getKeyHash(1)); string(row.State) != string(newRow(1, stateBytes+changeCount, 2).State) {
+		t.Errorf("the committed state of %d bytes is not the last one staged", len(row.State))
+	}
+}
