@@ -87,7 +87,7 @@ func (app *application) printShipment(key string, shipment *custody.Shipment, po
 		Holder: shipment.Holder, HolderTime: shipment.HolderTime, CustomsHold: shipment.IsOnCustomsHold, Holds: []openHold{}, Container: shipment.Container, LastShard: shipment.Shard,
 		EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: shipment.LastType,
 	}
-	if utf8.Valid(shipment.LastPayload) && json.Valid(shipment.LastPayload) {
+	if isEmbeddableJSON(shipment.LastPayload) {
 		state.LastPayload = shipment.LastPayload
 	} else {
 		state.LastPayloadBase64 = shipment.LastPayload

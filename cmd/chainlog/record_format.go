@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -83,7 +84,7 @@ func appendEventMembers(line []byte, event *entry.Event) []byte {
 	}
 	line = append(line, `,"payload":`...)
 	switch payload := event.Payload; {
-	case !jsonlines.IsValid(payload):
+	case !isEmbeddableJSON(payload):
 		return append(base64.StdEncoding.AppendEncode(append(line, `null,"payload_base64":"`...), payload), '"')
 	case bytes.ContainsRune(payload, '\n') || bytes.ContainsRune(payload, '\r'):
 		buffer := bytes.NewBuffer(line)
@@ -92,6 +93,13 @@ func appendEventMembers(line []byte, event *entry.Event) []byte {
 	default:
 		return append(line, payload...)
 	}
+}
+
+// isEmbeddableJSON reports whether payload is JSON that stays within the limit of 10,000 nesting levels inside a line of output.
+func isEmbeddableJSON(payload []byte) bool {
+	const maxDepth, opening, closing = 10_000, "[[[[[", "]]]]]"
+	return jsonlines.IsValid(payload) &&
+		(len(payload) <= 2*(maxDepth-len(opening)) || jsonlines.IsValid(slices.Concat([]byte(opening), payload, []byte(closing))))
 }
 
 func appendJSONString(line []byte, text string) []byte {
