@@ -21,6 +21,8 @@ const (
 	snapshotPollInterval = 250 * time.Millisecond
 	// snapshotCopyInterval spaces the copies after the first, which fetch the uploads that a replica missed.
 	snapshotCopyInterval = 5 * time.Minute
+	// snapshotScanInterval spaces the verifications of a replica's chunks after the one at its start.
+	snapshotScanInterval = time.Hour
 	// maxSnapshotCopyAttempts bounds how long a failing peer delays a move. Snapshots can be recomputed.
 	maxSnapshotCopyAttempts = 3
 	snapshotRequestTimeout  = 15 * time.Second
@@ -30,6 +32,7 @@ const (
 
 // runSnapshotCopying lets each replica copy the snapshots that it lacks, once it has its whole history.
 func (n *Node) runSnapshotCopying(ctx context.Context) error {
+	scannedAt := map[entry.ShardName]time.Time{}
 	for checkedAt := time.Now(); wait.Sleep(ctx, snapshotPollInterval); {
 		if time.Since(checkedAt) >= snapshotCheckInterval {
 			checkedAt = time.Now()
@@ -38,6 +41,12 @@ func (n *Node) runSnapshotCopying(ctx context.Context) error {
 		for _, hosted := range n.shards.Load().byName {
 			if hosted.reads == nil || time.Now().Before(hosted.snapshotCopyAt) || !hosted.IsReady() {
 				continue
+			}
+			if name := hosted.GetName(); time.Since(scannedAt[name]) >= snapshotScanInterval {
+				scannedAt[name] = time.Now()
+				if count, err := n.snapshots.RemoveDamagedChunks(ctx, name); count != 0 || err != nil && ctx.Err() == nil {
+					n.logger.Warn("snapshot chunks failed verification; damaged ones are copied again", "shard", name, "damaged_count", count, "error", err)
+				}
 			}
 			var err error
 			for range maxSnapshotCopyAttempts {

@@ -27,6 +27,26 @@ func Check(ctx context.Context, directory string) (damagedPaths []string, _ erro
 	return damagedPaths, err
 }
 
+// RemoveDamagedChunks verifies a shard's chunk files, and returns the number of damaged ones, which
+// the next CopyFrom or upload stores again.
+func (s *Store) RemoveDamagedChunks(ctx context.Context, name entry.ShardName) (damagedCount int, _ error) {
+	shard, err := s.openShard(name)
+	if err != nil {
+		return 0, err
+	}
+	shard.mutex.Lock()
+	hashes := shard.listChunkHashes()
+	shard.mutex.Unlock()
+	for hash := range hashes {
+		if _, _, err := shard.readChunkFile(hash); isDamage(err) {
+			damagedCount++
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) || ctx.Err() != nil {
+			return damagedCount, errors.Join(err, ctx.Err())
+		}
+	}
+	return damagedCount, nil
+}
+
 func checkFile(path string) error {
 	hash, err := entry.ParseHash(filepath.Base(path))
 	switch {

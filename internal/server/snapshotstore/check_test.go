@@ -1,9 +1,12 @@
 package snapshotstore_test
 
 import (
+	"bytes"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestCheckReportsEachTypeOfDamagedFile(t *testing.T) {
@@ -17,6 +20,27 @@ func TestCheckReportsEachTypeOfDamagedFile(t *testing.T) {
 		}
 		if paths, err := snapshotstore.Check(t.Context(), f.directory); err != nil || len(paths) != damagedCount {
 			t.Fatalf("after damage to %q, Check returned %v and error %v, expected %d files", pattern, paths, err, damagedCount)
+		}
+	}
+}
+
+func TestDamagedChunkIsCopiedAgainAfterAReadOrAScan(t *testing.T) {
+	f := newFixture(t)
+	uploaded := f.upload(f.buildSnapshot("key"), f.attesters[:]...)
+	f.directory = t.TempDir()
+	target := f.openStore()
+	testutil.RequireNoError(t, target.CopyFrom(t.Context(), f.store, f.Log.Name, f.Store))
+	for _, isRead := range []bool{true, false} {
+		f.flipBits("chunks/*", func(content []byte) int { return len(content) - 1 }, 1)
+		if isRead {
+			_, err := target.ReadChunk(t.Context(), f.Log.Name, uploaded.chunk.Hash)
+			testutil.RequireCode(t, err, entry.CodeNotFound)
+		} else if count, err := target.RemoveDamagedChunks(t.Context(), f.Log.Name); count != 1 || err != nil {
+			t.Fatalf("RemoveDamagedChunks returned %d and error %v, expected 1", count, err)
+		}
+		testutil.RequireNoError(t, target.CopyFrom(t.Context(), f.store, f.Log.Name, f.Store))
+		if data, err := target.ReadChunk(t.Context(), f.Log.Name, uploaded.chunk.Hash); !bytes.Equal(data, uploaded.chunk.Encode()) {
+			t.Fatalf("the chunk is not repaired; error: %v", err)
 		}
 	}
 }

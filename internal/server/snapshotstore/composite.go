@@ -79,14 +79,14 @@ func (s *shardStore) hasChunk(hash entry.Hash) bool {
 
 // readChunk returns the encoding of a chunk. One that cannot be assembled does not exist.
 func (s *shardStore) readChunk(hash entry.Hash) ([]byte, error) {
-	data, err := os.ReadFile(s.getChunkPath(hash))
+	_, data, err := s.readChunkFile(hash)
 	composite, isComposite := s.getComposite(hash)
 	if !isComposite || !errors.Is(err, fs.ErrNotExist) {
 		return data, err
 	}
 	var rows []snapshot.RowReference
 	for _, selection := range composite.Layers {
-		layer, err := s.readLayer(selection.Hash)
+		layer, _, err := s.readChunkFile(selection.Hash)
 		if err != nil {
 			return nil, err
 		}
@@ -104,11 +104,11 @@ func (s *shardStore) readChunk(hash entry.Hash) ([]byte, error) {
 	return chunk.Encode(), nil
 }
 
-// readLayer removes a damaged file, so that the chunks that need it count as missing and are stored again.
-func (s *shardStore) readLayer(hash entry.Hash) (*snapshot.Chunk, error) {
-	layer, _, err := readVerifiedChunk(s.getChunkPath(hash), hash)
+// readChunkFile removes a damaged file, so that the chunks that need it count as missing and are stored again.
+func (s *shardStore) readChunkFile(hash entry.Hash) (*snapshot.Chunk, []byte, error) {
+	chunk, data, err := readVerifiedChunk(s.getChunkPath(hash), hash)
 	if isDamage(err) {
-		return nil, errors.Join(fmt.Errorf("%w: %w", fs.ErrNotExist, err), removeDurably(s.getChunkPath(hash)))
+		return nil, nil, errors.Join(fmt.Errorf("%w: %w", fs.ErrNotExist, err), removeDurably(s.getChunkPath(hash)))
 	}
-	return layer, err
+	return chunk, data, err
 }

@@ -66,7 +66,7 @@ func (s *shardStore) readBaseRows(manifest *storedManifest, page uint32, first, 
 		if byteCount += size; size == 0 || byteCount > maxBaseBytes {
 			continue
 		}
-		layer, err := s.readLayer(hash)
+		layer, _, err := s.readChunkFile(hash)
 		if err != nil {
 			continue
 		}
