@@ -13,6 +13,10 @@ import (
 // minCheckpointInterval limits the checkpoints that readers can cause.
 const minCheckpointInterval = time.Second
 
+// maxIdleCheckpointCount limits the consecutive checkpoints with only attestations before them that
+// readers can cause. Each gets attestations of its own, so the sequence would never end.
+const maxIdleCheckpointCount = 4
+
 // answer is the result of a request other than an append. The request's tag is a chan answer.
 type answer struct {
 	Receipt
@@ -63,7 +67,8 @@ func (s *Runner) CreateCheckpoint(ctx context.Context) (Receipt, error) {
 }
 
 // EnsureCheckpoint returns a checkpoint at or after every entry acknowledged before the call, or after
-// afterPosition if that is not 0. It appends at most one for each minCheckpointInterval, however many callers ask.
+// afterPosition if that is not 0. It appends at most one for each minCheckpointInterval, however many callers ask,
+// and returns the last one instead of exceeding maxIdleCheckpointCount.
 func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Receipt, error) {
 	minPosition, err := s.ConfirmPosition(ctx)
 	if err != nil {
@@ -77,7 +82,11 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Re
 	}
 	releaseSlot := func() { s.checkpointSlot.Release(1) }
 	position, err := s.store.FindCheckpoint(s.applied.Load().Position)
-	if err == nil && position < minPosition || errors.Is(err, storage.ErrNotStored) {
+	isAtLimit := false
+	if err == nil && position < minPosition {
+		isAtLimit, err = s.isAtIdleCheckpointLimit()
+	}
+	if err == nil && position < minPosition && !isAtLimit || errors.Is(err, storage.ErrNotStored) {
 		defer time.AfterFunc(minCheckpointInterval, releaseSlot)
 		return s.CreateCheckpoint(ctx)
 	}
@@ -87,4 +96,19 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Re
 	}
 	chainHash, err := s.store.GetChainHash(position)
 	return Receipt{position, chainHash}, err
+}
+
+// isAtIdleCheckpointLimit reports whether the log ends with only attestations and more than maxIdleCheckpointCount checkpoints.
+func (s *Runner) isAtIdleCheckpointLimit() (bool, error) {
+	// searchLength covers the attestations of 1,000 attesters for each of those checkpoints.
+	const searchLength = 1000 * (maxIdleCheckpointCount + 2)
+	last := s.applied.Load().Position
+	first := last - min(last, searchLength) + 1
+	checkpoints, err := s.store.FindKind(entry.KindCheckpoint, first, last, searchLength)
+	if err != nil || len(checkpoints) <= maxIdleCheckpointCount {
+		return false, err
+	}
+	start := checkpoints[len(checkpoints)-maxIdleCheckpointCount-1]
+	attestations, err := s.store.FindKind(entry.KindAttest, start, last, searchLength)
+	return uint64(len(attestations)+maxIdleCheckpointCount) == last-start, err
 }
