@@ -136,3 +136,32 @@ func TestFullTombstoneCacheKeepsTheLatestAndItsBound(t *testing.T) {
 		t.Errorf("%d tombstones were fetched, expected %d", fetchCount, 2*tombstoneCount-capacity)
 	}
 }
+
+func TestBatchesCountTheBytesOfCheckpointStates(t *testing.T) {
+	log := logtest.NewLog(t)
+	log.AppendLargeCheckpoints(40)
+	reader := batch.Reader{ShardID: log.ID, Source: func(_ context.Context, from, to uint64, accept func(batch.Page) error) error {
+		page := batch.Page{FirstPosition: from, LastChainHash: log.GetVerdict(to).ChainHash}
+		for _, record := range log.ListRecords(from, to) {
+			page.Records = entry.AppendRecord(page.Records, record)
+		}
+		return accept(page)
+	}}
+	var position uint64
+	for verified, err := range reader.Advance(t.Context(), verifier.New(log.ID), log.GetPosition()) {
+		testutil.RequireNoError(t, err)
+		stateBytes := 0
+		for _, record := range verified.GetRecords() {
+			if position++; record.Position != position || record.Rejected != nil || !bytes.Equal(record.State, log.GetVerdict(position).State) {
+				t.Fatalf("position %d has another record or verdict than in the log", position)
+			}
+			stateBytes += len(record.State)
+		}
+		if verified.Recycle(); stateBytes > 20<<20 {
+			t.Errorf("a batch has %d bytes of states, expected at most 20 MiB", stateBytes)
+		}
+	}
+	if position != log.GetPosition() {
+		t.Errorf("the batches end at position %d, expected %d", position, log.GetPosition())
+	}
+}

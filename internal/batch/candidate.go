@@ -3,6 +3,7 @@ package batch
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -55,6 +56,8 @@ type Candidate struct {
 	prepared  []verifier.Prepared
 	records   []Record
 	isChecked bool
+	// judgedCount is the number of records in the batches before the last one.
+	judgedCount int
 }
 
 var recycledCandidates = sync.Pool{New: func() any { return new(Candidate) }}
@@ -116,27 +119,52 @@ func (c *Candidate) Check(ctx context.Context, chain *verifier.Chain, anchors []
 // Verify, their Rejected covers only the encoding and the signatures.
 func (c *Candidate) GetRecords() []Record { return c.records }
 
+// maxStateBytes is the size of checkpoint states at which a batch ends.
+const maxStateBytes = 16 << 20
+
 // Verify has judge, which must be at the position before the records, give them their verdicts. It
 // panics unless Check has succeeded.
-func (c *Candidate) Verify(judge Judge) Verified {
+func (c *Candidate) Verify(judge Judge) Verified { return c.verifyRecords(judge, math.MaxInt) }
+
+// VerifyPart is Verify for the next records, until their checkpoint states reach maxStateBytes. Call
+// it while HasRemainingRecords.
+func (c *Candidate) VerifyPart(judge Judge) Verified { return c.verifyRecords(judge, maxStateBytes) }
+
+func (c *Candidate) verifyRecords(judge Judge, stateLimitBytes int) Verified {
 	if !c.isChecked {
 		panic(fmt.Sprintf("Verify of %d records without a successful Check", len(c.received)))
 	}
 	state, canPrefetch := judge.(*verifier.Verifier)
-	prefetchedCount := 0
-	for i := range c.records {
+	start, prefetchedCount, stateBytes := c.judgedCount, c.judgedCount, 0
+	for i := start; i < len(c.records); i++ {
+		if stateBytes >= stateLimitBytes {
+			// The candidate must not keep these states in memory.
+			records := slices.Clone(c.records[start:i])
+			for ; c.judgedCount < i; c.judgedCount++ {
+				c.records[c.judgedCount].State = nil
+			}
+			return Verified{records: records}
+		}
 		if canPrefetch && i == prefetchedCount {
 			prefetchedCount += state.PrefetchGrants(c.prepared[i:])
 		}
 		setVerdict(&c.records[i], judge.Apply(&c.prepared[i], c.records[i].Timestamp))
+		stateBytes += len(c.records[i].State)
 	}
 	c.isChecked = false
-	return Verified{records: c.records, candidate: c}
+	return Verified{records: c.records[start:], candidate: c}
 }
+
+// HasRemainingRecords reports whether checked records await their verdicts.
+func (c *Candidate) HasRemainingRecords() bool { return c.isChecked }
 
 // Recycle lets a later candidate reuse the memory of the records and their Entry structs, none of
 // which may be used again. The keys, payloads and Data stay valid. Calling it is optional.
 func (c *Candidate) Recycle() {
+	if c.judgedCount != 0 {
+		// Earlier batches, which may still be in use, share the Entry structs.
+		return
+	}
 	clear(c.records)
 	for i := range c.prepared {
 		c.prepared[i].Reset()

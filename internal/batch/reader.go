@@ -90,8 +90,11 @@ func (r Reader) ReadBatches(ctx context.Context, chain verifier.Chain, judge Jud
 				yield(Verified{}, err)
 				return
 			}
-			if !yield(accepted.Verify(judge), nil) {
-				return
+			for hasRemaining := true; hasRemaining; {
+				verified := accepted.VerifyPart(judge)
+				if hasRemaining = accepted.HasRemainingRecords(); !yield(verified, nil) {
+					return
+				}
 			}
 		}
 	}

@@ -8,7 +8,11 @@ import (
 	"sync"
 )
 
-const checkpointsDirectory = "checkpoints"
+const (
+	checkpointsDirectory = "checkpoints"
+	// maxPendingStateBytes bounds the states that wait in memory for a sync, apart from the latest.
+	maxPendingStateBytes = 32 << 20
+)
 
 // checkpointStore keeps one file per verifier state, and in memory those not yet written.
 type checkpointStore struct {
@@ -61,13 +65,26 @@ func (c *checkpointStore) read(position uint64) ([]byte, error) {
 }
 
 // addPending keeps a copy of the verifier state whose hash the checkpoint entry at position holds.
+// Above maxPendingStateBytes it writes the state instead. If that fails, the next sync retries and reports it.
 func (c *checkpointStore) addPending(position uint64, verifierState []byte) {
+	if c.countPendingBytes() >= maxPendingStateBytes && c.write(position, verifierState) == nil {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending == nil {
 		c.pending = map[uint64][]byte{}
 	}
 	c.pending[position] = slices.Clone(verifierState)
+}
+
+func (c *checkpointStore) countPendingBytes() (byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, state := range c.pending {
+		byteCount += len(state)
+	}
+	return byteCount
 }
 
 // GetCheckpoint returns the verifier state of the checkpoint entry at position.

@@ -84,12 +84,16 @@ func (t *rangeTask) verifyRange(ctx context.Context) {
 			t.abandonRange(t.state.GetPosition()+1, err)
 			return
 		}
-		if page := judge.page; t.export != nil {
+		t.reportProgress(uint64(len(verified.GetRecords())))
+		page := judge.page
+		if t.state.GetPosition()+1 < page.FirstPosition+uint64(len(page.ChainHashes)) {
+			continue
+		}
+		if t.export != nil {
 			writes.Go(func() error { return t.export.writePage(page) })
 		} else if page.Release != nil {
 			page.Release()
 		}
-		t.reportProgress(uint64(len(verified.GetRecords())))
 		verified.Recycle()
 	}
 }
