@@ -28,7 +28,7 @@ const (
 )
 
 // maxWait bounds ViewQuery.WaitMs.
-const maxWait = 10 * time.Minute
+const maxWait = time.Minute
 
 // handler implements apiconnect.ViewServiceHandler.
 type handler struct {
