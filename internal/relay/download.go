@@ -216,12 +216,18 @@ func (d *Download) listSources(ctx context.Context) [][]*chunkSource {
 
 func (d *Download) listReplicas(ctx context.Context) (replicas []*chunkSource) {
 	endpoints, _ := d.client.ListEndpoints(ctx, d.shard) // client.CallReplicas reports the error.
-	slices.SortFunc(endpoints, func(a, b client.Endpoint) int { return cmp.Compare(a.Node.Name, b.Node.Name) })
-	for index := range endpoints {
-		endpoint := endpoints[(int(d.manifestHash[0])+index)%len(endpoints)]
+	for _, endpoint := range orderEndpoints(endpoints, d.manifestHash) {
 		replicas = append(replicas, &chunkSource{service: transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL), timeout: chosenReplicaTimeout})
 	}
 	return replicas
+}
+
+// orderEndpoints returns an order that depends only on manifestHash. Views that took their
+// parents from different replicas' trees could wait for each other.
+func orderEndpoints(endpoints []client.Endpoint, manifestHash entry.Hash) []client.Endpoint {
+	slices.SortFunc(endpoints, func(a, b client.Endpoint) int { return cmp.Compare(a.Node.Name, b.Node.Name) })
+	first := int(manifestHash[0]) % max(len(endpoints), 1)
+	return slices.Concat(endpoints[first:], endpoints[:first])
 }
 
 func (d *Download) removeSource(failed *chunkSource) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
@@ -38,6 +39,21 @@ func TestCompressedChunkReachesEitherCallerAndBadOnesAreRefused(t *testing.T) {
 	for _, data := range [][]byte{nil, compressed.Chunk[:len(compressed.Chunk)-1], oversize.Chunk} {
 		if _, err := decompressChunk(&api.GetChunkResponse{Chunk: data, IsCompressed: true}); err == nil {
 			t.Errorf("an invalid block of %d bytes was accepted", len(data))
+		}
+	}
+}
+
+func TestAllViewsAskOneReplicaForTheTreeOfAManifest(t *testing.T) {
+	for _, names := range []string{"abc", "cab", "bac"} {
+		endpoints, order := make([]client.Endpoint, len(names)), ""
+		for index, name := range names {
+			endpoints[index].Node.Name = string(name)
+		}
+		for _, endpoint := range orderEndpoints(endpoints, entry.Hash{1}) {
+			order += endpoint.Node.Name
+		}
+		if order != "bca" {
+			t.Errorf("a view that lists the replicas as %s asks them in the order %s, expected bca", names, order)
 		}
 	}
 }
