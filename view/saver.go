@@ -42,7 +42,7 @@ const (
 	// maxRoundCount and maxAttemptCount bound one save's writes, and its attempts to end.
 	maxRoundCount   = 24
 	maxAttemptCount = 1000
-	// replayedPerVerifier is how often, in entries, a starting view keeps the verifier's state.
+	// replayedPerVerifier is how often, in entries, a view keeps the verifier's state.
 	replayedPerVerifier = 1 << 16
 )
 
@@ -60,7 +60,7 @@ type stateSaver struct {
 	stream viewsource.Stream
 	store  *savedstate.Store
 	log    changeLog
-	// header is that of the last save. The table's writer owns it.
+	// header is that of the last save or kept verifier. The table's writer owns it.
 	header savedHeader
 
 	// lacksRows is set while the store may lack rows that no changeSet lists.
@@ -123,7 +123,7 @@ func (a *stateSaver) discardState() {
 	a.shard.deleteSavedState()
 }
 
-// keepReplayedVerifier is called between batches until the view serves, so that its first save has a recent earlier verifier.
+// keepReplayedVerifier is called between batches, so that each save has a recent earlier verifier.
 func (a *stateSaver) keepReplayedVerifier() {
 	if a != nil && (a.header.Verifier == nil || a.shard.table.position >= a.header.Position+replayedPerVerifier) {
 		a.updateHeader()

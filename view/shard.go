@@ -79,6 +79,7 @@ func (s *shardView) runLoop(ctx context.Context) {
 	// No further tombstone will reach the cache.
 	s.deleteSavedState()
 	failure = errors.Join(failure, s.cache.retainChunks(nil))
+	s.updateProgress(func(progress *Progress) { progress.FailureCode = entry.GetCode(failure) })
 	s.setPhase(PhaseStopped, failure.Error())
 	s.view.recordFailure(fmt.Errorf("shard %s: %w", s.name, failure))
 }
@@ -154,9 +155,7 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 		if err := s.applyNextRecords(ctx, stream, snapshots, saver); err != nil {
 			return err
 		}
-		if !s.table.isServing {
-			saver.keepReplayedVerifier()
-		}
+		saver.keepReplayedVerifier()
 		if !s.table.isServing && !start.stream.IsAhead() && s.isCaughtUp(ctx, goal) {
 			if err := s.startServing(ctx, stream, start.offer); err != nil {
 				return err

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -59,4 +62,23 @@ func TestRestoreFetchesEachCitedTombstoneOnce(t *testing.T) {
 	if v.requireState("kept;"); v.getStatus().RestoredFrom != checkpoint || source.tombstoneCount.Load() != tombstoneCount {
 		t.Errorf("the view has status %+v after %d requests for tombstones, expected %d", v.getStatus(), source.tombstoneCount.Load(), tombstoneCount)
 	}
+}
+
+func TestResumeOnAnIdleShardVerifiesOnlyRecentEntriesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
+		v := f.openView(f.Source, options)
+		for _, entryCount := range []int{1, replayedPerVerifier, 1} {
+			for range entryCount {
+				f.Log.AppendData([]byte("an entry without a signature"))
+			}
+			v.getAtHead("k")
+		}
+		testutil.RequireNoError(t, v.Close())
+		var recordCount atomic.Int64
+		f.openView(&faultySource{Source: f.Source, filterRecords: func(*client.Record) { recordCount.Add(1) }}, options).getAtHead("k")
+		if count := recordCount.Load(); count >= replayedPerVerifier {
+			t.Errorf("the view verified %d records again, expected fewer than %d", count, replayedPerVerifier)
+		}
+	})
 }

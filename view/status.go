@@ -30,6 +30,8 @@ type Progress struct {
 	Phase Phase `json:"phase"`
 	// Reason explains PhaseWaiting, PhaseStale and PhaseStopped, and a delay in PhaseStarting.
 	Reason string `json:"reason,omitempty"`
+	// FailureCode is the code of the error that caused PhaseStopped, if any.
+	FailureCode entry.Code `json:"failure_code,omitempty"`
 	// AppliedPosition is the last entry applied, and StartPosition the one that the view must reach to serve.
 	AppliedPosition uint64 `json:"applied_position"`
 	StartPosition   uint64 `json:"start_position"`

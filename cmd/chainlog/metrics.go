@@ -23,15 +23,22 @@ func (app *application) serveMetrics(ctx context.Context, address string, checkR
 		return nil, newUsageError("--metrics-listen: %v", err)
 	}
 	var failure atomic.Pointer[error]
-	failureGauge := prometheus.NewGauge(prometheus.GaugeOpts{Name: "chainlog_integrity_failure", Help: "Whether a fork or another integrity failure has stopped the process."})
+	getFailure := func() error {
+		if cause := failure.Load(); cause != nil {
+			return *cause
+		}
+		return checkReadiness()
+	}
+	failureOptions := prometheus.GaugeOpts{Name: "chainlog_integrity_failure", Help: "Whether a fork or another integrity failure has stopped the process or one of its shards."}
+	failureGauge := prometheus.NewGaugeFunc(failureOptions, func() float64 {
+		if entry.GetCode(getFailure()).IsIntegrityFailure() {
+			return 1
+		}
+		return 0
+	})
 	server := monitoring.NewServer(monitoring.Options{
-		Collectors: append(metrics, failureGauge),
-		CheckReadiness: func() error {
-			if cause := failure.Load(); cause != nil {
-				return *cause
-			}
-			return checkReadiness()
-		},
+		Collectors:     append(metrics, failureGauge),
+		CheckReadiness: getFailure,
 		// A view or relay exits on any failure that a restart could cure, so an answer shows that it is live.
 		CheckLiveness: func() error { return nil },
 	})
@@ -39,7 +46,6 @@ func (app *application) serveMetrics(ctx context.Context, address string, checkR
 	return func(result error) {
 		if entry.GetCode(result).IsIntegrityFailure() {
 			failure.Store(&result)
-			failureGauge.Set(1)
 			app.newLogger().Error("stopped; the process reports this failure in its metrics until it is interrupted", "error", result)
 			<-ctx.Done()
 		}

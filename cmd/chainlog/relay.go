@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -24,7 +26,8 @@ func newRelayCommand(app *application) *cobra.Command {
 		Long: `Follows shards and passes their recent entries and snapshot chunks on to keys with the read
 permission. It prints "ready" once it follows every shard. Replicas give it stripes to forward,
 and subscribers that catch up. Subscribers verify everything again. With 'nl/*' it follows
-each shard that its key may read, including those that the country opens later.
+each shard that its key may read, including those that the country opens later. It waits
+for a shard that is unreachable, and exits only when every shard has stopped.
 
 The relay's own key needs the read permission. Every view is a relay too.`,
 		Example: "  chainlog relay 'nl/*' --listen :7500",
@@ -57,9 +60,14 @@ func (app *application) runRelay(ctx context.Context, server *relay.Relay, shard
 	}
 	slices.Sort(shards)
 	shards = slices.Compact(shards)
-	var startingCount atomic.Int64
+	var startingCount, runningCount atomic.Int64
+	var integrityFailure atomic.Pointer[error]
 	startingCount.Store(int64(len(shards)))
+	runningCount.Store(int64(len(shards)))
 	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, func() error {
+		if failure := integrityFailure.Load(); failure != nil {
+			return *failure
+		}
 		if count := startingCount.Load(); count > 0 {
 			return fmt.Errorf("%d of %d shards are catching up", count, len(shards))
 		}
@@ -71,18 +79,36 @@ func (app *application) runRelay(ctx context.Context, server *relay.Relay, shard
 	defer func() { stopMetrics(result) }()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(groupContext, nil) })
+	logger := app.newLogger()
+	// followShard fails only if its shard was the last one running.
+	followShard := func(shard entry.ShardName, onStarted func()) error {
+		err := fmt.Errorf("shard %s: %w", shard, server.FollowShard(groupContext, shard, onStarted))
+		if groupContext.Err() != nil {
+			return err
+		}
+		if entry.GetCode(err).IsIntegrityFailure() {
+			integrityFailure.Store(&err)
+		}
+		if runningCount.Add(-1) == 0 {
+			return *cmp.Or(integrityFailure.Load(), &err)
+		}
+		logger.Error("a shard is no longer relayed", "error", err)
+		onStarted()
+		return nil
+	}
 	for _, shard := range shards {
 		group.Go(func() error {
-			return server.FollowShard(groupContext, shard, func() {
+			return followShard(shard, sync.OnceFunc(func() {
 				if startingCount.Add(-1) == 0 {
 					group.Go(app.printReady)
 				}
-			})
+			}))
 		})
 	}
 	group.Go(func() error {
 		for shard := range app.logClient.WatchNewShards(groupContext, countries, shards) {
-			group.Go(func() error { return server.FollowShard(groupContext, shard, func() {}) })
+			runningCount.Add(1)
+			group.Go(func() error { return followShard(shard, func() {}) })
 		}
 		return nil
 	})

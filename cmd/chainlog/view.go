@@ -83,7 +83,7 @@ func (app *application) runView(ctx context.Context, patterns []string, flags *v
 		return errors.Join(err, v.Close())
 	}
 	options.Logger.Info("view is listening", "address", options.Listener.Addr().String())
-	return errors.Join(app.superviseView(ctx, v, shards, flags.metricsAddress, options.Logger), v.Close())
+	return errors.Join(app.superviseView(ctx, v, shards, options.FollowedCountries, flags.metricsAddress, options.Logger), v.Close())
 }
 
 func listWildcardCountries(patterns []string) (countries []string) {
@@ -141,18 +141,17 @@ func (app *application) resolveReadableShards(ctx context.Context, pattern strin
 }
 
 // superviseView reports the view's start, and returns when ctx ends or the view fails.
-func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, metricsAddress string, logger *slog.Logger) (result error) {
-	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, func() error { return checkViewReadiness(v, initialShards) }, v.NewCollector())
+func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, countries []string, metricsAddress string, logger *slog.Logger) (result error) {
+	checkReadiness := func() error { return checkViewReadiness(v, initialShards, countries) }
+	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, checkReadiness, v.NewCollector())
 	if err != nil {
 		return err
 	}
 	defer func() { stopMetrics(result) }()
 	for ctx.Err() == nil {
 		waitContext, cancel := context.WithTimeout(ctx, viewProgressInterval)
-		err := v.WaitUntilReady(waitContext)
-		if err == nil {
-			err = wait.RetryUntilSuccess(waitContext, viewProgressInterval/20, func() error { return checkViewReadiness(v, initialShards) })
-		}
+		_ = v.WaitUntilReady(waitContext) // checkReadiness decides whether a stopped shard counts.
+		err := wait.RetryUntilSuccess(waitContext, viewProgressInterval/20, checkReadiness)
 		cancel()
 		if err == nil {
 			if err := app.printReady(); err != nil {
@@ -160,7 +159,10 @@ func (app *application) superviseView(ctx context.Context, v *view.View, initial
 			}
 			break
 		}
-		if countStoppedShards(v) > 0 {
+		isNamedAndStopped := func(status view.ShardStatus) bool {
+			return status.Phase == view.PhaseStopped && !slices.Contains(countries, status.Shard.GetCountry())
+		}
+		if countStoppedShards(v) == len(v.ListShards()) || slices.ContainsFunc(v.GetStatus(), isNamedAndStopped) {
 			return v.WaitForFailure(ctx)
 		}
 		for _, status := range v.GetStatus() {
@@ -187,12 +189,20 @@ func countStoppedShards(v *view.View) (count int) {
 }
 
 // checkViewReadiness fails unless every one of initialShards serves. A shard that was added later
-// does not count, or opening a port would make all views of a country unready at once.
-func checkViewReadiness(v *view.View, initialShards []entry.ShardName) error {
+// does not count, or opening a port would make all views of a country unready at once. Nor does one
+// of countries that the key may not read, provided that another shard serves.
+func checkViewReadiness(v *view.View, initialShards []entry.ShardName, countries []string) error {
+	result := errors.New("the key may read none of the view's shards")
 	for _, status := range v.GetStatus() {
-		if status.Phase != view.PhaseServing && slices.Contains(initialShards, status.Shard) {
+		isUnreadable := status.FailureCode == entry.CodePermissionDenied && slices.Contains(countries, status.Shard.GetCountry())
+		switch {
+		case status.Phase == view.PhaseServing:
+			result = nil
+		case status.FailureCode.IsIntegrityFailure():
+			return entry.Errorf(status.FailureCode, "%s is %s", status.Shard, status.Describe())
+		case slices.Contains(initialShards, status.Shard) && !isUnreadable:
 			return fmt.Errorf("%s is %s", status.Shard, status.Describe())
 		}
 	}
-	return nil
+	return result
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -18,8 +19,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -29,6 +32,8 @@ const (
 	DefaultRetentionBytes = 32 << 20
 	// recentChunkBytes limits the snapshot chunks of each shard that are kept in memory.
 	recentChunkBytes = 128 << 20
+	// startRetryDelay separates the attempts to follow an unreachable shard.
+	startRetryDelay = time.Second
 )
 
 // Options configures a Relay. A zero field selects its default.
@@ -162,15 +167,15 @@ func (s *RelayedShard) GetOffer() (*api.RelayOffer, *stripe.Table) {
 	}, &s.relay.tails.Stripes
 }
 
-// FollowShard relays a shard from its current head on, until ctx is cancelled or
-// the shard's consumer stops. It calls onFollowing once it has reached that head.
+// FollowShard relays a shard from its current head on, until ctx is cancelled or the shard's consumer
+// stops. It waits while the shard is unreachable, and calls onFollowing once it has reached that head.
 func (r *Relay) FollowShard(ctx context.Context, name entry.ShardName, onFollowing func()) error {
-	head, _, err := r.client.GetHead(ctx, name, 0)
-	if err != nil {
-		return err
-	}
 	shard := r.AddShard(name, nil)
-	consumer, err := r.client.NewConsumer(shard.AttachTo(ctx), name, client.ConsumerOptions{From: head.Size})
+	defer r.removeShard(shard)
+	consumer, err := shard.openConsumer(ctx)
+	for err != nil && retry.IsRetriable(entry.GetCode(err)) && wait.Sleep(ctx, startRetryDelay) {
+		consumer, err = shard.openConsumer(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -180,6 +185,24 @@ func (r *Relay) FollowShard(ctx context.Context, name entry.ShardName, onFollowi
 			return err
 		}
 	}
+}
+
+func (s *RelayedShard) openConsumer(ctx context.Context) (*client.Consumer, error) {
+	head, _, err := s.relay.client.GetHead(ctx, s.name, 0)
+	if err != nil {
+		return nil, err
+	}
+	return s.relay.client.NewConsumer(s.AttachTo(ctx), s.name, client.ConsumerOptions{From: head.Size})
+}
+
+// removeShard ends the shard's subscriptions and drops its content, which no further tombstone would reach.
+func (r *Relay) removeShard(shard *RelayedShard) {
+	r.mutex.Lock()
+	delete(r.shards, shard.name)
+	r.mutex.Unlock()
+	r.tails.RemoveFeed(shard.feed)
+	shard.chunks.clear()
+	shard.readers.staleness.Close()
 }
 
 // PublishPages implements subscriber.Relay.
