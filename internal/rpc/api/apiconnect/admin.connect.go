@@ -57,6 +57,7 @@ type AdminServiceClient interface {
 	// CreateCheckpoint appends a checkpoint entry. Call the leader. It needs `configure` in the
 	// registry, or `configure` or `attest` in the shard. Any other key that may read the shard gets
 	// a checkpoint that follows every entry acknowledged before the call; it may be an existing one.
+	// After 4 consecutive checkpoints that cover only attestations, such a key gets the last of them.
 	CreateCheckpoint(context.Context, *connect.Request[api.CreateCheckpointRequest]) (*connect.Response[api.CreateCheckpointResponse], error)
 	// Compact returns once this node holds no content that a tombstone at or before min_position
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
@@ -172,6 +173,7 @@ type AdminServiceHandler interface {
 	// CreateCheckpoint appends a checkpoint entry. Call the leader. It needs `configure` in the
 	// registry, or `configure` or `attest` in the shard. Any other key that may read the shard gets
 	// a checkpoint that follows every entry acknowledged before the call; it may be an existing one.
+	// After 4 consecutive checkpoints that cover only attestations, such a key gets the last of them.
 	CreateCheckpoint(context.Context, *connect.Request[api.CreateCheckpointRequest]) (*connect.Response[api.CreateCheckpointResponse], error)
 	// Compact returns once this node holds no content that a tombstone at or before min_position
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
