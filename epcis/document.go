@@ -4,7 +4,8 @@
 // One EPCIS event becomes one log event for each object that it names. The key is the object's
 // normalized identifier and the type is the business step. The first key's payload is the whole
 // EPCIS event. The other payloads are the same event with its identifier lists narrowed to their
-// own key, so that a packing list of n objects costs O(n) bytes. Every payload is a valid EPCIS
+// own key, so that a packing list of n objects costs O(n) bytes. If the whole event does not fit
+// in an entry, the first payload omits the elements that the others have. Every payload is a valid EPCIS
 // event that carries the document's @context, and keeps its members' order and spelling.
 //
 // An error declaration is appended like any event. It corrects the views and erases nothing.
@@ -18,12 +19,15 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/textinput"
 )
 
 // MaxDocumentBytes is the size of the largest document that ReadDocument accepts.
@@ -42,8 +46,10 @@ type LogEvent struct {
 	Type    string
 	Payload []byte
 	// SourceType is Type as if the event were no error declaration, and SourcePayload is Payload
-	// without the members that narrowing adds, at most 112 bytes. Both are stable across versions,
-	// so they can identify an input, as in an outbox.
+	// without the members that narrowing adds, at most 112 bytes; for the first key it is always the
+	// whole event. SourceKey is Key, except that a Digital Link with short names is unchanged. All
+	// are stable across versions, so they can identify an input, as in an outbox.
+	SourceKey     string
 	SourceType    string
 	SourcePayload []byte
 }
@@ -57,7 +63,7 @@ type Document struct {
 // ReadDocument reads and validates an EPCISDocument or an EPCISQueryDocument in UTF-8 JSON. An
 // error names the line or the event that is invalid.
 func ReadDocument(reader io.Reader) (*Document, error) {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), MaxDocumentBytes+1))
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, textinput.NewDecoder()), MaxDocumentBytes+1))
 	if err != nil {
 		return nil, err
 	}
@@ -68,12 +74,30 @@ func ReadDocument(reader io.Reader) (*Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	for index, event := range document.events {
-		if _, _, err := parseEvent(event); err != nil {
+	for index := range document.events {
+		if err := document.validateEvent(index); err != nil {
 			return nil, fmt.Errorf("event %d of eventList: %w", index+1, err)
 		}
 	}
 	return document, nil
+}
+
+// validateEvent fails unless the event at index parses, and each of its log events fits in an entry.
+func (document *Document) validateEvent(index int) error {
+	if _, _, err := parseEvent(document.events[index]); err != nil {
+		return err
+	}
+	for event := range document.MapEvent(index) {
+		if err := event.checkLimits(); err != nil {
+			return fmt.Errorf("key %.80q: %w", event.Key, err)
+		}
+	}
+	return nil
+}
+
+func (event *LogEvent) checkLimits() error {
+	events := []entry.Event{{Type: event.Type, Key: []byte(event.Key), Payload: event.Payload}}
+	return (&entry.Entry{Kind: entry.KindEvents, Grant: math.MaxUint64, Sequence: math.MaxUint64, Events: events}).ValidateFields()
 }
 
 func parseDocument(data []byte) (*Document, error) {
@@ -128,7 +152,7 @@ func describeTypeError(err error) error {
 // CountEvents returns the number of EPCIS events.
 func (document *Document) CountEvents() int { return len(document.events) }
 
-// MapEvent yields the log events of the EPCIS event at index: at least one, with distinct keys.
+// MapEvent yields the log events of the EPCIS event at index: at least one, each with another SourceKey.
 func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 	return func(yield func(LogEvent) bool) {
 		// ReadDocument has validated the event.
@@ -140,26 +164,35 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 		}
 		eventType, sourceType := fields.getLogTypes()
 		addedMembers := append(buildSchemaMembers(document.events[index], fields, members), buildIdentityMembers(document.events[index])...)
-		seenKeys := make(map[string]bool)
-		for _, subject := range fields.listSubjects() {
-			key := NormalizeIdentifier(subject.identifier)
-			if seenKeys[key] {
-				continue
-			}
-			event := LogEvent{Key: key, Type: eventType, SourceType: sourceType}
-			if len(seenKeys) == 0 {
+		subjects, sourceKeys := removeRepeatedSubjects(fields.listSubjects())
+		for subjectIndex, subject := range subjects {
+			event := LogEvent{Key: NormalizeIdentifier(subject.identifier), SourceKey: sourceKeys[subjectIndex], Type: eventType, SourceType: sourceType}
+			if subjectIndex == 0 {
 				event.Payload = encodeMembers(members)
 				event.SourcePayload = event.Payload
+				if event.checkLimits() != nil {
+					event.Payload = encodeMembers(removeCopiedElements(members, addedMembers, subjects[1:]))
+				}
 			} else {
 				narrowed := narrowMembers(members, subject)
 				event.Payload, event.SourcePayload = encodeMembers(append(narrowed, addedMembers...)), encodeMembers(narrowed)
 			}
-			seenKeys[key] = true
 			if !yield(event) {
 				return
 			}
 		}
 	}
+}
+
+// removeRepeatedSubjects returns the first subject for each LogEvent.SourceKey, and those keys.
+func removeRepeatedSubjects(subjects []subject) (distinct []subject, sourceKeys []string) {
+	seenKeys := make(map[string]bool)
+	for _, subject := range subjects {
+		if key := normalizeSpelling(subject.identifier, nil); !seenKeys[key] {
+			distinct, sourceKeys, seenKeys[key] = append(distinct, subject), append(sourceKeys, key), true
+		}
+	}
+	return distinct, sourceKeys
 }
 
 func parseEvent(data json.RawMessage) (*eventFields, []member, error) {
@@ -184,6 +217,10 @@ func parseEvent(data json.RawMessage) (*eventFields, []member, error) {
 	for _, subject := range subjects {
 		if subject.identifier == "" {
 			return nil, nil, fmt.Errorf("element %d of %s has no identifier", subject.index+1, subject.listName)
+		}
+		// Decoding turns an unpaired surrogate into U+FFFD, which would merge distinct keys.
+		if strings.ContainsRune(subject.identifier, utf8.RuneError) {
+			return nil, nil, fmt.Errorf("identifier %.80q has an invalid Unicode escape or U+FFFD", subject.identifier)
 		}
 	}
 	members, err := parseMembers(data)

@@ -65,17 +65,29 @@ var primaryKeys = map[string]primaryKey{
 	"8018": {checkedLength: 18},
 }
 
+// shortNames maps the names that early versions of Digital Link allow in a path to their application identifiers.
+var shortNames = map[string]string{
+	"sscc": "00", "gtin": "01", "lot": "10", "ser": "21", "cpv": "22", "gdti": "253", "glnx": "254", "gcn": "255",
+	"ginc": "401", "gsin": "402", "gln": "414", "grai": "8003", "giai": "8004", "itip": "8006", "cpid": "8010",
+	"cpsn": "8011", "gsrnp": "8017", "gsrn": "8018", "srin": "8019",
+}
+
 // NormalizeIdentifier returns the one spelling of a GS1 identifier that is used as a key: its
 // Digital Link on id.gs1.org, with only the most specific qualifier and no query. It accepts EPC
-// URNs and Digital Links on any host. It returns any other string unchanged, including an
-// identifier with a wrong length or check digit.
-func NormalizeIdentifier(identifier string) string {
+// URNs and Digital Links on any host, also with short names such as /gtin/. It returns any other string
+// unchanged, including an identifier with a wrong length or check digit.
+func NormalizeIdentifier(identifier string) string { return normalizeSpelling(identifier, shortNames) }
+
+func normalizeSpelling(identifier string, names map[string]string) string {
 	var link string
 	switch {
 	case strings.HasPrefix(identifier, "urn:epc:"):
 		link = convertURN(identifier)
 	case strings.HasPrefix(identifier, "https://"), strings.HasPrefix(identifier, "http://"):
-		link = convertDigitalLink(identifier)
+		// A path before a numeric key may look like a short name.
+		if link = convertDigitalLink(identifier, nil); link == "" {
+			link = convertDigitalLink(identifier, names)
+		}
 	}
 	if link == "" {
 		return identifier
@@ -151,7 +163,7 @@ func buildKey(scheme scheme, company, reference string) string {
 }
 
 // convertDigitalLink returns the normalized form of link, or "" if its path holds no GS1 key.
-func convertDigitalLink(link string) string {
+func convertDigitalLink(link string, names map[string]string) string {
 	parsed, err := url.Parse(link)
 	if err != nil {
 		return ""
@@ -160,6 +172,9 @@ func convertDigitalLink(link string) string {
 	for index := range segments {
 		// EscapedPath returns a valid encoding, so decoding cannot fail.
 		segments[index], _ = url.PathUnescape(segments[index])
+		if number, isName := names[segments[index]]; isName && (len(segments)-index)%2 == 0 {
+			segments[index] = number
+		}
 	}
 	// Any path may precede the key. From the key on, the segments are pairs.
 	for start := len(segments) % 2; start < len(segments); start += 2 {

@@ -92,6 +92,28 @@ func narrowMembers(members []member, subject subject) []member {
 	return narrowed
 }
 
+// removeCopiedElements returns members and addedMembers without the elements that the narrowed copies
+// for subjects have. Each list keeps its first, since a DELETE without children would empty its parent.
+func removeCopiedElements(members, addedMembers []member, subjects []subject) []member {
+	isCopied := map[subject]bool{}
+	for _, copied := range subjects {
+		isCopied[subject{listName: copied.listName, index: copied.index}] = copied.index != 0
+	}
+	members = slices.Clone(members)
+	for memberIndex, list := range members {
+		var remaining [][]byte
+		for index, element := range list.elements {
+			if !isCopied[subject{listName: list.name, index: index}] {
+				remaining = append(remaining, element)
+			}
+		}
+		if len(remaining) != len(list.elements) {
+			members[memberIndex] = newMember(list.name, fmt.Appendf(nil, "[%s]", bytes.Join(remaining, []byte(","))))
+		}
+	}
+	return append(members, slices.DeleteFunc(slices.Clone(addedMembers), func(added member) bool { return isObjectList(added.name) })...)
+}
+
 func encodeString(text string) []byte {
 	encoded, _ := json.Marshal(text) // It cannot fail for a string.
 	return encoded

@@ -63,7 +63,7 @@ func mapEPCISDocument(document *epcis.Document) iter.Seq[inputEntry] {
 		for index := range document.CountEvents() {
 			input, sizeBytes := inputEntry{number: index + 1}, 0
 			for mapped := range document.MapEvent(index) {
-				eventBytes := len(mapped.SourceType) + len(mapped.Key) + len(mapped.SourcePayload) + eventOverheadBytes
+				eventBytes := len(mapped.SourceType) + len(mapped.SourceKey) + len(mapped.SourcePayload) + eventOverheadBytes
 				if len(input.events) == entry.MaxEvents || (sizeBytes > 0 && sizeBytes+eventBytes > entry.MaxEntryBytes) {
 					if !yield(input) {
 						return
@@ -71,7 +71,7 @@ func mapEPCISDocument(document *epcis.Document) iter.Seq[inputEntry] {
 					input.events, input.sourceEvents, sizeBytes = nil, nil, 0
 				}
 				input.events = append(input.events, entry.Event{Type: mapped.Type, Key: []byte(mapped.Key), Payload: mapped.Payload})
-				input.sourceEvents = append(input.sourceEvents, entry.Event{Type: mapped.SourceType, Key: []byte(mapped.Key), Payload: mapped.SourcePayload})
+				input.sourceEvents = append(input.sourceEvents, entry.Event{Type: mapped.SourceType, Key: []byte(mapped.SourceKey), Payload: mapped.SourcePayload})
 				sizeBytes += eventBytes
 			}
 			if !yield(input) {

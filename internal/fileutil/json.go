@@ -4,19 +4,26 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/ridgeway-exchange/chainlog/internal/textinput"
 )
 
 // ReadText returns a text file as UTF-8, following and removing its byte order mark.
 func ReadText(path string) ([]byte, error) {
 	data, err := ReadFile(path, MaxSettingsBytes)
-	if err == nil {
-		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
+	text, _, err := transform.Bytes(textinput.NewDecoder(), data)
+	if isConverted := !bytes.HasSuffix(data, text); isConverted && !utf8.Valid(text) {
+		return nil, fmt.Errorf("%s is not valid UTF-16; save it as UTF-8", path)
+	}
+	return text, err
 }
 
 // DecodeJSON decodes one JSON value, and refuses unknown fields and any text after it.

@@ -14,10 +14,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/textinput"
 )
 
 const (
@@ -41,7 +41,7 @@ type LineScanner struct {
 
 // NewLineScanner returns a scanner that reads from source.
 func NewLineScanner(source io.Reader) *LineScanner {
-	text := transform.NewReader(bufio.NewReaderSize(source, readBufferBytes), unicode.BOMOverride(transform.Nop))
+	text := transform.NewReader(bufio.NewReaderSize(source, readBufferBytes), textinput.NewDecoder())
 	return &LineScanner{reader: bufio.NewReaderSize(text, MaxLineBytes)}
 }
 
