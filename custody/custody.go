@@ -41,24 +41,36 @@ func NewDefinition() view.Definition {
 // reduceEvent never fails for a state that it wrote, and the limits on holds and facts keep a
 // state below view.MaxStateSize. No payload can therefore make a view skip a hold.
 func reduceEvent(encoded []byte, event *view.Event) ([]byte, error) {
+	return reduceWithLimit(encoded, event, MaxFactCount)
+}
+
+func reduceWithLimit(encoded []byte, event *view.Event, maxFactCount int) ([]byte, error) {
 	current, err := decodeState(encoded)
 	if err != nil {
 		return nil, err
 	}
-	current.holds = applyHoldEvent(current.holds, event)
-	var parsed statement
-	if event.IsErased {
-		current.mayBeParent = true
-	} else {
-		parsed = parseStatement(event)
-		current.mayBeParent = current.mayBeParent || parsed.isParent
-		current.eventCount++
-		current.lastPosition, current.lastTime = event.Position, event.Timestamp.UnixMicro()
-		// The type is only read, and a conversion would allocate.
-		current.lastType, current.lastPayload = unsafe.Slice(unsafe.StringData(event.Type), len(event.Type)), event.Payload
-	}
+	parsed := parseStatement(event)
+	isFirstParentEvent := current.updateHeader(event, &parsed)
 	// The new state goes behind the old one, which current still refers to.
-	return parsed.appendMergedFacts(current.appendHeader(encoded), current.facts)[len(encoded):], nil
+	buffer := parsed.appendMergedFacts(current.appendHeader(encoded), current.facts, maxFactCount)
+	if isFirstParentEvent {
+		buffer = appendAddressFact(buffer, firstParentEvent, parsed.order.logTime, parsed.order.address)
+	}
+	return buffer[len(encoded):], nil
+}
+
+// updateHeader applies event to all fields but facts, which may then alias it.
+func (s *state) updateHeader(event *view.Event, parsed *statement) (isFirstParentEvent bool) {
+	s.holds = applyHoldEvent(s.holds, event)
+	isFirstParentEvent = parsed.isParent && !s.mayBeParent
+	s.mayBeParent = s.mayBeParent || parsed.isParent
+	if !event.IsErased {
+		s.eventCount++
+		s.lastPosition, s.lastTime = event.Position, event.Timestamp.UnixMicro()
+		// The type is only read, and a conversion would allocate.
+		s.lastType, s.lastPayload = unsafe.Slice(unsafe.StringData(event.Type), len(event.Type)), event.Payload
+	}
+	return isFirstParentEvent
 }
 
 func getRetention(encoded []byte, eventType string) time.Duration {

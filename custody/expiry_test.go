@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -254,7 +255,7 @@ func TestErasureDuringRefreshReachesHistoryIndex(t *testing.T) {
 		batch = refresh.takeBatches(rows)[0]
 	}))
 	var err error
-	batch.merger, batch.rows, err = loadShipments(t.Context(), c.View, viewtest.Shard, batch.keys, 0)
+	batch.merger, batch.rows, err = loadShipments(t.Context(), c.View, viewtest.Shard, batch.keys, ReadOptions{})
 	testutil.RequireNoError(t, err)
 	c.EraseEvent("box", position, 0)
 	testutil.RequireNoError(t, refresh.updateFrozen(t.Context(), func(rows *shardRows) {
@@ -274,4 +275,82 @@ func TestRowsOfOneRefreshMayBeCreatedDaysApart(t *testing.T) {
 	c.AdvanceClock(2 * day)
 	c.Append("box", "scanned", `{}`)
 	c.requireHoldings("importer", "box")
+}
+
+func TestHistoryOfUnchangedContainerIsReadOnce(t *testing.T) {
+	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t)), onSearch: func() {}}
+	writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+	packing := `{"eventTime":"2020-01-01T00:00:00Z",` + formatPacking("ADD", "tote", "box") + `}`
+	writer.AppendEvents(writer.NewEvent("packing", "tote", packing), writer.NewEvent("packing", "box", packing))
+	for number := range MaxFactCount + 1 {
+		writer.AppendEvents(writer.NewEvent("unpacking", "tote", fmt.Sprintf(`{"eventTime":"2020-01-02T00:00:%02dZ",%s}`, number, formatPacking("DELETE", "tote", ""))))
+	}
+	source.Publish()
+	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+		view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	for range 3 {
+		testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 10))
+	}
+	if searchCount := source.searchCount.Load(); searchCount != 1 {
+		t.Errorf("the view searched %d times, expected once", searchCount)
+	}
+}
+
+// slowSource takes a minute for each search, and fails every read of a history for a rebuild.
+type slowSource struct{ *memorysource.Source }
+
+func (s slowSource) FindKeyRecords(ctx context.Context, keys [][]byte, to uint64) iter.Seq2[*client.Record, error] {
+	select {
+	case <-time.After(time.Minute):
+		return s.Source.FindKeyRecords(ctx, keys, to)
+	case <-ctx.Done():
+		return func(yield func(*client.Record, error) bool) { yield(nil, ctx.Err()) }
+	}
+}
+
+func (slowSource) ReadHistory(context.Context, entry.KeyHash, uint64, uint64, func(viewsource.History) error) error {
+	return entry.Errorf(entry.CodeUnavailable, "the object store is unavailable")
+}
+
+func openSlowView(t *testing.T, source *memorysource.Source) *view.View {
+	source.Publish()
+	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: slowSource{source}}, view.Options{Logger: slog.New(slog.DiscardHandler)}))
+	t.Cleanup(func() { _ = v.Close() })
+	testutil.Must(v.Get(t.Context(), viewtest.Shard, nil, source.Log.GetPosition()))
+	return v
+}
+
+func TestRetriedHoldingsFinishRoundThatExceedsEveryDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := memorysource.NewShard(logtest.NewLog(t))
+		writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+		writer.AppendEvents(writer.NewEvent("delivered", "box", `{"holder":"importer"}`))
+		source.Log.AdvanceClock(2 * day)
+		source.Log.AppendCheckpoint()
+		writer.AppendEvents(writer.NewEvent("scanned", "box", `{}`))
+		v := openSlowView(t, source)
+		page, err := Holdings{}, error(ErrIndexIncomplete)
+		for callCount := 0; err != nil && callCount < 100; callCount++ {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			page, err = ListHoldings(ctx, v, viewtest.Shard, "importer", 0, 10)
+			cancel()
+		}
+		if !slices.Equal(page.Keys, []string{"box"}) {
+			t.Errorf("Keys = %v, expected box; error: %v", page.Keys, err)
+		}
+	})
+}
+
+func TestHoldingsAnswerWhileHistoryOfErasedEventIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := memorysource.NewShard(logtest.NewLog(t))
+		writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+		position := writer.AppendEvents(writer.NewEvent("scanned", "other", `{}`), writer.NewEvent("loaded", "box", `{"holder":"carrier"}`))
+		v := openSlowView(t, source)
+		source.Log.Admin.EraseEvent("other", position, 0)
+		source.Publish()
+		_, err := ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 10)
+		testutil.ExpectFailure(t, "is reducing again after an erasure", err)
+	})
 }

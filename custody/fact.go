@@ -5,9 +5,12 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // MaxFactCount is the number of facts of each kind that a row keeps: those with the latest event times.
+// An answer that may depend on others comes from the key's history.
 const MaxFactCount = 32
 
 // factKind says what a fact states.
@@ -17,6 +20,7 @@ const (
 	// A handOver's value is the holder.
 	handOver factKind = iota
 	// A withdrawal remembers an error declaration, for deliveries of its event that follow it.
+	// Its value is the parent that the event names, if any.
 	withdrawal
 	// A child's fact has the parent's key as its value. A parent's, that it was emptied, has none.
 	aggregated
@@ -25,7 +29,15 @@ const (
 	associated
 	disassociated
 	associationEmptied
+	// firstParentEvent has the address of the event that set state.mayBeParent.
+	firstParentEvent
+	// keyErasure has the address of the latest erasure of the whole key. Only a history gives it.
+	keyErasure
 	factKindCount
+
+	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the
+	// latest of them, and the maximum of their getStatedTime as its value.
+	evictedFlag factKind = 0x80
 )
 
 // relation has the kinds of fact that start and end one type of link between a child and a parent.
@@ -54,11 +66,13 @@ func compareOrders(a, b eventOrder) int {
 	return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.logTime, b.logTime), cmp.Compare(a.address, b.address))
 }
 
+func (o eventOrder) getPosition() uint64 { return o.address / entry.MaxEvents }
+
 func (o eventOrder) isBefore(other eventOrder) bool { return compareOrders(o, other) < 0 }
 
 // fact is one thing that an event states about its key:
 //
-//	kind:u8 value_size:u16 event_time:i64 address:u64 fingerprint:u64 log_time:i64 value
+//	kind:u8 value_size:u16 stated_time:i64 address:u64 fingerprint:u64 log_time:i64 value
 type fact []byte
 
 const factHeaderSize = 35
@@ -66,18 +80,25 @@ const factHeaderSize = 35
 func (f fact) getKind() factKind { return factKind(f[0]) }
 func (f fact) getSize() int      { return factHeaderSize + int(binary.BigEndian.Uint16(f[1:])) }
 func (f fact) getOrder() eventOrder {
-	return eventOrder{int64(binary.BigEndian.Uint64(f[3:])), int64(binary.BigEndian.Uint64(f[27:])), binary.BigEndian.Uint64(f[11:])}
+	logTime := int64(binary.BigEndian.Uint64(f[27:]))
+	return eventOrder{min(f.getStatedTime(), logTime), logTime, binary.BigEndian.Uint64(f[11:])}
 }
+func (f fact) getStatedTime() int64   { return int64(binary.BigEndian.Uint64(f[3:])) }
 func (f fact) getFingerprint() uint64 { return binary.BigEndian.Uint64(f[19:]) }
 func (f fact) getValue() []byte       { return f[factHeaderSize:] }
 func (f fact) startsLink() bool       { return f.getKind() == aggregated || f.getKind() == associated }
 
 func (s *statement) appendFact(buffer []byte, kind factKind, value string) []byte {
 	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(kind)), uint16(len(value)))
-	for _, field := range [...]uint64{uint64(s.order.time), s.order.address, s.fingerprint} {
+	for _, field := range [...]uint64{uint64(s.statedTime), s.order.address, s.fingerprint} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(s.order.logTime)), value...)
+}
+
+// appendAddressFact appends a fact that has no event time, and so belongs at the end of a list.
+func appendAddressFact(buffer []byte, kind factKind, logTime int64, address uint64) []byte {
+	return (&statement{order: eventOrder{logTime: logTime, address: address}, statedTime: math.MinInt64}).appendFact(buffer, kind, "")
 }
 
 // factList is a concatenation of facts, the latest first.
@@ -109,33 +130,79 @@ func (l factList) hasParent() bool {
 	return false
 }
 
-// findEvictionOrder returns the order before which facts of kind may have been evicted, or minOrder.
+// getEvictedKinds returns a bit for each kind of which facts were evicted.
+func (l factList) getEvictedKinds() (mask uint) {
+	for f := range l.visitFacts {
+		if f.getKind()&evictedFlag != 0 {
+			mask |= 1 << (f.getKind() &^ evictedFlag)
+		}
+	}
+	return mask
+}
+
+// findEvictionOrder returns the order after which the list has exactly the key's valid facts of kind,
+// or minOrder if it has them all. Up to it, some were evicted, or may repeat an evicted or withdrawn event.
 func (l factList) findEvictionOrder(kind factKind) eventOrder {
-	count := 0
+	order, maxStatedTime := minOrder, int64(math.MinInt64)
+	for f := range l.visitFacts {
+		if f.getKind() == kind|evictedFlag && order == minOrder {
+			order = f.getOrder()
+		}
+		if f.getKind() == kind|evictedFlag || f.getKind() == withdrawal|evictedFlag {
+			maxStatedTime = max(maxStatedTime, f.getMaxStatedTime())
+		}
+	}
 	for f := range l.listFacts(kind) {
-		if count++; count == MaxFactCount {
+		if f.getFingerprint() != 0 && f.getStatedTime() <= maxStatedTime && order.isBefore(f.getOrder()) {
 			return f.getOrder()
 		}
 	}
-	return minOrder
+	return order
+}
+
+// getMaxStatedTime covers the facts that f replaces, or else f.
+func (f fact) getMaxStatedTime() int64 {
+	if f.getKind()&evictedFlag == 0 || len(f.getValue()) != 8 {
+		return f.getStatedTime()
+	}
+	return int64(binary.BigEndian.Uint64(f.getValue()))
+}
+
+// factLimiter bounds a list that is built from the latest fact to the earliest.
+type factLimiter struct {
+	maxCount int
+	counts   [factKindCount]int
+	// valueOffsets locates the value of each kind's fact with evictedFlag, or is 0.
+	valueOffsets [factKindCount]int
+}
+
+// limitLastFact evicts the fact that ends buffer and begins at start, if it is past maxCount.
+func (l *factLimiter) limitLastFact(buffer []byte, start int) []byte {
+	last := fact(buffer[start:])
+	kind, statedTime := last.getKind()&^evictedFlag, last.getMaxStatedTime()
+	if kind == last.getKind() && l.counts[kind] < l.maxCount {
+		l.counts[kind]++
+		return buffer
+	}
+	if offset := l.valueOffsets[kind]; offset != 0 {
+		binary.BigEndian.PutUint64(buffer[offset:], uint64(max(statedTime, int64(binary.BigEndian.Uint64(buffer[offset:])))))
+		return buffer[:start]
+	}
+	l.valueOffsets[kind] = start + factHeaderSize
+	evicted := statement{order: last.getOrder(), statedTime: last.getStatedTime()}
+	return evicted.appendFact(buffer[:start], kind|evictedFlag, string(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(statedTime))))
 }
 
 // appendMergedFacts appends the list that results from applying s to facts.
-func (s *statement) appendMergedFacts(buffer []byte, facts factList) []byte {
+func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCount int) []byte {
 	if s.claimCount == 0 || s.isRedundant(facts) {
 		return append(buffer, facts...)
 	}
-	var counts [factKindCount]int
-	admitKind := func(kind factKind) bool {
-		counts[kind]++
-		return counts[kind] <= MaxFactCount
-	}
+	limiter := factLimiter{maxCount: maxFactCount}
 	pending := s.claims[:s.claimCount]
 	appendPending := func() {
 		for _, claim := range pending {
-			if admitKind(claim.kind) {
-				buffer = s.appendFact(buffer, claim.kind, claim.value)
-			}
+			buffer = limiter.limitLastFact(s.appendFact(buffer, claim.kind, claim.value), len(buffer))
 		}
 		pending = nil
 	}
@@ -143,8 +210,8 @@ func (s *statement) appendMergedFacts(buffer []byte, facts factList) []byte {
 		if pending != nil && f.getOrder().isBefore(s.order) {
 			appendPending()
 		}
-		if (!s.isWithdrawal() || f.getFingerprint() != s.fingerprint) && admitKind(f.getKind()) {
-			buffer = append(buffer, f...)
+		if !s.isWithdrawal() || f.getFingerprint() != s.fingerprint {
+			buffer = limiter.limitLastFact(append(buffer, f...), len(buffer))
 		}
 	}
 	appendPending()

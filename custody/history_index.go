@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -35,6 +36,8 @@ type historyIndex struct {
 	shardID entry.Hash
 	// refreshLock admits one refresh at a time.
 	refreshLock *semaphore.Weighted
+	// unreportedFailure is for the retry of the query that started the failed round.
+	unreportedFailure atomic.Pointer[refreshFailure]
 
 	// The fields below are used only while the shard is frozen, under mutex, and by the index's
 	// callbacks, which exclude all readers.
@@ -172,6 +175,9 @@ func (h *historyIndex) removeShipment(shipment *completeShipment) {
 }
 
 func (s *completeShipment) visitTerms(visit func(term []byte, keyHash entry.KeyHash)) {
+	if s.facts.getEvictedKinds() != 0 {
+		visit([]byte(anyHolderTerm), s.keyHashes[0])
+	}
 	for f := range s.facts.visitFacts {
 		if f.startsLink() {
 			visit(slices.Concat([]byte(parentPrefix), f.getValue()), s.keyHashes[0])

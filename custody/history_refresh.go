@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,10 +64,11 @@ type historyBatch struct {
 func (r *historyRefresh) updateFrozen(ctx context.Context, update func(*shardRows)) error {
 	_, err := r.view.ReadAt(ctx, view.Positions{r.shard: r.endPosition}, func(reader *view.Reader) error {
 		current := reader.GetIndex(r.shard).(*index).getOrCreateHistory(reader.GetShardID(r.shard))
-		if r.history != nil && r.history != current {
+		if r.history == nil {
+			r.history = current
+		} else if r.history != current {
 			return errHistoryDiscarded
 		}
-		r.history = current
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		update(&shardRows{reader: reader, shard: r.shard, history: current})
@@ -82,11 +84,50 @@ func (r *historyRefresh) runRounds(ctx context.Context) error {
 	if r.history.refreshLock.Acquire(ctx, 1) != nil {
 		return ErrIndexIncomplete
 	}
-	defer r.history.refreshLock.Release(1)
+	if failure := r.history.unreportedFailure.Swap(nil); failure != nil && time.Since(failure.time) < view.DefaultReadTimeout {
+		r.history.refreshLock.Release(1)
+		return failure.err
+	}
+	// A round can take longer than any query's deadline, so it continues for the retry.
+	roundContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	result, hasReturned := make(chan error), make(chan struct{})
+	defer close(hasReturned)
+	go func() {
+		defer r.history.refreshLock.Release(1)
+		defer cancel()
+		err := r.runLockedRounds(ctx, roundContext)
+		select {
+		case result <- err:
+		case <-hasReturned:
+			if err != nil && !errors.Is(err, ErrIndexIncomplete) {
+				r.history.unreportedFailure.Store(&refreshFailure{err, time.Now()})
+			}
+		}
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return ErrIndexIncomplete
+	}
+	cancel()
+	return <-result
+}
+
+// refreshFailure is the error of a round that ended after its query.
+type refreshFailure struct {
+	err  error
+	time time.Time
+}
+
+// runLockedRounds starts no round after ctx has ended.
+func (r *historyRefresh) runLockedRounds(ctx, roundContext context.Context) error {
 	err := r.updateFrozen(ctx, func(*shardRows) { r.pending = slices.Collect(maps.Keys(r.history.dirty)) })
 	// Only the holder of refreshLock changes checkedPosition.
-	for roundCount := 0; err == nil && (len(r.pending) != 0 || r.history.checkedPosition < r.endPosition); roundCount++ {
-		if err = r.runRound(ctx); ctx.Err() != nil && (err == nil || roundCount != 0) {
+	for err == nil && (len(r.pending) != 0 || r.history.checkedPosition < r.endPosition) {
+		if err = r.runRound(roundContext); ctx.Err() != nil && (err == nil || roundContext.Err() != nil) {
 			return ErrIndexIncomplete
 		}
 	}
@@ -108,7 +149,7 @@ func (r *historyRefresh) runRound(ctx context.Context) error {
 	var group errgroup.Group
 	for _, batch := range batches {
 		group.Go(func() error {
-			merger, rows, err := loadShipments(ctx, r.view, r.shard, batch.keys, r.endPosition)
+			merger, rows, err := loadShipments(ctx, r.view, r.shard, batch.keys, ReadOptions{MinPosition: r.endPosition})
 			if err == nil {
 				batch.merger, batch.rows = merger, rows
 			}

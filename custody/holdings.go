@@ -52,19 +52,19 @@ func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName,
 	}
 }
 
-// confirmChanged returns page without those of the changed keys that the party does not hold.
+// confirmChanged returns page without those of the changed keys that the party does not hold at page.Position.
 func (s *holdingsScan) confirmChanged(ctx context.Context, v *view.View, page Holdings) (Holdings, error) {
 	changedKeys := slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool {
 		_, isChanged := s.changed[epcis.NormalizeIdentifier(key)]
 		return !isChanged
 	})
 	for keys := range slices.Chunk(changedKeys, rowsPerStep) {
-		merger, _, err := loadShipments(ctx, v, s.shard, keys, page.Position)
+		shipments, _, err := readShipments(ctx, v, s.shard, keys, ReadOptions{MinPosition: page.Position, IsExactPosition: true})
 		if err != nil {
 			return Holdings{}, err
 		}
-		for _, key := range keys {
-			if shipment := merger.GetShipment(key); shipment != nil && shipment.Holder == s.party {
+		for index, key := range keys {
+			if shipment := shipments[index]; shipment != nil && shipment.Holder == s.party {
 				s.holderTimes[key] = shipment.HolderTime.UnixMicro()
 			} else {
 				delete(s.holderTimes, key)
@@ -74,7 +74,7 @@ func (s *holdingsScan) confirmChanged(ctx context.Context, v *view.View, page Ho
 	return s.buildPage(page.Position), nil
 }
 
-// ListCandidatesAfter is [ListHoldingsAfter] for the keys that have any hand-over to party. What party
+// ListCandidatesAfter is [ListHoldingsAfter] for the keys that have any hand-over to party, or evicted facts. What party
 // holds according to a [Merger] of several shards is among their candidates and the contents of those,
 // unless it depends on an expired row that is not among its shard's [ListIndexedKeys].
 func ListCandidatesAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
@@ -123,7 +123,7 @@ type holdingsScan struct {
 	// history is nil if no row can have expired. Otherwise it covers every change before those.
 	history *historyIndex
 	// changed has the normalized keys whose holders history may not give, because they or their ancestors
-	// have changed. The value is true after a removal, when any party may be the holder.
+	// have changed or lack facts. The value is true after a removal, when any party may be the holder.
 	changed map[string]bool
 	// pending holds the unvisited rows that were handed to party, and their descendants.
 	pending []entry.KeyHash
@@ -192,8 +192,10 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 
 func (s *holdingsScan) startPage() {
 	s.pending = s.index.appendListed(nil, s.history, holderPrefix+s.party)
+	s.pending = s.index.appendListed(s.pending, s.history, anyHolderTerm)
 	if s.listsCandidates || s.index.aliasCount != 0 {
 		s.pending = s.index.appendListed(s.pending, nil, formerHolderPrefix+s.party)
+		s.pending = s.index.appendListed(s.pending, nil, anyFormerHolderTerm)
 	}
 	s.expandedParents, s.holderTimes, s.endKey = map[string]bool{}, map[string]int64{}, ""
 }
@@ -259,8 +261,11 @@ func (s *holdingsScan) updatePage(rows *shardRows, normalizedKey string, row vie
 	if complete := s.history.findShipment(normalizedKey); complete != nil {
 		shipment.facts = complete.facts
 	}
-	latest := s.findPossession(rows, shipment)
-	mayBeHeld := len(latest.holder) != 0 && string(latest.holder) == s.party || s.changed[normalizedKey]
+	latest, needsHistory := s.findPossession(rows, normalizedKey, shipment)
+	if _, isChanged := s.changed[normalizedKey]; needsHistory && !isChanged {
+		s.changed[normalizedKey] = false
+	}
+	mayBeHeld := len(latest.holder) != 0 && string(latest.holder) == s.party || s.changed[normalizedKey] || needsHistory
 	// Another shard may have the row of a candidate.
 	if mayBeHeld && (shipment.eventCount != 0 || s.listsCandidates) {
 		s.holderTimes[key] = latest.order.time
@@ -269,16 +274,18 @@ func (s *holdingsScan) updatePage(rows *shardRows, normalizedKey string, row vie
 	}
 }
 
-func (s *holdingsScan) findPossession(rows *shardRows, shipment *state) possession {
+func (s *holdingsScan) findPossession(rows *shardRows, key string, shipment *state) (latest possession, needsHistory bool) {
 	if !s.listsCandidates {
-		return resolver{rows}.findPossession(shipment)
+		r := resolver{rows: rows}
+		latest = r.findPossession(key, shipment)
+		return latest, len(r.incompleteKeys) != 0
 	}
 	for f := range shipment.facts.listFacts(handOver) {
 		if string(f.getValue()) == s.party {
-			return possession{f.getValue(), f.getOrder()}
+			return possession{f.getValue(), f.getOrder()}, false
 		}
 	}
-	return possession{}
+	return possession{}, shipment.facts.getEvictedKinds() != 0
 }
 
 // truncatePage keeps the maxCount smallest keys, and returns them in ascending order.

@@ -58,8 +58,12 @@ func TestHoldingsPageIsExactDespiteEntriesBetweenSteps(t *testing.T) {
 			appendChange()
 			testutil.Must(c.View.ReadAt(t.Context(), view.Positions{viewtest.Shard: 0}, scan.runStep))
 		}
-		page := scan.buildPage(0)
+		scanned := scan.buildPage(c.Get(keys[0]).Position)
 		scan.stopScan()
+		page := testutil.Must(scan.confirmChanged(t.Context(), c.View, scanned))
+		if len(page.Keys) == 0 && len(scanned.Keys) != 0 {
+			page = testutil.Must(ListHoldingsAfter(t.Context(), c.View, viewtest.Shard, scan.party, slices.Max(scanned.Keys), 0, scan.maxCount))
+		}
 		expected := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
 			shipment, _, err := GetShipment(t.Context(), c.View, viewtest.Shard, key, 0)
 			return err != nil || shipment == nil || shipment.Holder != scan.party
@@ -84,5 +88,18 @@ func TestHoldingsPageOmitsKeyWhoseOnlyEventIsErasedBetweenSteps(t *testing.T) {
 	testutil.Must(c.View.ReadAt(t.Context(), view.Positions{viewtest.Shard: 0}, scan.runStep))
 	if keys := scan.buildPage(0).Keys; len(keys) != 0 {
 		t.Errorf("the page has keys %v, expected none", keys)
+	}
+}
+
+func TestHoldingsAreConfirmedAtThePositionOfTheirPage(t *testing.T) {
+	c := newTester(t)
+	c.AdvanceClock(2 * day)
+	scan := &holdingsScan{shard: viewtest.Shard, party: "carrier", maxCount: 10}
+	testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0))
+	c.Append("box", "loaded", `{"holder":"carrier"}`)
+	page := testutil.Must(runScan(t.Context(), c.View, 0, scan))
+	c.Append("box", "loaded", `{"holder":"importer"}`)
+	if confirmed := testutil.Must(scan.confirmChanged(t.Context(), c.View, page)); confirmed.Position != page.Position || !slices.Equal(confirmed.Keys, []string{"box"}) {
+		t.Errorf("the page is %+v, expected box at position %d", confirmed, page.Position)
 	}
 }

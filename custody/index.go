@@ -19,6 +19,10 @@ const (
 	formerHolderPrefix = "f"
 	// An alias is a row whose key is not normalized. Its term is the normalized key.
 	aliasPrefix = "a"
+	// anyHolderTerm lists the rows whose evicted facts may give them or their children to any party.
+	anyHolderTerm = "e"
+	// anyFormerHolderTerm lists the other rows with evicted facts, like formerHolderPrefix.
+	anyFormerHolderTerm = "g"
 )
 
 // index lists each row under its own holder and under its past and present parents. A parent is
@@ -31,6 +35,7 @@ type index struct {
 	keylessHoldCount int
 	// history is nil until a query needs it.
 	history atomic.Pointer[historyIndex]
+	cache   historyCache
 
 	// scanMutex guards scans, which concurrent readers change.
 	scanMutex sync.Mutex
@@ -86,7 +91,8 @@ func (l *termList) loadTerms(row *state) {
 	needsHolder := true
 	for f := range row.facts.visitFacts {
 		switch {
-		case f.startsLink():
+		// A read at an earlier position needs the children whose packing was withdrawn since.
+		case f.startsLink(), f.getKind() == withdrawal:
 			l.addTerm(parentPrefix, f.getValue())
 		case f.getKind() == handOver && needsHolder:
 			l.addTerm(holderPrefix, f.getValue())
@@ -94,6 +100,13 @@ func (l *termList) loadTerms(row *state) {
 		case f.getKind() == handOver:
 			l.addTerm(formerHolderPrefix, f.getValue())
 		}
+	}
+	switch evictedKinds := row.facts.getEvictedKinds(); {
+	case evictedKinds == 0:
+	case row.mayBeParent, evictedKinds != 1<<handOver, !row.facts.findEvictionOrder(handOver).isBefore(row.findOwnPossession(maxOrder).order):
+		l.addTerm("", []byte(anyHolderTerm))
+	default:
+		l.addTerm("", []byte(anyFormerHolderTerm))
 	}
 }
 
@@ -139,7 +152,7 @@ func (i *index) OnChange(change view.Change) {
 		i.keylessHoldCount++
 	}
 	// A full list can drop a fact at once that counts after a withdrawal in an expired row.
-	mayDropFact := history != nil && len(newState.facts) >= MaxFactCount*factHeaderSize && history.shipments[change.KeyHash] != nil
+	mayDropFact := history != nil && history.shipments[change.KeyHash] != nil && newState.facts.getEvictedKinds() != 0
 	if hadKey == hasKey && oldState.mayBeParent == newState.mayBeParent && bytes.Equal(oldState.facts, newState.facts) && !mayDropFact {
 		return
 	}
@@ -182,6 +195,7 @@ func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *state) (a
 
 // OnErase implements view.ErasureObserver.
 func (i *index) OnErase(keyHash entry.KeyHash) {
+	i.cache.recordErasure(keyHash)
 	if history := i.history.Load(); history != nil {
 		if key := history.recordErasure(keyHash); key != "" {
 			i.notifyScans([]byte(key), true)

@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-func TestEvictedHandOverGivesUnknownHolder(t *testing.T) {
+func TestEvictedHandOverStillDecidesHolder(t *testing.T) {
 	c := newTester(t)
 	c.appendEPCISAt(1, formatHandOver(carton, "urn:shipper"))
 	c.appendEPCISAt(2, formatPacking("ADD", pallet, carton))
@@ -22,7 +23,66 @@ func TestEvictedHandOverGivesUnknownHolder(t *testing.T) {
 		c.appendEPCISAt(100-number, formatHandOver(pallet, fmt.Sprint("urn:party", number)))
 	}
 	c.requireHolder(pallet, "urn:party0")
-	c.requireHolder(carton, "")
+	c.requireHoldings("urn:carrier", carton)
+}
+
+func TestEveryTripOfReusedContainerKeepsItsHolderAfterErrorDeclaration(t *testing.T) {
+	const tripCount = MaxFactCount + 8
+	c := newTester(t)
+	for trip := range tripCount {
+		c.appendEPCISAt(trip, formatPacking("ADD", pallet, fmt.Sprint("urn:item:", trip)))
+		c.appendEPCISAt(trip, formatHandOver(pallet, fmt.Sprint("urn:party:", trip)))
+		c.appendEPCISAt(trip, formatPacking("DELETE", pallet, ""))
+	}
+	c.appendEPCISAt(tripCount-1, formatPacking("DELETE", pallet, "")+errorDeclaration)
+	for trip := range tripCount - 1 {
+		c.requireHoldings(fmt.Sprint("urn:party:", trip), fmt.Sprint("urn:item:", trip))
+	}
+}
+
+func TestRepeatedObservationsKeepHolderFromEarlierContainer(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCIS(formatHandOver(carton, "urn:shipper"))
+	c.appendEPCIS(formatPacking("ADD", container, carton))
+	c.appendEPCIS(formatHandOver(container, "urn:warehouse"))
+	c.appendEPCIS(formatPacking("DELETE", container, carton))
+	for number := range MaxFactCount + 1 {
+		c.appendEPCISAt(number, formatPacking("OBSERVE", pallet, carton))
+	}
+	c.requireHoldings("urn:warehouse", container, carton)
+	c.requireHoldings("urn:shipper")
+}
+
+func TestErasedContainerDoesNotRepackItsFormerContents(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCIS(formatPacking("ADD", container, carton))
+	c.appendEPCIS(formatHandOver(pallet, "urn:shipper"))
+	c.appendEPCIS(formatPacking("ADD", container, pallet))
+	c.appendEPCIS(formatHandOver(container, "urn:first"))
+	c.appendEPCIS(formatPacking("DELETE", container, ""))
+	c.appendEPCIS(formatHandOver(carton, "urn:consignee"))
+	c.EraseKey(epcis.NormalizeIdentifier(container))
+	c.requireHoldings("urn:shipper")
+	c.appendEPCIS(formatPacking("ADD", container, "urn:new"))
+	c.appendEPCIS(formatHandOver(container, "urn:second"))
+	c.Append(epcis.NormalizeIdentifier(container), "customs_hold", "")
+	c.requireHoldings("urn:consignee", carton)
+	c.requireHoldings("urn:second", container, "urn:new")
+	c.requireHolder(pallet, "")
+	c.requireHold(carton, false)
+	c.requireHold("urn:new", true)
+}
+
+func TestDeeplyNestedShipmentFollowsOutermostContainer(t *testing.T) {
+	c, keys := newTester(t), []string{"urn:level:0"}
+	for level := range 9 {
+		keys = append(keys, fmt.Sprint("urn:level:", level+1))
+		c.appendEPCIS(formatPacking("ADD", keys[level+1], keys[level]))
+	}
+	c.appendEPCIS(formatHandOver(keys[9], "urn:carrier"))
+	c.Append(keys[9], "customs_hold", "")
+	c.requireHoldings("urn:carrier", keys...)
+	c.requireHold(keys[0], true)
 }
 
 func TestLargestStateFitsAndExcessHoldsStayOpen(t *testing.T) {

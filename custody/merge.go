@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -25,6 +24,8 @@ type Merger struct {
 	loadedKeys map[string]bool
 	// relatedKeys are the parents and children of the rows added since the last read.
 	relatedKeys []string
+	// incompleteKeys collects resolver.incompleteKeys for CompleteAnswers.
+	incompleteKeys []string
 }
 
 type mergedRow struct {
@@ -43,7 +44,7 @@ func (m *Merger) LoadKeys(keys []string, read func(keys []string) ([]StoredRows,
 	}
 	m.relatedKeys = slices.Clone(keys)
 	// An answer depends on the ancestors of a key's descendants.
-	for range 2*maxNestingDepth + 1 {
+	for range 2*maxParentCount + 1 {
 		keys, m.relatedKeys = slices.DeleteFunc(m.relatedKeys, m.markLoaded), nil
 		if len(keys) == 0 {
 			break
@@ -57,6 +58,40 @@ func (m *Merger) LoadKeys(keys []string, read func(keys []string) ([]StoredRows,
 		}
 	}
 	return nil
+}
+
+// CompleteAnswers calls answer, which queries m, until no result depends on a fact that a row has
+// evicted or on the erasure of a key. read must return rows at the positions of those that m has.
+func (m *Merger) CompleteAnswers(answer func(), read func(keys []string, hasAllFacts bool) ([]StoredRows, error)) error {
+	for isComplete := map[string]bool{}; ; {
+		m.incompleteKeys = nil
+		answer()
+		isRequested := map[string]bool{}
+		for _, key := range m.incompleteKeys {
+			if !isComplete[key] {
+				isRequested[key], isComplete[key], m.loadedKeys[key] = true, true, true
+				delete(m.shipments, key)
+			}
+		}
+		if len(isRequested) == 0 {
+			return nil
+		}
+		var keys []string
+		for key := range m.loadedKeys {
+			if isRequested[epcis.NormalizeIdentifier(key)] {
+				keys = append(keys, key)
+				delete(m.loadedKeys, key)
+			}
+		}
+		readCount := 0
+		err := m.LoadKeys(keys, func(keys []string) ([]StoredRows, error) {
+			readCount++
+			return read(keys, readCount == 1)
+		})
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (m *Merger) markLoaded(key string) (wasLoaded bool) {
@@ -102,6 +137,8 @@ func (r *mergedRow) addState(address RowAddress, added state) {
 	if slices.Contains(r.addresses, address) {
 		return
 	}
+	r.shardFacts = append(r.shardFacts, shardFacts{address.Shard, added.facts})
+	added.shardFacts = r.shardFacts
 	for _, hold := range decodeHolds(added.holds, address.Key) {
 		hold.Shard = address.Shard
 		r.openHolds = append(r.openHolds, hold)
@@ -129,13 +166,17 @@ func (l factList) isWellFormed() bool {
 func mergeFacts(a, b factList) (merged factList) {
 	all := slices.Collect(slices.Concat(a, b).visitFacts)
 	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.getOrder(), x.getOrder()) })
+	type identity struct {
+		fingerprint uint64
+		kind        factKind
+	}
+	firstIndexes := map[identity]int{}
 	for index, f := range all {
-		isRepeated := slices.ContainsFunc(all[index+1:], func(earlier fact) bool {
-			return earlier.getFingerprint() == f.getFingerprint() && earlier.getKind() == f.getKind() && bytes.Equal(earlier.getValue(), f.getValue())
-		})
-		isWithdrawn := f.getKind() != withdrawal && slices.ContainsFunc(all, func(other fact) bool {
-			return other.getFingerprint() == f.getFingerprint() && other.getKind() == withdrawal
-		})
+		firstIndexes[identity{f.getFingerprint(), f.getKind()}] = index
+	}
+	for index, f := range all {
+		_, hasWithdrawal := firstIndexes[identity{f.getFingerprint(), withdrawal}]
+		isRepeated, isWithdrawn := firstIndexes[identity{f.getFingerprint(), f.getKind()}] != index, hasWithdrawal && f.getKind() != withdrawal
 		if f.getFingerprint() == 0 || !isRepeated && !isWithdrawn {
 			merged = append(merged, f...)
 		}
@@ -151,14 +192,16 @@ func (m *Merger) GetShipment(key string) *Shipment {
 	if !isLive && len(row.openHolds) == 0 {
 		return nil
 	}
-	shipment := resolver{m}.buildShipment(&row.state)
+	r, key := &resolver{rows: m}, epcis.NormalizeIdentifier(key)
+	shipment := r.buildShipment(key, &row.state)
 	if !isLive {
 		// Erasure has removed the key from memory, so no list of holdings can have it.
 		shipment.Holder, shipment.HolderTime = "", time.Time{}
 	}
-	for _, ancestor := range (resolver{m}).listAncestry(epcis.NormalizeIdentifier(key), &row.state) {
+	for _, ancestor := range r.listAncestry(key) {
 		shipment.Holds = append(shipment.Holds, m.findRow(ancestor).openHolds...)
 	}
+	m.incompleteKeys = append(m.incompleteKeys, r.incompleteKeys...)
 	shipment.Key, shipment.Shard, shipment.Rows, shipment.IsOnCustomsHold = row.addresses[0].Key, row.addresses[0].Shard, row.addresses, len(shipment.Holds) > 0
 	return shipment
 }
@@ -166,11 +209,13 @@ func (m *Merger) GetShipment(key string) *Shipment {
 // ListHeldKeys returns the Shipment.Key of each loaded shipment that party holds, in ascending order.
 func (m *Merger) ListHeldKeys(party string) (keys []string) {
 	party = epcis.NormalizeIdentifier(party)
-	for _, row := range m.shipments {
-		if row.isInMemory && string(resolver{m}.findPossession(&row.state).holder) == party {
+	r := &resolver{rows: m}
+	for key, row := range m.shipments {
+		if row.isInMemory && string(r.findPossession(key, &row.state).holder) == party {
 			keys = append(keys, row.addresses[0].Key)
 		}
 	}
+	m.incompleteKeys = append(m.incompleteKeys, r.incompleteKeys...)
 	slices.Sort(keys)
 	return keys
 }

@@ -31,12 +31,15 @@ type delivery struct {
 	isDeclaration, isErased bool
 	// isExpired reports that the row with this event has left memory.
 	isExpired bool
-	position  uint64
-	index     int
-	logTime   time.Time
-	subject   string
-	grant     uint64
-	issuers   []entry.Issuer
+	// isParentErased reports that the key of the parent was erased after this delivery.
+	isParentErased bool
+	payload        []byte
+	position       uint64
+	index          int
+	logTime        time.Time
+	subject        string
+	grant          uint64
+	issuers        []entry.Issuer
 }
 
 func (d *delivery) getEffectiveTime() time.Time {
@@ -76,6 +79,10 @@ func buildModel(deliveries []*delivery) *model {
 		}
 		m.propagateHandOvers()
 		m.applyRelation(d)
+		if d.isParentErased && d.action != "DELETE" {
+			delete(m.parents, [2]string{d.key, d.eventClass})
+			m.handOvers[d.key] = index + 1
+		}
 		m.propagateHandOvers()
 	}
 	return m
@@ -133,7 +140,7 @@ func (m *model) getShipment(key string) *Shipment {
 	if !hasEventInMemory && len(m.listOwnHolds(key)) == 0 {
 		return nil
 	}
-	if number := m.handOvers[key]; number != 0 && hasEventInMemory {
+	if number := m.handOvers[key]; number != 0 && hasEventInMemory && m.effective[number-1].holder != "" {
 		shipment.Holder, shipment.HolderTime = m.effective[number-1].holder, m.effective[number-1].getEffectiveTime()
 	}
 	for ancestors, index := []string{key}, 0; index < len(ancestors); index++ {

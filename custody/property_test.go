@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -40,11 +41,23 @@ type custodyMachine struct {
 	// views starts with the attester.
 	views      []*view.View
 	checkpoint uint64
+	definition view.Definition
+	// earlierShipments are the expected answers at earlierPosition, or nil after an erasure or expiry.
+	earlierShipments []*Shipment
+	earlierPosition  uint64
+}
+
+func newCustodyMachine(t *rapid.T, definition view.Definition, hasRelations, hasExpiry bool) *custodyMachine {
+	m := &custodyMachine{Source: memorysource.NewShard(logtest.NewLog(t)), definition: definition, hasRelations: hasRelations, hasExpiry: hasExpiry}
+	broker := m.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	m.writers = []*logtest.Writer{broker, broker.Delegate(entry.Grant{Subject: "customs", Permissions: entry.PermissionAppend})}
+	m.openView(t, &memorysource.Attester{Source: m.Source, Writer: m.Log.AddWriter("attester", entry.PermissionAttest)}, view.Options{Attest: true})
+	return m
 }
 
 func (m *custodyMachine) openView(t *rapid.T, source viewsource.Source, options view.Options) *view.View {
 	options.Logger, options.ReadTimeout, options.MinAttestationCount = slog.New(slog.DiscardHandler), time.Minute, 1
-	opened := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source}, options))
+	opened := testutil.Must(view.OpenSources(m.definition, map[entry.ShardName]viewsource.Source{viewtest.Shard: source}, options))
 	t.Cleanup(func() { _ = opened.Close() })
 	testutil.Must(opened.Get(t.Context(), viewtest.Shard, nil, m.Log.GetPosition()))
 	m.views = append(m.views, opened)
@@ -101,10 +114,34 @@ func mapOccurrence(o *occurrence, isDeclaration bool) []epcis.LogEvent {
 }
 
 func (m *custodyMachine) appendDeliveries(t *rapid.T, template delivery, mapped ...epcis.LogEvent) {
+	m.appendEntry(t, buildDeliveries(template, mapped))
+}
+
+func buildDeliveries(template delivery, mapped []epcis.LogEvent) (deliveries []*delivery) {
+	for _, event := range mapped {
+		template.key, template.eventType, template.payload = event.Key, event.Type, event.Payload
+		deliveries = append(deliveries, new(template))
+	}
+	return deliveries
+}
+
+// deliverAtomically appends several occurrences as one entry, under types that need not match their payloads.
+func (m *custodyMachine) deliverAtomically(t *rapid.T) {
+	var deliveries []*delivery
+	for range rapid.IntRange(2, 8).Draw(t, "occurrenceCount") {
+		o := m.drawOccurrence(t)
+		deliveries = append(deliveries, buildDeliveries(delivery{occurrence: o}, mapOccurrence(o, false))...)
+	}
+	rapid.SampledFrom(deliveries).Draw(t, "delivery").eventType = rapid.SampledFrom(modelTypes).Draw(t, "type")
+	m.appendEntry(t, deliveries)
+}
+
+func (m *custodyMachine) appendEntry(t *rapid.T, deliveries []*delivery) {
+	var template delivery
 	writer := rapid.SampledFrom(m.writers).Draw(t, "writer")
 	var events []entry.Event
-	for _, event := range mapped {
-		events = append(events, writer.NewEvent(event.Type, event.Key, string(event.Payload)))
+	for _, d := range deliveries {
+		events = append(events, writer.NewEvent(d.eventType, d.key, string(d.payload)))
 	}
 	template.position = writer.AppendEvents(events...)
 	template.logTime = convertTime(m.Log.GetRecord(template.position).Timestamp)
@@ -113,10 +150,11 @@ func (m *custodyMachine) appendDeliveries(t *rapid.T, template delivery, mapped 
 	if broker := m.writers[0]; writer != broker {
 		template.subject, template.issuers = "customs", slices.Insert(template.issuers, 0, entry.Issuer{Grant: broker.Grant, Subject: "broker"})
 	}
-	for index, event := range mapped {
-		template.key, template.eventType, template.index = event.Key, event.Type, index
-		m.deliveries = append(m.deliveries, new(template))
+	for index, d := range deliveries {
+		d.position, d.index, d.logTime = template.position, index, template.logTime
+		d.grant, d.subject, d.issuers = template.grant, template.subject, template.issuers
 	}
+	m.deliveries = append(m.deliveries, deliveries...)
 }
 
 func (m *custodyMachine) deliverOccurrence(t *rapid.T, o *occurrence, declarationPercent int) {
@@ -153,9 +191,13 @@ func (m *custodyMachine) eraseDelivery(t *rapid.T) {
 		t.Skip("no event to erase")
 	}
 	erased := rapid.SampledFrom(m.deliveries).Draw(t, "delivery")
+	m.earlierShipments = nil
 	if rapid.IntRange(0, 7).Draw(t, "scope") == 7 {
 		m.Log.Admin.EraseKey(erased.key)
 		m.deliveries = slices.DeleteFunc(m.deliveries, func(d *delivery) bool { return d.key == erased.key })
+		for _, d := range m.deliveries {
+			d.isParentErased = d.isParentErased || d.occurrence != nil && d.parent == erased.key
+		}
 		return
 	}
 	m.Log.Admin.EraseEvent(erased.key, erased.position, erased.index)
@@ -167,6 +209,7 @@ func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 		// The extra minute keeps the comparison clear of the rounding of expiry times to seconds.
 		m.Log.AdvanceClock(time.Duration(rapid.SampledFrom([]int{0, 2, 15, 31}).Draw(t, "dayCount"))*day + time.Minute)
 	}
+	m.earlierShipments = nil
 	reference := buildModel(m.deliveries)
 	for _, d := range m.deliveries {
 		d.isExpired = d.isExpired || reference.isExpired(d.key, convertTime(m.Log.GetClock()))
@@ -204,9 +247,7 @@ func (m *custodyMachine) compareViews(t *rapid.T) {
 		expectedHoldings := map[string][]string{}
 		for _, key := range modelKeys {
 			actual, _, err := GetShipment(t.Context(), v, viewtest.Shard, key, position)
-			if actual != nil {
-				sortHolds(actual.Holds)
-				actual.ContainerTime, actual.LastPayload = time.Time{}, nil
+			if removeUnmodeledFields(actual) != nil {
 				expectedHoldings[actual.Holder] = append(expectedHoldings[actual.Holder], key)
 			}
 			if expected := reference.getShipment(key); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -222,6 +263,65 @@ func (m *custodyMachine) compareViews(t *rapid.T) {
 			t.Fatalf("view %d has digest %+v, expected %+v", viewIndex, digest, expectedDigest)
 		}
 	}
+}
+
+// compareEarlierPosition reads at the position of its previous call.
+func (m *custodyMachine) compareEarlierPosition(t *rapid.T) {
+	for index, expected := range m.earlierShipments {
+		shipments, _, err := readShipments(t.Context(), m.views[0], viewtest.Shard, modelKeys[index:index+1], ReadOptions{MinPosition: m.earlierPosition, IsExactPosition: true})
+		testutil.RequireNoError(t, err)
+		if actual := removeUnmodeledFields(shipments[0]); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("the view has at position %d\n%+v; expected\n%+v", m.earlierPosition, actual, expected)
+		}
+	}
+	m.earlierShipments, m.earlierPosition = nil, m.Log.GetPosition()
+	reference := buildModel(m.deliveries)
+	for _, key := range modelKeys {
+		m.earlierShipments = append(m.earlierShipments, reference.getShipment(key))
+	}
+}
+
+// compareMergedShards distributes the deliveries over two shards, and checks the holders and containers of a Merger.
+func (m *custodyMachine) compareMergedShards(t *rapid.T) {
+	bounded, complete := map[RowAddress][]byte{}, map[RowAddress]*historyReducer{}
+	for _, d := range m.deliveries {
+		d.isExpired, d.isParentErased = false, false
+		address := RowAddress{rapid.SampledFrom([]entry.ShardName{"nl", "de"}).Draw(t, "shard"), d.key}
+		event := &view.Event{Type: d.eventType, Key: []byte(d.key), Payload: d.payload, Position: d.position, Index: d.index, Timestamp: d.logTime, IsErased: d.isErased}
+		bounded[address] = testutil.Must(m.definition.Reduce(bounded[address], event))
+		complete[address] = cmp.Or(complete[address], &historyReducer{keepsAllFacts: true})
+		complete[address].AddEvent(event)
+	}
+	readRows := func(keys []string, hasAllFacts bool) (rows []StoredRows) {
+		for address, state := range bounded {
+			if hasAllFacts {
+				state = complete[address].encodeState()
+			}
+			if slices.Contains(keys, address.Key) {
+				rows = append(rows, StoredRows{address.Shard, []StoredRow{{Key: address.Key, State: state}}})
+			}
+		}
+		return rows
+	}
+	reference := buildModel(m.deliveries)
+	for _, key := range modelKeys {
+		var merger Merger
+		var actual *Shipment
+		testutil.RequireNoError(t, merger.LoadKeys([]string{key}, func(keys []string) ([]StoredRows, error) { return readRows(keys, false), nil }))
+		testutil.RequireNoError(t, merger.CompleteAnswers(func() { actual = cmp.Or(merger.GetShipment(key), &Shipment{}) },
+			func(keys []string, hasAllFacts bool) ([]StoredRows, error) { return readRows(keys, hasAllFacts), nil }))
+		if expected := cmp.Or(reference.getShipment(key), &Shipment{}); actual.Holder != expected.Holder || actual.Container != expected.Container {
+			t.Fatalf("two shards give\n%+v; expected\n%+v", actual, expected)
+		}
+	}
+}
+
+func removeUnmodeledFields(shipment *Shipment) *Shipment {
+	if shipment != nil {
+		sortHolds(shipment.Holds)
+		shipment.ContainerTime, shipment.LastPayload = time.Time{}, nil
+	}
+	return shipment
 }
 
 // listAllPages reads the holdings of party in pages of one key.
@@ -241,10 +341,7 @@ func TestTailingReplayingAndRestoredViewsMatchModel(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			rapid.Check(t, func(t *rapid.T) {
-				m := &custodyMachine{Source: memorysource.NewShard(logtest.NewLog(t)), hasRelations: options.hasRelations, hasExpiry: options.hasExpiry}
-				broker := m.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
-				m.writers = []*logtest.Writer{broker, broker.Delegate(entry.Grant{Subject: "customs", Permissions: entry.PermissionAppend})}
-				m.openView(t, &memorysource.Attester{Source: m.Source, Writer: m.Log.AddWriter("attester", entry.PermissionAttest)}, view.Options{Attest: true})
+				m := newCustodyMachine(t, NewDefinition(), options.hasRelations, options.hasExpiry)
 				t.Repeat(map[string]func(*rapid.T){
 					"": m.compareViews, "deliver": m.deliverNew, "repeat or withdraw": m.deliverAgain, "deliver without time": m.deliverWithoutTime,
 					"append types": m.appendTypes, "erase": m.eraseDelivery, "snapshot": m.appendSnapshot, "start": m.startViews,
@@ -254,4 +351,32 @@ func TestTailingReplayingAndRestoredViewsMatchModel(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A low limit makes short histories exceed every bound on a row's facts.
+func TestHistoriesPastTheLimitsOfRowsMatchModel(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		definition, maxFactCount := NewDefinition(), rapid.IntRange(1, 3).Draw(t, "maxFactCount")
+		definition.Reduce = func(state []byte, event *view.Event) ([]byte, error) {
+			return reduceWithLimit(state, event, maxFactCount)
+		}
+		m := newCustodyMachine(t, definition, true, rapid.Bool().Draw(t, "hasExpiry"))
+		actions := []func(*rapid.T){m.deliverAgain, m.deliverNew, m.eraseDelivery, m.deliverAtomically, m.appendSnapshot, m.appendTypes, m.deliverWithoutTime}
+		m.deliverAtomically(t)
+		for range 5 {
+			for range 5 {
+				if len(m.deliveries) == 0 {
+					m.deliverNew(t)
+				}
+				actions[rapid.IntRange(0, len(actions)-1).Draw(t, "actionIndex")](t)
+			}
+			m.compareViews(t)
+			m.compareEarlierPosition(t)
+		}
+		m.startViews(t)
+		m.compareViews(t)
+		m.compareMergedShards(t)
+	})
 }

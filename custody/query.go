@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type Shipment struct {
 //
 // The answer includes what expired rows of the key and of its containers had. Once the shard is
 // older than EndedRetention it can therefore need a majority of the replicas, like [view.View.CompleteRows].
+// So does an answer that depends on facts past MaxFactCount, or on an erased container.
 func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (shipment *Shipment, position uint64, err error) {
 	row, err := v.Get(ctx, shard, []byte(key), minPosition)
 	if err != nil {
@@ -53,26 +55,46 @@ func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key s
 		return nil, 0, err
 	}
 	if len(epcis.ListSpellings(key)) == 1 && !merger.getState(key).facts.hasParent() {
-		if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention); err != nil || !row.Found || !mayHaveExpired {
-			return merger.GetShipment(key), row.Position, err
+		shipment = merger.GetShipment(key)
+		mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention)
+		if err != nil || !row.Found || !mayHaveExpired && len(merger.incompleteKeys) == 0 {
+			return shipment, row.Position, err
 		}
 	}
-	merger, rows, err := loadShipments(ctx, v, shard, []string{key}, row.Position)
+	shipments, position, err := readShipments(ctx, v, shard, []string{key}, ReadOptions{MinPosition: row.Position})
 	if err != nil {
 		return nil, 0, err
 	}
-	return merger.GetShipment(key), rows.position, nil
+	return shipments[0], position, nil
 }
 
-// loadShipments returns the complete rows of keys and of their ancestors, all at one position.
-func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, minPosition uint64) (*Merger, *rowSet, error) {
+// readShipments returns the result of Merger.GetShipment for each of keys, all at one position.
+func readShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions) ([]*Shipment, uint64, error) {
+	merger, rows, err := loadShipments(ctx, v, shard, keys, options)
+	if err != nil {
+		return nil, 0, err
+	}
+	shipments := make([]*Shipment, len(keys))
+	err = merger.CompleteAnswers(func() {
+		for index, key := range keys {
+			shipments[index] = merger.GetShipment(key)
+		}
+	}, func(keys []string, hasAllFacts bool) ([]StoredRows, error) {
+		stored, _, _, err := ReadStoredRows(ctx, v, shard, keys, ReadOptions{MinPosition: rows.position, IsExactPosition: true, HasAllFacts: hasAllFacts}, math.MaxInt)
+		return []StoredRows{stored}, err
+	})
+	return shipments, rows.position, err
+}
+
+// loadShipments returns the rows of keys and of their ancestors, with what expired ones had, all at one position.
+func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions) (*Merger, *rowSet, error) {
 	for readKeys := slices.Clone(keys); ; {
-		rows, merger := &rowSet{shard: shard}, new(Merger)
-		err := rows.readFrozen(ctx, v, minPosition, func(reader *view.Reader) error {
+		rows, merger := &rowSet{shard: shard, options: options}, new(Merger)
+		err := rows.readFrozen(ctx, v, func(reader *view.Reader) error {
 			*merger = Merger{}
 			return merger.LoadKeys(readKeys, func(keys []string) ([]StoredRows, error) {
 				for _, key := range keys {
-					rows.addKey(reader, key, false)
+					rows.addKey(reader, key)
 				}
 				return []StoredRows{rows.listRows(keys)}, nil
 			})

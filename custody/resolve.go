@@ -1,17 +1,9 @@
 package custody
 
-import (
-	"bytes"
-	"cmp"
-	"slices"
-)
+import "cmp"
 
-const (
-	// maxNestingDepth bounds the levels of parents above one shipment.
-	maxNestingDepth = 8
-	// maxParentCount bounds the parents that are searched for one shipment's holder.
-	maxParentCount = 1024
-)
+// maxParentCount bounds the parents that are searched for one shipment's holder, and their levels.
+const maxParentCount = 1024
 
 // rowSource gives a resolver the rows above a shipment.
 type rowSource interface {
@@ -20,52 +12,29 @@ type rowSource interface {
 }
 
 // resolver combines rows into answers.
-type resolver struct{ rows rowSource }
-
-// link is an interval in which a child had one parent.
-type link struct {
-	parentKey string
-	parent    *state
-	// end is maxOrder while the link lasts.
-	start, end eventOrder
-	// isUnknown reports that the parent's facts of that time may have been evicted.
-	// Such a link ends at its start.
-	isUnknown bool
+type resolver struct {
+	rows rowSource
+	// incompleteKeys are the normalized keys whose histories may change the answers so far.
+	incompleteKeys []string
+	// series caches the facts of parents.
+	series map[seriesKey]factSeries
 }
 
-// listLinks returns the links of child: aggregations first, and within a relation the latest first.
-func (r resolver) listLinks(child *state) (links []link) {
-	for _, kinds := range [...]relation{aggregation, association} {
-		nextStart := maxOrder
-		for added := range child.facts.listFacts(kinds.added) {
-			links = append(links, r.buildLink(child, added, kinds, nextStart))
-			nextStart = added.getOrder()
-		}
-	}
-	return links
+type seriesKey struct {
+	row  *state
+	kind factKind
 }
 
-// buildLink returns the link that the fact added starts, and that ends at nextStart at the latest.
-func (r resolver) buildLink(child *state, added fact, kinds relation, nextStart eventOrder) link {
-	l := link{parentKey: string(added.getValue()), parent: r.rows.getState(string(added.getValue())), start: added.getOrder(), end: nextStart}
-	endAt := func(order eventOrder) {
-		if l.start.isBefore(order) && order.isBefore(l.end) {
-			l.end = order
+func (r *resolver) getSeries(row *state, kind factKind) factSeries {
+	series, found := r.series[seriesKey{row, kind}]
+	if !found {
+		if r.series == nil {
+			r.series = map[seriesKey]factSeries{}
 		}
+		series = newFactSeries(row.facts, kind)
+		r.series[seriesKey{row, kind}] = series
 	}
-	for deleted := range child.facts.listFacts(kinds.deleted) {
-		if bytes.Equal(deleted.getValue(), added.getValue()) {
-			endAt(deleted.getOrder())
-		}
-	}
-	for emptied := range l.parent.facts.listFacts(kinds.emptied) {
-		endAt(emptied.getOrder())
-	}
-	l.isUnknown = l.start.isBefore(l.parent.facts.findEvictionOrder(kinds.emptied))
-	if l.isUnknown {
-		l.end = l.start
-	}
-	return l
+	return series
 }
 
 // possession is the result of a hand-over. An empty holder is unknown.
@@ -87,27 +56,33 @@ func (s *state) findOwnPossession(limit eventOrder) possession {
 			return possession{f.getValue(), f.getOrder()}
 		}
 	}
-	if limit.isBefore(s.facts.findEvictionOrder(handOver)) {
-		return possession{order: limit}
-	}
 	return possession{order: minOrder}
 }
 
 // findPossession returns the latest hand-over of the shipment, or of an ancestor up to the end of
 // the links that lead to it.
-func (r resolver) findPossession(shipment *state) possession {
+func (r *resolver) findPossession(key string, shipment *state) possession {
 	type ancestor struct {
+		key   string
 		state *state
 		limit eventOrder
-		depth int
 	}
+	var gaps []factGap
 	latest, limits := possession{order: minOrder}, map[string]eventOrder{}
-	for queue := []ancestor{{shipment, maxOrder, 0}}; len(queue) != 0; queue = queue[1:] {
+	for queue := []ancestor{{key, shipment, maxOrder}}; len(queue) != 0; queue = queue[1:] {
 		current := queue[0]
-		if latest.keepLater(current.state.findOwnPossession(current.limit)); current.depth == maxNestingDepth {
-			continue
+		latest.keepLater(current.state.findOwnPossession(current.limit))
+		links, currentGaps := r.listLinks(current.key, current.state)
+		if eviction := current.state.facts.findEvictionOrder(handOver); eviction != minOrder {
+			currentGaps = append(currentGaps, factGap{key: current.key, end: eviction})
 		}
-		for _, l := range r.listLinks(current.state) {
+		for _, gap := range currentGaps {
+			if current.limit.isBefore(gap.end) {
+				gap.end = current.limit
+			}
+			gaps = append(gaps, gap)
+		}
+		for _, l := range links {
 			if current.limit.isBefore(l.end) {
 				l.end = current.limit
 			}
@@ -118,42 +93,50 @@ func (r resolver) findPossession(shipment *state) possession {
 				latest = possession{order: l.end}
 			case !isSearched || searchedLimit.isBefore(l.end):
 				limits[l.parentKey] = l.end
-				queue = append(queue, ancestor{l.parent, l.end, current.depth + 1})
+				queue = append(queue, ancestor{l.parentKey, l.parent, l.end})
 			}
+		}
+	}
+	for _, gap := range gaps {
+		if !gap.end.isBefore(latest.order) {
+			r.incompleteKeys = append(r.incompleteKeys, gap.key)
 		}
 	}
 	return latest
 }
 
 // listAncestry returns key and the keys of the shipment's current ancestors, the innermost first.
-func (r resolver) listAncestry(key string, shipment *state) []string {
-	keys, level := []string{key}, []*state{shipment}
-	for range maxNestingDepth {
-		var parents []*state
-		for _, child := range level {
-			for _, l := range r.listLinks(child) {
-				if l.end == maxOrder && !slices.Contains(keys, l.parentKey) {
-					keys, parents = append(keys, l.parentKey), append(parents, l.parent)
-				}
+func (r *resolver) listAncestry(key string) []string {
+	keys, isListed := []string{key}, map[string]bool{key: true}
+	for index := 0; index < len(keys); index++ {
+		links, gaps := r.listLinks(keys[index], r.rows.getState(keys[index]))
+		for _, l := range links {
+			if l.end == maxOrder && !isListed[l.parentKey] {
+				keys, isListed[l.parentKey] = append(keys, l.parentKey), true
 			}
 		}
-		level = parents
+		for _, gap := range gaps {
+			if gap.isLatest {
+				r.incompleteKeys = append(r.incompleteKeys, gap.key)
+			}
+		}
 	}
 	return keys
 }
 
 // buildShipment returns the holder, the container and the last event of a row.
-func (r resolver) buildShipment(own *state) *Shipment {
+func (r *resolver) buildShipment(key string, own *state) *Shipment {
 	shipment := &Shipment{
 		EventCount: own.eventCount, LastPosition: own.lastPosition, LastType: string(own.lastType), LastPayload: own.lastPayload,
 	}
 	if own.eventCount != 0 {
 		shipment.LastTime = convertTime(own.lastTime)
 	}
-	if latest := r.findPossession(own); len(latest.holder) != 0 {
+	if latest := r.findPossession(key, own); len(latest.holder) != 0 {
 		shipment.Holder, shipment.HolderTime = string(latest.holder), convertTime(latest.order.time)
 	}
-	for _, l := range r.listLinks(own) {
+	links, _ := r.listLinks(key, own)
+	for _, l := range links {
 		change := l.end
 		if l.end == maxOrder {
 			shipment.Container, change = cmp.Or(shipment.Container, l.parentKey), l.start

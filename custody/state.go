@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
 
@@ -20,6 +21,13 @@ type state struct {
 	lastTime              int64
 	lastType, lastPayload []byte
 	facts                 factList
+	// shardFacts has the facts of each row that this state merges. It is not encoded, and nil outside a mergedRow.
+	shardFacts []shardFacts
+}
+
+type shardFacts struct {
+	shard entry.ShardName
+	facts factList
 }
 
 // appendHeader appends the encoding of all fields but facts, which fill the rest of a state.

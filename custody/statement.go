@@ -15,9 +15,12 @@ import (
 // statement is what the payload of one event says about its key.
 type statement struct {
 	order eventOrder
+	// statedTime is the eventTime, or without one the log's time.
+	statedTime int64
 	// fingerprint is equal for all deliveries of an event, or 0 if it has no eventTime.
 	fingerprint uint64
-	isParent    bool
+	// isParent reports that the event names the key as a parent, or is erased and may have.
+	isParent bool
 	// An event can both hand over and change a relation.
 	claims     [2]claim
 	claimCount int
@@ -41,12 +44,17 @@ func (s *statement) isWithdrawal() bool { return s.claims[0].kind == withdrawal 
 
 // setEventTime ignores an eventTime after the log's, which would outrank hand-overs yet to happen.
 func (s *statement) setEventTime(eventTime time.Time) {
-	s.order.time = min(s.order.time, eventTime.UnixMicro())
+	s.statedTime = eventTime.UnixMicro()
+	s.order.time = min(s.order.time, s.statedTime)
 }
 
 func parseStatement(event *view.Event) statement {
 	logTime := event.Timestamp.UnixMicro()
-	s := statement{order: eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}}
+	s := statement{order: eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}, statedTime: logTime}
+	if event.IsErased {
+		s.isParent = true
+		return s
+	}
 	holder, timeText := parseHolder(event.Payload)
 	facts, isEPCIS := epcis.ParseFacts(event.Key, event.Payload)
 	if holder != "" {
@@ -104,6 +112,6 @@ func (s *statement) addClaims(facts *epcis.Facts) {
 	}
 	if facts.IsErrorDeclaration && s.claimCount != 0 {
 		s.claimCount = 0
-		s.addClaim(withdrawal, "")
+		s.addClaim(withdrawal, facts.Container)
 	}
 }

@@ -27,30 +27,41 @@ type StoredRow struct {
 	ChildKeys [][]byte
 }
 
+// ReadOptions selects the position and the content of stored rows.
+type ReadOptions struct {
+	MinPosition uint64
+	// IsExactPosition selects the rows as of MinPosition, from the histories of those with later events.
+	// A later erasure or expiry may already apply.
+	IsExactPosition bool
+	// HasAllFacts takes each state from the key's history, without the limit MaxFactCount.
+	HasAllFacts bool
+	// ListsChildren gives the rows their ChildKeys, and omits their last payloads.
+	ListsChildren bool
+}
+
 // ReadStoredRows returns the rows of every spelling of the first keyCount keys, and their position.
-// It stops after the key with which they reach maxBytes. With listsChildren, they have their
-// ChildKeys and lack their last payloads. It waits and fails like [GetShipment].
-func ReadStoredRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, minPosition uint64, listsChildren bool, maxBytes int) (result StoredRows, keyCount int, position uint64, err error) {
-	if listsChildren {
-		if _, err := refreshHistory(ctx, v, shard, minPosition); err != nil {
+// It stops after the key with which they reach maxBytes. It waits and fails like [GetShipment].
+func ReadStoredRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions, maxBytes int) (result StoredRows, keyCount int, position uint64, err error) {
+	if options.ListsChildren {
+		if _, err := refreshHistory(ctx, v, shard, options.MinPosition); err != nil {
 			return result, 0, 0, err
 		}
 	}
-	rows := &rowSet{shard: shard}
+	rows := &rowSet{shard: shard, options: options}
 	listLeadingRows := func(keys []string, prepareKey func(key string)) {
 		result, keyCount = StoredRows{Shard: shard}, 0
 		for byteCount := 0; keyCount < len(keys) && byteCount < maxBytes; keyCount++ {
 			prepareKey(keys[keyCount])
 			for _, row := range rows.listRows(keys[keyCount : keyCount+1]).Rows {
-				if listsChildren {
+				if options.ListsChildren {
 					row.State = removeLastPayload(row.State)
 				}
 				result.Rows, byteCount = append(result.Rows, row), byteCount+row.getSize()
 			}
 		}
 	}
-	err = rows.readFrozen(ctx, v, minPosition, func(reader *view.Reader) error {
-		listLeadingRows(keys, func(key string) { rows.addKey(reader, key, listsChildren) })
+	err = rows.readFrozen(ctx, v, func(reader *view.Reader) error {
+		listLeadingRows(keys, func(key string) { rows.addKey(reader, key) })
 		return nil
 	})
 	if err == nil && rows.isFromHistory {
@@ -81,6 +92,7 @@ func removeLastPayload(encoded []byte) []byte {
 // rowSet holds copies of one shard's rows at one position.
 type rowSet struct {
 	shard    entry.ShardName
+	options  ReadOptions
 	position uint64
 	// spellings maps each added key to the keys of rows and childKeys that are its shipment's.
 	spellings map[string][]string
@@ -89,33 +101,79 @@ type rowSet struct {
 	// uncheckedKeys are the added keys that may have an expired row, and expiredSpellings the keys of rows that had one.
 	uncheckedKeys    []string
 	expiredSpellings map[string]bool
+	// historySpellings are the keys of rows whose states in memory do not satisfy options.
+	historySpellings []string
+	cacheMisses      map[string]*cacheMiss
 	// isFromHistory reports that a row was completed after the call of readFrozen's argument.
 	isFromHistory bool
 }
 
 // readFrozen calls read, which adds keys, like [view.View.ReadRows]. It then adds to their rows
-// what expired ones had.
-func (s *rowSet) readFrozen(ctx context.Context, v *view.View, minPosition uint64, read func(*view.Reader) error) error {
-	positions, err := v.ReadRows(ctx, view.Positions{s.shard: minPosition}, func(reader *view.Reader) error {
+// what expired ones had, and replaces those that do not satisfy s.options.
+func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.Reader) error) error {
+	positions, err := v.ReadRows(ctx, view.Positions{s.shard: s.options.MinPosition}, func(reader *view.Reader) error {
 		s.spellings, s.rows, s.childKeys = map[string][]string{}, map[string]view.Row{}, map[string][][]byte{}
-		s.uncheckedKeys, s.expiredSpellings = nil, map[string]bool{}
+		s.uncheckedKeys, s.historySpellings, s.expiredSpellings = nil, nil, map[string]bool{}
+		s.cacheMisses = map[string]*cacheMiss{}
 		return read(reader)
 	})
 	if err != nil {
 		return err
 	}
-	s.position = positions[s.shard]
+	if s.position = positions[s.shard]; s.options.IsExactPosition {
+		s.position = max(s.options.MinPosition, entry.GenesisPosition)
+	}
+	if err := s.addExpiredRows(ctx, v); err != nil || len(s.historySpellings) == 0 {
+		return err
+	}
+	s.isFromHistory = true
+	return s.readHistories(ctx, v)
+}
+
+// readHistories replaces the states of historySpellings.
+func (s *rowSet) readHistories(ctx context.Context, v *view.View) error {
+	hasProgress, hasLostProgress := false, false
+	for spellings := range slices.Chunk(s.historySpellings, rowsPerStep) {
+		reducers, err := view.ReadHistories(ctx, v, s.shard, spellings, s.position, func() *historyReducer {
+			return &historyReducer{keepsAllFacts: s.options.HasAllFacts}
+		})
+		if err != nil && ctx.Err() != nil && hasProgress && !hasLostProgress {
+			return ErrIndexIncomplete
+		} else if err != nil {
+			return err
+		}
+		for spelling, reducer := range reducers {
+			row := s.rows[spelling]
+			row.State = reducer.encodeState()
+			if decoded, _ := decodeState(row.State); decoded.lastPosition < row.FirstPosition {
+				// At s.position, all events of the row in memory were erased.
+				row.Key = nil
+			}
+			s.rows[spelling] = row
+			if miss := s.cacheMisses[spelling]; miss != nil {
+				hasProgress, hasLostProgress = true, !miss.addState(row.State) || hasLostProgress
+			}
+		}
+	}
+	return nil
+}
+
+// addSpellings adds those of key that the index does not list, such as one whose row has expired.
+func (s *rowSet) addSpellings(key string) {
+	for _, spelling := range epcis.ListSpellings(key) {
+		if !slices.Contains(s.spellings[key], spelling) {
+			s.spellings[key] = append(s.spellings[key], spelling)
+		}
+	}
+}
+
+func (s *rowSet) addExpiredRows(ctx context.Context, v *view.View) (err error) {
 	if s.isFromHistory, err = v.MayHaveExpiredRows(ctx, s.shard, EndedRetention); err != nil || !s.isFromHistory {
 		return err
 	}
 	completed := map[string]view.Row{}
 	for _, key := range s.uncheckedKeys {
-		// The index lists no spelling whose row has expired.
-		for _, spelling := range epcis.ListSpellings(key) {
-			if !slices.Contains(s.spellings[key], spelling) {
-				s.spellings[key] = append(s.spellings[key], spelling)
-			}
-		}
+		s.addSpellings(key)
 		for _, spelling := range s.spellings[key] {
 			row := s.rows[spelling]
 			row.Position = s.position
@@ -134,7 +192,7 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, minPosition uint6
 	return nil
 }
 
-func (s *rowSet) addKey(reader *view.Reader, key string, listsChildren bool) {
+func (s *rowSet) addKey(reader *view.Reader, key string) {
 	normalized := epcis.NormalizeIdentifier(key)
 	s.spellings[key] = append(listAliases(reader, s.shard, normalized), normalized)
 	keyIndex := reader.GetKeyIndex(s.shard).(*index)
@@ -145,22 +203,46 @@ func (s *rowSet) addKey(reader *view.Reader, key string, listsChildren bool) {
 			}
 		}
 	}
+	if s.options.HasAllFacts {
+		s.addSpellings(key)
+	}
 	for _, spelling := range s.spellings[key] {
-		s.rows[spelling] = reader.Get(s.shard, []byte(spelling))
+		s.addRow(reader, spelling)
 	}
 	history := keyIndex.history.Load()
 	defer history.lockForReading()()
 	isSoleSpelling := len(s.spellings[key]) == 1 && (key == normalized || slices.Contains(epcis.ListSpellings(normalized), key))
-	if !isSoleSpelling || !history.isOnlyRow(s.rows[normalized]) {
+	if !s.options.HasAllFacts && (!isSoleSpelling || !history.isOnlyRow(s.rows[normalized])) {
 		s.uncheckedKeys = append(s.uncheckedKeys, key)
 	}
-	if listsChildren {
+	if s.options.ListsChildren {
 		rows := &shardRows{reader: reader, shard: s.shard, history: history}
 		s.childKeys[normalized] = nil
 		for _, keyHash := range reader.GetIndex(s.shard).(*index).appendListed(nil, history, parentPrefix+normalized) {
 			child, _ := rows.getByKeyHash(keyHash)
 			s.childKeys[normalized] = append(s.childKeys[normalized], []byte(child))
 		}
+	}
+}
+
+func (s *rowSet) addRow(reader *view.Reader, spelling string) {
+	row, needsHistory := reader.Get(s.shard, []byte(spelling)), s.options.HasAllFacts
+	if s.options.IsExactPosition {
+		if row.FirstPosition > s.options.MinPosition {
+			row = view.Row{}
+		}
+		// Merger.AddRows reports a state that does not decode.
+		decoded, _ := decodeState(row.State)
+		if decoded.lastPosition > s.options.MinPosition {
+			needsHistory = true
+		} else if needsHistory && decoded.eventCount != 0 {
+			cache := &reader.GetKeyIndex(s.shard).(*index).cache
+			row.State, s.cacheMisses[spelling] = cache.findState(entry.HashKey(reader.GetShardID(s.shard), []byte(spelling)), row.State)
+			needsHistory = s.cacheMisses[spelling] != nil
+		}
+	}
+	if s.rows[spelling] = row; needsHistory {
+		s.historySpellings = append(s.historySpellings, spelling)
 	}
 }
 

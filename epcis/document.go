@@ -27,7 +27,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/textinput"
+	"github.com/ridgeway-exchange/chainlog/internal/codec/textinput"
 )
 
 // MaxDocumentBytes is the size of the largest document that ReadDocument accepts.

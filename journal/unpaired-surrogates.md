@@ -6,7 +6,7 @@
 
 **Cause.** The decoder of `x/text` replaces invalid input. `encoding/json` does the same to an escape in an EPCIS identifier.
 
-**Fix.** `internal/textinput` turns invalid UTF-16 into invalid UTF-8, which each reader refuses. An EPCIS identifier with U+FFFD is refused.
+**Fix.** `internal/codec/textinput` turns invalid UTF-16 into invalid UTF-8, which each reader refuses. An EPCIS identifier with U+FFFD is refused.
 
 **Tests.** `TestUTF16LineWithUnpairedSurrogateIsRefused`, `TestDocumentWithUnstorableEventIsRefused`.
 

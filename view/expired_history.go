@@ -56,14 +56,13 @@ func (v *View) MayHaveExpiredRows(ctx context.Context, shardName entry.ShardName
 // minRetention is the shortest time for which the Definition keeps a row.
 //
 // It reads the keys' proved histories, so it needs a majority of the shard's replicas. A state may
-// omit an event that was erased after that position.
+// omit an event that was erased after that position. If ctx has no deadline, the client's timeout
+// bounds each request to the replicas.
 func (v *View) CompleteRows(ctx context.Context, shardName entry.ShardName, rows map[string]Row, minRetention time.Duration) error {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := v.withReadTimeout(ctx)
-	defer cancel()
 	keys, err := shard.findExpiredKeys(ctx, rows, minRetention)
 	if err == nil && len(keys) != 0 {
 		err = shard.reduceHistories(ctx, keys, rows)
@@ -158,35 +157,58 @@ func (s *shardView) reduceHistories(ctx context.Context, keys keysByHash, rows m
 	for _, key := range keys {
 		position = rows[key].Position
 	}
-	builder, erased := rowBuilder{definition: s.table.definition}, map[eventAddress]bool{}
+	builder := rowBuilder{definition: s.table.definition}
+	reduced := map[entry.KeyHash]snapshot.Row{}
+	err := s.visitHistories(ctx, keys, position, historyVisitor{
+		startPass: func() { clear(reduced) },
+		eraseKey:  func(keyHash entry.KeyHash, _ uint64) { delete(reduced, keyHash) },
+		addEvent: func(keyHash entry.KeyHash, record *client.Record, index int, hasBody bool) {
+			row := reduced[keyHash]
+			builder.addEvent(&row, record, index, hasBody)
+			row.State = bytes.Clone(row.State)
+			reduced[keyHash] = row
+		},
+	})
+	if err != nil {
+		return err
+	}
+	for keyHash, key := range keys {
+		row := rows[key]
+		row.State, row.SkippedCount = reduced[keyHash].State, int(reduced[keyHash].SkippedCount)
+		rows[key] = row
+	}
+	return nil
+}
+
+// historyVisitor receives the events and erasures of keys. Only the last pass is valid.
+type historyVisitor struct {
+	startPass func()
+	eraseKey  func(keyHash entry.KeyHash, position uint64)
+	addEvent  func(keyHash entry.KeyHash, record *client.Record, index int, hasBody bool)
+}
+
+func (s *shardView) visitHistories(ctx context.Context, keys keysByHash, position uint64, visitor historyVisitor) error {
+	erased := map[eventAddress]bool{}
 	// A tombstone follows its targets, so a second pass omits those that the first has found.
 	for erasedCount := -1; erasedCount != len(erased); {
 		erasedCount = len(erased)
-		reduced := map[entry.KeyHash]snapshot.Row{}
+		visitor.startPass()
 		err := s.visitKeyRecords(ctx, keys, position, func(record *client.Record, part keysByHash) {
 			for target := range listTargets(record, part) {
 				if target.Position == 0 {
-					delete(reduced, target.KeyHash)
+					visitor.eraseKey(target.KeyHash, record.Position)
 				} else if target.Position < record.Position {
 					erased[eventAddress{target.KeyHash, target.Position, target.Index}] = true
 				}
 			}
 			for index := range record.Entry.Events {
 				if event := &record.Entry.Events[index]; part[event.KeyHash] != "" {
-					row := reduced[event.KeyHash]
-					builder.addEvent(&row, record, index, event.ErasedBy == 0 && !erased[eventAddress{event.KeyHash, record.Position, index}])
-					row.State = bytes.Clone(row.State)
-					reduced[event.KeyHash] = row
+					visitor.addEvent(event.KeyHash, record, index, event.ErasedBy == 0 && !erased[eventAddress{event.KeyHash, record.Position, index}])
 				}
 			}
 		})
 		if err != nil {
 			return err
-		}
-		for keyHash, key := range keys {
-			row := rows[key]
-			row.State, row.SkippedCount = reduced[keyHash].State, int(reduced[keyHash].SkippedCount)
-			rows[key] = row
 		}
 	}
 	return nil

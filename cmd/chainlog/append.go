@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 )
 
 const (
@@ -163,7 +164,7 @@ func (p *pendingResult) complete(result client.Result) {
 func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Seq[inputEntry], report *appendReport) error {
 	sendCtx, stopSending := context.WithCancelCause(ctx)
 	defer stopSending(nil)
-	writer, err := connectWriter(ctx, logClient, report.shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries, KeepProofs: report.receiptDirectory != ""}, report.app.timeout)
+	writer, shard, err := connectWriter(ctx, logClient, report.shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries, KeepProofs: report.receiptDirectory != ""}, report.app.timeout)
 	if err != nil {
 		stopSending(err) // Every line is then refused with this cause.
 	}
@@ -188,8 +189,10 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 				report.keys.normalizeKeys(input.events)
 				if callback = window.admitEntry(input.events, receipts.wrapCallback(pending)); input.ifLastPosition == nil {
 					input.err = writer.AppendAsync(sendCtx, input.events, callback)
+				} else if lastPosition, err := shipments.ResolveCondition(sendCtx, logClient, shard, input.events[0].Key, *input.ifLastPosition); err != nil {
+					input.err = err
 				} else {
-					input.err = writer.AppendIfAsync(sendCtx, *input.ifLastPosition, input.events, callback)
+					input.err = writer.AppendIfAsync(sendCtx, lastPosition, input.events, callback)
 				}
 			}
 			if input.err != nil {

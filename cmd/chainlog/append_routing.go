@@ -16,23 +16,23 @@ const (
 	grantPollInterval = 100 * time.Millisecond
 )
 
-// connectWriter returns a writer for the result of ResolveWriteShard. The caller closes it, even
+// connectWriter returns the result of ResolveWriteShard and its writer. The caller closes that, even
 // after an error. While a port opens, it waits up to timeout for the key's grant to be carried over.
-func connectWriter(ctx context.Context, logClient *client.Client, shard entry.ShardName, options client.WriterOptions, timeout time.Duration) (*client.Writer, error) {
+func connectWriter(ctx context.Context, logClient *client.Client, shard entry.ShardName, options client.WriterOptions, timeout time.Duration) (*client.Writer, entry.ShardName, error) {
 	shard, err := logClient.ResolveWriteShard(ctx, shard)
 	writer := logClient.NewWriter(shard, options)
 	if err != nil {
-		return writer, err
+		return writer, shard, err
 	}
 	err = writer.Connect(ctx)
 	if entry.GetCode(err) != entry.CodeUnknownGrant || !isAwaitingGrant(ctx, logClient, shard) {
-		return writer, err
+		return writer, shard, err
 	}
 	for deadline := time.Now().Add(timeout); entry.GetCode(err) == entry.CodeUnknownGrant && time.Now().Before(deadline); {
 		wait.Sleep(ctx, grantPollInterval)
 		err = writer.Connect(ctx)
 	}
-	return writer, err
+	return writer, shard, err
 }
 
 // isAwaitingGrant reports whether port was just added to a country in whose shard the key has a grant.

@@ -32,7 +32,7 @@ func newDigestCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			query, err := app.newViewQuery(command, shard, true)
+			query, err := app.newViewQuery(command, shard)
 			if err != nil {
 				return err
 			}

@@ -2,8 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,8 +33,8 @@ func (app *application) newViewClient() *viewservice.Client {
 	return &viewservice.Client{Log: app.logClient, Timeout: app.timeout}
 }
 
-// newViewQuery returns the query of one shard. --min-position is a position of the shard only if isNamed.
-func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardName, isNamed bool) (query viewservice.Query, err error) {
+// newViewQuery returns the query of one shard.
+func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardName) (query viewservice.Query, err error) {
 	flags := command.Flags()
 	query = viewservice.Query{Shard: shard, Addresses: []string{flags.Lookup("view").Value.String()}}
 	if query.Addresses[0] == "" {
@@ -51,10 +51,35 @@ func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardNa
 		query.MinPosition = head.Size
 		return query, err
 	}
-	if isNamed {
-		query.MinPosition, err = flags.GetUint64("min-position")
-	}
+	query.MinPosition, err = flags.GetUint64("min-position")
 	return query, err
+}
+
+// assignMinPosition handles a --min-position that may be from the receipt of a port, or of its predecessor,
+// which takes the events of writers that started before the port had a shard. It is in all queries, and
+// remains in those that can have issued it. The first namedCount queries are not those of predecessors.
+func (app *application) assignMinPosition(ctx context.Context, queries []viewservice.Query, namedCount int) error {
+	for index := namedCount; index < len(queries); index++ {
+		predecessor := &queries[index]
+		head, err := app.logClient.GetConfirmedHead(ctx, predecessor.Shard, 0)
+		if err != nil {
+			return err
+		}
+		if head.Size < predecessor.MinPosition {
+			predecessor.MinPosition = 0
+			continue
+		}
+		for portIndex, port := range queries[:namedCount] {
+			if port.Shard.GetCountry() != predecessor.Shard.GetCountry() {
+				continue
+			}
+			if head, err = app.logClient.GetConfirmedHead(ctx, port.Shard, 0); err != nil {
+				return err
+			}
+			queries[portIndex].MinPosition = min(port.MinPosition, head.Size)
+		}
+	}
+	return nil
 }
 
 // resolveReadShards opens the client, and returns the shards that patterns name, and all that they cover.
@@ -77,11 +102,14 @@ func (app *application) newShipmentReader(command *cobra.Command, patterns strin
 	}
 	reader := &shipments.Reader{Views: cmp.Or(app.sharedViewClient, app.newViewClient()), Queries: make([]viewservice.Query, len(covered))}
 	for index, shard := range covered {
-		if reader.Queries[index], err = app.newViewQuery(command, shard, slices.Contains(named, shard)); err != nil {
+		if reader.Queries[index], err = app.newViewQuery(command, shard); err != nil {
 			return nil, err
 		}
 	}
-	return reader, nil
+	if command.Flags().Changed("min-position") && reader.Queries[0].MinPosition != 0 {
+		err = app.assignMinPosition(command.Context(), reader.Queries, len(named))
+	}
+	return reader, err
 }
 
 // answerPositions are the positions that an answer reflects. Position is that of the first shard.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/text/transform"
 
-	"github.com/ridgeway-exchange/chainlog/internal/textinput"
+	"github.com/ridgeway-exchange/chainlog/internal/codec/textinput"
 )
 
 // ReadText returns a text file as UTF-8, following and removing its byte order mark.

@@ -41,6 +41,15 @@ type Query struct {
 	Addresses   []string
 	Shard       entry.ShardName
 	MinPosition uint64
+	// IsPinned reports that an answer reflects MinPosition, so further rows must be of exactly that position.
+	IsPinned bool
+}
+
+// PinPosition records the position of the query's first response.
+func (q *Query) PinPosition(position uint64) {
+	if !q.IsPinned {
+		q.MinPosition, q.IsPinned = position, true
+	}
 }
 
 // Call makes one request to a view.

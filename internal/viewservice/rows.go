@@ -27,7 +27,10 @@ func (h handler) GetRows(ctx context.Context, request *connect.Request[api.GetRo
 		for _, key := range request.Msg.Keys[:min(len(request.Msg.Keys), maxRowKeyCount)] {
 			keys = append(keys, string(key))
 		}
-		stored, keyCount, position, err := custody.ReadStoredRows(ctx, h.view, shard, keys, request.Msg.Query.MinPosition, request.Msg.ListsChildren, maxRowStateBytes)
+		options := custody.ReadOptions{
+			MinPosition: request.Msg.Query.MinPosition, IsExactPosition: request.Msg.ExactPosition, HasAllFacts: request.Msg.AllFacts, ListsChildren: request.Msg.ListsChildren,
+		}
+		stored, keyCount, position, err := custody.ReadStoredRows(ctx, h.view, shard, keys, options, maxRowStateBytes)
 		response := &api.GetRowsResponse{Position: position, ViewVersion: custody.Version, KeyCount: uint32(keyCount)}
 		for _, row := range stored.Rows {
 			response.Rows = append(response.Rows, &api.StoredRow{Key: []byte(row.Key), State: row.State, Expired: row.IsExpired, ChildKeys: row.ChildKeys})
@@ -36,8 +39,8 @@ func (h handler) GetRows(ctx context.Context, request *connect.Request[api.GetRo
 	})
 }
 
-// GetRows is custody.ReadStoredRows on a view. It raises query.MinPosition to the position of the answer.
-func (c *Client) GetRows(ctx context.Context, query *Query, keys []string, listsChildren bool) (custody.StoredRows, error) {
+// GetRows is custody.ReadStoredRows on a view. All rows are of one position, to which it pins query.
+func (c *Client) GetRows(ctx context.Context, query *Query, keys []string, listsChildren, hasAllFacts bool) (custody.StoredRows, error) {
 	result := custody.StoredRows{Shard: query.Shard}
 	for len(keys) > 0 {
 		var requested [][]byte
@@ -45,8 +48,9 @@ func (c *Client) GetRows(ctx context.Context, query *Query, keys []string, lists
 			key := keys[len(requested)]
 			requested, byteCount = append(requested, []byte(key)), byteCount+len(key)
 		}
+		isPinned := query.IsPinned
 		response, err := CallViews(ctx, c, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetRowsResponse], error) {
-			return service.GetRows(ctx, connect.NewRequest(&api.GetRowsRequest{Query: query, Keys: requested, ListsChildren: listsChildren}))
+			return service.GetRows(ctx, connect.NewRequest(&api.GetRowsRequest{Query: query, Keys: requested, ListsChildren: listsChildren, ExactPosition: isPinned, AllFacts: hasAllFacts}))
 		})
 		if err != nil {
 			return result, err
@@ -60,7 +64,8 @@ func (c *Client) GetRows(ctx context.Context, query *Query, keys []string, lists
 		for _, row := range response.Rows {
 			result.Rows = append(result.Rows, custody.StoredRow{Key: string(row.Key), State: row.State, IsExpired: row.Expired, ChildKeys: row.ChildKeys})
 		}
-		keys, query.MinPosition = keys[response.KeyCount:], response.Position
+		keys = keys[response.KeyCount:]
+		query.PinPosition(response.Position)
 	}
 	return result, nil
 }
@@ -76,7 +81,7 @@ func (h handler) ListIndexedKeys(ctx context.Context, request *connect.Request[a
 	})
 }
 
-// ListIndexedKeys is custody.ListIndexedKeys on a view. It raises query.MinPosition to the position of the answer.
+// ListIndexedKeys is custody.ListIndexedKeys on a view.
 func (c *Client) ListIndexedKeys(ctx context.Context, query *Query, afterPosition uint64) (*api.ListIndexedKeysResponse, error) {
 	response, err := CallViews(ctx, c, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListIndexedKeysResponse], error) {
 		return service.ListIndexedKeys(ctx, connect.NewRequest(&api.ListIndexedKeysRequest{Query: query, AfterPosition: afterPosition}))
@@ -87,6 +92,5 @@ func (c *Client) ListIndexedKeys(ctx context.Context, query *Query, afterPositio
 	if response.NextPosition != 0 && response.NextPosition <= afterPosition {
 		return nil, entry.Errorf(entry.CodeMalformedFrame, "a view of shard %s returned next_position %d for after_position %d", query.Shard, response.NextPosition, afterPosition)
 	}
-	query.MinPosition = response.Position
 	return response, nil
 }

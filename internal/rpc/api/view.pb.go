@@ -419,6 +419,10 @@ type GetRowsRequest struct {
 	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Return each row's children in place of its last payload.
 	ListsChildren bool `protobuf:"varint,3,opt,name=lists_children,json=listsChildren,proto3" json:"lists_children,omitempty"`
+	// Return the rows as of exactly min_position. The view reads the histories of those that have changed since.
+	ExactPosition bool `protobuf:"varint,4,opt,name=exact_position,json=exactPosition,proto3" json:"exact_position,omitempty"`
+	// Return states from the keys' histories, without the limits of a row.
+	AllFacts      bool `protobuf:"varint,5,opt,name=all_facts,json=allFacts,proto3" json:"all_facts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +474,20 @@ func (x *GetRowsRequest) GetKeys() [][]byte {
 func (x *GetRowsRequest) GetListsChildren() bool {
 	if x != nil {
 		return x.ListsChildren
+	}
+	return false
+}
+
+func (x *GetRowsRequest) GetExactPosition() bool {
+	if x != nil {
+		return x.ExactPosition
+	}
+	return false
+}
+
+func (x *GetRowsRequest) GetAllFacts() bool {
+	if x != nil {
+		return x.AllFacts
 	}
 	return false
 }
@@ -1217,11 +1235,13 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\tauthority\x18\x04 \x03(\v2\x19.chainlog.v1.GrantSubjectR\tauthority\">\n" +
 	"\fGrantSubject\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"y\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\xbd\x01\n" +
 	"\x0eGetRowsRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
-	"\x0elists_children\x18\x03 \x01(\bR\rlistsChildren\"\x9f\x01\n" +
+	"\x0elists_children\x18\x03 \x01(\bR\rlistsChildren\x12%\n" +
+	"\x0eexact_position\x18\x04 \x01(\bR\rexactPosition\x12\x1b\n" +
+	"\tall_facts\x18\x05 \x01(\bR\ballFacts\"\x9f\x01\n" +
 	"\x0fGetRowsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fview_version\x18\x02 \x01(\rR\vviewVersion\x12*\n" +

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/textinput"
+	"github.com/ridgeway-exchange/chainlog/internal/codec/textinput"
 )
 
 const (

@@ -23,6 +23,9 @@ const maxConcurrentSearches = 4
 // has only expired rows. No view can tell that alone, so it searches each shard's history for the
 // keys of the others. The nodes receive only their hashes.
 func (r *Reader) findUnindexedKeys(ctx context.Context) ([]string, error) {
+	if len(r.Queries) == 1 {
+		return nil, nil
+	}
 	mayHaveExpired, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (bool, error) {
 		response, err := r.Views.ListIndexedKeys(ctx, query, math.MaxUint64)
 		return response.GetMayHaveExpiredRows(), err

@@ -3,6 +3,7 @@
 package shipments
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -42,19 +43,46 @@ func queryShards[Result any](ctx context.Context, r *Reader, read func(context.C
 	return results, group.Wait()
 }
 
-func (r *Reader) loadKeys(ctx context.Context, keys []string, listsChildren bool) (*custody.Merger, error) {
-	merger := new(custody.Merger)
-	return merger, merger.LoadKeys(keys, func(keys []string) ([]custody.StoredRows, error) {
-		return queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
-			return r.Views.GetRows(ctx, query, keys, listsChildren)
-		})
+func (r *Reader) readRows(ctx context.Context, keys []string, listsChildren, hasAllFacts bool) ([]custody.StoredRows, error) {
+	return queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
+		return r.Views.GetRows(ctx, query, keys, listsChildren, hasAllFacts)
 	})
 }
 
+func (r *Reader) unpinPositions() {
+	for index := range r.Queries {
+		r.Queries[index].IsPinned = false
+	}
+}
+
+// loadAncestry returns the rows of key and its ancestors. With each further level it reads all rows
+// again, because a view needs the history of a busy row for an earlier position.
+func (r *Reader) loadAncestry(ctx context.Context, key string) (*custody.Merger, error) {
+	for keys := []string{key}; ; {
+		r.unpinPositions()
+		merger, levelCount := new(custody.Merger), 0
+		err := merger.LoadKeys(keys, func(levelKeys []string) ([]custody.StoredRows, error) {
+			if levelCount++; levelCount == 1 {
+				return r.readRows(ctx, levelKeys, false, false)
+			}
+			keys = append(keys, levelKeys...)
+			return nil, nil
+		})
+		if err != nil || levelCount == 1 {
+			return merger, err
+		}
+	}
+}
+
 // GetShipment returns the custody of key, or nil if no shard has its row.
-func (r *Reader) GetShipment(ctx context.Context, key string) (*custody.Shipment, error) {
-	merger, err := r.loadKeys(ctx, []string{key}, false)
-	shipment := merger.GetShipment(key)
+func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *custody.Shipment, _ error) {
+	merger, err := r.loadAncestry(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	err = merger.CompleteAnswers(func() { shipment = merger.GetShipment(key) }, func(keys []string, hasAllFacts bool) ([]custody.StoredRows, error) {
+		return r.readRows(ctx, keys, false, hasAllFacts)
+	})
 	if err != nil || shipment == nil {
 		return nil, err
 	}
@@ -81,15 +109,22 @@ type Holdings struct {
 	Keys []string
 	// IsTruncated reports that the party may hold keys after these.
 	IsTruncated bool
+	// hasLaterPage reports that some keys are from a position after the query's.
+	hasLaterPage bool
 }
 
 // ListHoldings returns the keys after afterKey that party holds. A maxCount of 0 selects all.
 func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCount int) (Holdings, error) {
+	r.unpinPositions()
 	if len(r.Queries) == 1 {
-		return r.listShardKeys(ctx, &r.Queries[0], party, afterKey, maxCount)
+		if holdings, err := r.listShardKeys(ctx, &r.Queries[0], party, afterKey, maxCount, false); !holdings.hasLaterPage {
+			return holdings, err
+		}
+		r.unpinPositions()
 	}
+	// A new hand-over removes no candidate, so later pages cover those at the position of the first.
 	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (Holdings, error) {
-		return r.listShardKeys(ctx, query, party, "", 0)
+		return r.listShardKeys(ctx, query, party, "", 0, true)
 	})
 	if err != nil {
 		return Holdings{}, err
@@ -104,33 +139,46 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 		return Holdings{}, err
 	}
 	// Another row can have a later hand-over of a candidate, or the contents of one that is a container.
-	merger, err := r.loadKeys(ctx, append(candidates, expiredKeys...), true)
+	merger := new(custody.Merger)
+	readRows := func(keys []string, hasAllFacts bool) ([]custody.StoredRows, error) {
+		return r.readRows(ctx, keys, true, hasAllFacts)
+	}
+	err = merger.LoadKeys(append(candidates, expiredKeys...), func(keys []string) ([]custody.StoredRows, error) { return readRows(keys, false) })
+	if err == nil {
+		err = merger.CompleteAnswers(func() { holdings.Keys = merger.ListHeldKeys(party) }, readRows)
+	}
 	if err != nil {
 		return Holdings{}, err
 	}
-	holdings.Keys = slices.DeleteFunc(merger.ListHeldKeys(party), func(key string) bool { return key <= afterKey })
+	holdings.Keys = slices.DeleteFunc(holdings.Keys, func(key string) bool { return key <= afterKey })
 	if maxCount > 0 && len(holdings.Keys) > maxCount {
 		holdings.Keys, holdings.IsTruncated = holdings.Keys[:maxCount], true
 	}
 	return holdings, nil
 }
 
-// listShardKeys returns the holdings in the reader's only shard, or the candidates in one of several.
-func (r *Reader) listShardKeys(ctx context.Context, query *viewservice.Query, party, afterKey string, maxCount int) (_ Holdings, err error) {
+// listShardKeys returns the holdings or the candidates in one shard, and pins query to the position of their first page.
+func (r *Reader) listShardKeys(ctx context.Context, query *viewservice.Query, party, afterKey string, maxCount int, listsCandidates bool) (_ Holdings, err error) {
 	var keys []string
+	hasLaterPage := false
 	response := &api.ListHoldingsResponse{Truncated: true, NextPage: []byte(afterKey)}
 	for maxCount = cmp.Or(maxCount, math.MaxInt); response.Truncated && len(keys) < maxCount; {
 		page, limit := response.NextPage, uint32(min(maxCount-len(keys), viewservice.MaxHoldingsLimit))
 		response, err = viewservice.CallViews(ctx, r.Views, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListHoldingsResponse], error) {
-			return service.ListHoldings(ctx, connect.NewRequest(&api.ListHoldingsRequest{Query: query, Party: party, Limit: limit, Page: page, ListsCandidates: len(r.Queries) > 1}))
+			return service.ListHoldings(ctx, connect.NewRequest(&api.ListHoldingsRequest{Query: query, Party: party, Limit: limit, Page: page, ListsCandidates: listsCandidates}))
 		})
 		if err != nil {
 			return Holdings{}, err
 		}
-		keys, query.MinPosition = append(keys, response.Keys...), response.Position
+		// A view that is still reading histories returns a page that covers no keys.
+		if !response.Truncated || !bytes.Equal(response.NextPage, page) {
+			query.PinPosition(response.Position)
+			hasLaterPage = hasLaterPage || response.Position != query.MinPosition
+		}
+		keys = append(keys, response.Keys...)
 		for _, key := range response.CandidateKeys {
 			keys = append(keys, string(key))
 		}
 	}
-	return Holdings{keys, response.Truncated}, nil
+	return Holdings{keys, response.Truncated, hasLaterPage}, nil
 }

@@ -1,0 +1,128 @@
+package custody
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// link is an interval in which a child had one parent.
+type link struct {
+	parentKey string
+	parent    *state
+	// end is maxOrder while the link lasts.
+	start, end eventOrder
+	// isUnknown reports that the parent's key was erased during or after the link. Such a link ends at its start.
+	isUnknown bool
+}
+
+// factGap says that the row of key may lack facts that decide its links or holder up to end.
+type factGap struct {
+	key string
+	end eventOrder
+	// isLatest reports that they may decide a child's latest link of a relation.
+	isLatest bool
+}
+
+// listLinks returns the links of child: aggregations first, and within a relation the latest first.
+func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps []factGap) {
+	for _, kinds := range [...]relation{aggregation, association} {
+		// Every earlier link has ended by certainStart, whatever was evicted.
+		nextStart, certainStart, eviction := maxOrder, maxOrder, child.facts.findEvictionOrder(kinds.added)
+		deletions := newFactSeries(child.facts, kinds.deleted)
+		for added := range child.facts.listFacts(kinds.added) {
+			l := link{parentKey: string(added.getValue()), parent: r.rows.getState(string(added.getValue())), start: added.getOrder()}
+			emptyings := r.getSeries(l.parent, kinds.emptied)
+			findEnd := func(limit eventOrder, isCertain bool) eventOrder {
+				return deletions.findNext(l.start, emptyings.findNext(l.start, limit, nil, isCertain), added.getValue(), isCertain)
+			}
+			addGap := func(key string) {
+				gaps = append(gaps, factGap{key, findEnd(certainStart, true), certainStart == maxOrder})
+			}
+			isCovered, isErased := r.checkParentHistory(child, &l)
+			if l.end, l.isUnknown = findEnd(nextStart, false), isErased; isErased {
+				l.end = l.start
+			}
+			if l.start.isBefore(deletions.eviction) {
+				addGap(childKey)
+			}
+			if l.start.isBefore(emptyings.eviction) || !isCovered {
+				addGap(l.parentKey)
+			}
+			if links, nextStart = append(links, l), l.start; eviction.isBefore(l.start) {
+				certainStart = l.start
+			}
+		}
+		if eviction != minOrder {
+			gaps = append(gaps, factGap{childKey, certainStart, certainStart == maxOrder})
+		}
+	}
+	return links, gaps
+}
+
+// checkParentHistory reports whether the parent's events in the shard of the link's event reach back to
+// that event, and if not, whether its key is known to have been erased there since.
+func (r *resolver) checkParentHistory(child *state, l *link) (isCovered, isErased bool) {
+	isInLinkShard := func(f fact) bool {
+		if len(child.shardFacts) == 0 || len(l.parent.shardFacts) == 0 {
+			return true
+		}
+		for _, childRow := range child.shardFacts {
+			for _, parentRow := range l.parent.shardFacts {
+				if childRow.shard == parentRow.shard && child.hasFactIn(childRow, l.start) && l.parent.hasFactIn(parentRow, f.getOrder()) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	isCovered = slices.ContainsFunc(r.getSeries(l.parent, firstParentEvent).facts, func(f fact) bool {
+		return f.getOrder().getPosition() <= l.start.getPosition() && isInLinkShard(f)
+	})
+	return isCovered, !isCovered && slices.ContainsFunc(r.getSeries(l.parent, keyErasure).facts, func(f fact) bool {
+		return f.getOrder().getPosition() > l.start.getPosition() && isInLinkShard(f)
+	})
+}
+
+// hasFactIn reports whether the state's fact at order comes from row, which is one of its shardFacts.
+func (s *state) hasFactIn(row shardFacts, order eventOrder) bool {
+	for f := range row.facts.visitFacts {
+		if len(s.shardFacts) == 1 || f.getOrder() == order {
+			return true
+		}
+	}
+	return false
+}
+
+// factSeries has one row's facts of one kind for binary search, the latest first.
+type factSeries struct {
+	facts []fact
+	// eviction is the result of findEvictionOrder.
+	eviction eventOrder
+}
+
+func newFactSeries(facts factList, kind factKind) factSeries {
+	series := factSeries{eviction: facts.findEvictionOrder(kind)}
+	for f := range facts.listFacts(kind) {
+		series.facts = append(series.facts, f)
+	}
+	return series
+}
+
+// findNext returns the order of the first fact after start that has value, or limit if that is earlier.
+// With isCertain it ignores the facts up to s.eviction.
+func (s factSeries) findNext(start, limit eventOrder, value []byte, isCertain bool) eventOrder {
+	if isCertain && start.isBefore(s.eviction) {
+		start = s.eviction
+	}
+	laterCount := sort.Search(len(s.facts), func(index int) bool { return !start.isBefore(s.facts[index].getOrder()) })
+	for _, f := range slices.Backward(s.facts[:laterCount]) {
+		if !f.getOrder().isBefore(limit) {
+			break
+		}
+		if bytes.Equal(f.getValue(), value) {
+			return f.getOrder()
+		}
+	}
+	return limit
+}

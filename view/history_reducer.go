@@ -1,0 +1,57 @@
+package view
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+// HistoryReducer receives the history of one key, in the log's order.
+type HistoryReducer interface {
+	// AddEvent is called for each event, also an erased one. It must copy what it keeps.
+	AddEvent(event *Event)
+	// EraseKey reports that the tombstone at position erases all earlier events.
+	EraseKey(position uint64)
+}
+
+// ReadHistories returns, for each of keys, a result of newReducer that has received its proved history
+// up to position. It needs a majority of the shard's replicas, and an event that was erased after
+// position may arrive as erased.
+func ReadHistories[Reducer HistoryReducer](ctx context.Context, v *View, shardName entry.ShardName, keys []string, position uint64, newReducer func() Reducer) (map[string]Reducer, error) {
+	shard, err := v.getShard(ctx, shardName)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := v.withReadTimeout(ctx)
+	defer cancel()
+	hashedKeys, reducers := keysByHash{}, map[string]Reducer{}
+	for _, key := range keys {
+		hashedKeys[entry.HashKey(shard.id, []byte(key))] = key
+	}
+	var current Reducer
+	builder := rowBuilder{definition: &Definition{ReduceErased: true, Reduce: func(_ []byte, event *Event) ([]byte, error) {
+		current.AddEvent(event)
+		return nil, nil
+	}}}
+	var reducerErr error
+	builder.onSkip = func(_ *Event, err error) { reducerErr = err }
+	err = shard.visitHistories(ctx, hashedKeys, position, historyVisitor{
+		startPass: func() {
+			for _, key := range keys {
+				reducers[key] = newReducer()
+			}
+		},
+		eraseKey: func(keyHash entry.KeyHash, position uint64) { reducers[hashedKeys[keyHash]].EraseKey(position) },
+		addEvent: func(keyHash entry.KeyHash, record *client.Record, index int, hasBody bool) {
+			current = reducers[hashedKeys[keyHash]]
+			builder.addEvent(&snapshot.Row{}, record, index, hasBody)
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the histories of %d keys of shard %s: %w", len(keys), shardName, err)
+	}
+	return reducers, reducerErr
+}
