@@ -354,3 +354,22 @@ func TestHoldingsAnswerWhileHistoryOfErasedEventIsUnavailable(t *testing.T) {
 		testutil.ExpectFailure(t, "is reducing again after an erasure", err)
 	})
 }
+
+func TestRowAtPositionOfRecentPageNeedsNoHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := memorysource.NewShard(logtest.NewLog(t))
+		writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+		position := writer.AppendEvents(writer.NewEvent("loaded", "box", `{"holder":"carrier"}`))
+		v := openSlowView(t, source)
+		expected := testutil.Must(v.Get(t.Context(), viewtest.Shard, []byte("box"), position)).State
+		for _, key := range []string{"other", "box", "box"} {
+			testutil.Must(ListCandidatesAfter(t.Context(), v, viewtest.Shard, "carrier", "", source.Log.GetPosition(), 10))
+			writer.AppendEvents(writer.NewEvent("loaded", key, `{"holder":"depot"}`))
+			source.Publish()
+		}
+		rows, _, _, err := ReadStoredRows(t.Context(), v, viewtest.Shard, []string{"box"}, ReadOptions{MinPosition: position, IsExactPosition: true}, 1)
+		if err != nil || !slices.Equal(rows.Rows[0].State, expected) {
+			t.Errorf("ReadStoredRows = %+v, %v; expected the state at position %d", rows, err, position)
+		}
+	})
+}

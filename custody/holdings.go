@@ -187,6 +187,9 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 		// The party lost every key of the page during the scan, so it starts again.
 		s.stopScan()
 	}
+	if s.isComplete() && (s.listsCandidates || len(s.changed) != 0) {
+		s.index.undo.addPosition(reader.Get(s.shard, nil).Position)
+	}
 	return rows.err
 }
 

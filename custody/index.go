@@ -36,6 +36,7 @@ type index struct {
 	// history is nil until a query needs it.
 	history atomic.Pointer[historyIndex]
 	cache   historyCache
+	undo    undoLog
 
 	// scanMutex guards scans, which concurrent readers change.
 	scanMutex sync.Mutex
@@ -140,6 +141,7 @@ func (i *index) normalizeKey(key string) string {
 }
 
 func (i *index) OnChange(change view.Change) {
+	i.undo.recordChange(change)
 	// reduceEvent wrote the states, so they decode.
 	oldState, _ := decodeState(change.OldState)
 	newState, _ := decodeState(change.NewState)
@@ -196,6 +198,7 @@ func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *state) (a
 // OnErase implements view.ErasureObserver.
 func (i *index) OnErase(keyHash entry.KeyHash) {
 	i.cache.recordErasure(keyHash)
+	i.undo.recordErasure()
 	if history := i.history.Load(); history != nil {
 		if key := history.recordErasure(keyHash); key != "" {
 			i.notifyScans([]byte(key), true)

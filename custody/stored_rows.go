@@ -143,12 +143,7 @@ func (s *rowSet) readHistories(ctx context.Context, v *view.View) error {
 			return err
 		}
 		for spelling, reducer := range reducers {
-			row := s.rows[spelling]
-			row.State = reducer.encodeState()
-			if decoded, _ := decodeState(row.State); decoded.lastPosition < row.FirstPosition {
-				// At s.position, all events of the row in memory were erased.
-				row.Key = nil
-			}
+			row := replaceState(s.rows[spelling], reducer.encodeState())
 			s.rows[spelling] = row
 			if miss := s.cacheMisses[spelling]; miss != nil {
 				hasProgress, hasLostProgress = true, !miss.addState(row.State) || hasLostProgress
@@ -156,6 +151,15 @@ func (s *rowSet) readHistories(ctx context.Context, v *view.View) error {
 		}
 	}
 	return nil
+}
+
+// replaceState returns row with its state of the same or an earlier position. It has no key if all its events were erased there.
+func replaceState(row view.Row, encoded []byte) view.Row {
+	if decoded, _ := decodeState(encoded); decoded.lastPosition < row.FirstPosition {
+		row.Key = nil
+	}
+	row.State = encoded
+	return row
 }
 
 // addSpellings adds those of key that the index does not list, such as one whose row has expired.
@@ -227,17 +231,20 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 
 func (s *rowSet) addRow(reader *view.Reader, spelling string) {
 	row, needsHistory := reader.Get(s.shard, []byte(spelling)), s.options.HasAllFacts
-	if s.options.IsExactPosition {
-		if row.FirstPosition > s.options.MinPosition {
-			row = view.Row{}
-		}
+	if position := s.options.MinPosition; s.options.IsExactPosition {
+		keyIndex, keyHash := reader.GetKeyIndex(s.shard).(*index), entry.HashKey(reader.GetShardID(s.shard), []byte(spelling))
 		// Merger.AddRows reports a state that does not decode.
-		decoded, _ := decodeState(row.State)
-		if decoded.lastPosition > s.options.MinPosition {
-			needsHistory = true
-		} else if needsHistory && decoded.eventCount != 0 {
-			cache := &reader.GetKeyIndex(s.shard).(*index).cache
-			row.State, s.cacheMisses[spelling] = cache.findState(entry.HashKey(reader.GetShardID(s.shard), []byte(spelling)), row.State)
+		switch decoded, _ := decodeState(row.State); {
+		case row.FirstPosition > position:
+			row = view.Row{}
+		case decoded.lastPosition > position:
+			if earlierState := keyIndex.undo.findState(keyHash, position); earlierState != nil {
+				row = replaceState(row, earlierState)
+			} else {
+				needsHistory = true
+			}
+		case needsHistory && decoded.eventCount != 0:
+			row.State, s.cacheMisses[spelling] = keyIndex.cache.findState(keyHash, row.State)
 			needsHistory = s.cacheMisses[spelling] != nil
 		}
 	}

@@ -6,8 +6,9 @@
 
 **Cause.** The view checked the changed keys of a page at a later position than the page's.
 
-**Fix.** It checks them at exactly that position.
+**Fix.** It checks them at exactly that position. Reading their histories for that timed out on busy keys, so the index keeps
+the previous states of changed rows for a short time.
 
-**Tests.** `TestHoldingsAreConfirmedAtThePositionOfTheirPage`.
+**Tests.** `TestHoldingsAreConfirmedAtThePositionOfTheirPage`, `TestRowAtPositionOfRecentPageNeedsNoHistory`.
 
-**Cost.** A key that changes during the check costs a read of its history.
+**Cost.** For 10 s after such a page, the tail copies each changed row once, up to 64 MiB.
