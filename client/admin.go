@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -48,15 +50,15 @@ func (c *Client) appendEntry(ctx context.Context, shard entry.ShardName, content
 	return result.Receipt, result.Err
 }
 
-// getAgreedGrants returns a state of key whose grants a majority confirms, so that one replica can
+// getAgreedGrants returns a state whose grants a majority confirms, so that one replica can
 // neither hide a grant from a revocation nor substitute another key's.
-func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) (*writerState, error) {
+func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, query stateQuery) (*writerState, error) {
 	states, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
-		return c.fetchWriterState(ctx, endpoint, shard, key)
+		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
 	}, func(a, b *writerState) bool {
 		return a.revokedAt == b.revokedAt && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
-			return a.Position == b.Position && reflect.DeepEqual(a.Grant, b.Grant)
-		})
+			return a.Position == b.Position && a.Parent == b.Parent && a.IsUnaccepted == b.IsUnaccepted && reflect.DeepEqual(a.Grant, b.Grant)
+		}) && slices.EqualFunc(a.formerGrants, b.formerGrants, func(a, b *api.FormerGrant) bool { return proto.Equal(a, b) })
 	})
 	if err != nil {
 		return nil, err
@@ -64,20 +66,29 @@ func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, key
 	return states[0], nil
 }
 
-// ListGrants returns the live grants that key holds in shard, as a majority of the replicas report
-// them. For another key than the Client's, it needs the read permission.
+// ListGrants returns the live grants that key holds in shard, in the order in which it received them, as a
+// majority of the replicas report them. For another key than the Client's, it needs the read permission.
 func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
-	state, err := c.getAgreedGrants(ctx, shard, key)
+	return c.listGrants(ctx, shard, stateQuery{publicKey: key, includeUnaccepted: true})
+}
+
+// ListAcceptedGrants is ListGrants for the grants under which key signs by default.
+func (c *Client) ListAcceptedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
+	return c.listGrants(ctx, shard, stateQuery{publicKey: key})
+}
+
+func (c *Client) listGrants(ctx context.Context, shard entry.ShardName, query stateQuery) ([]HeldGrant, error) {
+	state, err := c.getAgreedGrants(ctx, shard, query)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(state.grants), func(grant HeldGrant) bool { return grant.Position == entry.RootGrant }), nil
+	return state.listDelegatedGrants(), nil
 }
 
 // FindRevocation returns the position of the entry that revoked key's newest ended grant, or 0 if
 // there is none or a checkpoint has pruned that grant. It needs the permission of ListGrants.
 func (c *Client) FindRevocation(ctx context.Context, shard entry.ShardName, key entry.PublicKey) (uint64, error) {
-	state, err := c.getAgreedGrants(ctx, shard, key)
+	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: key})
 	if err != nil {
 		return 0, err
 	}
@@ -86,8 +97,8 @@ func (c *Client) FindRevocation(ctx context.Context, shard entry.ShardName, key 
 
 // Grant issues grants, and returns one result for each. A receipt's position identifies the grant.
 //
-// If the Client may read the shard, a key that already holds the same grant gets no second one:
-// the result is the original receipt. A repeated call therefore finishes an interrupted one.
+// If the Client may read the shard, a key that already holds the same grant from the Client's key gets
+// no second one: the result is the original receipt. A repeated call therefore finishes an interrupted one.
 func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...entry.Grant) []Result {
 	results, err := c.findEqualGrants(ctx, shard, grants)
 	if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
@@ -108,16 +119,26 @@ func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...ent
 	return results
 }
 
-// findEqualGrants returns the receipt of each grant that its key already holds, and a zero Result
-// for the others.
+// findEqualGrants returns the receipt of each grant that its key already holds from a grant of the
+// Client's key, and a zero Result for the others.
 func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, grants []entry.Grant) ([]Result, error) {
 	results := make([]Result, len(grants))
+	own, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: c.signer.GetPublicKey()})
+	if err != nil {
+		return results, err
+	}
+	isIssuer := map[uint64]bool{}
+	for _, grant := range own.grants {
+		isIssuer[grant.Position] = true
+	}
 	lookups, lookupCtx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
 	for i := range grants {
 		lookups.Go(func() error {
 			held, err := c.ListGrants(lookupCtx, shard, grants[i].PublicKey)
-			index := slices.IndexFunc(held, func(grant HeldGrant) bool { return isSameGrant(&grant.Grant, &grants[i], time.Now()) })
+			index := slices.IndexFunc(held, func(grant HeldGrant) bool {
+				return isIssuer[grant.Parent] && isSameGrant(&grant.Grant, &grants[i], time.Now())
+			})
 			if index < 0 {
 				return err
 			}
@@ -144,23 +165,22 @@ func isSameGrant(held, requested *entry.Grant, now time.Time) bool {
 // Prepare. It returns none if the key holds none, so a repeated revocation finishes an interrupted
 // one. The latest grant is first, because revoking an ancestor would end it too.
 func (c *Client) PlanRevocation(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]entry.Entry, error) {
-	return c.planForGrants(ctx, shard, key, func(position uint64) entry.Entry {
-		return entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: position}}
-	})
-}
-
-// PlanRotation is PlanRevocation for the entries that move every live grant of oldKey to newKey.
-func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]entry.Entry, error) {
-	return c.planForGrants(ctx, shard, oldKey, func(position uint64) entry.Entry {
-		return entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: newKey}}
-	})
-}
-
-func (c *Client) planForGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey, newEntry func(position uint64) entry.Entry) ([]entry.Entry, error) {
 	grants, err := c.ListGrants(ctx, shard, key)
+	slices.SortFunc(grants, func(a, b HeldGrant) int { return cmp.Compare(b.Position, a.Position) })
 	var entries []entry.Entry
-	for _, grant := range slices.Backward(grants) {
-		entries = append(entries, newEntry(grant.Position))
+	for _, grant := range grants {
+		entries = append(entries, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: grant.Position}})
+	}
+	return entries, err
+}
+
+// PlanRotation is PlanRevocation for the entries that move the live grants that oldKey has accepted to
+// newKey. They keep their order, so newKey signs under the same one.
+func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]entry.Entry, error) {
+	grants, err := c.ListAcceptedGrants(ctx, shard, oldKey)
+	var entries []entry.Entry
+	for _, grant := range grants {
+		entries = append(entries, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: grant.Position, PublicKey: newKey}})
 	}
 	return entries, err
 }
@@ -205,16 +225,23 @@ func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, po
 	return []entry.Entry{{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}}}, nil
 }
 
-// Revoke appends the entries of PlanRevocation. The error is that of the planning.
+// Revoke appends the entries of PlanRevocation. The error is that of the planning or, once all entries
+// are saved, of CheckRevoked.
 func (c *Client) Revoke(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]Result, error) {
 	entries, err := c.PlanRevocation(ctx, shard, key)
-	return c.AppendEntries(ctx, shard, entries...), err
+	if err != nil {
+		return nil, err
+	}
+	return c.appendAndCheck(ctx, shard, entries, func() error { return c.CheckRevoked(ctx, shard, key) })
 }
 
-// Rotate appends the entries of PlanRotation. The error is that of the planning.
+// Rotate is Revoke with PlanRotation and CheckRotated.
 func (c *Client) Rotate(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]Result, error) {
 	entries, err := c.PlanRotation(ctx, shard, oldKey, newKey)
-	return c.AppendEntries(ctx, shard, entries...), err
+	if err != nil {
+		return nil, err
+	}
+	return c.appendAndCheck(ctx, shard, entries, func() error { return c.CheckRotated(ctx, shard, oldKey, newKey) })
 }
 
 // Erase appends the entries of PlanErasure. The error is that of the planning.

@@ -253,10 +253,14 @@ func (c *Consumer) InspectVerifier(inspect func(*verifier.Verifier)) {
 }
 
 // CanRead reports whether key has the read permission after the last record that Next has returned.
-func (c *Consumer) CanRead(key entry.PublicKey) bool {
+// It judges expiry by the later of that record's time and the local clock.
+func (c *Consumer) CanRead(key entry.PublicKey) bool { return c.CanReadAt(key, time.Now().UnixMicro()) }
+
+// CanReadAt is CanRead with timestamp, in Unix microseconds, in place of the local clock.
+func (c *Consumer) CanReadAt(key entry.PublicKey, timestamp int64) bool {
 	c.verifierMutex.Lock()
 	defer c.verifierMutex.Unlock()
-	return c.verifier.HasPermission(key, entry.PermissionRead, time.Now().UnixMicro())
+	return c.verifier.HasPermission(key, entry.PermissionRead, timestamp)
 }
 
 // GetSource returns the name of the node, or the address of the relay, that the Consumer reads

@@ -381,7 +381,7 @@ func TestRelayPassesOnEventsBeforeNextAndARevocationOnlyAfterIt(t *testing.T) {
 			t.Errorf("the relay received position %d after %d", first, relayedPosition.Load())
 		}
 		last := records[len(records)-1].Position
-		if state.CanRead(reader.Signers[0].GetPublicKey()) {
+		if state.CanReadAt(reader.Signers[0].GetPublicKey(), 0) {
 			readablePosition.Store(last)
 		}
 		relayedPosition.Store(last)

@@ -78,8 +78,13 @@ func (c *Client) CheckReadPermission(ctx context.Context, shard entry.ShardName)
 	ctx, cancel := context.WithTimeout(ctx, permissionCheckTimeout)
 	defer cancel()
 	key := c.GetSigner().GetPublicKey()
-	grants, err := c.ListGrants(ctx, shard, key)
-	if err == nil && !slices.ContainsFunc(grants, func(held HeldGrant) bool { return held.Permissions.Contains(entry.PermissionRead) }) {
+	allowsRead := func(held HeldGrant) bool { return held.Permissions.Contains(entry.PermissionRead) }
+	// Others can give the key any number of further grants, so those are fetched only if needed.
+	grants, err := c.ListAcceptedGrants(ctx, shard, key)
+	if err == nil && !slices.ContainsFunc(grants, allowsRead) {
+		grants, err = c.ListGrants(ctx, shard, key)
+	}
+	if err == nil && !slices.ContainsFunc(grants, allowsRead) {
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s; issue one with 'chainlog grant'", key, shard)
 	}
 	return err

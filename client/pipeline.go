@@ -6,6 +6,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
 )
 
 var errQueuedTooLong = entry.Errorf(entry.CodeOverloaded,
@@ -36,6 +37,8 @@ type pendingEntry struct {
 	isInFlight bool
 	// isAmbiguous reports that an attempt went unanswered or had an unknown outcome.
 	isAmbiguous bool
+	// hasDelayedCopy reports that such an attempt may still reach the shard.
+	hasDelayedCopy bool
 	// isSequenceUsed reports that the shard has an entry at this sequence number.
 	isSequenceUsed bool
 	// failure is the error of the latest attempt.
@@ -120,6 +123,16 @@ func (p *pipeline) getNextAction() action {
 	return actionWait
 }
 
+// listWaitingTargets returns the grants that the next waiting entries revoke or rotate.
+func (p *pipeline) listWaitingTargets() (targets []uint64) {
+	for _, pending := range p.waiting[:min(len(p.waiting), writerstate.MaxTargets)] {
+		if target, hasTarget := getTarget(&pending.content); hasTarget {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
 func (p *pipeline) isWindowFull() bool { return p.inFlightCount >= int(p.window.size) }
 
 // startSession replaces the session. There must be no numbered entries.
@@ -202,6 +215,7 @@ func (p *pipeline) handleResult(now time.Time, sequence uint64, result Result) b
 	default:
 		pending.failure, p.hasFailed = failure, true
 		pending.isAmbiguous = pending.isAmbiguous || result.Outcome == Unknown
+		pending.hasDelayedCopy = pending.hasDelayedCopy || result.Outcome == Unknown
 		if retry.IsRetriable(failure.Code) {
 			p.lastFailure = failure
 		} else if failure.Code == entry.CodeSequenceConflict {
@@ -226,7 +240,7 @@ func (p *pipeline) dropUsedSequences() {
 func (p *pipeline) handleDisconnect(cause *entry.Error) {
 	for _, pending := range p.numbered {
 		if pending.isInFlight {
-			pending.isInFlight, pending.isAmbiguous, pending.failure = false, true, cause
+			pending.isInFlight, pending.isAmbiguous, pending.hasDelayedCopy, pending.failure = false, true, true, cause
 			p.hasFailed, p.lastFailure = true, cause
 		}
 	}
@@ -267,7 +281,7 @@ func (p *pipeline) recoverFromFailure() *entry.Error {
 	failure, class := first.failure, classifyRefusal(first.failure.Code)
 	switch {
 	case class == refusalSequenceTaken || class == refusalGrantEnded:
-		p.endSession()
+		p.endSession(failure)
 	case class != refusalTransient && !first.hasResult():
 		first.result = newFailedResult(failure, first.isAmbiguous && class == refusalInvalidNow)
 	default:
@@ -283,9 +297,14 @@ func (p *pipeline) recoverFromFailure() *entry.Error {
 
 // endSession returns the numbered entries to the waiting queue, to be signed again. The first of
 // them can never be saved, so neither can the others, which continue its session.
-func (p *pipeline) endSession() {
+// The exception is entry.CodeWrongKey: a rotation back to the key would validate a delayed copy.
+func (p *pipeline) endSession(cause *entry.Error) {
+	mayBeSaved := cause.Code == entry.CodeWrongKey
 	for _, pending := range p.numbered {
-		pending.isAmbiguous, pending.failure = false, nil
+		if mayBeSaved && pending.hasDelayedCopy && !pending.hasResult() {
+			pending.result = newFailedResult(cause, true)
+		}
+		pending.isAmbiguous, pending.hasDelayedCopy, pending.failure = false, false, nil
 	}
 	p.waiting = slices.Concat(p.numbered, p.waiting)
 	p.session, p.numbered = nil, nil

@@ -37,7 +37,17 @@ type sender struct {
 	hasRoute    bool
 	state       *writerState
 	endedGrants endedGrants
-	batch       []outgoingEntry
+	// previousGrant is the grant of the latest session.
+	previousGrant uint64
+	// idleSessions holds, by grant, the sessions that ended only because an entry needed another grant.
+	idleSessions map[uint64]idleSession
+	batch        []outgoingEntry
+}
+
+// idleSession is a session whose entries before nextSequence are all saved.
+type idleSession struct {
+	*session
+	nextSequence uint64
 }
 
 // outgoingEntry is an entry with its header, and its condition or nil.
@@ -109,19 +119,32 @@ func (s *sender) handleSetupError(err *entry.Error) {
 // confirmFirstFailure replaces a failure that would end the session by a majority's verdict. It
 // releases the mutex meanwhile.
 func (s *sender) confirmFirstFailure() {
-	if failure := s.pipeline.getFirstFailure(); failure == nil || !endsSession(failure.Code) {
+	failure := s.pipeline.getFirstFailure()
+	if failure == nil || !endsSession(failure.Code) {
 		return
 	}
-	first := s.pipeline.session.addHeader(s.pipeline.numbered[0].content, s.pipeline.firstSequence)
-	sent := s.pipeline.numbered[0].sent
-	first.Signatures = sent.signatures
+	pending, session := s.pipeline.numbered[0], s.pipeline.session
+	first, filler := session.addHeader(pending.content, s.pipeline.firstSequence), session.addHeader(entry.Entry{Kind: entry.KindEvents}, s.pipeline.firstSequence)
+	first.Signatures = pending.sent.signatures
+	condition, isRefused := pending.sent.condition, pending.result.Outcome == Refused
 	// Until the refusal is confirmed, any of the entries may be saved.
 	for _, pending := range s.pipeline.numbered {
 		pending.isAmbiguous = true
 	}
 	s.mutex.Unlock()
-	result := s.client.confirmRefusal(s.ctx, s.shard, signedEntry{first.Encode(), sent.condition}, s.options.KeepProofs)
+	// The copy for the slowest replica outlives the confirmation, so it must not have content that is,
+	// or will be, reported as refused while the shard can still save it.
+	var result Result
+	if isRefused || failure.Code == entry.CodeWrongKey {
+		filler.Sign(session.shardID, s.client.signer)
+		result = s.client.confirmRefusal(s.ctx, s.shard, signedEntry{data: filler.Encode()}, false)
+	}
+	sendsContent := !isRefused && entry.GetCode(result.Err) != entry.CodeWrongKey && result.Outcome != Unknown
+	if sendsContent {
+		result = s.client.confirmRefusal(s.ctx, s.shard, signedEntry{first.Encode(), condition}, s.options.KeepProofs)
+	}
 	s.mutex.Lock()
+	pending.hasDelayedCopy = pending.hasDelayedCopy || sendsContent
 	s.pipeline.replaceFirstFailure(time.Now(), result)
 }
 
@@ -129,7 +152,10 @@ func (s *sender) recoverFromFailure() {
 	s.mutex.Lock()
 	s.confirmFirstFailure()
 	if failure := s.pipeline.getFirstFailure(); failure != nil && classifyRefusal(failure.Code) == refusalGrantEnded {
-		s.endedGrants.add(s.pipeline.session.grant.Position, failure)
+		// A rotation can return the grant to the key, so only the next state excludes it.
+		if s.state, s.endedGrants.latestVerdict = nil, failure; failure.Code != entry.CodeWrongKey || s.pipeline.session.grant.Position == entry.RootGrant {
+			s.endedGrants.add(s.pipeline.session.grant.Position, failure)
+		}
 	}
 	if s.pipeline.firstSequence != s.failedSequence {
 		s.failedSequence = s.pipeline.firstSequence
@@ -149,34 +175,70 @@ func (s *sender) openSession() error {
 		s.mutex.Unlock()
 		return nil
 	}
-	pending := s.pipeline.waiting[0]
+	pending, targets := s.pipeline.waiting[0], s.pipeline.listWaitingTargets()
+	if current := s.pipeline.session; current != nil {
+		if s.idleSessions == nil {
+			s.idleSessions = map[uint64]idleSession{}
+		}
+		s.idleSessions[current.grant.Position], s.pipeline.session = idleSession{current, s.pipeline.firstSequence}, nil
+	}
 	s.mutex.Unlock()
 
-	var grant HeldGrant
-	var refusal *entry.Error
-	if s.state != nil && time.Since(s.state.fetchTime) < writerStateMaxAge {
-		_, refusal = s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
-	}
-	if refusal == nil {
-		if err := s.refreshState(); err != nil {
+	if !s.isStateSufficient(&pending.content) {
+		if err := s.refreshState(&pending.content, targets); err != nil {
 			return err
 		}
-		grant, refusal = s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
 	}
+	grant, refusal := s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
 	s.mutex.Lock()
 	if refusal != nil {
 		s.pipeline.abandon(pending, refusal)
 	} else {
-		s.pipeline.startSession(newSession(s.state.shardID, grant))
+		s.switchSession(grant)
 	}
 	s.deliverAndUnlock()
 	return nil
 }
 
-// refreshState replaces the connection, because only a new stream can ask for the state.
-func (s *sender) refreshState() error {
+// isStateSufficient reports whether the known state refuses content, or selects an idle session for it.
+func (s *sender) isStateSufficient(content *entry.Entry) bool {
+	if s.state == nil {
+		return false
+	}
+	grant, refusal := s.state.selectGrant(content, s.options.Grant, s.endedGrants)
+	if refusal == nil {
+		return s.idleSessions[grant.Position].session != nil
+	}
+	_, hasTarget := getTarget(content)
+	return !hasTarget && !s.state.isPartial && time.Since(s.state.fetchTime) < writerStateMaxAge
+}
+
+// switchSession resumes the idle session of grant, or starts one. The caller holds the mutex.
+func (s *sender) switchSession(grant HeldGrant) {
+	if idle, found := s.idleSessions[grant.Position]; found {
+		delete(s.idleSessions, grant.Position)
+		idle.grant, s.pipeline.session, s.pipeline.firstSequence = grant, idle.session, idle.nextSequence
+	} else {
+		s.pipeline.startSession(newSession(s.state.shardID, grant))
+	}
+	s.pipeline.session.preferredGrants = s.state.listPreferredGrants(grant, s.options.Grant, s.endedGrants)
+	if !grant.IsUnaccepted {
+		s.previousGrant = grant.Position
+	}
+}
+
+// refreshState fetches the grants up to one that allows content. It replaces the connection, because
+// only a new stream can ask for the state.
+func (s *sender) refreshState(content *entry.Entry, targets []uint64) error {
+	query := stateQuery{
+		publicKey: s.client.signer.GetPublicKey(), includeUnaccepted: s.options.Grant != 0, targets: targets, previousGrant: s.previousGrant,
+		isSufficient: func(state *writerState) bool {
+			_, refusal := state.selectGrant(content, s.options.Grant, s.endedGrants)
+			return refusal == nil
+		},
+	}
 	return s.connect(func(ctx context.Context, connection *appendConnection) error {
-		state, err := s.client.callWriterState(ctx, s.shard, s.client.signer.GetPublicKey(), connection.FetchWriterState)
+		state, err := s.client.callWriterState(ctx, s.shard, query, connection.FetchWriterState)
 		if err == nil {
 			s.state = state
 		}

@@ -20,8 +20,26 @@ type HeldGrant struct {
 	// Position identifies the grant. It is entry.RootGrant for a root key that may sign alone.
 	Position uint64
 	entry.Grant
+	// Parent is the position of the issuer's grant.
+	Parent uint64
+	// IsUnaccepted marks a grant from an issuer that is unrelated to the grants that the key has used.
+	// A Writer signs under it only if WriterOptions.Grant selects it, which accepts it.
+	IsUnaccepted bool
 
 	streams []*api.StreamState
+	// targets are those of stateQuery.targets that the key revokes or rotates under this grant.
+	targets []uint64
+}
+
+// stateQuery selects a writerState. api.GetWriterStateRequest describes the fields.
+type stateQuery struct {
+	publicKey         entry.PublicKey
+	includeUnaccepted bool
+	includeFormer     bool
+	targets           []uint64
+	previousGrant     uint64
+	// isSufficient, if set, ends the paging early.
+	isSufficient func(*writerState) bool
 }
 
 // writerState is what a key needs to sign entries for one shard.
@@ -36,6 +54,11 @@ type writerState struct {
 	// revocation. Both are zero if the shard knows no such grant.
 	endedGrant *entry.Error
 	revokedAt  uint64
+	// unacceptedGrant is the position of a live grant that the key has not accepted, or 0.
+	unacceptedGrant uint64
+	formerGrants    []*api.FormerGrant
+	// isPartial reports that the key has further grants.
+	isPartial bool
 }
 
 // session is a run of consecutive sequence numbers that one writer uses on one stream.
@@ -45,6 +68,8 @@ type session struct {
 	stream        uint8
 	id            uint32
 	firstSequence uint64
+	// preferredGrants are the key's grants that come before grant.
+	preferredGrants []HeldGrant
 }
 
 // streamCounters maps a grantKey to the *atomic.Uint32 that selects the stream of this process's next session.
@@ -76,8 +101,12 @@ func (s *session) addHeader(content entry.Entry, sequence uint64) entry.Entry {
 }
 
 // allows reports whether pending can be signed in this session, which may be nil.
-func (s *session) allows(pending *pendingEntry) bool {
-	return s != nil && s.grant.checkContent(&pending.content) == nil
+func (s *session) allows(pending *pendingEntry) bool { return s.allowsContent(&pending.content) }
+
+// allowsContent reports whether the session's grant is the first that allows content.
+func (s *session) allowsContent(content *entry.Entry) bool {
+	return s != nil && s.grant.checkContent(content) == nil &&
+		!slices.ContainsFunc(s.preferredGrants, func(grant HeldGrant) bool { return grant.checkContent(content) == nil })
 }
 
 var requiredPermissions = map[entry.Kind]entry.Permissions{
@@ -90,6 +119,12 @@ var requiredPermissions = map[entry.Kind]entry.Permissions{
 // checkContent returns the reason why the shard would refuse content under g, as far as the grant
 // alone shows it. It only selects a grant and saves a round trip: the shard decides.
 func (g *HeldGrant) checkContent(content *entry.Entry) *entry.Error {
+	if target, hasTarget := getTarget(content); hasTarget {
+		return g.checkTarget(target)
+	}
+	if g.IsUnaccepted {
+		return entry.Errorf(entry.CodePermissionDenied, "the key has not accepted grant %d; see 'chainlog accept'", g.Position)
+	}
 	required := entry.PermissionAppend
 	if len(content.Events) == 0 {
 		required = requiredPermissions[content.Kind]
@@ -102,25 +137,31 @@ func (g *HeldGrant) checkContent(content *entry.Entry) *entry.Error {
 			return entry.Errorf(entry.CodeTypeNotAllowed, "event type %q matches none of the prefixes %q of grant %d", eventType, g.TypePrefixes, g.Position)
 		}
 	}
-	switch content.Kind {
-	case entry.KindGrant:
+	if content.Kind == entry.KindGrant {
 		if g.Depth == 0 {
 			return entry.Errorf(entry.CodeGrantTooWide, "grant %d has depth 0 and cannot issue grants", g.Position)
 		}
 		limit := g.Grant
 		limit.Depth--
 		return content.NewGrant.CheckWithin(&limit)
-	case entry.KindRevoke:
-		return g.checkTarget(content.Revoke.Grant)
-	case entry.KindRotate:
-		return g.checkTarget(content.Rotate.Grant)
 	}
 	return nil
 }
 
-// checkTarget fails unless g is the grant at target, or could be its ancestor.
+// getTarget returns the grant that content revokes or rotates.
+func getTarget(content *entry.Entry) (target uint64, hasTarget bool) {
+	switch content.Kind {
+	case entry.KindRevoke:
+		return content.Revoke.Grant, true
+	case entry.KindRotate:
+		return content.Rotate.Grant, true
+	}
+	return 0, false
+}
+
+// checkTarget fails unless g is known to be the grant at target or its ancestor.
 func (g *HeldGrant) checkTarget(target uint64) *entry.Error {
-	if g.Position == target || (g.Position < target && g.CanDelegate()) {
+	if g.Position == entry.RootGrant || slices.Contains(g.targets, target) {
 		return nil
 	}
 	return entry.Errorf(entry.CodePermissionDenied, "grant %d is neither grant %d nor one of its ancestors", g.Position, target)
@@ -137,79 +178,102 @@ func (e *endedGrants) add(position uint64, verdict *entry.Error) {
 	e.positions, e.latestVerdict = append(e.positions, position), verdict
 }
 
-// selectGrant returns the oldest grant that allows content and has not ended. A renewed grant
-// therefore takes over when its predecessor ends, and a root key is the last choice. onlyGrant, if
-// not 0, excludes all others.
-func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended endedGrants) (HeldGrant, *entry.Error) {
-	var refusal *entry.Error
+// listCandidates returns the grants that have not ended, in the order in which the key received them.
+// A root key is last. onlyGrant, if not 0, excludes all others and counts as accepted.
+func (s *writerState) listCandidates(onlyGrant uint64, ended endedGrants) (candidates []HeldGrant) {
 	for _, grant := range s.grants {
 		if grant.Position == cmp.Or(onlyGrant, grant.Position) && !slices.Contains(ended.positions, grant.Position) {
-			err := grant.checkContent(content)
-			if err == nil {
-				return grant, nil
-			}
-			if refusal == nil || refusal.Code == entry.CodePermissionDenied {
-				refusal = err
-			}
+			grant.IsUnaccepted = grant.IsUnaccepted && onlyGrant == 0
+			candidates = append(candidates, grant)
 		}
 	}
-	return HeldGrant{}, cmp.Or(refusal, ended.latestVerdict, s.endedGrant, entry.Errorf(entry.CodeUnknownGrant,
-		"key %s has no usable grant in shard %s: it was never granted, or its grant is revoked or expired; ask for one with 'chainlog grant'",
-		s.publicKey, s.shard))
+	return candidates
 }
 
-// fetchWriterState asks endpoint for the grants and streams of publicKey.
-func (c *Client) fetchWriterState(ctx context.Context, endpoint Endpoint, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
-	return c.callWriterState(ctx, shard, publicKey, endpoint.newAppendService().GetWriterState)
+// listPreferredGrants returns the candidates before grant, which selectGrant has returned.
+func (s *writerState) listPreferredGrants(grant HeldGrant, onlyGrant uint64, ended endedGrants) []HeldGrant {
+	candidates := s.listCandidates(onlyGrant, ended)
+	return candidates[:slices.IndexFunc(candidates, func(other HeldGrant) bool { return other.Position == grant.Position })]
+}
+
+// selectGrant returns the first candidate that allows content. A renewed grant therefore takes over
+// when its predecessor ends.
+func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended endedGrants) (HeldGrant, *entry.Error) {
+	var refusal *entry.Error
+	for _, grant := range s.listCandidates(onlyGrant, ended) {
+		err := grant.checkContent(content)
+		if err == nil {
+			return grant, nil
+		}
+		if refusal == nil || refusal.Code == entry.CodePermissionDenied {
+			refusal = err
+		}
+	}
+	refusal = cmp.Or(refusal, ended.latestVerdict, s.endedGrant, entry.Errorf(entry.CodeUnknownGrant,
+		"key %s has no usable grant in shard %s: it was never granted, or its grant is revoked or expired; ask for one with 'chainlog grant'",
+		s.publicKey, s.shard))
+	if s.unacceptedGrant != 0 {
+		refusal = entry.Errorf(refusal.Code, "%s; another issuer gave the key grant %d, which it uses only after 'chainlog accept'", refusal.Message, s.unacceptedGrant)
+	}
+	return HeldGrant{}, refusal
 }
 
 type writerStateCall func(context.Context, *connect.Request[api.GetWriterStateRequest]) (*connect.Response[api.GetWriterStateResponse], error)
 
-func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, publicKey entry.PublicKey, call writerStateCall) (*writerState, error) {
+// callWriterState returns the state of the first response, with the grants of all pages.
+func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, query stateQuery, call writerStateCall) (*writerState, error) {
+	// maxPageCount limits what a faulty node can make the client hold.
+	const maxPageCount = 512
 	route, err := c.cluster.resolveForAppends(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
-	response, err := fetchWriterStatePages(ctx, call, &api.GetWriterStateRequest{Shard: string(shard), PublicKey: publicKey[:]})
-	if err != nil {
-		return nil, err
+	request := &api.GetWriterStateRequest{
+		Shard: string(shard), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
+		Targets: query.targets, PreviousGrant: query.previousGrant,
 	}
-	state := &writerState{shard: shard, shardID: route.shardID, publicKey: publicKey, rootStreams: response.GetRootStreams(), fetchTime: time.Now()}
-	if ended := response.GetEndedGrant(); ended != nil {
-		state.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
-		state.revokedAt = response.GetRevokedAt()
-	}
-	for _, grant := range response.GetGrants() {
-		state.grants = append(state.grants, HeldGrant{Position: grant.GetPosition(), streams: grant.GetStreams(), Grant: entry.Grant{
-			PublicKey: publicKey, Subject: grant.GetSubject(), Permissions: entry.Permissions(grant.GetPermissions()),
-			TypePrefixes: grant.GetTypePrefixes(), ExpiresAt: grant.GetExpiry(), Depth: uint8(grant.GetDepth()),
-		}})
-	}
-	if roots := route.roots; roots.Threshold == 1 && slices.Contains(roots.Keys, publicKey) {
-		state.grants = append(state.grants, state.getRootGrant())
-	}
-	return state, nil
-}
-
-// fetchWriterStatePages returns the first response, with the grants of all pages.
-func fetchWriterStatePages(ctx context.Context, call writerStateCall, request *api.GetWriterStateRequest) (merged *api.GetWriterStateResponse, err error) {
-	// maxPageCount limits what a faulty node can make the client hold.
-	const maxPageCount = 512
-	for range maxPageCount {
+	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
+	for pageIndex := range maxPageCount {
 		response, err := call(ctx, connect.NewRequest(request))
 		if err != nil {
 			return nil, err
 		}
-		if merged == nil {
-			merged = response.Msg
-		} else {
-			merged.Grants = append(merged.Grants, response.Msg.GetGrants()...)
-		}
+		state.addPage(response.Msg, pageIndex == 0)
 		if request.FromGrant = response.Msg.GetNextGrant(); request.FromGrant == 0 {
-			return merged, nil
+			if roots := route.roots; roots.Threshold == 1 && slices.Contains(roots.Keys, query.publicKey) {
+				state.grants = append(state.grants, state.getRootGrant())
+			}
+			return state, nil
+		}
+		if state.isPartial = query.isSufficient != nil && query.isSufficient(state); state.isPartial {
+			return state, nil
 		}
 	}
-	return nil, entry.Errorf(entry.CodeLimitExceeded, "a node lists more than %d pages of grants for key %x", maxPageCount, request.PublicKey)
+	return nil, entry.Errorf(entry.CodeLimitExceeded, "a node lists more than %d pages of grants for key %s", maxPageCount, query.publicKey)
+}
+
+func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool) {
+	if s.fetchTime = time.Now(); isFirst {
+		s.rootStreams, s.unacceptedGrant, s.formerGrants = response.GetRootStreams(), response.GetUnacceptedGrant(), response.GetFormerGrants()
+		if ended := response.GetEndedGrant(); ended != nil {
+			s.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
+			s.revokedAt = response.GetRevokedAt()
+		}
+	}
+	for _, grant := range response.GetGrants() {
+		s.grants = append(s.grants, HeldGrant{
+			Position: grant.GetPosition(), Parent: grant.GetParent(), IsUnaccepted: grant.GetIsUnaccepted(), streams: grant.GetStreams(), targets: grant.GetTargets(),
+			Grant: entry.Grant{
+				PublicKey: s.publicKey, Subject: grant.GetSubject(), Permissions: entry.Permissions(grant.GetPermissions()),
+				TypePrefixes: grant.GetTypePrefixes(), ExpiresAt: grant.GetExpiry(), Depth: uint8(grant.GetDepth()),
+			},
+		})
+	}
+}
+
+// listDelegatedGrants returns a copy of the grants without that of a root key.
+func (s *writerState) listDelegatedGrants() []HeldGrant {
+	return slices.DeleteFunc(slices.Clone(s.grants), func(grant HeldGrant) bool { return grant.Position == entry.RootGrant })
 }
 
 func (s *writerState) getRootGrant() HeldGrant {
@@ -219,6 +283,6 @@ func (s *writerState) getRootGrant() HeldGrant {
 // getWriterState fetches the state of publicKey from a replica, with retries.
 func (c *Client) getWriterState(ctx context.Context, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
 	return callOneReplica(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
-		return c.fetchWriterState(ctx, endpoint, shard, publicKey)
+		return c.callWriterState(ctx, shard, stateQuery{publicKey: publicKey}, endpoint.newAppendService().GetWriterState)
 	})
 }

@@ -135,7 +135,7 @@ func (u *upload) dequeueDamaged(damaged queuedEntry) error {
 // signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
 // that none allows.
 func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, err error) {
-	if u.session == nil || u.session.grant.checkContent(batch[0].content) != nil {
+	if !u.session.allowsContent(batch[0].content) {
 		if u.state, err = u.client.getWriterState(ctx, u.shard, u.client.signer.GetPublicKey()); err != nil {
 			return nil, err
 		}
@@ -146,11 +146,11 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 			return nil, refusal
 		}
 		u.session = newSession(u.state.shardID, grant)
-		u.nextSequence = u.session.firstSequence
+		u.nextSequence, u.session.preferredGrants = u.session.firstSequence, u.state.listPreferredGrants(grant, 0, u.endedGrants)
 	}
 	var entries []outgoingEntry
 	for _, queued := range batch {
-		if u.session.grant.checkContent(queued.content) != nil {
+		if !u.session.allowsContent(queued.content) {
 			break
 		}
 		outgoing := outgoingEntry{Entry: u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: queued.content.Events}, u.nextSequence)}

@@ -44,6 +44,14 @@ func NewRootState(roots Roots) GrantState {
 // IsLive reports whether the grant is neither revoked nor expired at timestamp.
 func (s *GrantState) IsLive(timestamp int64) bool { return s.RevokedAt == 0 && !s.IsExpired(timestamp) }
 
+// GetAssignedAt returns the position of the entry that gave the grant its present key.
+func (s *GrantState) GetAssignedAt() uint64 {
+	if count := len(s.Rotations); count > 0 {
+		return s.Rotations[count-1]
+	}
+	return s.Position
+}
+
 // CheckLive returns the reason why the grant is not live at timestamp, or nil.
 func (s *GrantState) CheckLive(timestamp int64) *Error {
 	switch {

@@ -36,9 +36,24 @@ func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Er
 		return err
 	}
 	if e.Kind == entry.KindConfigure {
+		for _, change := range e.Configure.Changes {
+			if _, isCreation := change.(entry.CreateShard); isCreation && grant.Parent != entry.RootGrant {
+				return CheckShardCreator(grant.Position, grant.Parent)
+			}
+		}
 		return v.checkRegistrySize(prepared)
 	}
 	return v.checkEventsAllowed(e)
+}
+
+// CheckShardCreator fails unless the registry's grant at position, a child of parent, may create a shard.
+// A creator answers only to the root keys in its shard, so a delegate would escape its issuer there.
+// Nodes check this before they admit an entry; it is no part of a verdict.
+func CheckShardCreator(position, parent uint64) *entry.Error {
+	if parent == entry.RootGrant {
+		return nil
+	}
+	return entry.Errorf(entry.CodePermissionDenied, "grant %d cannot create a shard, where its issuer, grant %d, could not revoke it; use a key whose grant is from the root keys", position, parent)
 }
 
 func (v *Verifier) checkRegistrySize(prepared *Prepared) *entry.Error {

@@ -41,6 +41,16 @@ func (v *Verifier) ListGrantsOf(key entry.PublicKey) []Grant {
 	return cloneGrants(v.authority.ListGrantsOf(key))
 }
 
+// ListRotatedGrants returns the unpruned grants, other than the root keys, whose key has been replaced.
+func (v *Verifier) ListRotatedGrants() (rotated []entry.GrantState) {
+	for _, grant := range v.authority.ListGrants() {
+		if len(grant.Rotations) > 0 && grant.Position != entry.RootGrant {
+			rotated = append(rotated, grant.Clone().GrantState)
+		}
+	}
+	return rotated
+}
+
 func cloneGrants(grants []*Grant) []Grant {
 	clones := make([]Grant, len(grants))
 	for i, grant := range grants {
@@ -50,8 +60,8 @@ func cloneGrants(grants []*Grant) []Grant {
 }
 
 // HasPermission reports whether key holds a live grant with permission. It judges expiry at the
-// later of timestamp and the shard's own, so a caller passes its clock to have grants expire in a
-// shard that is idle.
+// later of timestamp and the shard's own, so a caller passes the present time to have grants expire
+// in a shard that is idle.
 func (v *Verifier) HasPermission(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
 	return v.authority.HasPermission(key, permission, max(timestamp, v.timestamp))
 }

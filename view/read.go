@@ -6,7 +6,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -294,7 +293,7 @@ func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardNam
 				return err
 			}
 			stream.InspectVerifier(func(state *verifier.Verifier) {
-				if !state.HasPermission(key, entry.PermissionRead, time.Now().UnixMicro()) {
+				if !state.HasPermission(key, entry.PermissionRead, shard.staleness.GetTime()) {
 					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s at position %d; ask for a grant", key, shardName, state.GetPosition())
 				}
 			})

@@ -35,8 +35,11 @@ type grantSpec struct {
 // commaList decodes from a JSON array of strings, or from one string with commas.
 type commaList []string
 
-// UnmarshalJSON implements json.Unmarshaler.
+// UnmarshalJSON implements json.Unmarshaler. As for the other members, null keeps the flag's value.
 func (list *commaList) UnmarshalJSON(data []byte) error {
+	if string(data) == "null" {
+		return nil
+	}
 	var text string
 	if *list = nil; !bytes.HasPrefix(data, []byte(`"`)) || json.Unmarshal(data, &text) != nil {
 		return json.Unmarshal(data, (*[]string)(list))
@@ -53,7 +56,8 @@ func newGrantCommand(app *application) *cobra.Command {
 		Short: "Delegate authority to a key",
 		Long: `Grants a key part of the signing key's authority, and prints a receipt for each shard. Its position
 identifies the grant. Without --expires or --types, the grant has the issuer's. If the key already
-holds the same grant, its receipt is printed, so a command that failed in some shards can be run again.
+holds the same grant from the signing key, its receipt is printed, so a command that failed in some
+shards can be run again.
 
 --from-file reads JSON lines with public_key, subject, allow, types, expires and depth. The flags
 give the values that a line omits.`,
@@ -104,6 +108,9 @@ func (app *application) readGrants(defaults grantSpec, path string) ([]entry.Gra
 		}
 		if decoder.InputOffset() != int64(len(line)) {
 			return errors.New("text follows the JSON object; write one grant a line")
+		}
+		if len(spec.Types) == 0 && len(defaults.Types) > 0 {
+			return errors.New("types is empty, which would allow every type despite --types; omit it, or list prefixes")
 		}
 		grant, err := spec.parse(now)
 		grants = append(grants, grant)
@@ -168,7 +175,7 @@ func newGrantChange(shards []entry.ShardName, grants []entry.Grant, preparePath 
 		planEntries: func(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entries []entry.Entry, err error) {
 			var issuers []client.HeldGrant
 			if preparePath == "" {
-				issuers, err = logClient.ListGrants(ctx, shard, logClient.GetSigner().GetPublicKey())
+				issuers, err = logClient.ListAcceptedGrants(ctx, shard, logClient.GetSigner().GetPublicKey())
 			}
 			for _, grant := range grants {
 				entries = append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: new(inheritLimits(grant, issuers))})

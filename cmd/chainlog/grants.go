@@ -1,13 +1,15 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -54,7 +56,7 @@ checkpoint; 'chainlog read' shows the whole history.`,
 					return err
 				}
 				app.printText("%s at position %d", shard, state.GetPosition())
-				app.printGrantTree(state)
+				app.printGrantTree(state, app.findExpiryTime(ctx, state))
 			}
 			return nil
 		},
@@ -63,13 +65,20 @@ checkpoint; 'chainlog read' shows the whole history.`,
 	return command
 }
 
-func (app *application) printGrantTree(state *verifier.Verifier) {
+// findExpiryTime returns the time of a majority of the shard's replicas, or else that of its last entry.
+func (app *application) findExpiryTime(ctx context.Context, state *verifier.Verifier) int64 {
+	if !slices.ContainsFunc(state.ListGrants(), func(grant verifier.Grant) bool { return grant.ExpiresAt > state.GetTimestamp() }) {
+		return state.GetTimestamp()
+	}
+	return max(state.GetTimestamp(), staleness.FetchTime(ctx, app.logClient, state.GetShardName()))
+}
+
+func (app *application) printGrantTree(state *verifier.Verifier, now int64) {
 	grants := state.ListGrants()
 	children := make(map[uint64][]*verifier.Grant)
 	for index := 1; index < len(grants); index++ {
 		children[grants[index].Parent] = append(children[grants[index].Parent], &grants[index])
 	}
-	now := max(state.GetTimestamp(), time.Now().UnixMicro())
 	var printSubtree func(grant *verifier.Grant, level int)
 	printSubtree = func(grant *verifier.Grant, level int) {
 		line := grantLine{

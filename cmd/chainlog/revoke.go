@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 )
 
 // grantSelector names the grants that revoke and rotate change: one by position, or all of a key.
@@ -36,7 +39,31 @@ func (s *grantSelector) resolve(ctx context.Context, app *application, pattern s
 	if len(shards) > 1 && s.position > entry.GenesisPosition {
 		return nil, newUsageError("--grant is a position in one shard; use --public-key for %s", pattern)
 	}
+	if len(shards) > 1 && s.position == entry.GenesisPosition {
+		err = operator.CheckSingleCreator(ctx, app.logClient, shards[0].GetCountry())
+	}
 	return shards, err
+}
+
+// checkCoverage fails if a grant that the selected key holds or has held is live after change, unless
+// newKey holds it. It resolves pattern again, because a shard may have been created meanwhile.
+func (s *grantSelector) checkCoverage(ctx context.Context, app *application, pattern string, change shardChange, newKey entry.PublicKey) error {
+	if s.position != 0 {
+		return nil
+	}
+	shards, err := app.resolveShardsAndRegistry(ctx, pattern)
+	if err != nil {
+		return err
+	}
+	return errors.Join(client.MapShards(shards, func(shard entry.ShardName) (err error) {
+		var planned []entry.Entry
+		if change.preparePath != "" && slices.Contains(change.shards, shard) {
+			if planned, err = change.planEntries(ctx, app.logClient, shard); err != nil {
+				return err
+			}
+		}
+		return app.logClient.CheckRotated(ctx, shard, s.publicKey, newKey, planned...)
+	})...)
 }
 
 func (s *grantSelector) newNotFoundError(pattern string) error {
@@ -51,7 +78,8 @@ func newRevokeCommand(app *application) *cobra.Command {
 		Short: "End a key's grants and all that descend from them",
 		Long: `Ends a key's grants, and every grant below them, from the printed position on. Earlier entries stay
 valid. The signing key must hold the grant or one of its ancestors. 'nl/*' includes the registry.
-It reports every shard; if some fail, run it again.`,
+It reports every shard; if some fail, run it again. If a grant that the key once held is still live
+under another key, the command fails and names it for --grant.`,
 		Example: `  chainlog revoke 'nl/*' --public-key $STOLEN_KEY
   chainlog revoke nl/rtm --grant 1207 --key-file broker.key`,
 		Args: cobra.ExactArgs(1),
@@ -60,10 +88,18 @@ It reports every shard; if some fail, run it again.`,
 			if err != nil {
 				return err
 			}
-			return app.runShardChange(command.Context(), shardChange{
+			change := shardChange{
 				shards: shards, preparePath: preparePath, planEntries: selector.planRevocation, appendEntries: selector.appendRevocation,
 				emptyErr: selector.newNotFoundError(arguments[0]),
-			})
+			}
+			change.checkResult = func(ctx context.Context) error {
+				err := selector.checkCoverage(ctx, app, arguments[0], change, entry.PublicKey{})
+				if country, isWildcard := parseWildcard(arguments[0]); isWildcard && selector.position == 0 && err == nil {
+					return operator.CheckCreatedShards(ctx, app.logClient, country, selector.publicKey)
+				}
+				return err
+			}
+			return app.runShardChange(command.Context(), change)
 		},
 	}
 	selector.addFlags(command, "revoke every live grant of this public `KEY`")

@@ -90,7 +90,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newHoldingsCommand(app), newRelayCommand(app), newSnapshotsCommand(app), newViewCommand(app))
 	addCommandGroup(root, "Keys and authority:",
 		newGrantCommand(app), newGrantsCommand(app), newKeyCommand(app), newRevokeCommand(app),
-		newRotateCommand(app), newSignCommand(app), newSubmitCommand(app))
+		newRotateCommand(app), newAcceptCommand(app), newSignCommand(app), newSubmitCommand(app))
 	addCommandGroup(root, "Auditing:",
 		newAuditCommand(app), newExportCommand(app), newProveCommand(app), newVerifyCommand(app))
 	addCommandGroup(root, "Operating:",

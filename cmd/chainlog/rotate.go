@@ -62,7 +62,9 @@ func (app *application) rotateGrants(ctx context.Context, pattern string, select
 		}
 		return logClient.PlanRotation(ctx, shard, selector.publicKey, newKey)
 	}
-	return app.runShardChange(ctx, shardChange{shards: shards, preparePath: preparePath, planEntries: planEntries, emptyErr: selector.newNotFoundError(pattern)})
+	change := shardChange{shards: shards, preparePath: preparePath, planEntries: planEntries, emptyErr: selector.newNotFoundError(pattern)}
+	change.checkResult = func(ctx context.Context) error { return selector.checkCoverage(ctx, app, pattern, change, newKey) }
+	return app.runShardChange(ctx, change)
 }
 
 func (app *application) rotateRoots(ctx context.Context, pattern string, flags rootFlags, preparePath string) error {

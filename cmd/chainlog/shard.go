@@ -1,61 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
-)
-
-// The values of --delegated-grants.
-const (
-	delegatedGrantsFlatten = "flatten"
-	delegatedGrantsSkip    = "skip"
 )
 
 func newShardCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "shard", Short: "Create, move and rebalance shards"}
 	command.AddCommand(newShardCreateCommand(app), newShardCopyGrantsCommand(app), newShardEndorseCommand(app), newShardMoveCommand(app), newShardRebalanceCommand(app))
 	return command
-}
-
-// grantSource selects the grants that a shard receives from another.
-type grantSource struct {
-	shard           string
-	delegatedGrants string
-}
-
-func (source *grantSource) addFlags(command *cobra.Command, name, usage string) {
-	command.Flags().StringVar(&source.shard, name, "", usage)
-	command.Flags().StringVar(&source.delegatedGrants, "delegated-grants", "",
-		"`MODE` for grants that others delegated: flatten issues them directly, skip leaves them to 'shard copy-grants' with their issuer's key")
-}
-
-func (app *application) selectGrants(ctx context.Context, source grantSource, destination entry.ShardName) ([]entry.Grant, error) {
-	if !slices.Contains([]string{"", delegatedGrantsFlatten, delegatedGrantsSkip}, source.delegatedGrants) {
-		return nil, newUsageError("--delegated-grants is %q; expected %s or %s", source.delegatedGrants, delegatedGrantsFlatten, delegatedGrantsSkip)
-	}
-	shard, err := app.resolveShard(ctx, source.shard)
-	if err != nil {
-		return nil, err
-	}
-	if shard.GetCountry() != destination.GetCountry() {
-		return nil, entry.Errorf(entry.CodeWrongCountry, "grants of %s cannot be copied to %s, in another country", shard, destination)
-	}
-	selection, err := operator.SelectGrants(ctx, app.logClient, shard)
-	switch {
-	case err != nil || len(selection.Delegated) == 0 || source.delegatedGrants == delegatedGrantsSkip:
-		return selection.Own, err
-	case source.delegatedGrants == delegatedGrantsFlatten:
-		return slices.Concat(selection.Own, selection.Delegated), nil
-	}
-	return nil, newUsageError("%d grants of %s, such as that of %q, were delegated by other keys. With '--delegated-grants flatten' they work at once, "+
-		"but their issuers cannot revoke them in %s. With '--delegated-grants skip' they work once each issuer has run 'chainlog shard copy-grants'",
-		len(selection.Delegated), shard, selection.Delegated[0].Subject, destination)
 }
 
 func newShardCreateCommand(app *application) *cobra.Command {
@@ -87,9 +47,16 @@ command is interrupted, run it again.`,
 }
 
 func (app *application) createShard(ctx context.Context, countryOperator *operator.Operator, options operator.ShardOptions, source grantSource) (err error) {
-	var grants []entry.Grant
+	var sourceShard entry.ShardName
+	var creator entry.Grant
 	if source.shard != "" && source.shard != "none" {
-		if grants, err = app.selectGrants(ctx, source, options.Name); err != nil {
+		if sourceShard, err = app.resolveSource(ctx, source, options.Name); err != nil {
+			return err
+		}
+		if creator, err = countryOperator.GetCreatorGrant(ctx); err != nil {
+			return err
+		}
+		if err := app.checkGrantsCanBeCopied(ctx, source, sourceShard, options.Name, creator); err != nil {
 			return err
 		}
 	}
@@ -97,44 +64,24 @@ func (app *application) createShard(ctx context.Context, countryOperator *operat
 	if err != nil {
 		return err
 	}
-	for index, result := range app.logClient.Grant(ctx, options.Name, grants...) {
-		if result.Err != nil {
-			return fmt.Errorf("%s exists, but copying the grant of %q failed: %w; run the command again", options.Name, grants[index].Subject, result.Err)
-		}
+	var results []client.Result
+	var copyCount int
+	if sourceShard != "" {
+		results, copyCount, err = app.copyGrants(ctx, source, sourceShard, options.Name, max(creator.Depth, 1)-1)
+	}
+	for _, result := range results {
+		err = cmp.Or(err, result.Err)
+	}
+	if err != nil {
+		return fmt.Errorf("%s exists, but its grants are incomplete: %w; run the command again", options.Name, err)
 	}
 	var nodeNames []string
 	for _, replica := range status.Replicas {
 		nodeNames = append(nodeNames, replica.Name)
 	}
-	app.printResult(map[string]any{"shard": status.Shard, "nodes": nodeNames, "copied_grant_count": len(grants)},
-		"%s is open on %v, with %d grants carried over", status.Shard, nodeNames, len(grants))
+	app.printResult(map[string]any{"shard": status.Shard, "nodes": nodeNames, "copied_grant_count": copyCount},
+		"%s is open on %v, with %d grants carried over", status.Shard, nodeNames, copyCount)
 	return nil
-}
-
-func newShardCopyGrantsCommand(app *application) *cobra.Command {
-	var source grantSource
-	command := &cobra.Command{
-		Use:     "copy-grants SHARD --from SHARD",
-		Short:   "Issue the grants that the signing key issued in one shard in another too",
-		Example: "  chainlog shard copy-grants nl/ams --from nl --key-file broker.key",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			shards, err := app.resolveShards(command.Context(), arguments[0])
-			if err != nil {
-				return err
-			}
-			grants, err := app.selectGrants(command.Context(), source, shards[0])
-			if err != nil {
-				return err
-			}
-			change := newGrantChange(shards, grants, "")
-			change.emptyErr = entry.Errorf(entry.CodeNotFound, "the signing key has issued no live grant in %s", source.shard)
-			return app.runShardChange(command.Context(), change)
-		},
-	}
-	source.addFlags(command, "from", "the `SHARD` to copy from")
-	requireFlags(command, "from")
-	return command
 }
 
 func newShardMoveCommand(app *application) *cobra.Command {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 
@@ -22,6 +24,8 @@ type shardChange struct {
 	preparePath string
 	// emptyErr is the command's error if no shard needs an entry.
 	emptyErr error
+	// checkResult, if set, establishes that the change is complete. It runs unless an entry failed.
+	checkResult func(ctx context.Context) error
 }
 
 func addPrepareFlag(command *cobra.Command, path *string) {
@@ -30,6 +34,14 @@ func addPrepareFlag(command *cobra.Command, path *string) {
 
 // runShardChange changes each shard independently, and prints a result for each of its entries.
 func (app *application) runShardChange(ctx context.Context, change shardChange) error {
+	err := app.applyShardChange(ctx, change)
+	if change.checkResult == nil || (err != nil && !errors.Is(err, change.emptyErr)) {
+		return err
+	}
+	return cmp.Or(change.checkResult(ctx), err)
+}
+
+func (app *application) applyShardChange(ctx context.Context, change shardChange) error {
 	logClient, err := app.openClient()
 	if err != nil {
 		return err

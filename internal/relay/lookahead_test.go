@@ -20,7 +20,7 @@ import (
 // permissiveState is the state of a relay that has reached no revocation.
 type permissiveState struct{}
 
-func (permissiveState) CanRead(entry.PublicKey) bool             { return true }
+func (permissiveState) CanReadAt(entry.PublicKey, int64) bool    { return true }
 func (permissiveState) InspectVerifier(func(*verifier.Verifier)) {}
 
 func TestRelayThatIsFarBehindEnforcesLaterRestrictionsAndKeepsServing(t *testing.T) {

@@ -66,7 +66,7 @@ func (c *readerCheck) getLocalState(key entry.PublicKey) (position uint64, canRe
 		return 0, false
 	}
 	consumer := *loaded
-	if consumer.CanRead(key) {
+	if consumer.CanReadAt(key, c.staleness.GetTime()) {
 		return 0, true
 	}
 	consumer.InspectVerifier(func(state *verifier.Verifier) { position = state.GetPosition() })

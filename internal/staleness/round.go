@@ -33,8 +33,9 @@ type shardPoll struct {
 	startedAt  time.Time
 
 	mutex sync.Mutex
-	// reports is keyed by node number.
+	// reports and clocks are keyed by node number.
 	reports map[uint16]report
+	clocks  map[uint16]offsetRange
 }
 
 // runRound sends one request to each node that replicates a shard of trackers.
@@ -52,7 +53,7 @@ func runRound(ctx context.Context, cluster Cluster, trackers []*Tracker) {
 		if err != nil {
 			continue
 		}
-		poll := &shardPoll{tracker: tracker, startedAt: startedAt, reports: map[uint16]report{}}
+		poll := &shardPoll{tracker: tracker, startedAt: startedAt, reports: map[uint16]report{}, clocks: map[uint16]offsetRange{}}
 		poll.definition, _ = state.GetShard(tracker.shard)
 		for _, node := range state.ListReplicaNodes(tracker.shard) {
 			key := destination{country, node}
@@ -80,6 +81,9 @@ func pollNode(ctx context.Context, cluster Cluster, country string, node entry.N
 	}
 	erasureDeadline := time.Duration(min(response.ErasureDeadlineMs, uint64(math.MaxInt64/time.Millisecond))) * time.Millisecond
 	for index, position := range response.Positions {
+		if response.Clock > 0 {
+			polls[index].addClock(node.Number, newOffsetRange(response.Clock, polls[index].startedAt))
+		}
 		if position == 0 {
 			continue
 		}

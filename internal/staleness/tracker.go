@@ -47,6 +47,8 @@ type Tracker struct {
 	answeredAt            atomic.Pointer[time.Time]
 	erasureDeadline       atomic.Int64
 	needsOnlyRestrictions atomic.Bool
+	// clockOffset is GetTime minus the time since monotonicOrigin, or nil before a majority has answered.
+	clockOffset atomic.Pointer[int64]
 
 	mutex   sync.Mutex
 	pending []confirmation

@@ -80,7 +80,7 @@ func (c *Cluster) raiseHeadPosition(position uint64) uint64 {
 
 // ListOwnGrants implements Source.
 func (c *Cluster) ListOwnGrants(ctx context.Context) ([]entry.Grant, error) {
-	held, err := c.Client.ListGrants(ctx, c.Shard, c.GetPublicKey())
+	held, err := c.Client.ListAcceptedGrants(ctx, c.Shard, c.GetPublicKey())
 	grants := make([]entry.Grant, len(held))
 	for index := range held {
 		grants[index] = held[index].Grant

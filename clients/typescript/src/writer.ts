@@ -100,7 +100,9 @@ type WriterGrant = Response<"AppendService/GetWriterState">["grants"][number] & 
 
 /** Appends to one stream of a shard, one entry at a time and in the order of the calls. */
 export class Writer {
-  /** The key's live grants that may append, newest first. It is undefined after any outcome that uses no sequence number. */
+  /** The grant of the latest entry. The node then lists no grant from an unrelated issuer, even after that one is pruned. */
+  private previousGrant = 0n;
+  /** The key's accepted grants that may append, oldest first. It is undefined after any outcome that uses no sequence number. */
   private grants: WriterGrant[] | undefined;
   private lastAppend: Promise<unknown> = Promise.resolve();
   private queueLength = 0;
@@ -167,6 +169,7 @@ export class Writer {
     try {
       const registry = await this.country.getRegistry(this.shard, signal);
       const grant = await this.selectGrant(events, signal);
+      this.previousGrant = grant.position;
       const header = { grant: grant.position, stream: this.stream, sequence: grant.nextSequence };
       const shardId = registry.getShard(this.shard).id;
       // Without a random session, the fallbacks of two writers with one sequence number would be the same entry.
@@ -198,7 +201,7 @@ export class Writer {
       let fromGrant = 0n;
       do {
         ensure(pages.length < MAX_GRANT_PAGES, "limit_exceeded", `more than ${MAX_GRANT_PAGES} pages of grants`);
-        const request = { shard, fromGrant: String(fromGrant) };
+        const request = { shard, fromGrant: String(fromGrant), previousGrant: String(this.previousGrant) };
         const page = await endpoint.callMethod("AppendService/GetWriterState", request, signal);
         pages.push(page.grants);
         fromGrant = page.nextGrant;
@@ -207,7 +210,7 @@ export class Writer {
     });
     const holder = `key ${this.key.publicKey.toString("hex")}`;
     ensure(grants.length > 0, "unknown_grant", `${holder} has no live grant in ${shard}`);
-    const appendGrants = grants.filter(({ permissions }) => permissions & Permission.append).reverse();
+    const appendGrants = grants.filter(({ permissions }) => permissions & Permission.append);
     ensure(appendGrants.length > 0, "permission_denied", `${holder} lacks the append permission in ${shard}`);
     return appendGrants.map((grant) => ({
       ...grant,

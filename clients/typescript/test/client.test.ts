@@ -73,6 +73,21 @@ test("a writer finds its grant beyond the first page", async () => {
   getReceipt(await writer.appendEvents([createEvent("paged", "299.0.".padEnd(128, "t"))]));
 });
 
+test("a writer signs under the first grant that allows the entry, and under none from an unrelated issuer", async () => {
+  const { key } = await cluster.createGrantedKey("first", "append", "--types", "gate_");
+  await cluster.createGrantedKey("stranger", "append,grant");
+  const grantFlags = ["--public-key", key.publicKey.toString("hex"), "--allow", "append"];
+  await cluster.appendByCommand("grant", ...grantFlags, "--subject", "second", "--types", "gate_,loaded");
+  const writer = cluster.createClient({ key }).createWriter(SHARD);
+  for (const type of ["loaded", "gate_in"]) getReceipt(await writer.appendEvents([createEvent("selection", type)]));
+  await cluster.appendByCommand("grant", ...grantFlags, "--subject", "unaccepted", "--key-file", "stranger.key");
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("selection", "other")])), "refused type_not_allowed");
+  assert.deepEqual(
+    findRecords(await readAll(admin), "selection").map(({ subject }) => subject),
+    ["second", "first"],
+  );
+});
+
 test("erased events become stubs that their tombstone covers", async () => {
   const receipt = getReceipt(
     await admin.createWriter(SHARD).appendEvents([createEvent("kept"), createEvent("erased")]),

@@ -21,7 +21,7 @@ type Relay interface {
 
 // ReaderState is a consumer's knowledge of who may read.
 type ReaderState interface {
-	CanRead(key entry.PublicKey) bool
+	CanReadAt(key entry.PublicKey, timestamp int64) bool
 	InspectVerifier(inspect func(*verifier.Verifier))
 }
 

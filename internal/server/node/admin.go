@@ -32,7 +32,7 @@ func (s *adminService) authorizeOperator(ctx context.Context, name string, shard
 	if slices.ContainsFunc(shardPermissions, func(permission entry.Permissions) bool { return hosted.HasPermission(caller.PublicKey, permission) }) {
 		return hosted, nil
 	}
-	if len(shardPermissions) == 0 || s.registry.HasPermission(caller.PublicKey, entry.PermissionConfigure) {
+	if len(shardPermissions) == 0 || s.registry.HasPermission(caller.PublicKey, entry.PermissionConfigure, s.env.RegistryClock.GetTime()) {
 		return hosted, (*registryReplica)(s).Authorize(caller, entry.PermissionConfigure)
 	}
 	// The grant may be one that the leader has just acknowledged.

@@ -8,7 +8,7 @@ func (n *Node) classifyCaller(caller transport.Peer) transport.Class {
 		return transport.ClassNode
 	}
 	// Every live grant contains the empty set of permissions.
-	if n.registry.HasPermission(caller.PublicKey, 0) {
+	if n.registry.HasPermission(caller.PublicKey, 0, n.env.RegistryClock.GetTime()) {
 		return transport.ClassGranted
 	}
 	for _, hosted := range n.shards.Load().byName {

@@ -86,7 +86,7 @@ func (s *appendService) GetWriterState(ctx context.Context, request *connect.Req
 	default:
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "public_key has %d bytes, expected %d", len(request.Msg.PublicKey), len(key))
 	}
-	return newResponse(hosted.GetWriterState(ctx, caller, key, request.Msg.FromGrant))
+	return newResponse(hosted.GetWriterState(ctx, caller, key, request.Msg))
 }
 
 // peerService is a Node as an apiconnect.PeerServiceHandler. It answers even for a replica that

@@ -160,7 +160,7 @@ func (*registryReplica) CheckServing() error { return nil }
 
 // Authorize implements readservice.Replica.
 func (r *registryReplica) Authorize(caller transport.Peer, permission entry.Permissions) error {
-	if !r.registry.HasPermission(caller.PublicKey, permission) {
+	if !r.registry.HasPermission(caller.PublicKey, permission, r.env.RegistryClock.GetTime()) {
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in %s; issue one with `chainlog grant`",
 			caller.PublicKey, permission, r.registry.GetVersion().GetName())
 	}

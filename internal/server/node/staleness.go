@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -18,6 +19,7 @@ func (n *Node) startStalenessMonitor() {
 	monitor, limit := staleness.NewMonitor((*stalenessCluster)(n)), time.Duration(n.config.MaxStaleness)
 	monitor.SetLimit(limit)
 	n.env.Staleness = monitor
+	n.env.RegistryClock = monitor.TrackShard(n.registry.GetVersion().GetName(), time.Now(), func() uint64 { return math.MaxUint64 })
 	n.startTask(func(ctx context.Context) error {
 		monitor.Run(ctx)
 		return nil
@@ -40,6 +42,7 @@ func (b *readBackend) ReportPositions(request *api.GetPositionsRequest) *api.Get
 		Nonce: request.Nonce, Positions: make([]uint64, len(request.ShardIdPrefixes)),
 		RestrictionPositions: make([]uint64, len(request.ShardIdPrefixes)),
 		ErasureDeadlineMs:    uint64(time.Duration(b.config.ErasureDeadline).Milliseconds()),
+		Clock:                time.Now().UnixMicro(),
 	}
 	shards := b.shards.Load()
 	var shardID entry.Hash

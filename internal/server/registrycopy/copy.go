@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -131,9 +130,9 @@ func (c *Copy) GetVersion() *Version { return c.version.Load() }
 // GetStore returns the copy's records.
 func (c *Copy) GetStore() *storage.ShardStore { return c.store }
 
-// HasPermission reports whether key holds a live grant with permission in the registry.
-func (c *Copy) HasPermission(key entry.PublicKey, permission entry.Permissions) bool {
-	return c.verifier.Load().HasPermission(key, permission, time.Now().UnixMicro())
+// HasPermission reports whether key holds a grant with permission in the registry that is live at timestamp.
+func (c *Copy) HasPermission(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
+	return c.verifier.Load().HasPermission(key, permission, timestamp)
 }
 
 // ExtendFrom copies records from the node's own replica or from a backup, up to the head in note.

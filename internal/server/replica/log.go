@@ -31,6 +31,8 @@ type memoryLog struct {
 	// endOffsets[i] is baseOffset plus the size of entries[:i+1].
 	endOffsets []uint64
 	baseOffset uint64
+	// baseTimestamp is that of the last proposal that discardThrough released, or 0.
+	baseTimestamp int64
 }
 
 func (l *memoryLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }
@@ -99,6 +101,17 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	}
 }
 
+// findLastTimestamp returns the timestamp of the last known proposal up to index, or 0.
+func (l *memoryLog) findLastTimestamp(index uint64) int64 {
+	for _, e := range slices.Backward(l.entries[:l.clampCount(index)]) {
+		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+			_, timestamp, _ := newDecoder(e.GetData()).readProposalHeader()
+			return timestamp
+		}
+	}
+	return l.baseTimestamp
+}
+
 // discardThrough releases the entries up to index.
 func (l *memoryLog) discardThrough(index uint64) {
 	count := l.clampCount(index)
@@ -106,6 +119,7 @@ func (l *memoryLog) discardThrough(index uint64) {
 		return
 	}
 	last := l.entries[count-1]
+	l.baseTimestamp = l.findLastTimestamp(index)
 	l.base, l.baseOffset = entryID{term: last.GetTerm(), index: last.GetIndex()}, l.endOffsets[count-1]
 	clear(l.entries[:count])
 	l.entries, l.endOffsets = l.entries[count:], l.endOffsets[count:]

@@ -3,14 +3,15 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
-	"github.com/ridgeway-exchange/chainlog/verifier"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
+	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
 )
 
 // permissionCacheDuration is how long a cached permission is used if authority does not change.
@@ -39,6 +40,9 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 		if permission == entry.PermissionRead && s.env.AuthenticateNode(caller) == nil {
 			return s.CheckNetwork(caller)
 		}
+		if err := s.getClock().CheckTime(); err != nil && s.hasPermissionAtLogTime(caller.PublicKey, permission) {
+			return err
+		}
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in shard %s; issue one with `chainlog grant`",
 			caller.PublicKey, permission, s.name)
 	}
@@ -62,17 +66,27 @@ func (s *Runner) CheckNetwork(caller transport.Peer) error {
 	return nil
 }
 
+// getClock returns the source of the time by which the shard's grants expire.
+func (s *Runner) getClock() *staleness.Tracker { return cmp.Or(s.staleness, s.env.RegistryClock) }
+
+func (s *Runner) hasPermissionAtLogTime(key entry.PublicKey, permission entry.Permissions) bool {
+	s.verifierMutex.Lock()
+	defer s.verifierMutex.Unlock()
+	return s.applier.GetVerifier().HasPermission(key, permission, 0)
+}
+
 // HasPermission reports whether key holds a live grant with permission. It takes no lock while the
 // answer is cached, because every write to a subscriber asks.
 func (s *Runner) HasPermission(key entry.PublicKey, permission entry.Permissions) bool {
-	now, cacheKey := time.Now().UnixMicro(), permissionKey{key, permission}
+	now, cacheKey := s.getClock().GetTime(), permissionKey{key, permission}
 	if validUntil, found := s.permissions.Load().Load(cacheKey); found && now < validUntil.(int64) {
 		return true
 	}
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
 	state, validUntil := s.applier.GetVerifier(), now+permissionCacheDuration.Microseconds()
-	if state.HasPermission(key, permission, validUntil) {
+	// The margin keeps the log's time from passing the expiry while the answer is cached.
+	if state.HasPermission(key, permission, max(now, state.GetTimestamp())+2*permissionCacheDuration.Microseconds()) {
 		s.permissions.Load().Store(cacheKey, validUntil)
 		return true
 	}
@@ -93,7 +107,7 @@ func (s *Runner) ListGrants(key entry.PublicKey, permission entry.Permissions) (
 
 // GetWriterState returns the live grants and the streams of key, as of a position that covers every
 // entry acknowledged before the call. Another caller than the key's holder needs the read permission.
-func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key entry.PublicKey, fromGrant uint64) (*api.GetWriterStateResponse, error) {
+func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key entry.PublicKey, request *api.GetWriterStateRequest) (*api.GetWriterStateResponse, error) {
 	if _, err := s.ConfirmPosition(ctx); err != nil {
 		return nil, err
 	}
@@ -106,35 +120,52 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 		return nil, err
 	}
 	s.verifierMutex.Lock()
-	defer s.verifierMutex.Unlock()
-	state := s.applier.GetVerifier()
-	roots, _ := state.GetGrant(entry.RootGrant)
-	response := &api.GetWriterStateResponse{ShardId: s.id[:], Position: state.GetPosition(), RootStreams: encodeStreams(roots)}
-	now := max(time.Now().UnixMicro(), state.GetTimestamp())
-	// Anyone who may delegate can give key any number of grants.
-	const maxPageBytes = 2 << 20
-	pageBytes := 0
-	for _, grant := range state.ListGrantsOf(key) {
-		switch {
-		case !grant.IsLive(now):
-			response.EndedGrant, response.RevokedAt = transport.EncodeError(grant.CheckLive(now)), grant.RevokedAt
-		case pageBytes >= maxPageBytes:
-			response.NextGrant = cmp.Or(response.NextGrant, grant.Position)
-		case grant.Position >= fromGrant:
-			encoded := &api.WriterGrant{
-				Position: grant.Position, Permissions: uint32(grant.Permissions), TypePrefixes: grant.TypePrefixes,
-				Expiry: grant.ExpiresAt, Depth: uint32(grant.Depth), Streams: encodeStreams(grant), Subject: grant.Subject,
-			}
-			response.Grants, pageBytes = append(response.Grants, encoded), pageBytes+proto.Size(encoded)
-		}
+	query, err := writerstate.NewQuery(s.applier.GetVerifier(), key, request)
+	s.verifierMutex.Unlock()
+	if err != nil {
+		return nil, err
 	}
-	return response, nil
+	// An idle shard's time stands still, and only a committed timestamp makes an expiry final.
+	if query.HasExpiryBy(s.getClock().GetTime()) {
+		timestamp, err := (*commitTarget)(s).ConfirmTimestamp(ctx)
+		if err != nil {
+			return nil, entry.Errorf(entry.CodeNoQuorum, "this replica of shard %s cannot confirm the log time: %v", s.name, err)
+		}
+		query.AdvanceTime(timestamp)
+	}
+	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Assignments: &s.assignments})
+	if err == nil {
+		return response, nil
+	}
+	if errors.Is(err, storage.ErrNotStored) {
+		s.lacksHistory.Notify()
+	} else {
+		s.ReportError(err)
+	}
+	return nil, entry.Errorf(entry.CodeUnavailable, "this replica of shard %s cannot read the history of the grants: %v", s.name, err)
 }
 
-func encodeStreams(grant verifier.Grant) []*api.StreamState {
-	streams := make([]*api.StreamState, len(grant.Streams))
-	for i, stream := range grant.Streams {
-		streams[i] = &api.StreamState{Stream: uint32(stream.Number), NextSequence: stream.LastSequence + 1}
+// appliedStore is a writerstate.Store with every record that was applied before its first call.
+type appliedStore struct {
+	runner    *Runner
+	hasWaited bool
+}
+
+func (s *appliedStore) waitForStore() *storage.ShardStore {
+	if !s.hasWaited {
+		s.runner.applyMutex.Lock()
+		s.hasWaited = true
+		s.runner.applyMutex.Unlock()
 	}
-	return streams
+	return s.runner.store
+}
+
+// GetRecord implements writerstate.Store.
+func (s *appliedStore) GetRecord(position uint64) (entry.Record, error) {
+	return s.waitForStore().GetRecord(position)
+}
+
+// FindSequence implements writerstate.Store.
+func (s *appliedStore) FindSequence(grant uint64, stream uint8, sequence uint64) (uint64, error) {
+	return s.waitForStore().FindSequence(grant, stream, sequence)
 }

@@ -27,9 +27,8 @@ func (s *Runner) ListLiveGrants() (grants []entry.GrantState, position uint64) {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
 	state := s.applier.GetVerifier()
-	now := max(time.Now().UnixMicro(), state.GetTimestamp())
 	for _, grant := range state.ListGrants() {
-		if grant.IsLive(now) {
+		if grant.IsLive(state.GetTimestamp()) {
 			grants = append(grants, grant.GrantState)
 		}
 	}

@@ -67,6 +67,8 @@ type Environment struct {
 	// MaxLeaderStreams is the number of append streams above which a node spreads them over the replicas.
 	MaxLeaderStreams int
 
+	// RegistryClock gives the time by which the registry's grants expire. Its staleness is not used.
+	RegistryClock *staleness.Tracker
 	// GetRegistry returns the node's current registry.
 	GetRegistry func() *registry.State
 	// AuthenticateNode fails unless the caller is a node of the registry.
@@ -129,6 +131,8 @@ type Runner struct {
 	needsSalvage atomic.Bool
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
+	// assignments is the cache of writerstate.History.
+	assignments sync.Map
 
 	heads       headState
 	syncs       *syncScheduler

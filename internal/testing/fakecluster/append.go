@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -199,25 +201,32 @@ func (s *appendService) GetWriterState(_ context.Context, request *connect.Reque
 	s.cluster.appendMutex.Lock()
 	defer s.cluster.appendMutex.Unlock()
 	state := s.cluster.updateIndex(log)
-	root, _ := state.GetGrant(entry.RootGrant)
-	response := &api.GetWriterStateResponse{ShardId: log.ID[:], Position: state.GetPosition(), RootStreams: listStreams(&root)}
-	for _, grant := range state.ListGrantsOf(entry.PublicKey(request.Msg.GetPublicKey())) {
-		if grant.IsLive(state.GetTimestamp()) && !slices.Contains(s.getBehavior().OmittedPositions, grant.Position) {
-			response.Grants = append(response.Grants, &api.WriterGrant{
-				Position: grant.Position, Permissions: uint32(grant.Permissions), TypePrefixes: grant.TypePrefixes,
-				Expiry: grant.ExpiresAt, Depth: uint32(grant.Depth), Streams: listStreams(&grant), Subject: grant.Subject,
-			})
-		}
+	query, err := writerstate.NewQuery(state.Verifier, entry.PublicKey(request.Msg.GetPublicKey()), request.Msg)
+	if err != nil {
+		return nil, err
 	}
+	response, err := query.BuildResponse(writerstate.History{Store: indexedLog{log, state}, Assignments: &sync.Map{}})
+	if err != nil {
+		return nil, err
+	}
+	response.Grants = slices.DeleteFunc(response.Grants, func(grant *api.WriterGrant) bool {
+		return slices.Contains(s.getBehavior().OmittedPositions, grant.Position)
+	})
 	return connect.NewResponse(response), nil
 }
 
-func listStreams(grant *verifier.Grant) []*api.StreamState {
-	var streams []*api.StreamState
-	for number := range uint32(1 << 8) {
-		if last := grant.GetStream(uint8(number)).LastSequence; last > 0 {
-			streams = append(streams, &api.StreamState{Stream: number, NextSequence: last + 1})
-		}
-	}
-	return streams
+// indexedLog is a log as a writerstate.Store.
+type indexedLog struct {
+	log   *logtest.Log
+	index *sequenceIndex
+}
+
+// GetRecord implements writerstate.Store.
+func (l indexedLog) GetRecord(position uint64) (entry.Record, error) {
+	return l.log.GetRecord(position), nil
+}
+
+// FindSequence implements writerstate.Store.
+func (l indexedLog) FindSequence(grant uint64, stream uint8, sequence uint64) (uint64, error) {
+	return l.index.saved[getSequenceKey(&entry.Entry{Grant: grant, Stream: stream, Sequence: sequence})].position, nil
 }

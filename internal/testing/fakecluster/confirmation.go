@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +17,7 @@ func (s *readService) GetPositions(_ context.Context, request *connect.Request[a
 	prefixes := request.Msg.GetShardIdPrefixes()
 	response := &api.GetPositionsResponse{
 		Nonce: request.Msg.GetNonce(), Positions: make([]uint64, len(prefixes)), ErasureDeadlineMs: uint64(staleness.DefaultErasureDeadline.Milliseconds()),
+		Clock: time.Now().UnixMicro(),
 	}
 	s.cluster.mutex.Lock()
 	logs := maps.Clone(s.cluster.logs)

@@ -34,7 +34,7 @@ func (c *Controller) Run(ctx context.Context, onReady func() error) error {
 	if c.Client.GetSigner() == nil {
 		return entry.Errorf(entry.CodeInvalidConfiguration, "the controller needs a key_file")
 	}
-	grants, err := c.Client.ListGrants(ctx, entry.GetRegistryName(c.Country), c.Client.GetSigner().GetPublicKey())
+	grants, err := c.Client.ListAcceptedGrants(ctx, entry.GetRegistryName(c.Country), c.Client.GetSigner().GetPublicKey())
 	if err != nil {
 		return err
 	}

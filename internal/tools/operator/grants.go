@@ -1,26 +1,33 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// isLive reports whether an entry under grant could be accepted now. An idle shard's own
-// timestamp trails the clock.
-func isLive(state *verifier.Verifier, grant verifier.Grant) bool {
-	return grant.IsLive(max(state.GetTimestamp(), time.Now().UnixMicro()))
+// getConfirmedVerifier returns a state that covers every entry acknowledged before the call.
+func getConfirmedVerifier(ctx context.Context, logClient *client.Client, shard entry.ShardName) (*verifier.Verifier, error) {
+	head, err := logClient.GetConfirmedHead(ctx, shard, entry.GenesisPosition)
+	if err != nil {
+		return nil, err
+	}
+	state, err := logClient.GetVerifier(ctx, shard)
+	if err == nil && state.GetPosition() < head.Size {
+		return nil, entry.Errorf(entry.CodeNoQuorum, "shard %s has lost its majority, and no replica that answers has reached position %d", shard, head.Size)
+	}
+	return state, err
 }
 
-// ListLiveGrants returns the grants, other than the root keys, that are neither revoked nor expired.
-func ListLiveGrants(state *verifier.Verifier) []verifier.Grant {
-	return slices.DeleteFunc(state.ListGrants(), func(grant verifier.Grant) bool {
-		return grant.Position == entry.RootGrant || !isLive(state, grant)
-	})
+// findLiveGrant judges expiry by the time of the last entry, so it never misses a live grant.
+func findLiveGrant(state *verifier.Verifier, position uint64) (_ verifier.Grant, isLive bool) {
+	grant, found := state.GetGrant(position)
+	return grant, found && grant.IsLive(state.GetTimestamp())
 }
 
 // GrantSelection is the live grants of a shard, divided by whether a key can issue them again
@@ -28,39 +35,148 @@ func ListLiveGrants(state *verifier.Verifier) []verifier.Grant {
 type GrantSelection struct {
 	// Own are the grants that the key issued, and for a key that holds a grant from the root keys
 	// also the root's other grants.
-	Own []entry.Grant
-	// Delegated are the grants that the holders of those issued in turn.
-	Delegated []entry.Grant
+	Own []entry.GrantState
+	// Delegated are the grants that the holders of those issued in turn. One that its key has not
+	// accepted keeps only the read permission, because the key would accept it from the operator.
+	Delegated []entry.GrantState
+	// Unrelated are the grants of other keys that descend from neither.
+	Unrelated []entry.GrantState
+	// Withdrawn are the grants whose key, or an issuer's key, has lost a grant in the destination.
+	Withdrawn []entry.GrantState
 }
 
-// SelectGrants reads the live grants of a shard that descend from the client's key.
-func SelectGrants(ctx context.Context, logClient *client.Client, shard entry.ShardName) (GrantSelection, error) {
-	state, err := logClient.GetVerifier(ctx, shard)
+// SelectGrants reads the live grants of source that descend from the client's key. destination is
+// empty while that shard does not exist.
+func SelectGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName) (selection GrantSelection, err error) {
+	var history grantHistory
+	if destination != "" {
+		if history, err = fetchGrantHistory(ctx, logClient, destination); err != nil {
+			return selection, fmt.Errorf("read the revocations in %s: %w", destination, err)
+		}
+	}
+	state, err := getConfirmedVerifier(ctx, logClient, source)
 	if err != nil {
-		return GrantSelection{}, err
+		return selection, err
 	}
-	key := logClient.GetSigner().GetPublicKey()
-	grants := ListLiveGrants(state)
-	isIssuer, isSelected := make(map[uint64]bool), make(map[uint64]bool)
-	for _, grant := range grants {
-		if grant.PublicKey == key {
-			isIssuer[grant.Position] = true
-			isIssuer[entry.RootGrant] = isIssuer[entry.RootGrant] || grant.Parent == entry.RootGrant
-		}
+	grants := state.ListGrants()[1:]
+	isUnaccepted, err := findUnacceptedGrants(ctx, logClient, source, grants)
+	if err != nil {
+		return selection, err
 	}
-	var selection GrantSelection
+	grants = slices.DeleteFunc(grants, func(grant verifier.Grant) bool { return !grant.IsLive(state.GetTimestamp()) })
+	key, isWithdrawn := logClient.GetSigner().GetPublicKey(), history.findWithdrawnKeys()
+	// childLists has, for each grant, the list to which its children belong.
+	childLists := map[uint64]*[]entry.GrantState{entry.RootGrant: &selection.Unrelated}
+	if slices.ContainsFunc(grants, func(grant verifier.Grant) bool {
+		return grant.PublicKey == key && grant.Parent == entry.RootGrant && !isUnaccepted[grant.Position]
+	}) {
+		childLists[entry.RootGrant] = &selection.Own
+	}
 	for _, grant := range grants { // A parent precedes its children.
-		switch {
-		case grant.PublicKey == key:
-			continue
-		case isIssuer[grant.Parent]:
-			selection.Own = append(selection.Own, grant.Grant)
-		case isSelected[grant.Parent]:
-			selection.Delegated = append(selection.Delegated, grant.Grant)
-		default:
+		list := childLists[grant.Parent]
+		if grant.PublicKey == key && !isUnaccepted[grant.Position] && list != &selection.Delegated {
+			childLists[grant.Position] = &selection.Own
 			continue
 		}
-		isSelected[grant.Position] = true
+		if isWithdrawn[grant.PublicKey] && list != &selection.Unrelated {
+			list = &selection.Withdrawn
+		}
+		if childLists[grant.Position] = list; list == &selection.Own {
+			childLists[grant.Position] = &selection.Delegated
+		}
+		if isUnaccepted[grant.Position] && (list == &selection.Delegated || len(grant.Rotations) > 0) {
+			grant.Permissions, grant.TypePrefixes, grant.Depth = grant.Permissions&entry.PermissionRead, nil, 0
+		}
+		if grant.PublicKey != key && grant.Permissions != 0 {
+			*list = append(*list, grant.GrantState)
+		}
 	}
 	return selection, nil
+}
+
+// findUnacceptedGrants asks about each key that holds several of grants.
+func findUnacceptedGrants(ctx context.Context, logClient *client.Client, shard entry.ShardName, grants []verifier.Grant) (map[uint64]bool, error) {
+	positionsByKey, isUnaccepted := map[entry.PublicKey][]uint64{}, map[uint64]bool{}
+	for _, grant := range grants {
+		positionsByKey[grant.PublicKey] = append(positionsByKey[grant.PublicKey], grant.Position)
+	}
+	for key, positions := range positionsByKey {
+		if len(positions) == 1 {
+			continue
+		}
+		held, err := logClient.ListGrants(ctx, shard, key)
+		if err != nil {
+			return nil, err
+		}
+		for _, grant := range held {
+			isUnaccepted[grant.Position] = grant.IsUnaccepted
+		}
+	}
+	return isUnaccepted, nil
+}
+
+// CopyGrants issues in destination the grants that SelectGrants has read from source. It returns the
+// result of each entry, including those that repeat a revocation or rotation that source has had since.
+//
+// A revocation in all shards checks the destination after it has changed the source, and this checks
+// the source after it has changed the destination, so one of the two sees the other.
+func CopyGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, originals []entry.GrantState) (results []client.Result, copyCount int) {
+	// A key signs under the grant that it received first.
+	originals = slices.SortedFunc(slices.Values(originals), func(a, b entry.GrantState) int { return cmp.Compare(a.GetAssignedAt(), b.GetAssignedAt()) })
+	grants := make([]entry.Grant, len(originals))
+	for i := range originals {
+		grants[i] = originals[i].Grant
+	}
+	copies := map[uint64]entry.GrantState{}
+	for i, result := range logClient.Grant(ctx, destination, grants...) {
+		switch failure := entry.AsError(result.Err); {
+		case failure == nil:
+			copies[result.Receipt.Position] = originals[i]
+		case failure.Code == entry.CodeInvalidTarget: // The grant has expired since the source's last entry.
+			continue
+		default:
+			result.Err = entry.Errorf(failure.Code, "copying the grant of %q failed: %s", grants[i].Subject, failure.Message)
+		}
+		results = append(results, result)
+	}
+	for len(copies) > 0 {
+		corrections, err := planCorrections(ctx, logClient, source, destination, copies)
+		if err != nil {
+			return append(results, client.Result{Outcome: client.Refused, Err: err}), len(copies)
+		}
+		if len(corrections) == 0 {
+			break
+		}
+		results = append(results, slices.DeleteFunc(logClient.AppendEntries(ctx, destination, corrections...), func(result client.Result) bool {
+			return entry.GetCode(result.Err) == entry.CodeInvalidTarget // Another command has ended the copy.
+		})...)
+	}
+	return results, len(copies)
+}
+
+// planCorrections returns the entries that make copies, which maps each copy's position to its original,
+// equal to the present state of source. It updates copies as if they were saved.
+func planCorrections(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, copies map[uint64]entry.GrantState) (corrections []entry.Entry, _ error) {
+	state, err := getConfirmedVerifier(ctx, logClient, source)
+	if err != nil {
+		return nil, fmt.Errorf("check %s for revocations during the copy: %w", source, err)
+	}
+	for position, original := range copies {
+		current, isLive := findLiveGrant(state, original.Position)
+		if isLive && current.PublicKey == original.PublicKey {
+			continue
+		}
+		held, err := logClient.ListGrants(ctx, destination, original.PublicKey)
+		switch {
+		case err != nil:
+			return nil, err
+		case !isLive:
+			delete(copies, position)
+			corrections = append(corrections, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: position}})
+		case slices.ContainsFunc(held, func(grant client.HeldGrant) bool { return grant.Position == position }):
+			copies[position] = current.GrantState
+			corrections = append(corrections, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: current.PublicKey}})
+		}
+	}
+	return corrections, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -70,21 +71,34 @@ func (s *clusterState) chooseMembers(options ShardOptions) ([]entry.Node, error)
 	return members, provision.CheckPlacement(members)
 }
 
+// GetCreatorGrant returns the grant that the client's key receives in a shard that it creates.
+func (o *Operator) GetCreatorGrant(ctx context.Context) (entry.Grant, error) {
+	registryName, key := entry.GetRegistryName(o.Country), o.Client.GetSigner().GetPublicKey()
+	grants, err := o.Client.ListAcceptedGrants(ctx, registryName, key)
+	if err != nil {
+		return entry.Grant{}, err
+	}
+	// A writer signs under the first grant that allows the entry.
+	index := slices.IndexFunc(grants, func(grant client.HeldGrant) bool { return grant.Permissions.Contains(entry.PermissionConfigure) })
+	if index < 0 {
+		return entry.Grant{}, entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the configure permission in %s", key, registryName)
+	}
+	if err := verifier.CheckShardCreator(grants[index].Position, grants[index].Parent); err != nil {
+		return entry.Grant{}, err
+	}
+	return grants[index].Grant, nil
+}
+
 func (o *Operator) buildGenesis(ctx context.Context, name entry.ShardName) ([]byte, error) {
-	registryName, signer := entry.GetRegistryName(o.Country), o.Client.GetSigner()
-	state, err := o.Client.GetVerifier(ctx, registryName)
+	creator, err := o.GetCreatorGrant(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// A writer signs under the key's oldest live grant that allows the entry.
-	grants := state.ListGrantsOf(signer.GetPublicKey())
-	index := slices.IndexFunc(grants, func(grant verifier.Grant) bool {
-		return isLive(state, grant) && grant.Permissions.Contains(entry.PermissionConfigure)
-	})
-	if index < 0 {
-		return nil, entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the configure permission in %s", signer.GetPublicKey(), registryName)
+	state, err := o.Client.GetVerifier(ctx, entry.GetRegistryName(o.Country))
+	if err != nil {
+		return nil, err
 	}
 	root, _ := state.GetGrant(entry.RootGrant)
-	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: name, Roots: root.Roots, Creator: grants[index].Grant}, signer)
+	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: name, Roots: root.Roots, Creator: creator}, o.Client.GetSigner())
 	return genesis, err
 }

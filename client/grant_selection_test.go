@@ -1,0 +1,142 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// appendType returns the saved entry of one event of eventType.
+func (f *fixture) appendType(writer *client.Writer, eventType string) *entry.Entry {
+	f.t.Helper()
+	receipt, err := writer.Append(f.t.Context(), entry.Event{Type: eventType, Key: []byte("container")})
+	testutil.RequireNoError(f.t, err)
+	return testutil.Must(entry.Decode(f.Log.GetRecord(receipt.Position).Data))
+}
+
+func TestWriterReturnsToTheOldestGrantThatAllowsAnEntry(t *testing.T) {
+	f := newFixture(t, 1)
+	narrow := f.Log.Admin.Delegate(entry.Grant{Subject: "gate", Permissions: entry.PermissionAppend, TypePrefixes: []string{"gate_"}})
+	wide := f.Log.AddWriter("gate", entry.PermissionAppend)
+	writer := f.NewClient(narrow.Signers[0]).NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		hold, gate := f.appendType(writer, "hold"), f.appendType(writer, "gate_out")
+		requireEqual(t, "grants", fmt.Sprint(hold.Grant, gate.Grant), fmt.Sprint(wide.Grant, narrow.Grant))
+		requireEqual(t, "sequence numbers", fmt.Sprint(hold.Sequence, gate.Sequence), fmt.Sprint(sequence, sequence))
+	}
+}
+
+func TestWriterFindsAGrantThatWasRenewedJustAfterItsSessionOpened(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.newWriter(client.WriterOptions{})
+	f.appendType(writer, "scan")
+	renewed := f.Log.AddWriter("scanner", entry.PermissionAppend)
+	f.Log.Admin.Revoke(f.scanner)
+	requireEqual(t, "grant", f.appendType(writer, "scan").Grant, renewed.Grant)
+}
+
+func TestWriterWaitsForItsIssuerAfterItsGrantIsPruned(t *testing.T) {
+	f := newFixture(t, 1)
+	broker := f.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionGrant | entry.PermissionAppend, Depth: 1})
+	writer := f.newWriter(client.WriterOptions{})
+	f.appendType(writer, "scan")
+	forged := newGrant("scanner")
+	forged.Subject = "forged"
+	broker.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &forged})
+	f.Log.Admin.Revoke(f.scanner)
+	f.Log.AppendCheckpoint()
+	renewed := f.Log.AddWriter("scanner", entry.PermissionAppend)
+	requireEqual(t, "grant", f.appendType(writer, "scan").Grant, renewed.Grant)
+}
+
+func TestRotationAwayAndBackSavesNoRefusedEntryAndStopsNoWriter(t *testing.T) {
+	f := newFixture(t, 1)
+	writer, signer := f.newWriter(client.WriterOptions{}), f.scanner.Signers[0]
+	f.requireSaved(writer, "first")
+	delayed := make(chan []byte, 1)
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		select {
+		case delayed <- append([]byte(nil), data...):
+			return newUnknownResult()
+		default:
+			return handle(data)
+		}
+	})
+	f.Log.Admin.Rotate(f.scanner, logtest.NewSigner("other"))
+	result := appendAll(t, writer, "delayed")[0]
+	f.Nodes[0].SetBehavior(fakecluster.Behavior{})
+	f.Log.Admin.Rotate(f.scanner, signer)
+	f.Commit(f.Log, <-delayed)
+	f.requirePayloads("first", "delayed")
+	requireEqual(t, "outcome", result.Outcome, client.Unknown)
+	testutil.WaitUntil(t, "the Writer uses the returned grant", func() bool { return appendAll(t, writer, "last")[0].Outcome == client.Saved })
+	f.requirePayloads("first", "delayed", "last")
+}
+
+func TestConfirmationOfWrongKeySendsNoContent(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.newWriter(client.WriterOptions{})
+	f.requireSaved(writer, "first")
+	copies := make(chan bool, 16)
+	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		if hasPayload(decoded, "refused") {
+			copies <- true
+		}
+		return handle(data)
+	})
+	f.Log.Admin.Rotate(f.scanner, logtest.NewSigner("other"))
+	// A stalled connection can cause a second attempt, and with it an unknown outcome.
+	if result := appendAll(t, writer, "refused")[0]; result.Outcome != client.Unknown {
+		testutil.RequireCode(t, result.Err, entry.CodeWrongKey)
+		requireEqual(t, "copies of the refused entry", len(copies), 1)
+	}
+}
+
+func TestConfirmationDoesNotResendAnEntryThatIsReportedAsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.newWriter(client.WriterOptions{})
+	f.requireSaved(writer, "first")
+	// The entry expires after its refusal, while its successor's attempt delays the confirmation.
+	// On a slow machine its outcome is unknown instead.
+	var result client.Result
+	var hasRefused atomic.Bool
+	isReported := make(chan struct{})
+	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		if hasPayload(decoded, "expired") && !hasRefused.Swap(true) {
+			if err := writer.AppendAsync(t.Context(), []entry.Event{newEvent("successor")}, func(client.Result) {}); err == nil {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return fakecluster.NewRefusal(entry.Errorf(entry.CodeSequenceGap, "injected"))
+		}
+		<-isReported
+		return handle(data)
+	})
+	testutil.RequireNoError(t, writer.AppendAsync(deadlineContext{t.Context(), time.Now().Add(60 * time.Millisecond)}, []entry.Event{newEvent("expired")}, func(reported client.Result) {
+		result = reported
+		close(isReported)
+	}))
+	<-isReported
+	f.requireSaved(writer, "last")
+	if result.Outcome == client.Refused && slices.Contains(listPayloads(t, f.Log), "expired") {
+		t.Fatalf("the log has the entry that was refused with %v", result.Err)
+	}
+}
+
+// deadlineContext gives an entry a deadline without ending, so that AppendAsync always queues it.
+type deadlineContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c deadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }

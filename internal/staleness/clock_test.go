@@ -1,0 +1,44 @@
+package staleness
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
+
+func shiftClock(offset time.Duration) fault {
+	return func(response *api.GetPositionsResponse) bool {
+		response.Clock = time.Now().Add(offset).UnixMicro()
+		return true
+	}
+}
+
+func TestTimeFollowsAMajorityOfTheReplicasClocks(t *testing.T) {
+	// The local clock is a day behind those that are right.
+	const right, ahead, behind = 24 * time.Hour, 48 * time.Hour, time.Hour
+	for name, rounds := range map[string][][]fault{
+		"one ahead":                 {{shiftClock(ahead), shiftClock(right), shiftClock(right)}},
+		"one behind":                {{shiftClock(behind), shiftClock(right), shiftClock(right)}},
+		"one ahead and one silent":  {{shiftClock(ahead), shiftClock(right), dropResponse}},
+		"one behind and one silent": {{shiftClock(behind), shiftClock(right), shiftClock(right)}, {shiftClock(behind), shiftClock(right), dropResponse}},
+		"all corrected":             {{shiftClock(ahead), shiftClock(ahead), shiftClock(ahead)}, {shiftClock(ahead), shiftClock(right), shiftClock(right)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startFixture(t, 1)
+				if f.trackers[0].CheckTime() == nil {
+					t.Fatal("CheckTime succeeded before any node had reported its clock")
+				}
+				for _, faults := range rounds {
+					f.setFaults(faults...)
+					time.Sleep(DefaultLimit)
+				}
+				if offset := time.Until(time.UnixMicro(f.trackers[0].GetTime())); offset.Round(time.Second) != right {
+					t.Fatalf("GetTime is %s ahead of the local clock, expected %s", offset, right)
+				}
+			})
+		})
+	}
+}

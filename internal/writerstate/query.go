@@ -1,0 +1,152 @@
+// Package writerstate answers GetWriterState: which grants a key holds, has accepted, and has lost
+// by rotation. Nothing here is part of a verdict.
+package writerstate
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const (
+	// MaxTargets bounds the targets of one request.
+	MaxTargets = 64
+	// maxPageBytes bounds the grants of one response. Anyone who may delegate can give a key any number.
+	maxPageBytes    = 2 << 20
+	maxFormerGrants = 1000
+)
+
+// Query is a request with copies of the grants that its answer needs, so that no I/O holds the state.
+type Query struct {
+	request  *api.GetWriterStateRequest
+	key      entry.PublicKey
+	shardID  entry.Hash
+	position uint64
+	// timestamp is the log time by which grants have expired.
+	timestamp int64
+	// held has the key's unpruned grants, in the order of their assignment.
+	held []verifier.Grant
+	// ancestors has their issuers and the root keys, by position.
+	ancestors map[uint64]verifier.Grant
+	// targetIssuers has the issuers of each target that exists.
+	targetIssuers map[uint64][]entry.Issuer
+	rotated       []entry.GrantState
+}
+
+// NewQuery copies from state what request asks about key.
+func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWriterStateRequest) (*Query, error) {
+	if len(request.Targets) > MaxTargets {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "targets has %d positions, expected at most %d", len(request.Targets), MaxTargets)
+	}
+	q := &Query{
+		request: request, key: key, shardID: state.GetShardID(), position: state.GetPosition(), timestamp: state.GetTimestamp(),
+		held: state.ListGrantsOf(key), ancestors: map[uint64]verifier.Grant{}, targetIssuers: map[uint64][]entry.Issuer{},
+	}
+	slices.SortFunc(q.held, func(a, b verifier.Grant) int { return cmp.Compare(a.GetAssignedAt(), b.GetAssignedAt()) })
+	q.ancestors[entry.RootGrant], _ = state.GetGrant(entry.RootGrant)
+	for i := range q.held {
+		for _, issuer := range q.held[i].Issuers {
+			if _, found := q.ancestors[issuer.Grant]; !found {
+				q.ancestors[issuer.Grant], _ = state.GetGrant(issuer.Grant)
+			}
+		}
+	}
+	for _, position := range request.Targets {
+		if target, found := state.GetGrant(position); found {
+			q.targetIssuers[position] = target.Issuers
+		}
+	}
+	if request.IncludeFormer {
+		q.rotated = state.ListRotatedGrants()
+	}
+	return q, nil
+}
+
+// HasExpiryBy reports whether a grant that may be in the response expires between the log's time and timestamp.
+func (q *Query) HasExpiryBy(timestamp int64) bool {
+	expires := func(grant entry.GrantState) bool { return grant.IsLive(q.timestamp) && grant.IsExpired(timestamp) }
+	return slices.ContainsFunc(q.rotated, expires) || slices.ContainsFunc(q.held, func(grant verifier.Grant) bool { return expires(grant.GrantState) })
+}
+
+// AdvanceTime judges expiry by timestamp, which no later entry of the shard may precede.
+func (q *Query) AdvanceTime(timestamp int64) { q.timestamp = max(q.timestamp, timestamp) }
+
+// BuildResponse answers the request. It reads history only for a key with several grants, or for former grants.
+func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, error) {
+	isAccepted, err := q.findAccepted(history)
+	if err != nil {
+		return nil, err
+	}
+	response := &api.GetWriterStateResponse{ShardId: q.shardID[:], Position: q.position, RootStreams: encodeStreams(q.ancestors[entry.RootGrant].Streams)}
+	pageBytes := 0
+	for i := range q.held {
+		grant := &q.held[i]
+		if err := grant.CheckLive(q.timestamp); err != nil {
+			if isAccepted[i] {
+				response.EndedGrant, response.RevokedAt = transport.EncodeError(err), grant.RevokedAt
+			}
+			continue
+		}
+		if !isAccepted[i] {
+			response.UnacceptedGrant = cmp.Or(response.UnacceptedGrant, grant.Position)
+		}
+		switch targets := q.listTargets(grant, isAccepted[i]); {
+		case !isAccepted[i] && !q.request.IncludeUnaccepted && len(targets) == 0:
+		case pageBytes >= maxPageBytes:
+			response.NextGrant = cmp.Or(response.NextGrant, grant.GetAssignedAt())
+		case grant.GetAssignedAt() >= q.request.FromGrant:
+			encoded := &api.WriterGrant{
+				Position: grant.Position, Permissions: uint32(grant.Permissions), TypePrefixes: grant.TypePrefixes,
+				Expiry: grant.ExpiresAt, Depth: uint32(grant.Depth), Streams: encodeStreams(grant.Streams), Subject: grant.Subject,
+				Parent: grant.Parent, IsUnaccepted: !isAccepted[i], Targets: targets,
+			}
+			response.Grants, pageBytes = append(response.Grants, encoded), pageBytes+proto.Size(encoded)
+		}
+	}
+	response.FormerGrants, err = q.listFormerGrants(history)
+	return response, err
+}
+
+// listTargets returns the targets for which the key should sign under grant. The shard refuses one that does not exist.
+func (q *Query) listTargets(grant *verifier.Grant, isAccepted bool) (targets []uint64) {
+	for _, target := range q.request.Targets {
+		issuers, exists := q.targetIssuers[target]
+		if target == grant.Position || (!exists && isAccepted) || slices.ContainsFunc(issuers, func(issuer entry.Issuer) bool { return issuer.Grant == grant.Position }) {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+func (q *Query) listFormerGrants(history History) (former []*api.FormerGrant, _ error) {
+	for _, grant := range q.rotated {
+		if grant.PublicKey == q.key || !grant.IsLive(q.timestamp) || len(former) == maxFormerGrants {
+			continue
+		}
+		for _, position := range append([]uint64{grant.Position}, grant.Rotations[:len(grant.Rotations)-1]...) {
+			assigned, err := history.readAssignment(position)
+			if err != nil {
+				return nil, err
+			}
+			if assigned.key == q.key {
+				former = append(former, &api.FormerGrant{Position: grant.Position, PublicKey: grant.PublicKey[:], RotatedAt: grant.GetAssignedAt()})
+				break
+			}
+		}
+	}
+	return former, nil
+}
+
+func encodeStreams(streams []verifier.Stream) []*api.StreamState {
+	encoded := make([]*api.StreamState, len(streams))
+	for i, stream := range streams {
+		encoded[i] = &api.StreamState{Stream: uint32(stream.Number), NextSequence: stream.LastSequence + 1}
+	}
+	return encoded
+}

@@ -1,0 +1,2 @@
+// Package authority tests the commands that issue, copy, rotate and revoke grants.
+package authority

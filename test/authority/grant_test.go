@@ -1,0 +1,74 @@
+package authority
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestOnlyAGrantOfTheSameIssuerIsARepeat(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "old-broker", "append,read,grant")
+	f.issueGrant("admin", "nl", "new-broker", "append,read,grant")
+	f.issueGrant("admin", "nl", "reader", "read")
+	first := f.issueGrant("old-broker", "nl", "scanner", "append")
+	f.requireGrantUsed("scanner", first)
+	f.requireRefusal("permission_denied", "reader", "grant", "nl", "--public-key", f.getKey("scanner"), "--subject", "scanner", "--allow", "append")
+	second := f.issueGrant("new-broker", "nl", "scanner", "append")
+	if repeated := f.issueGrant("new-broker", "nl", "scanner", "append"); second == first || repeated != second {
+		t.Fatalf("the receipts have positions %d, %d and %d, expected only the last two to be equal", first, second, repeated)
+	}
+	f.MustRun("", "revoke", "nl", "--public-key", f.getKey("old-broker"))
+	f.requireGrantUsed("scanner", second)
+}
+
+func TestLineOfAGrantFileCannotClearTheTypesFlag(t *testing.T) {
+	f := startFixture(t)
+	for types, exitCode := range map[string]int{"null": 0, "[]": 2, `""`: 2} {
+		line := fmt.Sprintf(`{"public_key":%q,"subject":"scanner","types":%s}`, f.getKey("scanner"), types)
+		f.Run(line, "grant", "nl", "--from-file", "-", "--allow", "append", "--types", "weighed").RequireExitCode(t, exitCode)
+	}
+	f.requireRefusal("type_not_allowed", "scanner", "append", "nl")
+}
+
+func TestKeyIgnoresGrantsOfUnrelatedIssuersUntilItAcceptsThem(t *testing.T) {
+	f := startFixture(t)
+	rotated := f.issueGrant("admin", "nl", "scanner", "append")
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	own := f.issueGrant("admin", "nl", "inspector", "append")
+	f.runAs("scanner", "rotate", "nl", "--new-public-key", f.getKey("inspector")).RequireExitCode(t, 0)
+	f.requireGrantUsed("inspector", own)
+
+	// The broker's grant precedes the renewal, and its parent has the operator's key.
+	f.issueGrant("broker", "nl", "inspector", "append", "--subject", "forged")
+	f.runAs("broker", "rotate", "nl", "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
+	renewed := f.issueGrant("admin", "nl", "inspector", "append", "--expires", "30d")
+	var accepted []uint64
+	for _, grant := range testutil.Must(f.Client.ListAcceptedGrants(harness.NewContext(t), "nl", f.getSigner("inspector").GetPublicKey())) {
+		accepted = append(accepted, grant.Position)
+	}
+	if fmt.Sprint(accepted) != fmt.Sprint([]uint64{own, renewed}) {
+		t.Fatalf("the accepted grants are %v, expected %d and %d", accepted, own, renewed)
+	}
+
+	f.runAs("inspector", "accept", "nl", "--grant", fmt.Sprint(rotated)).RequireExitCode(t, 0)
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
+	f.requireGrantUsed("inspector", rotated)
+}
+
+func TestNewProcessIgnoresAnUnrelatedGrantAfterItsOwnIsPruned(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	own := f.issueGrant("admin", "nl", "inspector", "append")
+	f.requireGrantUsed("inspector", own)
+	f.issueGrant("broker", "nl", "inspector", "append", "--subject", "forged")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
+	f.MustRun("", "checkpoint", "nl")
+	var err error
+	if result := f.runAs("inspector", "append", "nl"); result.ExitCode != exitRefused {
+		err = fmt.Errorf("append exited with %d", result.ExitCode)
+	}
+	testutil.ExpectFailure(t, "append exited with 0", err)
+}

@@ -1,0 +1,95 @@
+package authority
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func (f *fixture) requireGrantCounts(shard entry.ShardName, expected map[string]int) {
+	f.t.Helper()
+	for name, count := range expected {
+		if grants := testutil.Must(f.Client.ListGrants(harness.NewContext(f.t), shard, f.getSigner(name).GetPublicKey())); len(grants) != count {
+			f.t.Errorf("%s holds %d live grants in %s, expected %d", name, len(grants), shard, count)
+		}
+	}
+}
+
+func TestRepeatedCopyRevivesNoKey(t *testing.T) {
+	f := startFixture(t)
+	for _, name := range []string{"revoked", "rotated", "kept"} {
+		f.issueGrant("admin", "nl", name, "append")
+	}
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "revoke", "nl/ams", "--public-key", f.getKey("revoked"))
+	f.MustRun("", "rotate", "nl/ams", "--public-key", f.getKey("rotated"), "--new-public-key", f.getKey("replacement"))
+	f.MustRun("", "checkpoint", "nl/ams")
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "shard", "copy-grants", "nl/ams", "--from", "nl")
+	f.requireGrantCounts("nl/ams", map[string]int{"revoked": 0, "rotated": 0, "kept": 1})
+}
+
+func TestCopyRepeatsTheRevocationsAndRotationsSinceItsSelection(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "revoked", "append")
+	f.issueGrant("admin", "nl", "rotated", "append")
+	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("revoked"))
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("rotated"), "--new-public-key", f.getKey("replacement"))
+	results, _ := operator.CopyGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm", selection.Own)
+	for _, result := range results {
+		testutil.RequireNoError(t, result.Err)
+	}
+	f.requireGrantCounts("nl/rtm", map[string]int{"revoked": 0, "rotated": 0, "replacement": 1})
+}
+
+func TestCopyAdoptsNoChildOfAGrantThatWasRotatedToTheOperator(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "broker", "append,grant", "--depth", "2")
+	desk := f.issueGrant("broker", "nl", "desk", "append,grant")
+	f.issueGrant("desk", "nl", "scanner", "append")
+	f.runAs("broker", "rotate", "nl", "--grant", fmt.Sprint(desk), "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
+	f.MustRun("", "shard", "create", "nl/ams", "--delegated-grants", "skip")
+	f.requireGrantCounts("nl/ams", map[string]int{"broker": 1, "scanner": 0})
+}
+
+func TestDelegatedOperatorCreatesNoShard(t *testing.T) {
+	f := startFixture(t)
+	for _, shard := range []string{"nl", "nl/_registry"} {
+		f.issueGrant("admin", shard, "delegate", allPermissions)
+	}
+	f.requireRefusal("cannot create a shard", "delegate", "shard", "create", "nl/ams", "--delegated-grants", "flatten")
+
+	ctx, signer := harness.NewContext(t), f.getSigner("delegate")
+	root, _ := testutil.Must(f.Client.GetVerifier(ctx, "nl/_registry")).GetGrant(entry.RootGrant)
+	creator := entry.Grant{PublicKey: signer.GetPublicKey(), Subject: "delegate", Permissions: entry.PermissionAppend}
+	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: "nl/ams", Roots: root.Roots, Creator: creator}, signer)
+	testutil.RequireNoError(t, err)
+	delegate := testutil.Must(f.Client.WithKey(signer))
+	defer delegate.Close()
+	_, err = delegate.Configure(ctx, "nl", entry.CreateShard{Genesis: genesis, Nodes: []uint16{1, 2, 3}})
+	testutil.RequireCode(t, err, entry.CodePermissionDenied)
+}
+
+func TestShardOfASecondOperatorIsCoveredOrNamed(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "scanner", "append")
+	for _, shard := range []string{"nl", "nl/_registry"} {
+		f.runAsRoot("grant", shard, "--public-key", f.getKey("stolen"), "--subject", "second operator", "--allow", allPermissions)
+	}
+	f.runAs("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
+	f.runAs("second", "shard", "create", "nl/ams", "--delegated-grants", "flatten").RequireExitCode(t, 0)
+	f.appendEvent("scanner", "nl/ams")
+	getPath := func() string { return filepath.Join(t.TempDir(), "proposal.json") }
+	f.requireRefusal("grant 1 differs", "admin", "rotate", "nl/*", "--grant", "1", "--new-public-key", f.getKey("replacement"), "--prepare", getPath())
+
+	for _, shard := range []string{"nl", "nl/_registry"} {
+		f.runAsRoot("revoke", shard, "--public-key", f.getKey("second"))
+	}
+	f.requireRefusal("[nl/ams] were created under", "admin", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
+}

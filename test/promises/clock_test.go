@@ -1,0 +1,37 @@
+package promises
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// The replicas agree on a time a day before the machine's, so a process that used its own clock would expire the grant.
+func TestNoProcessJudgesExpiryByItsOwnClock(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	f := startFixture(t, fixtureOptions{Options: devcluster.Options{ViewCount: 1}, isInstrumented: true, defect: "machine-clock-ahead"})
+	shard, keyPath := string(mainShard), filepath.Join(t.TempDir(), "scanner.key")
+	f.MustRun("", "key", "generate", keyPath)
+	key := testutil.Must(client.LoadKey(keyPath)).GetPublicKey()
+	grant := entry.Grant{PublicKey: key, Subject: "scanner", Permissions: entry.PermissionAppend | entry.PermissionRead, ExpiresAt: time.Now().Add(-time.Hour).UnixMicro()}
+	f.requireNoError("issue the grant", f.Client.Grant(f.newContext(), mainShard, grant)[0].Err)
+
+	f.MustRun(harness.FormatEvents("box", 1), "append", shard, "--key-file", keyPath)
+	f.MustRun("", "read", shard, "--key-file", keyPath)
+	f.MustRun("", "get", shard, "box-0", "--key-file", keyPath)
+	if result := f.MustRun("", "grants", shard); strings.Contains(result.Stdout, `"expired"`) {
+		t.Errorf("expected no expired grant: %s", result)
+	}
+	f.MustRun("", "revoke", "nl/*", "--public-key", key.String())
+	if result := f.Run(harness.FormatEvents("box", 1), "append", shard, "--key-file", keyPath); !strings.Contains(result.Stdout, `"grant_revoked"`) {
+		t.Errorf("expected grant_revoked: %s", result)
+	}
+}
