@@ -1,6 +1,7 @@
 package test
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,8 @@ func TestWildcardAndPortRoutingFailWithoutAConfirmedRegistry(t *testing.T) {
 	cluster.MustRun("", "grant", "nl", "--public-key", stolenKey, "--subject", "scanner", "--allow", "append")
 	otherNode.Stop()
 	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", registryNode.Name, "--grants-from", "none")
+	headPath := filepath.Join(t.TempDir(), "ams.head")
+	cluster.MustRun("", "audit", "nl/ams", "--save-head", headPath)
 	registryNode.Stop()
 	cluster.MustStart(otherNode)
 
@@ -29,6 +32,7 @@ func TestWildcardAndPortRoutingFailWithoutAConfirmedRegistry(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"erase", "nl/*", "--key", "person"}, {"audit", "nl/*"}, {"history", "nl/*", "person"}, {"compact", "nl/*"}, {"grants", "nl/*"},
 		{"backup", "nl/*", t.TempDir()}, {"revoke", "nl/*", "--public-key", stolenKey}, {"append", "NLAMS"}, {"read", "nl/ams"},
+		{"audit", "nl/ams", "--head", headPath},
 	} {
 		group.Go(func() {
 			expected := "it is unknown whether shard nl/ams exists"

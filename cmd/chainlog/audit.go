@@ -136,11 +136,13 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 	}
 	heads, err := loadKnownHeads(flags.headPaths)
 	if err == nil {
-		err = app.checkHeadOrigins(ctx, pattern, heads)
+		err = app.checkHeadOrigins(ctx, pattern, heads, false)
 	}
 	if err != nil {
 		return err
 	}
+	// This precedes the resolution of pattern, which then uses a registry that extends the cosigned one.
+	worstErr := app.checkWildcardCosignatures(ctx, pattern, flags.trust)
 	sources, err := app.openClusterSources(ctx, pattern, flags.trust, flags.minPosition)
 	if err != nil {
 		return err
@@ -162,7 +164,6 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 		}
 	}
 	options.MinRangeEntries = minOnlineRangeEntries
-	var worstErr error
 	for _, source := range sources {
 		options.KeptHeads = heads[source.Shard]
 		err := app.runRanges(flags.rangeFlags, options, func(options audit.Options) (*audit.Report, error) { return audit.Run(ctx, source, options) })
@@ -174,6 +175,19 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 		}
 	}
 	return worstErr
+}
+
+// checkWildcardCosignatures applies the required witnesses, if any, to the registry that lists a wildcard's shards.
+func (app *application) checkWildcardCosignatures(ctx context.Context, pattern string, flags trustFlags) error {
+	country, isWildcard := parseWildcard(pattern)
+	if !isWildcard || len(flags.witnessKeys) == 0 && flags.minWitnessCount == 0 {
+		return nil
+	}
+	source, err := app.openClusterSource(ctx, string(entry.GetRegistryName(country)), flags, 0)
+	if err != nil {
+		return err
+	}
+	return source.CheckRegistryCosignatures(ctx)
 }
 
 // runRanges calls run with a progress bar, and prints its report.

@@ -55,8 +55,9 @@ func loadHead(path string) (shard entry.ShardName, _ proof.Head, _ error) {
 	return shard, file.Head, err
 }
 
-// checkHeadOrigins fails if the country of pattern no longer has the shard of one of heads.
-func (app *application) checkHeadOrigins(ctx context.Context, pattern string, heads map[entry.ShardName][]proof.Head) error {
+// checkHeadOrigins fails if the country of pattern no longer has the shard of one of heads. Only for a
+// recovery does an unconfirmed registry show that.
+func (app *application) checkHeadOrigins(ctx context.Context, pattern string, heads map[entry.ShardName][]proof.Head, isRecovery bool) error {
 	logClient, err := app.openClient()
 	if err != nil {
 		return err
@@ -70,7 +71,7 @@ func (app *application) checkHeadOrigins(ctx context.Context, pattern string, he
 			}
 			if err := entry.AsError(logClient.CheckHeadOrigin(ctx, head)); err != nil && err.Code == entry.CodeTruncated {
 				return entry.Errorf(err.Code, "%s; %s", err.Message, advice)
-			} else if err != nil && err.Code == entry.CodeNoQuorum {
+			} else if err != nil && err.Code == entry.CodeNoQuorum && isRecovery {
 				// A recovery would continue the registry from one of the copies that lack the shard.
 				return entry.Errorf(entry.CodeTruncated, "a kept head shows %d entries of shard %s, but no reachable copy of the registry has such a shard: it was lost; %s", head.Size, shard, advice)
 			} else if err != nil {

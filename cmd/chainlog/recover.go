@@ -40,7 +40,7 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 			if err != nil {
 				return err
 			}
-			if err := app.checkHeadOrigins(command.Context(), arguments[0], heads); err != nil {
+			if err := app.checkHeadOrigins(command.Context(), arguments[0], heads, true); err != nil {
 				return err
 			}
 			shards, err := app.resolveShardsAndRegistry(command.Context(), arguments[0])

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -99,22 +100,46 @@ func TestWitnessesCosignProofsExportsAndAuditsUnderLoad(t *testing.T) {
 	c.Run("", "audit", "--export", exportPath, "--min-witnesses", "3").RequireExitCode(t, 5)
 }
 
+// restartCountry reboots all nodes of nl, and calls changeDisk for each while they are stopped.
+func (c *witnessedCluster) restartCountry(t *testing.T, images string, changeDisk func(dataDirectory, image string) error) {
+	for _, process := range c.ListNodes("nl") {
+		process.Stop()
+	}
+	for _, process := range c.ListNodes("nl") {
+		testutil.RequireNoError(t, changeDisk(process.DataDirectory, filepath.Join(images, process.Name)))
+		testutil.RequireNoError(t, process.SimulateReboot())
+	}
+	c.MustStart(c.ListNodes("nl")...)
+}
+
+func saveImage(dataDirectory, image string) error { return os.CopyFS(image, os.DirFS(dataDirectory)) }
+
+func restoreImage(dataDirectory, image string) error {
+	return errors.Join(os.RemoveAll(dataDirectory), os.Rename(image, dataDirectory))
+}
+
+func TestWitnessedWildcardAuditFailsAfterAShardWasRemoved(t *testing.T) {
+	t.Parallel()
+	c, images := startWitnessedCluster(t), t.TempDir()
+	testutil.RequireNoError(t, c.WaitUntilHealthy(harness.NewContext(t)))
+	c.restartCountry(t, images, saveImage)
+	c.MustRun("", "shard", "create", "nl/ams", "--grants-from", "none")
+	c.runWithWitnesses("audit", "nl/_registry")
+	// The third-party witness does not know the new shard.
+	arguments := []string{"audit", "nl/*", "--witness", c.witnesses[0].Key}
+	c.MustRun("", arguments...)
+	c.restartCountry(t, images, restoreImage)
+	c.MustRun("", "audit", "nl/*")
+	c.RequireFailureAtTimeout(5*time.Second, harness.Failure{ExitCode: 5, Texts: []string{string(entry.CodeMissingCosignatures), "nl/_registry"}},
+		"", arguments...)
+}
+
 func TestHistoryRewrittenByAllReplicasIsRefusedByWitnessesAndFailsAudit(t *testing.T) {
 	t.Parallel()
 	c, images := startWitnessedCluster(t), t.TempDir()
-	restartCountry := func(changeDisk func(dataDirectory, image string) error) {
-		for _, process := range c.ListNodes("nl") {
-			process.Stop()
-		}
-		for _, process := range c.ListNodes("nl") {
-			testutil.RequireNoError(t, changeDisk(process.DataDirectory, filepath.Join(images, process.Name)))
-			testutil.RequireNoError(t, process.SimulateReboot())
-		}
-		c.MustStart(c.ListNodes("nl")...)
-	}
 	appendEvents(c.Cluster, "common", 3)
 	testutil.RequireNoError(t, c.WaitUntilHealthy(harness.NewContext(t)))
-	restartCountry(func(dataDirectory, image string) error { return os.CopyFS(image, os.DirFS(dataDirectory)) })
+	c.restartCountry(t, images, saveImage)
 	appendEvents(c.Cluster, "original", 5)
 	c.runWithWitnesses("audit", "nl/rtm")
 	statePaths, _ := filepath.Glob(filepath.Join(c.Directory, "de", "de-1", "witness", "*rtm.json"))
@@ -124,10 +149,7 @@ func TestHistoryRewrittenByAllReplicasIsRefusedByWitnessesAndFailsAudit(t *testi
 
 	c.GetNode("de-1").Kill()
 	c.MustStart(c.GetNode("de-1"))
-	restartCountry(func(dataDirectory, image string) error {
-		testutil.RequireNoError(t, os.RemoveAll(dataDirectory))
-		return os.Rename(image, dataDirectory)
-	})
+	c.restartCountry(t, images, restoreImage)
 	waitForStatusText(t, c.Cluster, `"witness_conflict"`)
 	appendEvents(c.Cluster, "rewritten", 10)
 	for _, witness := range c.witnesses {

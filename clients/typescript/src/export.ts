@@ -24,8 +24,10 @@ const manifestSchema = fileSchema.extend({
 
 /** What an audit requires besides a valid log. */
 export interface AuditOptions extends WitnessPolicy {
-  /** Heads from earlier, which the log must extend. None may be before the export's first position. */
+  /** Heads from earlier, which the log must extend. None may be before the audit's first position. */
   knownHeads?: string[];
+  /** The position of the checkpoint at which to start. Without it, the export must start at the genesis. */
+  fromCheckpoint?: bigint;
 }
 
 /** The result of an audit that passed. */
@@ -145,8 +147,15 @@ async function auditRecord(directory: string, replay: Replay, record: HashedReco
 export async function auditExport(directory: string, trust: Trust, options: AuditOptions = {}): Promise<AuditReport> {
   const manifest = parseJson(await readFile(join(directory, "export.json"), "utf8"), manifestSchema, "invalid_proof");
   const { shard, head } = verifyFileHead(trust, manifest, options);
-  const firstPosition = manifest.first_position;
-  ensure(firstPosition >= 1n && firstPosition <= head.size, "invalid_proof", `first_position is ${firstPosition}`);
+  const exportStart = manifest.first_position;
+  ensure(exportStart >= 1n && exportStart <= head.size, "invalid_proof", `first_position is ${exportStart}`);
+  // Nothing signs first_position, so it never chooses the start.
+  const firstPosition = options.fromCheckpoint ?? 1n;
+  ensure(
+    firstPosition >= exportStart && firstPosition <= head.size,
+    "invalid_argument",
+    `the export has positions ${exportStart} to ${head.size}, but the audit starts at ${firstPosition}; see fromCheckpoint`,
+  );
   const replay = await startReplay(directory, shard, firstPosition);
   replay.expectHead(head);
   for (const note of options.knownHeads ?? []) replay.expectHead(verifyHead(note, shard));

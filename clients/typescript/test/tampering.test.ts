@@ -175,9 +175,12 @@ test("proofs of every kind of entry verify, with and without content", async () 
 test("both implementations count an export alike, from the genesis and from a checkpoint", async () => {
   const partialDirectory = join(cluster.directory, "partial");
   await cluster.runCommand("export", SHARD, partialDirectory, "--from-checkpoint", String(positions.checkpoint));
+  await assert.rejects(auditExport(partialDirectory, cluster.trust), { code: "invalid_argument" });
   for (const directory of [exportDirectory, partialDirectory]) {
-    const [expected] = await cluster.runCommand<Record<string, number>>("audit", "--export", directory);
-    const { verifiedCount, erasedCount } = await auditExport(directory, cluster.trust);
+    const fromCheckpoint = directory === exportDirectory ? 1n : BigInt(positions.checkpoint);
+    const command = ["audit", "--export", directory, "--from-checkpoint", String(fromCheckpoint)];
+    const [expected] = await cluster.runCommand<Record<string, number>>(...command);
+    const { verifiedCount, erasedCount } = await auditExport(directory, cluster.trust, { fromCheckpoint });
     assert.deepEqual([verifiedCount, erasedCount], [expected?.verified_count, expected?.erased_count]);
     assert.equal(erasedCount, directory === exportDirectory ? 1 : 0);
   }

@@ -25,7 +25,8 @@ type Options struct {
 	// MinRangeEntries skips the checkpoints that would end a shorter range, whose verification
 	// would cost less than loading the next one's state.
 	MinRangeEntries uint64
-	// ProgressFile, if set, is updated after each range, and an audit resumes from it.
+	// ProgressFile, if set, is updated after each range, and an audit resumes from it: with a
+	// Filter, at the range of the first match, so that OnMatch receives every match in every run.
 	ProgressFile string
 	// Filter selects the entries that OnMatch receives, in ascending order of position.
 	Filter  Filter
@@ -47,6 +48,12 @@ type auditor struct {
 	// last range failed or the audit starts at a checkpoint.
 	report Report
 	state  *verifier.Verifier
+	// hasMatch is whether OnMatch was called, and beforeFirstMatch is the last saved point before that.
+	hasMatch         bool
+	beforeFirstMatch *resumePoint
+
+	// unsignedConflicts are the failures that the kept heads without valid signatures can cause.
+	unsignedConflicts []Failure
 
 	mutex sync.Mutex
 	// heads must all match the log. They are in ascending order of size, and the last is the target.
@@ -76,7 +83,17 @@ func (a *auditor) run(ctx context.Context) (*Report, error) {
 		}
 	}
 	a.report.Head = a.getTarget()
+	a.reclassifyUnsignedConflicts()
 	return &a.report, nil
+}
+
+// reclassifyUnsignedConflicts keeps a head that no majority signed from being evidence against the log.
+func (a *auditor) reclassifyUnsignedConflicts() {
+	for _, conflict := range a.unsignedConflicts {
+		if index := slices.Index(a.report.Failures, conflict); index >= 0 {
+			a.report.Failures[index] = Failure{conflict.Position, entry.CodeInvalidHead, "no majority of the registered replicas signed a kept head that the log does not extend"}
+		}
+	}
 }
 
 func (a *auditor) start(ctx context.Context) error {
@@ -100,7 +117,7 @@ func (a *auditor) start(ctx context.Context) error {
 	}
 	a.doneCount = a.report.LastPosition + 1 - a.report.FirstPosition
 	for _, earlier := range slices.Concat(a.options.KeptHeads, earlierHeads) {
-		if err := a.checkEndIsConfirmed(earlier.Size); err != nil && earlier.Origin == head.Origin && earlier.Size > head.Size {
+		if err := checkEndIsConfirmed(a.source, earlier.Size); err != nil && earlier.Origin == head.Origin && earlier.Size > head.Size {
 			return err
 		}
 	}
@@ -140,18 +157,25 @@ func (a *auditor) checkFirstPosition(ctx context.Context, head proof.Head) error
 		if found, err := a.source.ListCheckpoints(ctx, first, first); err != nil || len(found) > 0 {
 			return err
 		}
+	} else if err := checkEndIsConfirmed(a.source, first); err != nil {
+		return err
 	}
 	return entry.Errorf(entry.CodeNotFound, "%s has no checkpoint at position %d: 'chainlog checkpoints' lists them", a.report.Shard, first)
 }
 
 // addKeptHead checks a head that the audit will not pass by a consistency proof instead.
 func (a *auditor) addKeptHead(ctx context.Context, kept, head proof.Head) error {
+	if err := a.source.VerifyHead(ctx, kept); entry.GetCode(err) == entry.CodeInvalidHead {
+		a.unsignedConflicts = append(a.unsignedConflicts, *newForkFailure(kept), *newTruncationFailure(kept, head))
+	} else if err != nil {
+		return err
+	}
 	if kept.Size <= min(a.report.LastPosition, head.Size) {
-		path, err := a.source.ProveConsistency(ctx, kept.Size, head.Size)
+		isPrefix, err := a.isPrefix(ctx, kept, head)
 		if err != nil {
 			return err
 		}
-		if proof.CheckConsistency(path, kept.Size, kept.Root, head.Size, head.Root) != nil {
+		if !isPrefix {
 			a.report.addFailure(newForkFailure(kept))
 		}
 	}
@@ -159,13 +183,26 @@ func (a *auditor) addKeptHead(ctx context.Context, kept, head proof.Head) error 
 	return nil
 }
 
+// isPrefix reports whether head extends kept. One replica's invalid proof does not decide that.
+func (a *auditor) isPrefix(ctx context.Context, kept, head proof.Head) (bool, error) {
+	if cluster, isOnline := a.source.(*ClusterSource); isOnline {
+		fork, err := cluster.Client.CompareHeads(ctx, cluster.Shard, kept, head)
+		return fork == nil, err
+	}
+	path, err := a.source.ProveConsistency(ctx, kept.Size, head.Size)
+	return proof.CheckConsistency(path, kept.Size, kept.Root, head.Size, head.Root) == nil, err
+}
+
 func (a *auditor) addEarlierHead(earlier, head proof.Head) {
 	if earlier.Size <= head.Size {
 		a.addHead(earlier)
 		return
 	}
-	a.report.addFailure(newFailure(head.Size+1, entry.Errorf(entry.CodeTruncated,
-		"log ends at position %d, but an earlier head has size %d", head.Size, earlier.Size)))
+	a.report.addFailure(newTruncationFailure(earlier, head))
+}
+
+func newTruncationFailure(earlier, head proof.Head) *Failure {
+	return newFailure(head.Size+1, entry.Errorf(entry.CodeTruncated, "log ends at position %d, but an earlier head has size %d", head.Size, earlier.Size))
 }
 
 func newForkFailure(head proof.Head) *Failure {
@@ -259,6 +296,7 @@ func (a *auditor) linkRange(ctx context.Context, task *rangeTask) *rangeTask {
 
 func (a *auditor) mergeRange(ctx context.Context, task *rangeTask) error {
 	for match := range task.matches {
+		a.hasMatch = true
 		if err := a.options.OnMatch(match); err != nil {
 			return err
 		}

@@ -60,7 +60,11 @@ func (s *ClusterSource) GetHead(ctx context.Context) (proof.Head, error) {
 	}
 	cosigned, err := s.waitForCosignedHead(ctx, head.Size)
 	if err != nil && ctx.Err() == nil {
-		return proof.Head{}, entry.Errorf(entry.CodeMissingCosignatures, "%s has no head of size %d or more with %d cosignatures: %s",
+		code := entry.CodeMissingCosignatures
+		if s.lacksMajority.Load() { // Witnesses do not cosign the old head of a lagging replica.
+			code = entry.CodeNoQuorum
+		}
+		return proof.Head{}, entry.Errorf(code, "%s has no head of size %d or more with %d cosignatures: %s",
 			s.Shard, head.Size, s.Trust.WitnessPolicy.MinCount, entry.AsError(err).Message)
 	}
 	return cosigned, err
@@ -103,6 +107,28 @@ func (s *ClusterSource) waitForCosignedHead(ctx context.Context, minSize uint64)
 	})
 }
 
+// CheckRegistryCosignatures checks that the Client's copy of the registry, which must be s.Shard, extends
+// a head that GetHead accepts. A shard's own cosignatures cannot show that another shard was removed.
+func (s *ClusterSource) CheckRegistryCosignatures(ctx context.Context) error {
+	cosigned, err := s.GetHead(ctx)
+	if err != nil {
+		return err
+	}
+	// The last argument extends the copy to that size.
+	if _, err := s.Client.VerifyHead(ctx, s.Shard, cosigned.Encode(), cosigned.Size); err != nil {
+		return err
+	}
+	registryLog, err := s.GetRegistryLog(ctx)
+	if err != nil {
+		return err
+	}
+	fork, err := s.Client.CompareHeads(ctx, s.Shard, cosigned, registryLog.Head)
+	if fork != nil {
+		return entry.Errorf(entry.CodeForkDetected, "%s does not extend its cosigned head of size %d", s.Shard, cosigned.Size)
+	}
+	return err
+}
+
 // VerifyHead implements Source.
 func (s *ClusterSource) VerifyHead(ctx context.Context, head proof.Head) error {
 	_, err := s.Client.VerifyHead(ctx, s.Shard, head.Encode(), 0)
@@ -118,13 +144,29 @@ func (s *ClusterSource) getReplicas() pagesource.Replicas {
 	return pagesource.Replicas{Client: s.Client, Shard: s.Shard, Logger: s.Logger}
 }
 
-// GetRecord implements Source.
+// GetRecord implements Source. It replaces a replica whose record has a stub that no tombstone covers.
 func (s *ClusterSource) GetRecord(ctx context.Context, position uint64, head proof.Head) (entry.Record, error) {
 	records, err := s.ProveRecords(ctx, []uint64{position}, head)
 	if err != nil {
 		return entry.Record{}, err
 	}
+	if decoded, err := entry.Decode(records[0].Data); err == nil && decoded.HasStubs() {
+		return s.getRecordWithCheckedStubs(ctx, records[0], head)
+	}
 	return records[0].Record, nil
+}
+
+func (s *ClusterSource) getRecordWithCheckedStubs(ctx context.Context, proved verifier.ProvedRecord, head proof.Head) (entry.Record, error) {
+	checked, err := s.Client.GetRecord(ctx, s.Shard, proved.Position)
+	if err != nil {
+		return entry.Record{}, err
+	}
+	proved.Data = checked.Data
+	_, shardID, err := proof.ParseOrigin(head.Origin)
+	if err == nil {
+		_, _, err = verifier.CheckInclusions(shardID, []verifier.ProvedRecord{proved}, head)
+	}
+	return proved.Record, err
 }
 
 // ProveRecords implements OnlineSource.

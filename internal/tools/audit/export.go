@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -17,7 +18,8 @@ const exportLockName = ".lock"
 
 // Export audits source and writes what it verified to directory. Running it again resumes an
 // interrupted export, or extends a finished one to the newest head. It writes the manifest, which
-// completes the export, only if every position could be verified. It sets options.ProgressFile.
+// completes the export, only if every position and earlier head matches the signed history, and the
+// files of earlier runs still verify. It sets options.ProgressFile.
 func Export(ctx context.Context, source OnlineSource, directory string, options Options) (*Report, error) {
 	writer := &exportWriter{layout{directory}}
 	lock, err := writer.lockDirectory()
@@ -26,9 +28,18 @@ func Export(ctx context.Context, source OnlineSource, directory string, options 
 	}
 	defer lock.Close()
 	options.ProgressFile = filepath.Join(directory, ".progress.json")
+	_, err = os.Stat(writer.getRecordDirectory())
+	hasEarlierFiles := !errors.Is(err, fs.ErrNotExist)
+	_, err = os.Stat(options.ProgressFile)
+	isRerun := hasEarlierFiles || !errors.Is(err, fs.ErrNotExist)
 	report, err := (&auditor{source: source, options: options, export: writer}).run(ctx)
 	if err != nil || !report.isComplete() {
 		return report, err
+	}
+	if isRerun {
+		if err := writer.checkFiles(ctx, source, report.Head, options); err != nil {
+			return nil, err
+		}
 	}
 	registryLog, err := source.GetRegistryLog(ctx)
 	if err != nil {
@@ -59,6 +70,21 @@ func (w *exportWriter) lockDirectory() (*os.File, error) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "%s is neither empty nor an export: choose another directory", w.directory)
 	}
 	return fileutil.Lock(lockPath)
+}
+
+// checkFiles audits the directory up to head, as if it had that manifest. The log has verified, so a
+// failure is the directory's and has no integrity code.
+func (w *exportWriter) checkFiles(ctx context.Context, source Source, head proof.Head, options Options) error {
+	files := &ExportSource{layout: w.layout, manifest: manifest{Head: head}, verifyHead: source.VerifyHead}
+	report, err := Run(ctx, files, Options{FirstPosition: options.FirstPosition, WorkerCount: options.WorkerCount, OnProgress: options.OnProgress})
+	if err == nil && !report.isComplete() {
+		err = report.GetError()
+	}
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return entry.Errorf(entry.CodeInvalidArgument, "a file of an earlier run in %s is missing or damaged (%s): remove %s to copy the shard again, or use another directory",
+		w.directory, entry.AsError(err).Message, options.ProgressFile)
 }
 
 func (w *exportWriter) writeState(position uint64, state []byte) error {

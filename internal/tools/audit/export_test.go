@@ -26,11 +26,15 @@ func exportLog(t *testing.T, log *logtest.Log, options audit.Options) string {
 }
 
 func auditExport(t testing.TB, log *logtest.Log, directory string, keptHeads ...proof.Head) (*audit.Report, error) {
+	return auditExportFrom(t, log, directory, 0, keptHeads...)
+}
+
+func auditExportFrom(t testing.TB, log *logtest.Log, directory string, checkpoint uint64, keptHeads ...proof.Head) (*audit.Report, error) {
 	source, err := audit.OpenExport(directory, audittest.NewTrust(log))
 	if err != nil {
 		return nil, err
 	}
-	first, err := source.SelectRange(0, 0)
+	first, err := source.SelectRange(checkpoint, 0)
 	testutil.RequireNoError(t, err)
 	return audit.Run(t.Context(), source, audit.Options{FirstPosition: first, KeptHeads: keptHeads})
 }
@@ -66,7 +70,7 @@ func readPage(t *testing.T, path string) audit.Page {
 func TestExportHasTheSameCountsAsTheLog(t *testing.T) {
 	log := buildLog(t)
 	for first, expected := range map[uint64]audit.Counts{1: expectedCounts, 14: {VerifiedCount: 7, EventCount: 4}} {
-		report, err := auditExport(t, log, exportLog(t, log, audit.Options{FirstPosition: first}))
+		report, err := auditExportFrom(t, log, exportLog(t, log, audit.Options{FirstPosition: first}), first)
 		if requirePassed(t, report, err); report.Counts != expected {
 			t.Errorf("counts from position %d are %+v, expected %+v", first, report.Counts, expected)
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -24,8 +23,8 @@ var pageFiles = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // ExportSource is the Source for an export directory.
 type ExportSource struct {
 	layout
-	manifest manifest
-	registry *registry.State
+	manifest   manifest
+	verifyHead func(context.Context, proof.Head) error
 	// buckets caches directory listings, so that the whole audit sees one set of files.
 	buckets sync.Map
 }
@@ -41,8 +40,12 @@ func OpenExport(directory string, trust verifier.Trust) (*ExportSource, error) {
 		return nil, err
 	}
 	head := source.manifest.Head
-	if source.registry, err = source.manifest.VerifyHeader(verifier.FormatExport, trust, head); err != nil {
+	registry, err := source.manifest.VerifyHeader(verifier.FormatExport, trust, head)
+	if err != nil {
 		return nil, err
+	}
+	source.verifyHead = func(_ context.Context, head proof.Head) error {
+		return registry.VerifyHead(source.manifest.Shard, head)
 	}
 	if first := source.manifest.FirstPosition; first == 0 || first > head.Size {
 		return nil, entry.Errorf(entry.CodeInvalidProof, "export's first position %d is not between 1 and its head's size %d", first, head.Size)
@@ -52,20 +55,25 @@ func OpenExport(directory string, trust verifier.Trust) (*ExportSource, error) {
 			return nil, err
 		}
 	}
-	if _, err := trust.VerifyCosignatures(head, source.registry); err != nil {
+	if _, err := trust.VerifyCosignatures(head, registry); err != nil {
 		return nil, err
 	}
 	return source, nil
 }
 
-// SelectRange returns Options.FirstPosition for an audit from checkpoint, or from the export's start
-// if checkpoint is 0. It fails if the export has no such checkpoint or ends before minPosition.
+// SelectRange returns Options.FirstPosition for an audit from checkpoint, or from the genesis if checkpoint
+// is 0. It fails if the export lacks that start or ends before minPosition. Nothing signs the manifest's
+// first position, so it never chooses the start.
 func (s *ExportSource) SelectRange(checkpoint, minPosition uint64) (uint64, error) {
 	if size := s.manifest.Head.Size; size < minPosition {
 		return 0, entry.Errorf(entry.CodePositionNotReached, "export ends at position %d, before %d", size, minPosition)
 	}
-	if checkpoint == 0 || checkpoint == s.manifest.FirstPosition {
-		return s.manifest.FirstPosition, nil
+	checkpoint = max(checkpoint, entry.GenesisPosition)
+	if first := s.manifest.FirstPosition; checkpoint == first {
+		return first, nil
+	} else if checkpoint < first {
+		return 0, entry.Errorf(entry.CodeInvalidArgument,
+			"export lacks positions %d to %d: obtain a complete one, or give --from-checkpoint %d if an earlier audit covered them", checkpoint, first-1, first)
 	}
 	if _, err := os.Stat(s.getStatePath(checkpoint)); err != nil {
 		return 0, entry.Errorf(entry.CodeNotFound, "export has no checkpoint at position %d: %s lists those that it has", checkpoint, s.getStateDirectory())
@@ -77,8 +85,8 @@ func (s *ExportSource) SelectRange(checkpoint, minPosition uint64) (uint64, erro
 func (s *ExportSource) GetHead(context.Context) (proof.Head, error) { return s.manifest.Head, nil }
 
 // VerifyHead implements Source.
-func (s *ExportSource) VerifyHead(_ context.Context, head proof.Head) error {
-	return s.registry.VerifyHead(s.manifest.Shard, head)
+func (s *ExportSource) VerifyHead(ctx context.Context, head proof.Head) error {
+	return s.verifyHead(ctx, head)
 }
 
 // ReadPage implements Source. It refuses overlapping page files, so GetRecord can only return a

@@ -46,8 +46,10 @@ func (l layout) getStatePath(position uint64) string {
 	return filepath.Join(l.getStateDirectory(), formatPosition(position)+stateExtension)
 }
 
+func (l layout) getRecordDirectory() string { return filepath.Join(l.directory, "records") }
+
 func (l layout) getBucketDirectory(position uint64) string {
-	return filepath.Join(l.directory, "records", formatPosition(position-position%bucketPositions))
+	return filepath.Join(l.getRecordDirectory(), formatPosition(position-position%bucketPositions))
 }
 
 func (l layout) getPagePath(first uint64) string {

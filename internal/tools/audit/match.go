@@ -17,6 +17,8 @@ type Filter struct {
 	Grant *uint64 `json:"grant,omitempty"`
 }
 
+func (f Filter) isEmpty() bool { return f.Keys == nil && f.Grant == nil }
+
 // Match is a verified entry that the filter selected.
 type Match struct {
 	verifier.Verdict
@@ -59,7 +61,7 @@ func newMatcher(filter Filter, shardID entry.Hash) *matcher {
 
 // isMatch judges e against the state before it.
 func (m *matcher) isMatch(e *entry.Entry, state *verifier.Verifier) bool {
-	if (m.filter.Keys == nil && m.filter.Grant == nil) || e.Sequence == 0 {
+	if m.filter.isEmpty() || e.Sequence == 0 {
 		return false
 	}
 	return (m.filter.Keys == nil || m.hasKey(e)) && (m.filter.Grant == nil || m.isUnderGrant(e.Grant, state))

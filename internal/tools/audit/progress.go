@@ -25,18 +25,29 @@ type progress struct {
 	Heads []proof.Head `json:"heads"`
 	// State is the encoded verifier after the last merged range.
 	State []byte `json:"state"`
+	// BeforeFirstMatch is where an audit with a filter resumes, or nil for FirstPosition. The matches
+	// themselves are not saved: their number is unbounded, and erasure would not reach their content.
+	BeforeFirstMatch *resumePoint `json:"before_first_match,omitempty"`
 }
 
-// saveProgress does nothing after a failure that a rerun might not repeat, which is any but a
-// rejected entry.
+// resumePoint is an encoded verifier, and the findings up to its position.
+type resumePoint struct {
+	Findings Findings `json:"findings"`
+	State    []byte   `json:"state"`
+}
+
+// saveProgress does nothing after a failure that a rerun might not repeat.
 func (a *auditor) saveProgress() error {
-	isRetryable := func(failure Failure) bool { return failure.Code != entry.CodeRejectedEntry }
-	if a.options.ProgressFile == "" || !a.report.isComplete() || slices.ContainsFunc(a.report.Failures, isRetryable) {
+	if a.options.ProgressFile == "" || !a.report.isComplete() {
 		return nil
+	}
+	state := a.state.EncodeState()
+	if !a.options.Filter.isEmpty() && !a.hasMatch {
+		a.beforeFirstMatch = &resumePoint{Findings{a.report.Counts, slices.Clone(a.report.Failures)}, state}
 	}
 	data, err := fileutil.EncodeCheckedJSON(progress{
 		Version: progressVersion, FirstPosition: a.report.FirstPosition, Filter: a.options.Filter,
-		Findings: a.report.Findings, Heads: a.listHeads(0, math.MaxUint64), State: a.state.EncodeState(),
+		Findings: a.report.Findings, Heads: a.listHeads(0, math.MaxUint64), State: state, BeforeFirstMatch: a.beforeFirstMatch,
 	})
 	if err != nil {
 		return err
@@ -63,6 +74,16 @@ func (a *auditor) loadProgress() ([]proof.Head, error) {
 	state, err := verifier.Restore(saved.State)
 	if err != nil || state.GetShardID() != a.shardID || saved.FirstPosition != a.report.FirstPosition || !reflect.DeepEqual(saved.Filter, a.options.Filter) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "%s belongs to an audit with another shard, first position or filter: use another path", path)
+	}
+	if !saved.Filter.isEmpty() {
+		if saved.BeforeFirstMatch == nil {
+			return saved.Heads, nil
+		}
+		if state, err = verifier.Restore(saved.BeforeFirstMatch.State); err != nil {
+			return nil, err
+		}
+		a.beforeFirstMatch, saved.Findings = saved.BeforeFirstMatch, saved.BeforeFirstMatch.Findings
+		saved.Findings.Failures = slices.Clone(saved.Findings.Failures)
 	}
 	a.state, a.report.LastPosition, a.report.Findings = state, state.GetPosition(), saved.Findings
 	return saved.Heads, nil

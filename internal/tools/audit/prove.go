@@ -21,6 +21,9 @@ func BuildProof(ctx context.Context, source OnlineSource, trust verifier.Trust, 
 	if err != nil {
 		return nil, err
 	}
+	if err := checkEndIsConfirmed(source, position); err != nil && position > head.Size {
+		return nil, err
+	}
 	if position == 0 || position > head.Size {
 		return nil, entry.Errorf(entry.CodeNotFound, "%s has positions 1 to %d, not %d", name, head.Size, position)
 	}

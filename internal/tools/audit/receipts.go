@@ -53,6 +53,9 @@ func verifyReceiptBatch(ctx context.Context, source OnlineSource, shardID entry.
 	positions := make([]uint64, len(receipts))
 	for i, receipt := range receipts {
 		if positions[i] = receipt.Position; receipt.Position > head.Size {
+			if err := checkEndIsConfirmed(source, receipt.Position); err != nil {
+				return err
+			}
 			return entry.Errorf(entry.CodeTruncated, "receipt for %s has position %d, but the newest signed head has size %d", receipt.Shard, receipt.Position, head.Size)
 		}
 	}

@@ -32,9 +32,6 @@ type Counts struct {
 	ErasedEventCount uint64 `json:"erased_event_count"`
 }
 
-// isComplete reports whether every entry was matched to the signed history.
-func (c *Counts) isComplete() bool { return c.TamperedCount+c.UnavailableCount == 0 }
-
 // Failure is a problem at one position.
 type Failure struct {
 	Position uint64     `json:"position"`
@@ -66,6 +63,13 @@ type Findings struct {
 	Counts
 	// Failures are those at the lowest positions, in ascending order.
 	Failures []Failure `json:"failures,omitempty"`
+}
+
+// isComplete reports whether every entry and head was matched to one signed history. A rejected entry
+// is part of that history, so it is the only failure that every rerun repeats.
+func (f *Findings) isComplete() bool {
+	return f.TamperedCount+f.UnavailableCount == 0 &&
+		!slices.ContainsFunc(f.Failures, func(failure Failure) bool { return failure.Code != entry.CodeRejectedEntry })
 }
 
 func (f *Findings) addFailure(failure *Failure) {

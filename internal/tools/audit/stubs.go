@@ -37,7 +37,7 @@ func (a *auditor) fetchTombstones(ctx context.Context, positions []uint64) (tomb
 	tombstones = make([]*entry.Tombstone, len(positions))
 	for i, position := range positions {
 		if position > head.Size {
-			return tombstones, a.checkEndIsConfirmed(position)
+			return tombstones, checkEndIsConfirmed(a.source, position)
 		}
 		record, err := a.source.GetRecord(ctx, position, head)
 		if err != nil {
@@ -51,8 +51,8 @@ func (a *auditor) fetchTombstones(ctx context.Context, positions []uint64) (tomb
 }
 
 // checkEndIsConfirmed fails if the source's last head, which ends before position, may only be outdated.
-func (a *auditor) checkEndIsConfirmed(position uint64) error {
-	if cluster, isOnline := a.source.(*ClusterSource); isOnline && cluster.lacksMajority.Load() {
+func checkEndIsConfirmed(source Source, position uint64) error {
+	if cluster, isOnline := source.(*ClusterSource); isOnline && cluster.lacksMajority.Load() {
 		return entry.Errorf(entry.CodeNoQuorum, "no reachable replica of %s has position %d, and no majority confirms where the log ends; check it with 'chainlog status'",
 			cluster.Shard, position)
 	}

@@ -1,0 +1,87 @@
+package audit_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit/audittest"
+)
+
+func TestExportDoesNotChooseWhereItsAuditStarts(t *testing.T) {
+	log := buildLog(t)
+	source, err := audit.OpenExport(exportLog(t, log, audit.Options{FirstPosition: 14}), audittest.NewTrust(log))
+	testutil.RequireNoError(t, err)
+	for _, checkpoint := range []uint64{0, 1, 7} {
+		_, err := source.SelectRange(checkpoint, 0)
+		testutil.RequireCode(t, err, entry.CodeInvalidArgument)
+	}
+}
+
+func TestResumedAuditListsTheCompleteTrail(t *testing.T) {
+	for key, expected := range map[string][]uint64{"key-1": {6, 11, 13, 16}, "key-3": {8}, "new": nil} {
+		log := buildLog(t)
+		source := audittest.NewSource(log)
+		var positions []uint64
+		options := audit.Options{
+			ProgressFile: filepath.Join(t.TempDir(), "progress.json"), Filter: audit.Filter{Keys: [][]byte{[]byte(key)}},
+			OnMatch: func(match audit.Match) error {
+				positions = append(positions, match.Position)
+				return nil
+			},
+		}
+		for range 3 {
+			report := runAudit(t, source, options)
+			if report.GetError() != nil || report.VerifiedCount+report.ErasedCount != log.GetPosition() || !slices.Equal(positions, expected) {
+				t.Fatalf("matches of %s are at %v, expected %v; report is %+v", key, positions, expected, report)
+			}
+			if key != "key-1" {
+				source.AlterRecords = failAt(1) // A range before the first match must not be read again.
+			}
+			log.Admin.AppendEvent("scan", key, "")
+			positions, expected = nil, append(expected, log.GetPosition())
+		}
+	}
+}
+
+func TestResumedExportFailsIfAnEarlierFileIsMissingOrDamaged(t *testing.T) {
+	log := buildLog(t)
+	directory := exportLog(t, log, audit.Options{})
+	path := getPagePath(directory, 7)
+	page, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	for _, content := range [][]byte{nil, page[:len(page)/2], bytes.Replace(page, []byte("payload"), []byte("altered"), 1)} {
+		withFile(t, path, content, func() {
+			_, err := audit.Export(t.Context(), audittest.NewSource(log), directory, audit.Options{})
+			testutil.RequireCode(t, err, entry.CodeInvalidArgument)
+		})
+	}
+
+	// The remedy that the error names.
+	testutil.RequireNoError(t, os.Remove(path))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, ".progress.json")))
+	report, err := audit.Export(t.Context(), audittest.NewSource(log), directory, audit.Options{})
+	requirePassed(t, report, err)
+	report, err = auditExport(t, log, directory)
+	requirePassed(t, report, err)
+}
+
+func TestFailedExportKeepsTheEarlierOneValid(t *testing.T) {
+	log := buildLog(t)
+	rewritten := log.Fork(19)
+	rewritten.Admin.AppendEvent("scan", "rewritten", "")
+	for _, source := range []*audittest.Source{audittest.NewSource(log.Fork(15)), audittest.NewSource(rewritten)} {
+		directory := exportLog(t, log, audit.Options{})
+		report, err := audit.Export(t.Context(), source, directory, audit.Options{})
+		if err != nil || report.GetError() == nil {
+			t.Fatalf("export of another history returned %+v and %v, expected a failed report", report, err)
+		}
+		report, err = auditExport(t, log, directory, log.GetHead())
+		requirePassed(t, report, err)
+	}
+}
