@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -33,36 +34,13 @@ type snapshotOffer struct {
 	attestations []client.Record
 }
 
-// heldKeys maps the position of each rotated grant to every key that has held it.
-type heldKeys map[uint64][]entry.PublicKey
-
-// addGrant reads the keys of grant from the entries that issued and rotated it.
-func (h heldKeys) addGrant(ctx context.Context, source viewsource.Source, grant *entry.GrantState) error {
-	if len(grant.Rotations) == 0 || len(h[grant.Position]) > len(grant.Rotations) {
-		return nil
-	}
-	records, err := source.GetRecords(ctx, append([]uint64{grant.Position}, grant.Rotations...))
-	if err != nil {
-		return err
-	}
-	keys := make([]entry.PublicKey, len(records))
-	for index, record := range records {
-		switch decoded, err := entry.Decode(record.Data); {
-		case err == nil && decoded.Kind == entry.KindGrant:
-			keys[index] = decoded.NewGrant.PublicKey
-		case err == nil && decoded.Kind == entry.KindRotate:
-			keys[index] = decoded.Rotate.PublicKey
-		default:
-			return entry.Errorf(entry.CodeInvalidState, "position %d neither issues nor rotates grant %d", record.Position, grant.Position)
-		}
-	}
-	h[grant.Position] = keys
-	return nil
+func addHeldKeys(ctx context.Context, held snapshot.HeldKeys, source viewsource.Source, grant *entry.GrantState) error {
+	return held.AddGrant(grant, func(positions []uint64) ([]entry.Record, error) { return source.GetRecords(ctx, positions) })
 }
 
 // listDistinctGrants returns the grants of the attestations that count: those that checkGrant
 // accepts, and of which no two were ever held by one key.
-func (o *snapshotOffer) listDistinctGrants(held heldKeys, checkGrant func(position uint64) error) (grants []uint64) {
+func (o *snapshotOffer) listDistinctGrants(held snapshot.HeldKeys, checkGrant func(position uint64) error) (grants []uint64) {
 	isCounted := map[entry.PublicKey]bool{}
 	for _, record := range o.attestations {
 		grant := record.Entry.Grant
@@ -126,14 +104,14 @@ type snapshotCatalog struct {
 	invalidGrants    map[uint64]error
 	invalidManifests map[entry.Hash]error
 	// heldKeys covers the attesters that a start has traced.
-	heldKeys heldKeys
+	heldKeys snapshot.HeldKeys
 }
 
 // searchUpTo adds the attestations between the last search and head.
 func (c *snapshotCatalog) searchUpTo(ctx context.Context, head uint64) error {
 	if c.searchedTo == 0 {
 		c.searchedAfter, c.searchedTo = head, head
-		c.invalidGrants, c.invalidManifests, c.heldKeys = map[uint64]error{}, map[entry.Hash]error{}, heldKeys{}
+		c.invalidGrants, c.invalidManifests, c.heldKeys = map[uint64]error{}, map[entry.Hash]error{}, snapshot.HeldKeys{}
 	}
 	if head > c.searchedTo {
 		if err := c.searchRange(ctx, c.searchedTo, head); err != nil {
@@ -213,7 +191,7 @@ func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Str
 		if verdict == nil {
 			authorityRecords, err := s.source.GetRecords(ctx, positions)
 			if err == nil {
-				err = s.catalog.heldKeys.addGrant(ctx, s.source, &grant.GrantState)
+				err = addHeldKeys(ctx, s.catalog.heldKeys, s.source, &grant.GrantState)
 			}
 			if err != nil && !entry.GetCode(err).IsIntegrityFailure() {
 				return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -93,11 +94,11 @@ type snapshotLister struct {
 	filter     SnapshotFilter
 	searchedTo uint64
 	offers     offerList
-	heldKeys   heldKeys
+	heldKeys   snapshot.HeldKeys
 }
 
 func newSnapshotLister(c *client.Client, shard entry.ShardName, filter SnapshotFilter) *snapshotLister {
-	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint, heldKeys: heldKeys{}}
+	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint, heldKeys: snapshot.HeldKeys{}}
 }
 
 func (l *snapshotLister) updateOffers(ctx context.Context) (hasChanged bool, err error) {
@@ -169,7 +170,7 @@ func (l *snapshotLister) describeOffers(ctx context.Context) ([]Snapshot, error)
 func (l *snapshotLister) listCountedGrants(ctx context.Context, state *verifier.Verifier, offer *snapshotOffer) ([]uint64, error) {
 	for _, record := range offer.attestations {
 		grant, _ := state.GetGrant(record.Entry.Grant)
-		if err := l.heldKeys.addGrant(ctx, l.source, &grant.GrantState); err != nil {
+		if err := addHeldKeys(ctx, l.heldKeys, l.source, &grant.GrantState); err != nil {
 			return nil, err
 		}
 	}

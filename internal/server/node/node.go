@@ -331,6 +331,7 @@ func (n *Node) completeEnvironment() {
 	n.snapshots = snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectory), n.reads, snapshotstore.Host{
 		GetFreeBytes:     func() (int64, error) { return fileutil.GetFreeBytes(n.config.DataDirectory) },
 		ListAttestGrants: n.listAttestGrants,
+		GetGrant:         n.getGrant,
 	})
 	env, origin := &n.env, time.Now()
 	env.Clock = func() replica.Time {

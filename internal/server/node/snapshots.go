@@ -83,6 +83,14 @@ func (n *Node) copySnapshots(ctx context.Context, hosted *hostedShard) (err erro
 	return err
 }
 
+// getGrant is snapshotstore.Host.GetGrant.
+func (n *Node) getGrant(name entry.ShardName, position uint64) entry.GrantState {
+	if hosted := n.shards.Load().byName[name]; hosted != nil {
+		return hosted.GetGrantState(position)
+	}
+	return entry.GrantState{}
+}
+
 // listAttestGrants is snapshotstore.Host.ListAttestGrants.
 func (n *Node) listAttestGrants(name entry.ShardName, key entry.PublicKey) []uint64 {
 	if hosted := n.shards.Load().byName[name]; hosted != nil {

@@ -13,7 +13,7 @@ type attestationLevel int
 const (
 	unattested attestationLevel = iota
 	singlyAttested
-	// fullyAttested is what a starting view requires by default: two keys under two grants.
+	// fullyAttested is what a starting view requires by default: two grants that no one key has held.
 	fullyAttested
 )
 
@@ -21,6 +21,16 @@ const (
 type attester struct {
 	key   entry.PublicKey
 	grant uint64
+	// heldKeys is nil unless the grant was rotated.
+	heldKeys []entry.PublicKey
+}
+
+func (a attester) hasHeld(key entry.PublicKey) bool {
+	return a.key == key || slices.Contains(a.heldKeys, key)
+}
+
+func (a attester) isIndependentOf(other attester) bool {
+	return a.grant != other.grant && !a.hasHeld(other.key) && !slices.ContainsFunc(other.heldKeys, a.hasHeld)
 }
 
 // manifestOwner is the party whose limit a snapshot counts against.
@@ -33,13 +43,10 @@ func (m *storedManifest) getLevel() attestationLevel {
 	if len(m.attesters) == 0 {
 		return unattested
 	}
-	hasSecondKey, hasSecondGrant := false, false
-	for _, other := range m.attesters[1:] {
-		hasSecondKey = hasSecondKey || other.key != m.attesters[0].key
-		hasSecondGrant = hasSecondGrant || other.grant != m.attesters[0].grant
-	}
-	if hasSecondKey && hasSecondGrant {
-		return fullyAttested
+	for index, signer := range m.attesters {
+		if slices.ContainsFunc(m.attesters[:index], signer.isIndependentOf) {
+			return fullyAttested
+		}
 	}
 	return singlyAttested
 }
@@ -74,6 +81,28 @@ func (s *shardStore) updateAttestations(log *storage.ShardStore) error {
 	return nil
 }
 
+// updateHeldKeys reads the keys of the attesters whose grants were rotated.
+func (s *shardStore) updateHeldKeys(log *storage.ShardStore) {
+	getRecords := func(positions []uint64) (records []entry.Record, err error) {
+		records = make([]entry.Record, len(positions))
+		for index := 0; index < len(positions) && err == nil; index++ {
+			records[index], err = log.GetRecord(positions[index])
+		}
+		return records, err
+	}
+	// An unreadable old record must not stop erasure, so an error only ends the reads until the next call.
+	var err error
+	for _, manifest := range s.manifests {
+		for index := range manifest.attesters {
+			signer := &manifest.attesters[index]
+			if err == nil {
+				err = s.heldKeys.AddGrant(new(s.getGrant(signer.grant)), getRecords)
+			}
+			signer.heldKeys = s.heldKeys[signer.grant]
+		}
+	}
+}
+
 func (s *shardStore) applyEntry(_ uint64, decoded *entry.Entry) {
 	if decoded.Kind == entry.KindRevoke {
 		for _, manifest := range s.manifests {
@@ -81,11 +110,12 @@ func (s *shardStore) applyEntry(_ uint64, decoded *entry.Entry) {
 		}
 		return
 	}
-	attest, signer := decoded.Attest, attester{decoded.Signatures[0].PublicKey, decoded.Grant}
+	attest, signer := decoded.Attest, attester{key: decoded.Signatures[0].PublicKey, grant: decoded.Grant}
+	isRepetition := func(other attester) bool { return other.key == signer.key && other.grant == signer.grant }
 	manifest := s.manifests[attest.ManifestHash]
 	// Views ignore an attestation that misdescribes its manifest.
 	if manifest != nil && !manifest.isStaged && attest.Checkpoint == manifest.Checkpoint && attest.ViewName == manifest.ViewName &&
-		attest.ViewVersion == manifest.ViewVersion && !slices.Contains(manifest.attesters, signer) {
+		attest.ViewVersion == manifest.ViewVersion && !slices.ContainsFunc(manifest.attesters, isRepetition) {
 		manifest.attesters = append(manifest.attesters, signer)
 	}
 }

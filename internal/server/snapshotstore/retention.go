@@ -65,6 +65,7 @@ func (s *shardStore) applyRetention(log *storage.ShardStore) error {
 	if err := s.updateAttestations(log); err != nil {
 		return err
 	}
+	s.updateHeldKeys(log)
 	isKept := map[*storedManifest]bool{}
 	ownerCounts, levelCounts := map[manifestOwner]int{}, map[attestationLevel]int{}
 	for _, manifest := range slices.SortedFunc(maps.Values(s.manifests), compareLatestFirst) {

@@ -163,3 +163,15 @@ func TestSpareSnapshotsMakeRoomForTheNextOne(t *testing.T) {
 		})
 	}
 }
+
+func TestOneKeyWithTwoGrantsDisplacesNoFullyAttestedSnapshot(t *testing.T) {
+	f := newFixture(t)
+	f.upload(f.buildSnapshot("genuine"), f.attesters[:]...)
+	renewed := f.Log.AddWriter("first", entry.PermissionAttest)
+	renewed.Rotate(renewed, entry.GenerateSigner())
+	for index := range 4 {
+		f.upload(f.buildSnapshot(fmt.Sprint("forged-", index)), f.attesters[0], renewed)
+	}
+	f.compact(f.store)
+	f.expectRetention(true, "genuine")
+}

@@ -65,14 +65,17 @@ type shardStore struct {
 	manifests map[entry.Hash]*storedManifest
 	// attestedThrough is the position up to which attest entries were applied.
 	attestedThrough uint64
-	erased          erasurePoint
+	heldKeys        snapshot.HeldKeys
+	// getGrant is Host.GetGrant for this shard.
+	getGrant func(position uint64) entry.GrantState
+	erased   erasurePoint
 	// filterChecksums holds the checksum of the key hashes of each chunk that was verified.
 	filterChecksums map[entry.Hash]uint32
 }
 
 // loadShardStore reads a shard's directory, and removes what a crash left unfinished in it.
 func loadShardStore(directory string) (*shardStore, error) {
-	shard := &shardStore{directory: directory, manifests: map[entry.Hash]*storedManifest{}, filterChecksums: map[entry.Hash]uint32{}}
+	shard := &shardStore{directory: directory, heldKeys: snapshot.HeldKeys{}, manifests: map[entry.Hash]*storedManifest{}, filterChecksums: map[entry.Hash]uint32{}}
 	// Without a valid point, every tombstone is applied again.
 	shard.erased, _ = readErasurePoint(filepath.Join(directory, erasurePointFileName))
 	err := shard.removeFiles(manifestDirectoryName, func(hash entry.Hash) bool {

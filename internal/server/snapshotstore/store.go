@@ -44,6 +44,8 @@ type Host struct {
 	GetFreeBytes func() (int64, error)
 	// ListAttestGrants returns the grants of a shard that key holds with the attest permission.
 	ListAttestGrants func(name entry.ShardName, key entry.PublicKey) []uint64
+	// GetGrant returns the current state of a shard's grant, or the zero value if it is pruned.
+	GetGrant func(name entry.ShardName, position uint64) entry.GrantState
 }
 
 // New returns a store under directory, for the shards that reads serves.
@@ -136,6 +138,7 @@ func (s *Store) openShard(name entry.ShardName) (*shardStore, error) {
 	if err != nil {
 		return nil, err
 	}
+	shard.getGrant = func(position uint64) entry.GrantState { return s.host.GetGrant(name, position) }
 	s.shards[name] = shard
 	return shard, nil
 }

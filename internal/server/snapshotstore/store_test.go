@@ -47,6 +47,10 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) openStore() *snapshotstore.Store {
 	return snapshotstore.New(f.directory, f.Service, snapshotstore.Host{
 		GetFreeBytes: func() (int64, error) { return f.freeBytes.Load(), nil },
+		GetGrant: func(_ entry.ShardName, position uint64) entry.GrantState {
+			grant, _ := f.Log.CopyVerifier().GetGrant(position)
+			return grant.GrantState
+		},
 		ListAttestGrants: func(_ entry.ShardName, key entry.PublicKey) (grants []uint64) {
 			for _, grant := range f.Log.CopyVerifier().ListGrantsOf(key) {
 				grants = append(grants, grant.Position)
