@@ -56,7 +56,7 @@ type Batch struct {
 	// Head is a majority-signed head that covers the records.
 	Head proof.Head
 
-	// candidate also has the records before ConsumerOptions.From.
+	// candidate also has the records before ConsumerOptions.From. It is nil in all but the last part of a batch.
 	candidate *batch.Candidate
 	// pages are set if the Consumer feeds a relay.
 	pages []*api.Page
@@ -68,7 +68,9 @@ type Batch struct {
 // which may be used again. The keys, payloads and Data stay valid. Calling it is optional, and
 // halves a Consumer's allocation.
 func (b *Batch) Recycle() {
-	b.candidate.Recycle()
+	if b.candidate != nil {
+		b.candidate.Recycle()
+	}
 	*b = Batch{}
 }
 
@@ -87,6 +89,8 @@ type Consumer struct {
 	goroutines sync.WaitGroup
 	// batches holds records that match a head and await their verdicts.
 	batches chan *Batch
+	// remainder is the batch of which Next has returned only a part, or nil.
+	remainder *Batch
 	// deferredCount is the number of deferred batches that the relay has yet to receive.
 	deferredCount atomic.Int64
 	heads         headTracker
@@ -161,18 +165,19 @@ func (c *Client) getStartState(ctx context.Context, route route, options Consume
 // key may not read the shard, or signed heads conflict (see ConflictError).
 func (c *Consumer) Next(ctx context.Context) (*Batch, error) {
 	for {
-		select {
-		case batch := <-c.batches:
-			if c.ctx.Err() != nil {
-				return nil, context.Cause(c.ctx)
+		if c.remainder == nil {
+			select {
+			case c.remainder = <-c.batches:
+			case <-c.ctx.Done():
+			case <-ctx.Done():
+				return nil, explainContextError(ctx, c.shard, c.subscriber.GetLastFailure())
 			}
-			if c.applyBatch(batch); len(batch.Records) > 0 {
-				return batch, nil
-			}
-		case <-c.ctx.Done():
+		}
+		if c.ctx.Err() != nil {
 			return nil, context.Cause(c.ctx)
-		case <-ctx.Done():
-			return nil, explainContextError(ctx, c.shard, c.subscriber.GetLastFailure())
+		}
+		if batch := c.applyBatch(c.remainder); len(batch.Records) > 0 {
+			return batch, nil
 		}
 	}
 }
@@ -196,10 +201,10 @@ func (c *Consumer) ReadRecords(ctx context.Context) iter.Seq2[Record, error] {
 	}
 }
 
-// applyBatch sets the verdicts, and removes the records before options.From.
-func (c *Consumer) applyBatch(batch *Batch) {
+// applyBatch returns the next part of batch, usually all of it, with its verdicts and without the records before options.From.
+func (c *Consumer) applyBatch(batch *Batch) *Batch {
 	c.verifierMutex.Lock()
-	batch.Records = batch.candidate.Verify(c.verifier).GetRecords()
+	batch.Records = batch.candidate.VerifyPart(c.verifier).GetRecords()
 	c.verifierMutex.Unlock()
 	for i := range batch.Records {
 		record := &batch.Records[i]
@@ -211,11 +216,15 @@ func (c *Consumer) applyBatch(batch *Batch) {
 		}
 		c.raiseAlarm("", entry.Errorf(entry.CodeRejectedEntry, "a majority of the replicas signed the invalid entry at position %d: %v", record.Position, record.Rejected))
 	}
-	if batch.isDeferred {
-		c.relay.PublishPages(c, batch.pages, batch.Records)
+	if batch.candidate.HasRemainingRecords() {
+		return &Batch{Records: c.skipRecords(batch.Records), Head: batch.Head}
+	}
+	if c.remainder = nil; batch.isDeferred {
+		c.relay.PublishPages(c, batch.pages, batch.candidate.GetRecords())
 		c.deferredCount.Add(-1)
 	}
 	batch.Records = c.skipRecords(batch.Records)
+	return batch
 }
 
 // relayBatch passes a verified batch to the relay, or defers that to applyBatch.

@@ -4,5 +4,5 @@
 - **Symptom:** Reading a log of 2.5 MB with 1,000 checkpoints took 2 to 3 GB in a reader, a view, a backup and a rejoining node.
 - **Cause:** Batches counted only the records' bytes, and storage kept every state until its next sync.
 - **Fix:** A batch ends at 16 MiB of states. Above 32 MiB of unwritten states, storage writes further ones at once.
-- **Test:** `TestBatchesCountTheBytesOfCheckpointStates` and `TestUnsyncedCheckpointStatesTakeBoundedMemory`.
+- **Test:** `TestBatchesCountTheBytesOfCheckpointStates`, `TestConsumerBatchesCountTheBytesOfCheckpointStates` and `TestUnsyncedCheckpointStatesTakeBoundedMemory`.
 - **Cost:** An append above that limit waits for the disk.
