@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -112,15 +111,27 @@ func callView[Response any](ctx context.Context, c *Client, address string, quer
 	if err != nil {
 		return nil, err
 	}
-	waitTime := min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32)
-	response, err := call(ctx, service,
-		&api.ViewQuery{Shard: string(query.Shard), MinPosition: query.MinPosition, WaitMs: uint32(waitTime)})
+	response, err := callUntilDeadline(ctx, service, query, deadline, call)
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)
 	} else if err != nil {
 		return nil, newUnreachableError(address, err)
 	}
 	return response.Msg, nil
+}
+
+// callUntilDeadline repeats a call that the view refuses after maxWait.
+func callUntilDeadline[Response any](ctx context.Context, service apiconnect.ViewServiceClient, query Query, deadline time.Time, call Call[Response]) (*connect.Response[Response], error) {
+	for {
+		startTime, waitTime := time.Now(), min(max(time.Until(deadline), time.Millisecond), maxWait)
+		response, err := call(ctx, service,
+			&api.ViewQuery{Shard: string(query.Shard), MinPosition: query.MinPosition, WaitMs: uint32(waitTime.Milliseconds())})
+		code := entry.GetCode(err)
+		// A view that is stale refuses without waiting.
+		if code != entry.CodePositionNotReached && code != entry.CodeNotReady || waitTime < maxWait || time.Since(startTime) < maxWait/2 {
+			return response, err
+		}
+	}
 }
 
 func newUnreachableError(address string, cause error) error {

@@ -1,15 +1,19 @@
 package viewservice
 
 import (
+	"context"
 	"log/slog"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -28,6 +32,19 @@ func TestQueryWaitsAtMostOneMinute(t *testing.T) {
 		_, err := serveQuery[struct{}](ctx, handler{view: v}, &api.ViewQuery{Shard: string(log.Name), MinPosition: 1000, WaitMs: math.MaxUint32}, nil)
 		if testutil.RequireCode(t, err, entry.CodePositionNotReached); time.Since(startTime) != time.Minute {
 			t.Errorf("the query waited for %s, expected 1m", time.Since(startTime))
+		}
+	})
+}
+
+func TestClientRepeatsAWaitUntilItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		deadline := time.Now().Add(150 * time.Second)
+		_, err := callUntilDeadline(t.Context(), nil, Query{}, deadline, func(_ context.Context, _ apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[struct{}], error) {
+			time.Sleep(min(time.Duration(query.WaitMs)*time.Millisecond, time.Minute))
+			return nil, entry.Errorf(entry.CodePositionNotReached, "the view is behind")
+		})
+		if testutil.RequireCode(t, err, entry.CodePositionNotReached); time.Until(deadline) != 0 {
+			t.Errorf("the call ended %s before its deadline", time.Until(deadline))
 		}
 	})
 }
