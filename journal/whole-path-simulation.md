@@ -35,7 +35,7 @@ probably because it has a majority confirm that refusal.
 The first version failed in one of 300 seeds, for three reasons together:
 
 - After a partition of 2 s, the leader sent the returning follower its backlog of 204 kB six times within 7 ms. The cause is probably
-  the Raft library, which repeats its probe for each heartbeat response, and the delayed responses arrive together. This costs only time, and remains.
+  the Raft library, which repeats its probe for each heartbeat response, and the delayed responses arrive together. That is [fixed](repeated-appends-after-a-partition.md).
 - That link was limited to 60 kB/s, and `simnet` kept the packets' arrival times after the limit ended. `RemoveLinkLimit` now delivers them.
 - A Consumer that is pinned to the lagging replica ended with `permission_denied`, because its grant was newer than that replica's state.
   That remains too. The test issues its grants before the faults.

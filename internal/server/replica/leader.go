@@ -49,6 +49,8 @@ type followerState struct {
 	match, commit uint64
 	// sentIndex is the last entry with data that the follower was sent.
 	sentIndex uint64
+	// unansweredIndex is the first entry of the last append, or 0 after an append response, a heartbeat or a new session.
+	unansweredIndex uint64
 }
 
 func (l *leaderState) getFollower(id uint64) *followerState {
@@ -61,9 +63,21 @@ func (l *leaderState) getFollower(id uint64) *followerState {
 	return &l.followers[len(l.followers)-1]
 }
 
+// admitAppend returns false if m, which has entries, repeats an unanswered append before the next heartbeat. The
+// library repeats a probe for each heartbeat response, and after a partition or a pause those arrive together.
+func (l *leaderState) admitAppend(m *raftpb.Message) bool {
+	follower, firstIndex := l.getFollower(m.GetTo()), m.GetIndex()+1
+	isRepeated := follower.unansweredIndex == firstIndex
+	follower.unansweredIndex = firstIndex
+	return !isRepeated
+}
+
 func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
 	if r.isLeader() && m.GetTerm() == r.state.term && r.membership.hasMember(m.GetFrom()) {
 		follower := r.leadership.getFollower(m.GetFrom())
+		if m.GetType() == raftpb.MsgAppResp {
+			follower.unansweredIndex = 0
+		}
 		if m.GetReject() && m.GetIndex() <= follower.match {
 			// The rejection is late, or the follower has lost entries and the next heartbeat tells it so.
 			// The library would repeat the append at once, without end.
@@ -99,7 +113,8 @@ func decodeReadCount(m *raftpb.Message) uint64 {
 func (r *Replica) probeFollower(node NodeID) {
 	for _, id := range r.membership.listMembers() {
 		if getNode(id) == node && id != r.state.id {
-			r.leadership.getFollower(id).commit = 0
+			follower := r.leadership.getFollower(id)
+			follower.commit, follower.unansweredIndex = 0, 0
 			r.raft.ReportUnreachable(id)
 		}
 	}
@@ -132,6 +147,9 @@ func (r *Replica) tickLeader() {
 	elapsed := r.now.Monotonic - l.heartbeatAt
 	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && r.leadership.needsHeartbeat() {
 		l.heartbeatAt = r.now.Monotonic
+		for i := range l.followers {
+			l.followers[i].unansweredIndex = 0
+		}
 		r.raft.Tick()
 		r.drainReady()
 	}

@@ -221,6 +221,9 @@ func (r *Replica) sendRaftMessage(m *raftpb.Message) {
 	}
 	parts := encodeRaftMessage(r.state.generation, m)
 	if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0 && r.isLeader() {
+		if !r.leadership.admitAppend(m) {
+			return
+		}
 		parts = r.replaceBundles(m, parts)
 	}
 	r.sendParts(getNode(m.GetTo()), parts...)

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestDelayedHeartbeatResponsesRepeatOneAppendForEachHeartbeat(t *testing.T) {
+	g := newInstantGroup(t)
+	leader, follower := g.replicas[1], g.replicas[3]
+	g.frames, g.isolatedNode = nil, 3
+	g.submitMebibytes(2)
+	leader.probeFollower(3)
+	response := Message{To: 1, Parts: encodeRaftMessage(follower.state.generation, &raftpb.Message{
+		Type: raftpb.MsgHeartbeatResp.Enum(), From: &follower.state.id, To: &leader.state.id, Term: &follower.state.term,
+	})}
+	for range 2 {
+		g.advanceTime(heartbeatInterval)
+		for range 40 {
+			g.deliverMessages(3, []Message{response})
+		}
+		// These appends are lost, so the next heartbeat must allow another.
+		if count := len(leader.TakeEffects().Messages); count != 1 {
+			t.Fatalf("the leader answered 40 delayed heartbeat responses with %d messages, expected 1", count)
+		}
+	}
+	g.isolatedNode = 0
+	if g.advanceTime(heartbeatInterval); follower.state.commit != leader.state.commit {
+		t.Errorf("the follower is at index %d after the next heartbeat, expected %d", follower.state.commit, leader.state.commit)
+	}
+}
+
+func TestFormerLeaderCatchesUpUnderLoadOnceItsDiskRecovers(t *testing.T) {
+	g := newInstantGroup(t)
+	former := g.replicas[1]
+	g.frames, g.stalledNode = nil, 1
+	g.submitMebibytes((maxUnloggedBytes + maxUnappliedBytes) >> 20)
+	g.runLoad(slowDiskTimeout + 2*time.Second)
+	if former.isLeader() || former.applied.id.index >= g.replicas[2].applied.id.index {
+		t.Fatalf("node 1 has status %+v, expected a lagging follower", former.GetStatus())
+	}
+	g.stalledNode = 0
+	former.ReportDurable(former.disk.lastSequence)
+	g.runLoad(time.Second)
+	if actual, expected := former.applied.id.index, g.replicas[2].applied.id.index; actual != expected {
+		t.Errorf("node 1 has applied %d entries, expected %d", actual, expected)
+	}
+}
