@@ -103,7 +103,9 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
   ensureProved(needsAuthority === "grants" in proof, `wrong members for the kind ${entry.fields.kind}`, position);
   if (!("grants" in proof)) {
     const isGenesis = entry.fields.kind === "genesis";
-    const judged = isGenesis ? acceptRecord(verifier, record) : { ...record, verdict: "accepted", subject: "" };
+    const judged = isGenesis
+      ? acceptRecord(verifier, record)
+      : { ...record, verdict: "accepted", subject: "", issuers: [] };
     return { record: judged, authority: [] };
   }
 

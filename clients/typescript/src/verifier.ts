@@ -35,6 +35,8 @@ export interface JudgedRecord extends HashedRecord {
   verdict: string;
   /** The subject of the grant that authorized the entry; empty for a checkpoint or a rejected entry. */
   subject: string;
+  /** That grant's ancestors, from its issuer to the root keys. An issuer chooses the subject, so it proves nothing alone. */
+  issuers: { grant: bigint; subject: string }[];
 }
 
 function checkPermission(grant: Grant, name: keyof typeof Permission): void {
@@ -100,8 +102,14 @@ export class Verifier {
     state.frontier = state.frontier.appendLeaves([record.chainHash]);
     if (record.timestamp > state.highestTimestamp) state.highestTimestamp = record.timestamp;
     return result instanceof ChainlogError
-      ? { ...record, verdict: result.code, subject: "" }
-      : { ...record, verdict: "accepted", subject: result };
+      ? { ...record, verdict: result.code, subject: "", issuers: [] }
+      : { ...record, verdict: "accepted", subject: result, issuers: this.listIssuers(record) };
+  }
+
+  private listIssuers({ entry, position }: HashedRecord): JudgedRecord["issuers"] {
+    if (!entry || entry.fields.kind === "checkpoint") return [];
+    const path = getGrantPath(this.state, entry.fields.kind === "genesis" ? position : entry.grant);
+    return path.slice(1).map((issuer) => ({ grant: issuer.position, subject: issuer.subject }));
   }
 
   /** Returns the entry's subject, or throws its reason code. Every check precedes the first change of the state. */
