@@ -6,7 +6,7 @@
 
 **Cause.** An ID hashes all earlier lines, the refused one too.
 
-**Fix.** The outbox keeps the running hash of each refused line. `append` also looks for the next line under that hash, so the refused one may be replaced or deleted. IDs by content alone were rejected: they would merge equal lines of unrelated inputs. An independent model-run review found two gaps, now closed: a mistyped line that is still queued, and one that 85b67b10b040 refused, whose hash is computed from its events.
+**Fix.** The outbox keeps the running hash of each refused line. `append` also looks for the next line under that hash, so the refused one may be replaced or deleted. IDs by content alone were rejected: they would merge equal lines of unrelated inputs. An independent model-run review found two gaps, now closed: a mistyped line that is still queued, and one that 85b67b10b040 refused, whose hash is computed from its events. A second review added lines that are corrected offline. That cannot cover an input's first line, which is all that relates two inputs.
 
 **Test.** `test/commands/testdata/script/outbox.txtar`.
 
