@@ -9,6 +9,7 @@
 **Fix.** `restore` and `status` name the certificate and the remedy: `certificate renew` under the old CA, which needs no majority. Trusting a CA
 that the registry does not list was rejected, so the restore needs the old CA's key or unexpired certificates from it.
 
-**Tests.** `TestCountryResumesFromABackupThatPredatesItsCA`.
+**Tests.** `TestCountryResumesFromABackupThatPredatesItsCA`. Its subtest with the present certificates is an expected failure: nothing in such a backup
+vouches for the new CA, and accepting a registered key alone would drop the certificate check from nodes and clients.
 
 **Cost.** None.

@@ -251,6 +251,102 @@ func (x *ProveRecordsResponse) GetRecords() []*ProvedRecord {
 	return nil
 }
 
+type GetChainHashRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChainHashRequest) Reset() {
+	*x = GetChainHashRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChainHashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChainHashRequest) ProtoMessage() {}
+
+func (x *GetChainHashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChainHashRequest.ProtoReflect.Descriptor instead.
+func (*GetChainHashRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetChainHashRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *GetChainHashRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+type GetChainHashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChainHash     []byte                 `protobuf:"bytes,1,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChainHashResponse) Reset() {
+	*x = GetChainHashResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChainHashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChainHashResponse) ProtoMessage() {}
+
+func (x *GetChainHashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChainHashResponse.ProtoReflect.Descriptor instead.
+func (*GetChainHashResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetChainHashResponse) GetChainHash() []byte {
+	if x != nil {
+		return x.ChainHash
+	}
+	return nil
+}
+
 type FetchCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -264,7 +360,7 @@ type FetchCheckpointRequest struct {
 
 func (x *FetchCheckpointRequest) Reset() {
 	*x = FetchCheckpointRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[4]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +372,7 @@ func (x *FetchCheckpointRequest) String() string {
 func (*FetchCheckpointRequest) ProtoMessage() {}
 
 func (x *FetchCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[4]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +385,7 @@ func (x *FetchCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*FetchCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchCheckpointRequest) GetShard() string {
@@ -334,7 +430,7 @@ type FetchCheckpointResponse struct {
 
 func (x *FetchCheckpointResponse) Reset() {
 	*x = FetchCheckpointResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[5]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +442,7 @@ func (x *FetchCheckpointResponse) String() string {
 func (*FetchCheckpointResponse) ProtoMessage() {}
 
 func (x *FetchCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[5]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +455,7 @@ func (x *FetchCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*FetchCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FetchCheckpointResponse) GetState() []byte {
@@ -393,7 +489,7 @@ type ConfirmObjectRequest struct {
 
 func (x *ConfirmObjectRequest) Reset() {
 	*x = ConfirmObjectRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[6]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +501,7 @@ func (x *ConfirmObjectRequest) String() string {
 func (*ConfirmObjectRequest) ProtoMessage() {}
 
 func (x *ConfirmObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[6]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +514,7 @@ func (x *ConfirmObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmObjectRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmObjectRequest) GetShard() string {
@@ -444,7 +540,7 @@ type ConfirmObjectResponse struct {
 
 func (x *ConfirmObjectResponse) Reset() {
 	*x = ConfirmObjectResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[7]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +552,7 @@ func (x *ConfirmObjectResponse) String() string {
 func (*ConfirmObjectResponse) ProtoMessage() {}
 
 func (x *ConfirmObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[7]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +565,7 @@ func (x *ConfirmObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmObjectResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmObjectResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmObjectResponse) GetIsConfirmed() bool {
@@ -489,7 +585,7 @@ type RecheckObjectRequest struct {
 
 func (x *RecheckObjectRequest) Reset() {
 	*x = RecheckObjectRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +597,7 @@ func (x *RecheckObjectRequest) String() string {
 func (*RecheckObjectRequest) ProtoMessage() {}
 
 func (x *RecheckObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +610,7 @@ func (x *RecheckObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckObjectRequest.ProtoReflect.Descriptor instead.
 func (*RecheckObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecheckObjectRequest) GetShard() string {
@@ -539,7 +635,7 @@ type RecheckObjectResponse struct {
 
 func (x *RecheckObjectResponse) Reset() {
 	*x = RecheckObjectResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +647,7 @@ func (x *RecheckObjectResponse) String() string {
 func (*RecheckObjectResponse) ProtoMessage() {}
 
 func (x *RecheckObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +660,7 @@ func (x *RecheckObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckObjectResponse.ProtoReflect.Descriptor instead.
 func (*RecheckObjectResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 type ListReferencesRequest struct {
@@ -577,7 +673,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +685,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +698,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListReferencesRequest) GetShard() string {
@@ -630,7 +726,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +738,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +751,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListReferencesResponse) GetReferences() [][]byte {
@@ -681,7 +777,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +789,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +802,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListSnapshotsRequest) GetShard() string {
@@ -726,7 +822,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +834,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +847,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListSnapshotsResponse) GetManifestHashes() [][]byte {
@@ -773,7 +869,7 @@ type FetchSnapshotFileRequest struct {
 
 func (x *FetchSnapshotFileRequest) Reset() {
 	*x = FetchSnapshotFileRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +881,7 @@ func (x *FetchSnapshotFileRequest) String() string {
 func (*FetchSnapshotFileRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +894,7 @@ func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchSnapshotFileRequest) GetShard() string {
@@ -831,7 +927,7 @@ type FetchSnapshotFileResponse struct {
 
 func (x *FetchSnapshotFileResponse) Reset() {
 	*x = FetchSnapshotFileResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +939,7 @@ func (x *FetchSnapshotFileResponse) String() string {
 func (*FetchSnapshotFileResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +952,7 @@ func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchSnapshotFileResponse) GetData() []byte {
@@ -885,7 +981,13 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\"K\n" +
 	"\x14ProveRecordsResponse\x123\n" +
-	"\arecords\x18\x01 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\"\x97\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\"G\n" +
+	"\x13GetChainHashRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"5\n" +
+	"\x14GetChainHashResponse\x12\x1d\n" +
+	"\n" +
+	"chain_hash\x18\x01 \x01(\fR\tchainHash\"\x97\x01\n" +
 	"\x16FetchCheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12\x1f\n" +
@@ -924,10 +1026,11 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\vis_manifest\x18\x03 \x01(\bR\n" +
 	"isManifest\"/\n" +
 	"\x19FetchSnapshotFileResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xdc\x05\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x06\n" +
 	"\vPeerService\x12S\n" +
 	"\fFetchRecords\x12 .chainlog.v1.FetchRecordsRequest\x1a!.chainlog.v1.FetchRecordsResponse\x12S\n" +
-	"\fProveRecords\x12 .chainlog.v1.ProveRecordsRequest\x1a!.chainlog.v1.ProveRecordsResponse\x12\\\n" +
+	"\fProveRecords\x12 .chainlog.v1.ProveRecordsRequest\x1a!.chainlog.v1.ProveRecordsResponse\x12S\n" +
+	"\fGetChainHash\x12 .chainlog.v1.GetChainHashRequest\x1a!.chainlog.v1.GetChainHashResponse\x12\\\n" +
 	"\x0fFetchCheckpoint\x12#.chainlog.v1.FetchCheckpointRequest\x1a$.chainlog.v1.FetchCheckpointResponse\x12V\n" +
 	"\rConfirmObject\x12!.chainlog.v1.ConfirmObjectRequest\x1a\".chainlog.v1.ConfirmObjectResponse\x12V\n" +
 	"\rRecheckObject\x12!.chainlog.v1.RecheckObjectRequest\x1a\".chainlog.v1.RecheckObjectResponse\x12Y\n" +
@@ -947,46 +1050,50 @@ func file_chainlog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_peer_proto_rawDescData
 }
 
-var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*FetchRecordsRequest)(nil),       // 0: chainlog.v1.FetchRecordsRequest
 	(*FetchRecordsResponse)(nil),      // 1: chainlog.v1.FetchRecordsResponse
 	(*ProveRecordsRequest)(nil),       // 2: chainlog.v1.ProveRecordsRequest
 	(*ProveRecordsResponse)(nil),      // 3: chainlog.v1.ProveRecordsResponse
-	(*FetchCheckpointRequest)(nil),    // 4: chainlog.v1.FetchCheckpointRequest
-	(*FetchCheckpointResponse)(nil),   // 5: chainlog.v1.FetchCheckpointResponse
-	(*ConfirmObjectRequest)(nil),      // 6: chainlog.v1.ConfirmObjectRequest
-	(*ConfirmObjectResponse)(nil),     // 7: chainlog.v1.ConfirmObjectResponse
-	(*RecheckObjectRequest)(nil),      // 8: chainlog.v1.RecheckObjectRequest
-	(*RecheckObjectResponse)(nil),     // 9: chainlog.v1.RecheckObjectResponse
-	(*ListReferencesRequest)(nil),     // 10: chainlog.v1.ListReferencesRequest
-	(*ListReferencesResponse)(nil),    // 11: chainlog.v1.ListReferencesResponse
-	(*ListSnapshotsRequest)(nil),      // 12: chainlog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 13: chainlog.v1.ListSnapshotsResponse
-	(*FetchSnapshotFileRequest)(nil),  // 14: chainlog.v1.FetchSnapshotFileRequest
-	(*FetchSnapshotFileResponse)(nil), // 15: chainlog.v1.FetchSnapshotFileResponse
-	(*ProvedRecord)(nil),              // 16: chainlog.v1.ProvedRecord
+	(*GetChainHashRequest)(nil),       // 4: chainlog.v1.GetChainHashRequest
+	(*GetChainHashResponse)(nil),      // 5: chainlog.v1.GetChainHashResponse
+	(*FetchCheckpointRequest)(nil),    // 6: chainlog.v1.FetchCheckpointRequest
+	(*FetchCheckpointResponse)(nil),   // 7: chainlog.v1.FetchCheckpointResponse
+	(*ConfirmObjectRequest)(nil),      // 8: chainlog.v1.ConfirmObjectRequest
+	(*ConfirmObjectResponse)(nil),     // 9: chainlog.v1.ConfirmObjectResponse
+	(*RecheckObjectRequest)(nil),      // 10: chainlog.v1.RecheckObjectRequest
+	(*RecheckObjectResponse)(nil),     // 11: chainlog.v1.RecheckObjectResponse
+	(*ListReferencesRequest)(nil),     // 12: chainlog.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),    // 13: chainlog.v1.ListReferencesResponse
+	(*ListSnapshotsRequest)(nil),      // 14: chainlog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 15: chainlog.v1.ListSnapshotsResponse
+	(*FetchSnapshotFileRequest)(nil),  // 16: chainlog.v1.FetchSnapshotFileRequest
+	(*FetchSnapshotFileResponse)(nil), // 17: chainlog.v1.FetchSnapshotFileResponse
+	(*ProvedRecord)(nil),              // 18: chainlog.v1.ProvedRecord
 }
 var file_chainlog_v1_peer_proto_depIdxs = []int32{
-	16, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	18, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
 	0,  // 1: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
 	2,  // 2: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
-	4,  // 3: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
-	6,  // 4: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
-	8,  // 5: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
-	10, // 6: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
-	12, // 7: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
-	14, // 8: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
-	1,  // 9: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
-	3,  // 10: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
-	5,  // 11: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
-	7,  // 12: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
-	9,  // 13: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
-	11, // 14: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
-	13, // 15: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
-	15, // 16: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
-	9,  // [9:17] is the sub-list for method output_type
-	1,  // [1:9] is the sub-list for method input_type
+	4,  // 3: chainlog.v1.PeerService.GetChainHash:input_type -> chainlog.v1.GetChainHashRequest
+	6,  // 4: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
+	8,  // 5: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
+	10, // 6: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
+	12, // 7: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
+	14, // 8: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
+	16, // 9: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
+	1,  // 10: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
+	3,  // 11: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
+	5,  // 12: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
+	7,  // 13: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
+	9,  // 14: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
+	11, // 15: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
+	13, // 16: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
+	15, // 17: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
+	17, // 18: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
+	10, // [10:19] is the sub-list for method output_type
+	1,  // [1:10] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -1004,7 +1111,7 @@ func file_chainlog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_peer_proto_rawDesc), len(file_chainlog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

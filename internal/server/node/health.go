@@ -35,6 +35,7 @@ const (
 	problemDiskStalled         = "disk_stalled"
 	problemCertificate         = "certificate"
 	problemDuplicateNode       = "duplicate_node"
+	problemFormerReplicaFork   = "former_replica_fork"
 	problemNodeRemoved         = "node_removed"
 	problemLogErasureOverdue   = "log_erasure_overdue"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
@@ -48,6 +49,7 @@ var remedies = map[string]string{
 	problemDiskStalled:         "check this node's disk; its shards are led by other nodes meanwhile",
 	problemCertificate:         "write a certificate of the node's key, from a CA of the registry, to certificate_file; no restart is needed",
 	problemDuplicateNode:       "stop the process that does not run at that node's address in the registry",
+	problemFormerReplicaFork:   "the shard was recovered without records that this node keeps, and erasures do not reach them; save this disk and replace it",
 	problemNodeRemoved:         "stop this node and delete its data_directory",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",

@@ -4,18 +4,20 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-// registryCopyTimeout bounds the question about another node's copy of the registry, and the wait for its records.
+// registryCopyTimeout bounds the request for another node's status, and the wait for the records of its copy of the registry.
 const registryCopyTimeout = 3 * time.Second
 
 // recoverShard resumes a shard from this node's replica.
@@ -23,12 +25,13 @@ func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *a
 	version := n.registry.GetVersion()
 	request := replica.RecoveryRequest{AcceptsLossAfterHeads: len(message.Heads) > 0, AcceptLossAfter: message.AcceptLossAfter}
 	for _, name := range message.LostNodes {
-		node, isListed := version.FindNodeByName(name)
-		if !isListed {
-			return entry.Errorf(entry.CodeInvalidArgument, "lost node %.80q is not in the registry; `chainlog node list` lists the nodes", name)
+		number, err := resolveLostNode(version.State, name)
+		if err != nil {
+			return err
 		}
-		request.LostNodes = append(request.LostNodes, node.Number)
+		request.LostNodes = append(request.LostNodes, number)
 	}
+	n.addFormerNodes(ctx, hosted.GetName(), &request)
 	for _, note := range message.Heads {
 		head, err := proof.ParseHead(note)
 		if err == nil {
@@ -44,6 +47,54 @@ func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *a
 	}
 	_, err := hosted.Recover(ctx, request)
 	return err
+}
+
+// resolveLostNode also accepts "#NUMBER", by which a refusal names a voter that a restored registry does not list.
+func resolveLostNode(state *registry.State, name string) (replica.NodeID, error) {
+	if node, isListed := state.FindNodeByName(name); isListed {
+		return node.Number, nil
+	}
+	digits, hasPrefix := strings.CutPrefix(name, "#")
+	number, err := strconv.ParseUint(digits, 10, 16)
+	if !hasPrefix || err != nil {
+		return 0, entry.Errorf(entry.CodeInvalidArgument, "lost node %.80q is not in the registry; `chainlog node list` lists the nodes", name)
+	}
+	return replica.NodeID(number), nil
+}
+
+// addFormerNodes adds each node that is only in ended replica sets of the shard to request.FormerNodes,
+// or to request.LostNodes if it was removed from the registry or reports that it has no replica.
+func (n *Node) addFormerNodes(ctx context.Context, name entry.ShardName, request *replica.RecoveryRequest) {
+	version := n.registry.GetVersion()
+	definition, _ := version.GetShard(name)
+	for _, set := range definition.ReplicaSets {
+		for _, number := range set.Nodes {
+			if _, isListed := version.GetNode(number); !isListed {
+				request.LostNodes = append(request.LostNodes, number)
+			}
+		}
+	}
+	nodes := slices.DeleteFunc(version.ListNodes(), func(node entry.Node) bool {
+		return node.Number == n.env.Self || !definition.HadReplicaOn(node.Number) || slices.Contains(request.LostNodes, node.Number)
+	})
+	for i, status := range n.fetchStatuses(ctx, nodes) {
+		if status == nil || slices.ContainsFunc(status.Shards, func(shard *api.ShardStatus) bool { return shard.Shard == string(name) }) {
+			request.FormerNodes = append(request.FormerNodes, nodes[i].Number)
+		} else {
+			request.LostNodes = append(request.LostNodes, nodes[i].Number)
+		}
+	}
+}
+
+// fetchStatuses returns the status of each of nodes, or nil for one that does not answer.
+func (n *Node) fetchStatuses(ctx context.Context, nodes []entry.Node) []*api.GetStatusResponse {
+	statuses := make([]*api.GetStatusResponse, len(nodes))
+	var group sync.WaitGroup
+	for i, node := range nodes {
+		group.Go(func() { statuses[i] = n.fetchStatusWithin(ctx, node, registryCopyTimeout) })
+	}
+	group.Wait()
+	return statuses
 }
 
 // recoverRegistry also takes the nodes' copies into account, none of which would follow a shorter registry.
@@ -77,12 +128,7 @@ func (n *Node) checkRegistryCopies(ctx context.Context, request replica.Recovery
 	nodes := slices.DeleteFunc(version.ListNodes(), func(node entry.Node) bool {
 		return node.Number == n.env.Self || slices.Contains(request.LostNodes, node.Number)
 	})
-	statuses := make([]*api.GetStatusResponse, len(nodes))
-	var group sync.WaitGroup
-	for i, node := range nodes {
-		group.Go(func() { statuses[i] = n.fetchStatusWithin(ctx, node, registryCopyTimeout) })
-	}
-	group.Wait()
+	statuses := n.fetchStatuses(ctx, nodes)
 	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
 	defer cancel()
 	var absentNames []string

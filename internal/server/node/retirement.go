@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,7 +13,11 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 )
+
+// chainHashTimeout bounds a GetChainHash call, which may read from the object store.
+const chainHashTimeout = 5 * time.Second
 
 // listRetiredShards returns the running replicas that are in no open replica set.
 func (f *registryFollower) listRetiredShards() []*hostedShard {
@@ -25,7 +31,9 @@ func (f *registryFollower) listRetiredShards() []*hostedShard {
 // that they no longer list as a voter or in an open set. Until then it may have the only copy of the history.
 func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*hostedShard) error {
 	statuses := map[uint16]*api.GetStatusResponse{}
+	var divergence error
 	for _, hosted := range retired {
+		applied := hosted.GetApplied()
 		// A retired replica sees no more tombstones, so the erasure deadline ends its wait for a minority
 		// and for the copies of its snapshots.
 		isOverdue := hosted.GetUnconfirmedDuration() > f.env.ErasureDeadline/2
@@ -35,7 +43,7 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 			}
 			return !slices.ContainsFunc(statuses[node.Number].GetShards(), func(status *api.ShardStatus) bool {
 				return status.Shard == string(hosted.GetName()) && hasIntactHistory(status) && (isOverdue || !status.IsCopyingSnapshots) &&
-					status.HeadPosition >= max(1, hosted.GetApplied().Position) && !slices.Contains(status.Voters, f.config.Name) &&
+					status.HeadPosition >= max(1, applied.Position) && !slices.Contains(status.Voters, f.config.Name) &&
 					!slices.ContainsFunc(status.Replicas, func(listed *api.ReplicaStatus) bool { return listed.Name == f.config.Name })
 			})
 		}
@@ -44,7 +52,12 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 		if isOverdue {
 			requiredCount = len(successors)/2 + 1
 		}
-		if len(slices.DeleteFunc(slices.Clone(successors), isIncomplete)) < requiredCount {
+		if successors = slices.DeleteFunc(successors, isIncomplete); len(successors) < requiredCount {
+			continue
+		}
+		matchCount, err := f.countMatchingReplicas(ctx, hosted.GetName(), applied, successors)
+		if matchCount < requiredCount || hosted.GetApplied().Position != applied.Position {
+			divergence = errors.Join(divergence, err)
 			continue
 		}
 		f.logger.Info("deleting a replica that has been replaced", "shard", hosted.GetName())
@@ -53,7 +66,45 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 			return err
 		}
 	}
+	f.health.recordProblem(f.logger, problemFormerReplicaFork, divergence)
 	return nil
+}
+
+// countMatchingReplicas returns how many of nodes have applied.ChainHash at applied.Position. divergence
+// names one with another hash, as after a recovery without this node.
+func (n *Node) countMatchingReplicas(ctx context.Context, name entry.ShardName, applied shard.Receipt, nodes []entry.Node) (matchCount int, divergence error) {
+	if applied.Position == 0 {
+		return len(nodes), nil
+	}
+	for _, node := range nodes {
+		chainHash, err := n.fetchChainHash(ctx, node, name, applied.Position)
+		if bytes.Equal(chainHash, applied.ChainHash[:]) {
+			matchCount++
+		} else if err == nil {
+			divergence = fmt.Errorf("the former replica of %s has chain hash %s at position %d, but node %s has %x", name, applied.ChainHash, applied.Position, node.Name, chainHash)
+		}
+	}
+	return matchCount, divergence
+}
+
+func (n *Node) fetchChainHash(ctx context.Context, node entry.Node, name entry.ShardName, position uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, chainHashTimeout)
+	defer cancel()
+	target := getTarget(node)
+	client := transport.NewPeerClient(n.credentials.getHTTPClient(target, false), target.GetURL())
+	response, err := transport.Call(ctx, client.GetChainHash, &api.GetChainHashRequest{Shard: string(name), Position: position})
+	return response.GetChainHash(), err
+}
+
+// GetChainHash implements apiconnect.PeerServiceHandler.
+func (s *peerService) GetChainHash(ctx context.Context, request *connect.Request[api.GetChainHashRequest]) (*connect.Response[api.GetChainHashResponse], error) {
+	hosted, _, err := s.findRange(ctx, request.Msg.Shard, request.Msg.Position, request.Msg.Position)
+	if err != nil {
+		return nil, err
+	}
+	chainHash, err := hosted.GetStore().GetChainHash(request.Msg.Position)
+	hosted.ReportError(err)
+	return newResponse(&api.GetChainHashResponse{ChainHash: chainHash[:]}, err)
 }
 
 // hasIntactHistory reports whether a replica holds every position from the genesis on, without known damage.

@@ -69,7 +69,8 @@ func (r *Replica) queryReports() {
 	r.evaluateReports()
 }
 
-// listQueriedNodes returns the other nodes in the placement, the membership and the reported ones.
+// listQueriedNodes returns the other nodes in the placement, the membership and the reported ones,
+// and the FormerNodes of a recovery.
 func (c *reportCollector) listQueriedNodes() []NodeID {
 	ids := c.listRequiredVoters()
 	if c.frozenBy != 0 {
@@ -77,6 +78,11 @@ func (c *reportCollector) listQueriedNodes() []NodeID {
 	}
 	for _, view := range c.peers {
 		ids = append(ids, uint64(view.node))
+	}
+	if c.recovery != nil {
+		for _, node := range c.recovery.request.FormerNodes {
+			ids = append(ids, uint64(node))
+		}
 	}
 	return deleteNode(listNodesOf(ids), c.config.Node)
 }

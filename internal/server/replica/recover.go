@@ -13,8 +13,8 @@ import (
 const recoveryTimeout = 3 * time.Second
 
 // recoveryAttempt first queries the live replicas, which changes nothing. If that shows recovery to
-// be needed and possible here, it freezes them, so that the old generation cannot resume, and checks
-// their frozen state again.
+// be needed and possible here, and the review passes, it freezes them, so that the old generation
+// cannot resume, and checks their frozen state again.
 type recoveryAttempt struct {
 	tag        any
 	request    RecoveryRequest
@@ -31,9 +31,12 @@ type RecoveryRequest struct {
 	Heads []proof.Head
 	// LostNodes need not answer, and the log need not include their records.
 	LostNodes []NodeID
+	// FormerNodes are in no open replica set, but may still hold a replica.
+	FormerNodes []NodeID
 	// AcceptsLossAfterHeads accepts the loss of the receipts after Heads that no node holds.
 	AcceptsLossAfterHeads bool
 	// AcceptLossAfter, if not nil, does the same for a log that ends at exactly that position.
+	// A log that ends earlier is refused.
 	AcceptLossAfter *uint64
 	// Review answers the Recovery.Plan of the previous call, or is nil.
 	Review *RecoveryReview
@@ -87,10 +90,13 @@ func (r *Replica) finishRecovery(err *entry.Error, bestNode NodeID) {
 	}
 }
 
-// listSilentNodes returns the live nodes of listQuorumNodes that have not answered.
+// listSilentNodes returns the live nodes of listQuorumNodes and FormerNodes that have not answered.
 func (c *reportCollector) listSilentNodes() []NodeID {
-	return slices.DeleteFunc(deleteNode(c.listQuorumNodes(), c.config.Node), func(node NodeID) bool {
-		return c.answers[node] != nil || !c.getPeer(node).IsAlive
+	request := &c.recovery.request
+	return slices.DeleteFunc(deleteNode(listNodesOnce(c.listQuorumNodes(), request.FormerNodes), c.config.Node), func(node NodeID) bool {
+		// Outside the open sets, a node with an empty disk runs no replica that could answer.
+		isLostFormerNode := slices.Contains(request.LostNodes, node) && !slices.Contains(c.config.Placement.listNodes(), node)
+		return c.answers[node] != nil || !c.getPeer(node).IsAlive || isLostFormerNode
 	})
 }
 
@@ -101,16 +107,19 @@ func (r *Replica) evaluateRecovery() {
 	}
 	if bestNode, err := r.reports.checkRecovery(); err != nil {
 		r.finishRecovery(err, bestNode)
-	} else if !r.recovery.isFreezing {
+		return
+	}
+	switch plan, review := r.reports.buildRecoveryPlan(), r.recovery.request.Review; {
+	case review == nil || !review.plan.isEqual(plan):
+		r.finishRecovery(nil, 0)
+		r.effects.Recoveries[len(r.effects.Recoveries)-1].Plan = plan
+	case review.refusal != nil:
+		r.finishRecovery(review.refusal, 0)
+	case !r.recovery.isFreezing:
 		r.recovery.isFreezing = true
 		r.freeze()
 		r.startRecoveryRound()
-	} else if plan, review := r.reports.buildRecoveryPlan(), r.recovery.request.Review; review == nil || !review.plan.isEqual(plan) {
-		r.finishRecovery(nil, 0)
-		r.effects.Recoveries[len(r.effects.Recoveries)-1].Plan = plan
-	} else if review.refusal != nil {
-		r.finishRecovery(review.refusal, 0)
-	} else {
+	default:
 		r.startGeneration()
 		r.finishRecovery(nil, 0)
 	}

@@ -77,7 +77,11 @@ func (c *reportCollector) checkAbsentNodes(own *report) *entry.Error {
 	code, risk, names := entry.CodeNoQuorum, "be a quorum that still issues receipts", formatAwaited(c.findQuorumNodes(own, isAwaited))
 	if names == "" {
 		code, risk = entry.CodeUnsafeChange, "hold the only copy of receipts"
-		names = formatAwaited(c.findQuorumNodes(own, func(_ NodeID, p *report) bool { return p == nil || !p.hasLog || !p.hasAcknowledgedEntries }))
+		nodes := c.findQuorumNodes(own, func(_ NodeID, p *report) bool { return p == nil || !p.hasLog || !p.hasAcknowledgedEntries })
+		if !c.coversEveryQuorum() {
+			nodes = listNodesOnce(nodes, request.FormerNodes)
+		}
+		names = formatAwaited(nodes)
 	}
 	if names == "" {
 		return nil

@@ -117,6 +117,9 @@ func (p *RecoveryPlan) checkLog(log *replayedLog, request *RecoveryRequest) *ent
 	remedy := "give the newest known head with --head, or " + acceptance
 	switch {
 	case request.AcceptLossAfter != nil && *request.AcceptLossAfter == end:
+	case request.AcceptLossAfter != nil && *request.AcceptLossAfter > end:
+		return entry.Errorf(entry.CodeUnsafeChange, "the most recent log, on node %s, lacks positions %d to %d, whose loss was not accepted; "+
+			"bring back a disk or restore a newer backup, or %s", name, end+1, *request.AcceptLossAfter, acceptance)
 	case len(p.damagedQuorum) > 0 && len(p.unlinkedNodes) > 0:
 		return entry.Errorf(entry.CodeUnsafeChange, "the write-ahead logs of nodes %s hold entries that may be receipts after position %d, but no node holds what precedes them; "+
 			"copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), end, acceptance)

@@ -318,3 +318,40 @@ func TestFrozenVotersDoNotResumeBehindARecoveryOnALearner(t *testing.T) {
 		s.requireRecovery()
 	})
 }
+
+func TestRecoverKeepsTheAcceptedPositionDespiteAnOlderHead(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		size, options := s.checker.getSize(), s.acceptLossAfterLatestHead()
+		s.b.wipeDisk()
+		s.c.wipeDisk()
+		s.rebootAll()
+		s.runFor(observationPeriod)
+		options.AcceptLossAfter = new(size + 2)
+		s.requireRecoverRefusal(s.a, options, entry.CodeUnsafeChange, fmt.Sprintf("lacks positions %d to %d", size+1, size+2))
+		options.AcceptLossAfter = &size
+		s.requireRecoverSuccess(s.a, options)
+		s.requireRecovery()
+	})
+}
+
+func TestRefusedRecoverLeavesAMajorityAbleToElect(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.runFor(observationPeriod)
+		s.b.kill()
+		s.a.kill()
+		s.c.kill()
+		s.a.start()
+		s.c.start()
+		s.waitUntil("A has opened its replica", func() bool { return s.a.process.replica != nil })
+		options := acceptLossAfterHead(s.checker.getSize()+1, entry.Hash{})
+		for {
+			_, err := s.recoverFrom(s.a, options)
+			s.require(err != nil && (err.Code == entry.CodeNoQuorum || err.Code == entry.CodeTruncated), "recover returned %v, expected a refusal before the election", err)
+			if err.Code == entry.CodeTruncated {
+				break
+			}
+			s.runFor(time.Millisecond)
+		}
+		s.waitUntil("A and C elect a leader", func() bool { return s.a.getStatus().AcceptsAppends || s.c.getStatus().AcceptsAppends })
+	})
+}

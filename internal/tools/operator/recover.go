@@ -44,9 +44,13 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 			return "", nil
 		}
 	}
+	candidates, err := o.listRecoveryCandidates(ctx, status)
+	if err != nil {
+		return "", err
+	}
 	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
 	// A restored replica defers to a log with unapplied entries until that log's node has been asked.
-	for _, replica := range slices.Repeat(status.Replicas, 2) {
+	for _, replica := range slices.Repeat(candidates, 2) {
 		if replica.report == nil {
 			continue
 		}
@@ -60,6 +64,23 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		return "", fmt.Errorf("recover %s: %w", name, err)
 	}
 	return nodeName, nil
+}
+
+// listRecoveryCandidates returns status.Replicas, followed by the former replicas that their nodes still hold.
+func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatus) ([]ReplicaStatus, error) {
+	state, err := o.Client.GetCachedRegistry(ctx, o.Country)
+	if err != nil {
+		return nil, err
+	}
+	shard, _ := state.GetShard(status.Shard)
+	nodes := slices.DeleteFunc(state.ListNodes(), func(node entry.Node) bool { return !shard.HadReplicaOn(node.Number) })
+	cluster, candidates := fetchNodeStates(ctx, o.Client, state, nodes, string(status.Shard)), slices.Clone(status.Replicas)
+	for _, node := range nodes {
+		if report := findShardReport(cluster.reports[node.Number], status.Shard); report != nil {
+			candidates = append(candidates, ReplicaStatus{Name: node.Name, State: report.State, node: node, report: report})
+		}
+	}
+	return candidates, nil
 }
 
 func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, options RecoveryOptions) error {

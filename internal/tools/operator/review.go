@@ -26,7 +26,11 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 	if err != nil || status.Leader != "" {
 		return review, err
 	}
-	best := slices.MaxFunc(status.Replicas, func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) })
+	candidates, err := o.listRecoveryCandidates(ctx, status)
+	if err != nil {
+		return review, err
+	}
+	best := slices.MaxFunc(candidates, func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) })
 	service, err := getAdminService(ctx, o.Client, o.Country, best.Name)
 	if err != nil || best.report == nil {
 		return review, err

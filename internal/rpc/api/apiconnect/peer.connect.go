@@ -39,6 +39,9 @@ const (
 	// PeerServiceProveRecordsProcedure is the fully-qualified name of the PeerService's ProveRecords
 	// RPC.
 	PeerServiceProveRecordsProcedure = "/chainlog.v1.PeerService/ProveRecords"
+	// PeerServiceGetChainHashProcedure is the fully-qualified name of the PeerService's GetChainHash
+	// RPC.
+	PeerServiceGetChainHashProcedure = "/chainlog.v1.PeerService/GetChainHash"
 	// PeerServiceFetchCheckpointProcedure is the fully-qualified name of the PeerService's
 	// FetchCheckpoint RPC.
 	PeerServiceFetchCheckpointProcedure = "/chainlog.v1.PeerService/FetchCheckpoint"
@@ -65,6 +68,8 @@ type PeerServiceClient interface {
 	FetchRecords(context.Context, *connect.Request[api.FetchRecordsRequest]) (*connect.Response[api.FetchRecordsResponse], error)
 	// ProveRecords returns the stored records at a prefix of the positions, with inclusion proofs.
 	ProveRecords(context.Context, *connect.Request[api.ProveRecordsRequest]) (*connect.Response[api.ProveRecordsResponse], error)
+	// GetChainHash returns the chain hash of a stored position.
+	GetChainHash(context.Context, *connect.Request[api.GetChainHashRequest]) (*connect.Response[api.GetChainHashResponse], error)
 	// FetchCheckpoint returns the verifier state before the last checkpoint entry in a range.
 	FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error)
 	// ConfirmObject tells whether the replica has verified an object of its store and uses it.
@@ -100,6 +105,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceProveRecordsProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ProveRecords")),
+			connect.WithClientOptions(opts...),
+		),
+		getChainHash: connect.NewClient[api.GetChainHashRequest, api.GetChainHashResponse](
+			httpClient,
+			baseURL+PeerServiceGetChainHashProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("GetChainHash")),
 			connect.WithClientOptions(opts...),
 		),
 		fetchCheckpoint: connect.NewClient[api.FetchCheckpointRequest, api.FetchCheckpointResponse](
@@ -145,6 +156,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type peerServiceClient struct {
 	fetchRecords      *connect.Client[api.FetchRecordsRequest, api.FetchRecordsResponse]
 	proveRecords      *connect.Client[api.ProveRecordsRequest, api.ProveRecordsResponse]
+	getChainHash      *connect.Client[api.GetChainHashRequest, api.GetChainHashResponse]
 	fetchCheckpoint   *connect.Client[api.FetchCheckpointRequest, api.FetchCheckpointResponse]
 	confirmObject     *connect.Client[api.ConfirmObjectRequest, api.ConfirmObjectResponse]
 	recheckObject     *connect.Client[api.RecheckObjectRequest, api.RecheckObjectResponse]
@@ -161,6 +173,11 @@ func (c *peerServiceClient) FetchRecords(ctx context.Context, req *connect.Reque
 // ProveRecords calls chainlog.v1.PeerService.ProveRecords.
 func (c *peerServiceClient) ProveRecords(ctx context.Context, req *connect.Request[api.ProveRecordsRequest]) (*connect.Response[api.ProveRecordsResponse], error) {
 	return c.proveRecords.CallUnary(ctx, req)
+}
+
+// GetChainHash calls chainlog.v1.PeerService.GetChainHash.
+func (c *peerServiceClient) GetChainHash(ctx context.Context, req *connect.Request[api.GetChainHashRequest]) (*connect.Response[api.GetChainHashResponse], error) {
+	return c.getChainHash.CallUnary(ctx, req)
 }
 
 // FetchCheckpoint calls chainlog.v1.PeerService.FetchCheckpoint.
@@ -199,6 +216,8 @@ type PeerServiceHandler interface {
 	FetchRecords(context.Context, *connect.Request[api.FetchRecordsRequest]) (*connect.Response[api.FetchRecordsResponse], error)
 	// ProveRecords returns the stored records at a prefix of the positions, with inclusion proofs.
 	ProveRecords(context.Context, *connect.Request[api.ProveRecordsRequest]) (*connect.Response[api.ProveRecordsResponse], error)
+	// GetChainHash returns the chain hash of a stored position.
+	GetChainHash(context.Context, *connect.Request[api.GetChainHashRequest]) (*connect.Response[api.GetChainHashResponse], error)
 	// FetchCheckpoint returns the verifier state before the last checkpoint entry in a range.
 	FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error)
 	// ConfirmObject tells whether the replica has verified an object of its store and uses it.
@@ -230,6 +249,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceProveRecordsProcedure,
 		svc.ProveRecords,
 		connect.WithSchema(peerServiceMethods.ByName("ProveRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceGetChainHashHandler := connect.NewUnaryHandler(
+		PeerServiceGetChainHashProcedure,
+		svc.GetChainHash,
+		connect.WithSchema(peerServiceMethods.ByName("GetChainHash")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceFetchCheckpointHandler := connect.NewUnaryHandler(
@@ -274,6 +299,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceFetchRecordsHandler.ServeHTTP(w, r)
 		case PeerServiceProveRecordsProcedure:
 			peerServiceProveRecordsHandler.ServeHTTP(w, r)
+		case PeerServiceGetChainHashProcedure:
+			peerServiceGetChainHashHandler.ServeHTTP(w, r)
 		case PeerServiceFetchCheckpointProcedure:
 			peerServiceFetchCheckpointHandler.ServeHTTP(w, r)
 		case PeerServiceConfirmObjectProcedure:
@@ -301,6 +328,10 @@ func (UnimplementedPeerServiceHandler) FetchRecords(context.Context, *connect.Re
 
 func (UnimplementedPeerServiceHandler) ProveRecords(context.Context, *connect.Request[api.ProveRecordsRequest]) (*connect.Response[api.ProveRecordsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.ProveRecords is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) GetChainHash(context.Context, *connect.Request[api.GetChainHashRequest]) (*connect.Response[api.GetChainHashResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.GetChainHash is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error) {

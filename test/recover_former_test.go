@@ -1,0 +1,131 @@
+package test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// moveFixture has nl/rtm on outgoing, current and lagging. None of its four nodes has a replica of the registry.
+type moveFixture struct {
+	*harness.Cluster
+	outgoing, current, lagging, incoming *devcluster.Process
+	backupDirectory, headDirectory       string
+}
+
+// startMoveFixture takes a backup, and then stops the lagging node.
+func startMoveFixture(t *testing.T) *moveFixture {
+	t.Helper()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 7, Shards: []entry.ShardName{"nl/ams"}})
+	_, nodes := partitionNodes(t, cluster, "nl/_registry")
+	directory := filepath.Join(t.TempDir(), "backup")
+	f := &moveFixture{cluster, nodes[0], nodes[1], nodes[2], nodes[3], directory, filepath.Join(directory, "heads")}
+	f.MustRun("", "shard", "create", "nl/rtm", "--nodes", f.outgoing.Name+","+f.current.Name+","+f.lagging.Name)
+	appendForReceipts(t, cluster, 10)
+	f.waitForFullReplication(t)
+	f.MustRun("", "backup", "nl/*", directory)
+	f.lagging.Stop()
+	return f
+}
+
+func (f *moveFixture) waitForFullReplication(t *testing.T) {
+	t.Helper()
+	harness.WaitUntil(t, "nl/rtm is fully replicated", func() bool {
+		status, err := operator.GetShardStatus(harness.NewContext(t), f.Client, "nl/rtm")
+		return err == nil && status.IsFullyReplicated()
+	})
+}
+
+// loseSuccessors leaves the only copy of the returned receipts on the outgoing node, which is in no open
+// replica set. The other nodes are stopped, and the current one is restored from the backup.
+func (f *moveFixture) loseSuccessors(t *testing.T) []harness.ResultLine {
+	t.Helper()
+	receipts := appendForReceipts(t, f.Cluster, 20)
+	f.MustRun("", "shard", "move", "nl/rtm", "--from", f.outgoing.Name, "--to", f.incoming.Name)
+	wipeNodes(t, f.current, f.incoming)
+	restoreOnNode(f.Cluster, f.current, f.backupDirectory)
+	return receipts
+}
+
+func (f *moveFixture) waitForRecovery(t *testing.T, flags ...string) {
+	t.Helper()
+	harness.WaitUntil(t, "recover succeeds", func() bool {
+		result := f.Run("", append([]string{"recover", "nl/rtm"}, flags...)...)
+		t.Log(result)
+		return result.ExitCode == 0
+	})
+	f.waitForFullReplication(t)
+}
+
+func TestRecoverContinuesFromAFormerReplica(t *testing.T) {
+	t.Parallel()
+	for name, isLaggingDiskLost := range map[string]bool{"listed by an old membership": false, "listed by no membership": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startMoveFixture(t)
+			receipts := f.loseSuccessors(t)
+			if isLaggingDiskLost {
+				wipeNodes(t, f.lagging)
+			}
+			f.MustStart(f.current, f.lagging, f.incoming)
+			f.waitForRecovery(t, "--head", f.headDirectory)
+			requireReceiptsInLog(t, f.Cluster, append(receipts, appendForReceipts(t, f.Cluster, 1)...))
+			harness.WaitUntil(t, "the former replica is deleted", func() bool { return strings.Contains(f.outgoing.ReadLogTail(), "deleting a replica") })
+		})
+	}
+}
+
+func TestFormerReplicaKeepsRecordsThatARecoveryLost(t *testing.T) {
+	t.Parallel()
+	f := startMoveFixture(t)
+	f.loseSuccessors(t)
+	f.outgoing.Stop()
+	wipeNodes(t, f.lagging)
+	f.MustStart(f.current, f.lagging, f.incoming)
+	waitForProblem(t, f.Cluster, "needs_recover", "nl/rtm")
+	waitForRecoverRefusal(t, f.Cluster, "--lost-node "+f.outgoing.Name, "nl/rtm", "--head", f.headDirectory)
+	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
+	appendForReceipts(t, f.Cluster, 30)
+	f.MustStart(f.outgoing)
+	harness.WaitUntil(t, "the node reports former_replica_fork", func() bool {
+		logTail := f.outgoing.ReadLogTail()
+		if strings.Contains(logTail, "deleting a replica") {
+			t.Fatal("the former replica deleted records that the shard lacks")
+		}
+		return strings.Contains(logTail, "former_replica_fork")
+	})
+}
+
+func TestRecoverDoesNotWaitForAFormerVoterWithoutAReplica(t *testing.T) {
+	t.Parallel()
+	f := startMoveFixture(t)
+	f.loseSuccessors(t)
+	wipeNodes(t, f.outgoing)
+	f.MustStart(f.outgoing, f.current, f.lagging, f.incoming)
+	waitForProblem(t, f.Cluster, "needs_recover", "nl/rtm")
+	f.waitForRecovery(t, "--head", f.headDirectory)
+}
+
+func TestRecoverDoesNotWaitForARemovedNode(t *testing.T) {
+	t.Parallel()
+	f := startMoveFixture(t)
+	// A new generation keeps the lagging node from adopting the later memberships.
+	testutil.RequireNoError(t, f.current.SimulateReboot())
+	f.MustStart(f.current)
+	harness.WaitUntil(t, "recover starts a generation", func() bool { return strings.Contains(f.Run("", "recover", "nl/rtm").Stdout, `"recovered":true`) })
+	harness.WaitUntil(t, "the other shard resumes", func() bool { return f.Run("", "recover", "nl/ams").ExitCode == 0 })
+	receipts := appendForReceipts(t, f.Cluster, 20)
+	f.MustRun("", "node", "replace", "nl", f.outgoing.Name, "--with", f.incoming.Name)
+	f.outgoing.Stop()
+	wipeNodes(t, f.current)
+	f.MustStart(f.current, f.lagging)
+	waitForProblem(t, f.Cluster, "needs_recover", "nl/rtm")
+	f.waitForRecovery(t)
+	requireReceiptsInLog(t, f.Cluster, receipts)
+}
