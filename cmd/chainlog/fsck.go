@@ -115,6 +115,9 @@ func describeShardCheck(report storage.Report) string {
 	if len(report.Damage.Checkpoints) > 0 {
 		findings = append(findings, fmt.Sprintf("the states of checkpoints %v are damaged", report.Damage.Checkpoints))
 	}
+	if len(report.DamagedFiles) > 0 {
+		findings = append(findings, fmt.Sprintf("%d files of evicted segments are missing or damaged, such as %s", len(report.DamagedFiles), report.DamagedFiles[0]))
+	}
 	if report.HasJournal {
 		findings = append(findings, "an interrupted compaction, which the next start finishes, may be the cause")
 	}

@@ -187,6 +187,9 @@ func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
 			return ctx.Err()
 		}
 	}
+	if names := a.GetStatus().FormerNames; len(names) > 0 {
+		return entry.Errorf(entry.CodeAlreadyExists, "%d objects, such as %s, are of a lost shard with this name, and may hold erased content; move or delete them", len(names), names[0])
+	}
 	if unknown := a.GetStatus().FirstUnknown; unknown != nil && unknown.First < position {
 		return entry.Errorf(entry.CodeAlreadyExists, "object %s is not of this shard's history, and may hold erased content; move or delete it", unknown)
 	}

@@ -55,9 +55,9 @@ func (h *hostedShard) stopArchive() {
 func (h *hostedShard) addArchiveStatus(status *api.ShardStatus) {
 	if status.EvictedPosition = h.GetStore().GetEvictedPosition(); h.archive != nil {
 		status.Problems = append(status.Problems, h.archive.ListProblems()...)
-	} else if status.EvictedPosition > 0 {
+	} else if h.GetStore().HasObjects() {
 		status.Problems = append(status.Problems, &api.Problem{
-			Code: "archive_failed", Message: "the replica has evicted segments, but the node has no object_store", Remedy: "set object_store again, and restart the node",
+			Code: "archive_failed", Message: "the replica has segments in an object store, but the node has no object_store", Remedy: "set object_store again, and restart the node",
 		})
 	}
 }

@@ -92,8 +92,8 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 	position, err := hosted.Compact(ctx, minPosition)
 	if err == nil && hosted.archive != nil {
 		err = hosted.archive.WaitUntilErased(ctx, position)
-	} else if err == nil && hosted.GetStore().GetEvictedPosition() > 0 {
-		err = entry.Errorf(entry.CodeUnavailable, "node %s has evicted segments, but no object_store", s.config.Name)
+	} else if err == nil && hosted.GetStore().HasObjects() {
+		err = entry.Errorf(entry.CodeUnavailable, "node %s has segments in an object store, but no object_store", s.config.Name)
 	}
 	return position, err
 }

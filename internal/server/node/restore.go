@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -68,7 +69,14 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, lo
 	if err := fileutil.CreateDirectory(config.DataDirectory); err != nil {
 		return nil, err
 	}
-	if r.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt}); err != nil {
+	options := storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt}
+	if options.Objects, err = config.openObjectStore(); err == nil && options.Objects != nil {
+		options.EvictsRestored, err = exceedsDisk(backupDirectory, config.DataDirectory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), options); err != nil {
 		return nil, fmt.Errorf("%w; stop the node first", err)
 	}
 	if err := createMissingLog(config.fillDefaults(), r.Registry, logger); err != nil {
@@ -81,6 +89,22 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, lo
 	return r, r.backup.ReadShard(initial.GetName(), definition.ID, func(records *storage.ShardStore, head proof.Head) error {
 		return registryCopy.ExtendFrom(ctx, storage.Copy{Records: records}, head.Encode())
 	})
+}
+
+// exceedsDisk reports whether a copy of backupDirectory would take more than half of the free space in dataDirectory.
+func exceedsDisk(backupDirectory, dataDirectory string) (bool, error) {
+	var backupBytes int64
+	walkErr := fs.WalkDir(os.DirFS(backupDirectory), storageDirectory, func(_ string, file fs.DirEntry, err error) error {
+		if err == nil {
+			// The index removes files in the background.
+			if info, err := file.Info(); err == nil {
+				backupBytes += info.Size()
+			}
+		}
+		return err
+	})
+	freeBytes, err := fileutil.GetFreeBytes(dataDirectory)
+	return backupBytes > freeBytes/2, errors.Join(walkErr, err)
 }
 
 // createMissingLog creates the empty write-ahead log that the node's first start would, so that

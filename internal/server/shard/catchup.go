@@ -57,6 +57,11 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(s.listCatchUpSources(snapshot)),
 		MaxReplayedRecords: s.env.MaxReplayedRecords, StoreBatch: s.storeFetched, Logger: s.logger,
 	}
+	if s.store.GetPosition() == 0 && !s.store.HasObjectStore() && !s.name.IsRegistry() {
+		if err := history.CheckPeersHaveNoObjects(s.ctx, catchUp.Peers); err != nil {
+			return err
+		}
+	}
 	if s.store.GetFirstPosition() > 1 {
 		// A second skip would discard the records since the first, which may be the last copy.
 		catchUp.MaxReplayedRecords = math.MaxUint64

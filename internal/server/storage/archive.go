@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
 
@@ -58,6 +58,8 @@ type ArchiveStatus struct {
 	UnknownNames []string
 	// FirstUnknown is the earliest segment among them, or nil. It may share records with the shard's history.
 	FirstUnknown *sealed.Name
+	// FormerNames are those of UnknownNames that belong to a lost shard with this one's name.
+	FormerNames []string
 }
 
 // Archiver moves a shard's sealed segments to the object store. Every replica runs one, and needs no
@@ -77,6 +79,7 @@ type Archiver struct {
 	sealedPosition uint64 // the end of the segments that were made pending, if necessary
 	losses         map[uint64]segmentLoss
 	unknownNames   []string
+	formerNames    []string
 	firstUnknown   *sealed.Name
 	// listedRequestCount is listingRequestCount at the start of the last listing.
 	listedRequestCount  uint64
@@ -116,7 +119,7 @@ func (a *Archiver) GetStatus() (status ArchiveStatus) {
 	defer log.objects.mutex.Unlock()
 	status = ArchiveStatus{
 		PendingCount: len(log.objects.pending) + int((a.shard.GetSyncedPosition()-a.sealedPosition)>>log.segmentHeight),
-		HasListed:    a.hasListed(), UnknownNames: a.unknownNames, FirstUnknown: a.firstUnknown,
+		HasListed:    a.hasListed(), UnknownNames: a.unknownNames, FirstUnknown: a.firstUnknown, FormerNames: a.formerNames,
 	}
 	for _, first := range slices.Sorted(maps.Keys(a.losses)) {
 		loss := a.losses[first]
@@ -240,17 +243,30 @@ type objectListing struct {
 	// markedNames are those with a deletion marker, whether or not their objects exist.
 	markedNames []sealed.Name
 	otherNames  []string
+	// formerNames are the objects of another shard ID under the shard's name.
+	formerNames []string
 }
 
 // listObjects lists the part of the shard's prefix that starts with prefix.
-func (l *recordLog) listObjects(ctx context.Context, prefix string) (listing objectListing, _ error) {
-	listed, err := l.store.options.Objects.List(ctx, l.getObjectPrefix()+prefix)
+func (l *recordLog) listObjects(ctx context.Context, prefix string) (objectListing, error) {
+	return l.listStorePrefix(ctx, l.getObjectPrefix()+prefix)
+}
+
+// objectPrefixPattern matches the start of an object's name, and captures it without the shard ID.
+var objectPrefixPattern = regexp.MustCompile(`^([^/]+/[^/]+-)[0-9a-f]{16}/`)
+
+func (l *recordLog) listStorePrefix(ctx context.Context, prefix string) (listing objectListing, _ error) {
+	listed, err := l.store.options.Objects.List(ctx, prefix)
 	if err != nil {
-		return listing, fmt.Errorf("%w: list %s: %w", ErrObjectStore, l.getObjectPrefix()+prefix, err)
+		return listing, fmt.Errorf("%w: list %s: %w", ErrObjectStore, prefix, err)
 	}
 	for _, object := range listed {
 		text, isMarker := strings.CutSuffix(strings.TrimPrefix(object.Name, l.getObjectPrefix()), deletionMarkerSuffix)
 		switch name, isValid := sealed.ParseName(text); {
+		case !strings.HasPrefix(object.Name, l.getObjectPrefix()):
+			if match := objectPrefixPattern.FindStringSubmatch(object.Name); match != nil && match[1] == prefix {
+				listing.formerNames = append(listing.formerNames, object.Name)
+			}
 		case !isValid:
 			listing.otherNames = append(listing.otherNames, object.Name)
 		case isMarker:
@@ -265,10 +281,10 @@ func (l *recordLog) listObjects(ctx context.Context, prefix string) (listing obj
 
 func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	l, requestCount := a.log, a.listingRequestCount.Load()
-	if err := objectstore.Claim(ctx, l.store.options.Objects, a.shard.name.GetCountry()); err != nil {
-		return fmt.Errorf("%w: %w", ErrObjectStore, err)
+	if err := a.shard.checkStore(ctx, a.config.ListCopies()); err != nil {
+		return err
 	}
-	listing, err := l.listObjects(ctx, "")
+	listing, err := l.listStorePrefix(ctx, a.shard.directory+"-")
 	if err == nil && a.listedAt.IsZero() {
 		err = l.removeEvictedFiles()
 	}
@@ -276,7 +292,7 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 		return err
 	}
 	var firstUnknown *sealed.Name
-	unknownNames := listing.otherNames
+	unknownNames := slices.Concat(listing.otherNames, listing.formerNames)
 	objectsBySegment, hasCaughtUp := map[uint64][]Object{}, sync.OnceValue(func() bool { return a.config.HasCaughtUp(ctx) })
 	for _, object := range listing.objects {
 		if object.First > 0 && object.First <= l.base {
@@ -290,6 +306,9 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 		if firstUnknown == nil || object.First < firstUnknown.First {
 			firstUnknown = new(object.Name)
 		}
+	}
+	if len(unknownNames) > len(listing.otherNames) && !hasCaughtUp() {
+		return fmt.Errorf("%w: it has objects of another history, but no majority has confirmed that this replica's is the shard's", ErrObjectStore)
 	}
 	for first := l.base + 1; first <= end; first += 1 << l.segmentHeight {
 		stored, err := l.getReference(l.getSegment(first))
@@ -307,7 +326,7 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.listedAt, a.listedRequestCount, a.unknownNames, a.firstUnknown = time.Now(), requestCount, unknownNames, firstUnknown
+	a.listedAt, a.listedRequestCount, a.unknownNames, a.firstUnknown, a.formerNames = time.Now(), requestCount, unknownNames, firstUnknown, listing.formerNames
 	return nil
 }
 

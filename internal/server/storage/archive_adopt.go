@@ -86,6 +86,12 @@ func (b *backfill) adoptObjects(ctx context.Context) error {
 		return nil
 	}
 	archives, err := b.fetchArchives(ctx, 0, b.log.base, archiver.config.GetMajority())
+	hasAllObjects := func(archive peerArchive) bool {
+		return uint64(len(archive.references)) >= b.log.base>>b.log.segmentHeight
+	}
+	if b.log.isArchivable() && !slices.ContainsFunc(archives, hasAllObjects) {
+		archives, err = nil, b.adoptFromStore(ctx)
+	}
 	for _, archive := range archives {
 		peerErr := b.adoptFromPeer(ctx, archive)
 		if peerErr == nil {
@@ -175,15 +181,10 @@ func (b *backfill) adoptReference(listed Reference) error {
 // chainHash at end, and that this is on the shard's chain. It reads whole objects only where they
 // replace local records, or a copy of the peer's. Indexing reads those that are not verified, before the backfill ends.
 func (b *backfill) checkAdoptedChain(ctx context.Context, peer peerArchive, end uint64, chainHash entry.Hash) error {
-	l, head := b.prefix, b.newCopies().Head
-	proved, err := peer.ProveRecords(ctx, []uint64{end}, head.Size)
-	if err == nil {
-		_, err = batch.CheckProvedRecords(b.shard.id, proved, []uint64{end}, head)
-	}
-	if err != nil {
+	l := b.prefix
+	if expected, err := b.fetchChainHash(ctx, peer, end); err != nil {
 		return err
-	}
-	if expected, _ := (&chainHasher{shardID: b.shard.id}).hashRecord(proved[0].PreviousChainHash, &proved[0].Record); expected != chainHash {
+	} else if expected != chainHash {
 		return entry.Errorf(entry.CodeInvalidState, "the objects end at position %d with chain hash %s, expected %s", end, chainHash, expected)
 	}
 	previous, err := l.getChainHash(l.evictedPosition.Load())
@@ -209,6 +210,23 @@ func (b *backfill) checkAdoptedChain(ctx context.Context, peer peerArchive, end 
 		}
 	}
 	return err
+}
+
+// fetchChainHash returns the shard's chain hash at position. Only below the start of the log must peer prove it.
+func (b *backfill) fetchChainHash(ctx context.Context, peer peerArchive, position uint64) (entry.Hash, error) {
+	if position == b.log.base {
+		return b.log.baseChainHash, nil
+	}
+	head := b.newCopies().Head
+	proved, err := peer.ProveRecords(ctx, []uint64{position}, head.Size)
+	if err == nil {
+		_, err = batch.CheckProvedRecords(b.shard.id, proved, []uint64{position}, head)
+	}
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	chainHash, _ := (&chainHasher{shardID: b.shard.id}).hashRecord(proved[0].PreviousChainHash, &proved[0].Record)
+	return chainHash, nil
 }
 
 func (l *recordLog) checkLink(previousChainHash entry.Hash, object Object) error {
@@ -243,7 +261,7 @@ func (b *backfill) skipPrefixTo(end uint64, chainHash entry.Hash, adoptedPositio
 	return l.removeEvictedFiles()
 }
 
-// fetchCheckpointStates stores the states of the evicted checkpoints, which spares the replay of their records.
+// fetchCheckpointStates stores the states of the evicted checkpoints. It replays records only for those that no peer sends.
 func (b *backfill) fetchCheckpointStates(ctx context.Context) error {
 	return b.shard.visitMissingStates(b.prefix, allPositions, func(position uint64, stateHash entry.Hash) error {
 		failures := fmt.Errorf("no peer has sent the state of the checkpoint at position %d", position)
@@ -254,7 +272,11 @@ func (b *backfill) fetchCheckpointStates(ctx context.Context) error {
 			}
 			failures = errors.Join(failures, err)
 		}
-		return failures
+		// Applying the checkpoint again stores its state.
+		if _, err := b.shard.replayLog(ctx, b.prefix, position-1, position); err != nil {
+			return errors.Join(failures, err)
+		}
+		return nil
 	})
 }
 

@@ -225,7 +225,7 @@ func TestReplicaWithAnotherStoreReportsALossAndCopiesNothing(t *testing.T) {
 	f := newArchiveFixture(t, newHistory(t, 34).extend(200), 3, 200)
 	f.checkSettled()
 	testutil.RequireNoError(t, f.replicas[0].store.Close())
-	otherBucket := &memoryBucket{objects: map[string][]byte{}}
+	otherBucket := &memoryBucket{objects: map[string][]byte{"country/nl": nil}}
 	f.replicas[0] = f.openReplica(f.replicas[0].fileSystem, otherBucket)
 	testutil.RequireNoError(t, f.runArchivers())
 	if names, status := otherBucket.listSegmentNames(), f.replicas[0].archiver.GetStatus(); len(names) != 0 || len(status.LostRanges) == 0 {

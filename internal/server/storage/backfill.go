@@ -200,10 +200,14 @@ func (b *backfill) syncPrefix(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := b.shard.compactLog(ctx, b.prefix, position, new(CompactionStats)); !isDamage(err) {
+	// The final scrub repairs any damage.
+	if err := b.shard.compactLog(ctx, b.prefix, position, new(CompactionStats)); err != nil && !isDamage(err) {
 		return err
 	}
-	return nil // The final scrub repairs the damage.
+	if b.shard.store.options.EvictsRestored && !b.shard.name.IsRegistry() {
+		return b.evictRestoredSegments(ctx, position)
+	}
+	return nil
 }
 
 func (b *backfill) fetchRecords(ctx context.Context) error {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -16,13 +17,15 @@ import (
 // Report is the result of Check for one shard.
 type Report struct {
 	Shard entry.ShardName `json:"shard"`
-	// FirstPosition to Position were checked. ChainHash is the one at Position.
+	// FirstPosition to Position were checked, as was what a backfill has fetched. ChainHash is the one at Position.
 	FirstPosition uint64     `json:"first_position"`
 	Position      uint64     `json:"position"`
 	ChainHash     entry.Hash `json:"chain_hash"`
 	// EvictedPosition ends the records that are only in the object store, and were skipped.
 	EvictedPosition uint64 `json:"evicted_position,omitempty"`
 	Damage          Damage `json:"damage,omitzero"`
+	// DamagedFiles are the missing or damaged references, and the damaged pinned records, of evicted segments.
+	DamagedFiles []string `json:"damaged_files,omitempty"`
 	// StateError says why the state file is unusable, in which case nothing else was checked.
 	StateError string `json:"state_error,omitempty"`
 	// HeadError says why the records of a backup do not reach their signed head.
@@ -56,7 +59,7 @@ func (r *Report) CheckUnsyncedStubs(isJustified func(Stub) bool) {
 
 // IsIntact reports whether the check found nothing wrong.
 func (r *Report) IsIntact() bool {
-	return r.StateError == "" && r.HeadError == "" && r.Damage.IsEmpty()
+	return r.StateError == "" && r.HeadError == "" && r.Damage.IsEmpty() && len(r.DamagedFiles) == 0
 }
 
 // Check scrubs every shard in the directory of a Store that is not open, at full
@@ -106,20 +109,35 @@ func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) 
 		return report, err
 	}
 	report.ShardID, report.FirstPosition, report.Position, report.ChainHash = state.ShardID, state.Log.Base+1, state.Log.Position, state.Log.ChainHash
-	log := newLogFiles(files, directory, state.ShardID, &state.Log)
-	if report.HasJournal, err = hasFile(files, log.directory+"/"+journalName); err != nil {
-		return report, err
+	report.FirstPosition, report.EvictedPosition = max(report.FirstPosition, state.Log.EvictedPosition+1), state.Log.EvictedPosition
+	for _, checked := range []*logState{state.Prefix, &state.Log} {
+		if checked != nil && err == nil {
+			err = report.checkLog(newLogFiles(files, directory, state.ShardID, checked), checked, onBatch)
+		}
+	}
+	return report, err
+}
+
+// checkLog adds what is wrong with the files of one of the shard's logs.
+func (r *Report) checkLog(log logFiles, state *logState, onBatch func(*readBatch) error) error {
+	hasJournal, err := hasFile(log.files, log.directory+"/"+journalName)
+	r.HasJournal = r.HasJournal || hasJournal
+	for first := state.Base + 1; log.isEvicted(first) && err == nil; first = log.getSegment(first).last + 1 {
+		err = r.checkEvictedSegment(log, log.getSegment(first))
+	}
+	if err != nil {
+		return err
 	}
 	checker := scrubber{
-		logFiles: &log, readLock: new(sync.Mutex), onBatch: onBatch,
-		checkpoints: &checkpointStore{files: files, directory: directory + "/" + checkpointsDirectory},
+		logFiles: &log, readLock: new(sync.Mutex), onBatch: onBatch, damage: r.Damage,
+		checkpoints: &checkpointStore{files: log.files, directory: getShardDirectory(r.Shard) + "/" + checkpointsDirectory},
 		onUncheckedStub: func(stub Stub) {
-			if stub.ErasedBy > report.Position {
-				report.UnsyncedStubs = append(report.UnsyncedStubs, stub)
+			if stub.ErasedBy > r.Position {
+				r.UnsyncedStubs = append(r.UnsyncedStubs, stub)
 			}
 		},
 		readTombstone: func(position uint64) (*entry.Tombstone, error) {
-			if position > report.Position {
+			if position > state.Position {
 				return nil, nil
 			}
 			var batch readBatch
@@ -129,7 +147,25 @@ func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) 
 			return log.decodeTombstone(&batch.records[0])
 		},
 	}
-	report.Damage, err = checker.scrubRange(report.FirstPosition, report.Position, state.Log.BaseChainHash)
-	report.FirstPosition, report.EvictedPosition = max(report.FirstPosition, state.Log.EvictedPosition+1), state.Log.EvictedPosition
-	return report, err
+	r.Damage, err = checker.scrubRange(state.Base+1, state.Position, state.BaseChainHash)
+	return err
+}
+
+func (r *Report) checkEvictedSegment(log logFiles, source segment) error {
+	if stored, err := log.readReference(source); err != nil && !isDamage(err) {
+		return err
+	} else if stored == nil {
+		r.DamagedFiles = append(r.DamagedFiles, source.name+referenceSuffix)
+	}
+	names, err := log.files.List(source.name + pinnedSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		name = source.name + pinnedSuffix + "/" + name
+		if _, err := readEnvelope(log.files, name, magicPinned); err != nil && !strings.HasSuffix(name, temporarySuffix) {
+			r.DamagedFiles = append(r.DamagedFiles, name)
+		}
+	}
+	return err
 }

@@ -21,7 +21,7 @@ const (
 // objectCache holds the verified parts of objects that were read last.
 type objectCache struct {
 	directories *lru.Cache[Object, *sealed.Directory]
-	pinned      *lru.Cache[string, pinnedRecords] // by segment name
+	pinned      *lru.Cache[string, pinnedRecords] // by file name
 	fetchBudget *semaphore.Weighted
 	blocks      *blockCache
 }

@@ -227,7 +227,7 @@ func (l *recordLog) readObject(object Object, from, to uint64) ([]sealed.Record,
 // reading, which is released meanwhile, so that a slow store delays nobody else.
 func (l *recordLog) readEvicted(from, to uint64, needsErasure bool) ([]sealed.Record, error) {
 	source := l.getSegment(from)
-	pinned := l.getPinned(source)
+	pinned := l.getPinned(from)
 	if record, isPinned := pinned.records[from]; isPinned {
 		return []sealed.Record{{Record: record, ChainHash: pinned.chainHashes[from]}}, nil
 	}
@@ -307,11 +307,16 @@ func (l *recordLog) readEvictedBatch(batch *readBatch, from, to uint64) error {
 // appendEvictedHashes appends at least one chain hash from position from on. It locks like readEvicted.
 func (l *recordLog) appendEvictedHashes(hashes []entry.Hash, from, to uint64) ([]entry.Hash, error) {
 	count := len(hashes)
-	for pinned, next := l.getPinned(l.getSegment(from)).chainHashes, from; next <= to && pinned[next] != (entry.Hash{}); next++ {
+	for pinned, next := l.getPinned(from).chainHashes, from; next <= to && pinned[next] != (entry.Hash{}); next++ {
 		hashes = append(hashes, pinned[next])
 	}
 	if len(hashes) > count {
 		return hashes, nil
+	}
+	if from%TileWidth == 0 {
+		if chainHash, isPinned := l.getPinned(from + 1).chainHashes[from]; isPinned {
+			return append(hashes, chainHash), nil
+		}
 	}
 	// A proof of the first local record must not depend on the store.
 	if source := l.getSegment(from); from == source.last {
@@ -362,7 +367,7 @@ func (l *recordLog) prefetchRecords(positions []uint64) ([]uint64, error) {
 func (l *recordLog) prefetchGroup(position uint64) (byteCount int, _ error) {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
-	if _, isPinned := l.getPinned(l.getSegment(position)).records[position]; isPinned {
+	if _, isPinned := l.getPinned(position).records[position]; isPinned {
 		return 0, nil
 	}
 	if _, err := l.readEvicted(position, position, false); err != nil {

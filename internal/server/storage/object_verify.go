@@ -222,6 +222,7 @@ func (l *recordLog) verifyObject(ctx context.Context, object Object, syncedPosit
 }
 
 // scrubObjects reads the objects of the segments that start in positions, and leaves damaged ones to the Archiver.
+// It writes missing or damaged pinned records again.
 func (l *recordLog) scrubObjects(ctx context.Context, positions Range) error {
 	if l.store.options.Objects == nil || l.base > 0 {
 		return nil
@@ -231,6 +232,9 @@ func (l *recordLog) scrubObjects(ctx context.Context, positions Range) error {
 		stored, err := l.getReference(source)
 		if stored != nil && next == source.first {
 			err = l.checkObjectBytes(ctx, stored.Object)
+		}
+		if err == nil && next == source.first && l.isEvicted(next) {
+			err = l.pinRecords(source)
 		}
 		// An outage must not keep the scrub from the local segments, so it only postpones this check.
 		if errors.Is(err, ErrObjectStore) && ctx.Err() == nil {

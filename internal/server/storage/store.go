@@ -51,6 +51,8 @@ type Options struct {
 	// while those of all shards exceed LocalHistoryBytes.
 	Objects           objectstore.Bucket
 	LocalHistoryBytes int64
+	// EvictsRestored makes a backfill from a backup leave each sealed segment in Objects.
+	EvictsRestored bool
 
 	// Tests set these. All replicas of a shard need the same SegmentHeight.
 	FileSystem    vfs.FS

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -116,8 +117,11 @@ func (d directory) ReadRange(ctx context.Context, name string, offset, length in
 
 func (d directory) listFiles(ctx context.Context, prefix string) ([]Object, error) {
 	return runInterruptibly(ctx, func() (files []Object, _ error) {
-		err := fs.WalkDir(os.DirFS(string(d)), strings.TrimSuffix(prefix, "/"), func(name string, file fs.DirEntry, err error) error {
-			if err == nil && !file.IsDir() {
+		err := fs.WalkDir(os.DirFS(string(d)), path.Dir(prefix), func(name string, file fs.DirEntry, err error) error {
+			if err == nil && file.IsDir() && name != path.Dir(prefix) && !strings.HasPrefix(name+"/", prefix) {
+				return fs.SkipDir
+			}
+			if err == nil && !file.IsDir() && strings.HasPrefix(name, prefix) {
 				var info fs.FileInfo
 				if info, err = file.Info(); err == nil {
 					files = append(files, Object{name, info.Size()})

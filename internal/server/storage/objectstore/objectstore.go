@@ -25,7 +25,7 @@ type Bucket interface {
 	// ReadRange returns exactly length bytes. It fails with fs.ErrNotExist if the object is missing,
 	// and with io.ErrUnexpectedEOF if it is too short.
 	ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// List returns the objects under prefix, which ends with a slash.
+	// List returns the objects whose names start with prefix, which has a slash.
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
@@ -64,26 +64,33 @@ func DeriveCountryURL(address, country string) string {
 	return joined
 }
 
-// Claim marks a bucket as country's. It fails if another country has, or if erasure could not reach it.
+const countryPrefix = "country/"
+
+// ErrUnclaimed means that a bucket has no marker of a country.
+var ErrUnclaimed = errors.New("it has no marker of a country")
+
+// CheckOwner fails unless Claim has marked bucket for country, and for no other.
+func CheckOwner(ctx context.Context, bucket Bucket, country string) error {
+	markers, err := bucket.List(ctx, countryPrefix)
+	for _, marker := range markers {
+		if marker.Name != countryPrefix+country {
+			return fmt.Errorf("it holds the marker %q, and this node is in country %s; give each country its own store", marker.Name, country)
+		}
+	}
+	if err == nil && len(markers) == 0 {
+		return fmt.Errorf("%w; check that it is mounted, or create the empty object %s%s if it replaces a lost store", ErrUnclaimed, countryPrefix, country)
+	}
+	return err
+}
+
+// Claim marks a bucket as country's. It fails if another country has.
 func Claim(ctx context.Context, bucket Bucket, country string) error {
-	const prefix = "country/"
-	if err := bucket.CheckDeletion(ctx); err != nil {
+	if err := CheckOwner(ctx, bucket, country); !errors.Is(err, ErrUnclaimed) {
 		return err
 	}
-	// The second listing sees a country that claims the bucket at the same time.
-	for range 2 {
-		markers, err := bucket.List(ctx, prefix)
-		for _, marker := range markers {
-			if marker.Name != prefix+country {
-				return fmt.Errorf("it holds the marker %q, and this node is in country %s; give each country its own store", marker.Name, country)
-			}
-		}
-		if err != nil || len(markers) > 0 {
-			return err
-		}
-		if err := bucket.Put(ctx, prefix+country, func(io.Writer) error { return nil }); err != nil {
-			return err
-		}
+	if err := bucket.Put(ctx, countryPrefix+country, func(io.Writer) error { return nil }); err != nil {
+		return err
 	}
-	return fmt.Errorf("it does not list the object %q after storing it", prefix+country)
+	// This listing sees a country that claims the bucket at the same time.
+	return CheckOwner(ctx, bucket, country)
 }

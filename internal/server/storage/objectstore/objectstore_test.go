@@ -111,9 +111,34 @@ func TestS3ListingSpansPagesAndVersioningIsRefused(t *testing.T) {
 		t.Fatalf("the listing has %d objects, expected %d", len(listed), objectCount)
 	}
 	testutil.RequireNoError(t, bucket.client.EnableVersioning(t.Context(), bucket.bucket))
-	if err := Claim(t.Context(), bucket, "nl"); err == nil || !strings.Contains(err.Error(), "versioning") {
-		t.Fatalf("the claim of a versioned bucket returned %v", err)
+	if err := bucket.CheckDeletion(t.Context()); err == nil || !strings.Contains(err.Error(), "versioning") {
+		t.Fatalf("the check of a versioned bucket returned %v", err)
 	}
+}
+
+func TestSuspendedVersioningKeepsNoDeletedObjectUnnoticed(t *testing.T) {
+	ctx, bucket := t.Context(), createS3Bucket(t)
+	testutil.RequireNoError(t, bucket.client.EnableVersioning(ctx, bucket.bucket))
+	for _, name := range []string{"a/deleted", "a/hidden"} {
+		testutil.RequireNoError(t, putBytes(t, bucket, name, []byte("erased content"), nil))
+	}
+	testutil.RequireNoError(t, bucket.client.RemoveObject(ctx, bucket.bucket, bucket.prefix+"a/hidden", minio.RemoveObjectOptions{}))
+	testutil.RequireNoError(t, errors.Join(bucket.Delete(ctx, "a/deleted"), bucket.client.SuspendVersioning(ctx, bucket.bucket)))
+	// The error names the first remaining version.
+	if err := bucket.CheckDeletion(ctx); err == nil || !strings.Contains(err.Error(), "a/hidden") {
+		t.Fatalf("CheckDeletion returned %v, expected the version of a/hidden", err)
+	}
+}
+
+func TestListingTakesPartOfADirectoryName(t *testing.T) {
+	runOnEachBucket(t, func(t *testing.T, bucket Bucket) {
+		for _, name := range []string{"a/b-1/object", "a/b-2/object", "a/c/object", "a/object"} {
+			testutil.RequireNoError(t, putBytes(t, bucket, name, []byte{1}, nil))
+		}
+		if listed := testutil.Must(bucket.List(t.Context(), "a/b-")); len(listed) != 2 {
+			t.Fatalf("the listing is %v, expected two objects", listed)
+		}
+	})
 }
 
 func TestInvalidURLsAreRefused(t *testing.T) {

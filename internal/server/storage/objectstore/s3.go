@@ -117,28 +117,46 @@ func (b *s3Bucket) ReadRange(ctx context.Context, name string, offset, length in
 // newTransferError does not wrap cause, so that a broken connection does not pass for a short object.
 func newTransferError(cause error) error { return errors.New(cause.Error()) }
 
-func (b *s3Bucket) List(ctx context.Context, prefix string) (objects []Object, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
-	defer timer.Stop()
-	for listed := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
-		if listed.Err != nil {
-			return nil, listed.Err
-		}
-		timer.Reset(requestTimeout)
+func (b *s3Bucket) List(ctx context.Context, prefix string) (objects []Object, err error) {
+	err = b.visitObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}, func(listed minio.ObjectInfo) error {
 		// Some servers list directories too.
 		if !strings.HasSuffix(listed.Key, "/") {
 			objects = append(objects, Object{strings.TrimPrefix(listed.Key, b.prefix), listed.Size})
 		}
+		return nil
+	})
+	return objects, err
+}
+
+func (b *s3Bucket) visitObjects(ctx context.Context, options minio.ListObjectsOptions, visit func(minio.ObjectInfo) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	for listed := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+		if listed.Err != nil {
+			return listed.Err
+		}
+		timer.Reset(requestTimeout)
+		if err := visit(listed); err != nil {
+			return err
+		}
 	}
-	return objects, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{})
+	// If the bucket had versioning at the upload, a deletion without the version's ID only hides the object.
+	info, err := b.client.StatObject(ctx, b.bucket, b.prefix+name, minio.StatObjectOptions{})
+	if err != nil {
+		return ignoreCode(err, "NoSuchKey")
+	}
+	if info.VersionID == "null" {
+		info.VersionID = ""
+	}
+	return b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{VersionID: info.VersionID})
 }
 
 func (b *s3Bucket) AbortUploads(ctx context.Context, prefix string) error {
@@ -156,13 +174,22 @@ func (b *s3Bucket) AbortUploads(ctx context.Context, prefix string) error {
 }
 
 func (b *s3Bucket) CheckDeletion(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	versioning, err := b.client.GetBucketVersioning(ctx, b.bucket)
+	versioning, err := b.client.GetBucketVersioning(requestCtx, b.bucket)
 	if versioning.Enabled() {
 		return fmt.Errorf("bucket %s keeps the versions of deleted objects, and so erased content; suspend its versioning", b.bucket)
 	}
-	return ignoreCode(err, "NotImplemented")
+	if !versioning.Suspended() {
+		return ignoreCode(err, "NotImplemented")
+	}
+	return b.visitObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true, WithVersions: true}, func(listed minio.ObjectInfo) error {
+		// A marker has at most one byte.
+		if !listed.IsLatest && listed.Size > 1 {
+			return fmt.Errorf("bucket %s keeps version %s of the deleted object %s, which may hold erased content; delete its noncurrent versions", b.bucket, listed.VersionID, listed.Key)
+		}
+		return nil
+	})
 }
 
 func ignoreCode(err error, code string) error {

@@ -1,0 +1,50 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+)
+
+// adoptFromStore is adoptFromPeer for all segments before the log, when no peer knows their objects.
+// It follows the chain hashes backwards from the start of the log. Indexing then verifies each object.
+func (b *backfill) adoptFromStore(ctx context.Context) error {
+	l, end := b.prefix, b.log.base
+	if l.evictedPosition.Load() >= end {
+		return nil
+	}
+	archive, chainHash := peerArchive{references: make([]Reference, end>>l.segmentHeight), evictedPosition: end}, b.log.baseChainHash
+	for i := len(archive.references) - 1; i >= 0; i-- {
+		object, err := l.findObject(ctx, uint64(i)<<l.segmentHeight+1, chainHash, func(object *Object) error {
+			directory, err := l.fetchDirectory(ctx, object)
+			if err == nil {
+				chainHash = directory.Blocks[0].PreviousChainHash
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		archive.references[i].Object = object
+	}
+	return b.adoptFromPeer(ctx, archive)
+}
+
+// findObject returns the latest object of the segment from position first that ends with lastChainHash and
+// passes check, which may complete it. If the store has none, the error satisfies isObjectDamage.
+func (l *recordLog) findObject(ctx context.Context, first uint64, lastChainHash entry.Hash, check func(*Object) error) (Object, error) {
+	name := sealed.Name{First: first, LastChainHash: lastChainHash}
+	listing, err := l.listObjects(ctx, name.GetSegmentPrefix())
+	for _, object := range listing.objects {
+		if object.First == first && object.LastChainHash == lastChainHash {
+			if err = check(&object); !isObjectDamage(err) {
+				return object, err
+			}
+		}
+	}
+	return Object{}, cmp.Or(err, fmt.Errorf("%w: the segment from position %d with chain hash %s: %w", ErrObjectStore, first, lastChainHash, fs.ErrNotExist))
+}

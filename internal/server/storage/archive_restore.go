@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+)
+
+// evictRestoredSegments implements Options.EvictsRestored for the prefix's segments up to position, which
+// is synced. The backup is their other copy, so no peer confirms them. The Archiver verifies them after the start.
+func (b *backfill) evictRestoredSegments(ctx context.Context, position uint64) error {
+	l := b.prefix
+	for source := l.getSegment(l.evictedPosition.Load() + 1); source.last <= min(position, l.getCompactedPosition()); source = l.getSegment(source.last + 1) {
+		object, err := b.provideRestoredObject(ctx, source)
+		if err == nil {
+			_, err = l.setReference(Reference{Object: object})
+		}
+		if err := errors.Join(err, l.prepareTree(source.last), l.pinRecords(source)); err != nil {
+			return err
+		}
+		err = b.updateState(func(state shardState) error {
+			state.Prefix.EvictedPosition = source.last
+			return b.shard.writeState(state)
+		})
+		if err == nil {
+			err = l.evictThrough(source.last, source.name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// provideRestoredObject returns an object with the content of source. It uploads one only if the store has
+// none, because the backup may hold content that was erased since.
+func (b *backfill) provideRestoredObject(ctx context.Context, source segment) (Object, error) {
+	l, latest := b.prefix, sealed.Name{First: source.first}
+	var err error
+	if latest.LastChainHash, err = l.getChainHash(source.last); err == nil {
+		err = b.shard.checkStoreOwner(ctx)
+	}
+	scan := func(visit recordVisitor) error { return l.scanLocalSegment(ctx, source, anyTombstone, visit) }
+	isStub := map[entry.Target]bool{}
+	if err == nil {
+		err = scan(func(_ entry.Hash, records []sealed.Record) error {
+			l.visitEvents(records, func(target entry.Target, erasedBy uint64) {
+				if erasedBy != 0 {
+					isStub[target] = true
+				}
+			})
+			return nil
+		})
+	}
+	if err != nil {
+		return Object{}, err
+	}
+	checkObject := func(object *Object) error {
+		latest.Generation = max(latest.Generation, object.Generation)
+		if err := l.checkUnmarked(ctx, object.Name); err != nil {
+			return err
+		}
+		return l.scanObject(ctx, object, func(_ entry.Hash, records []sealed.Record) (err error) {
+			l.visitEvents(records, func(target entry.Target, erasedBy uint64) {
+				if erasedBy != 0 && erasedBy <= b.log.base && !isStub[target] {
+					err = newObjectError(object.Name, &uncoveredStubError{target, erasedBy})
+				}
+			})
+			return err
+		})
+	}
+	object, err := l.findObject(ctx, source.first, latest.LastChainHash, checkObject)
+	if !isObjectDamage(err) {
+		return object, err
+	}
+	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(), l.getPosition(), scan); err == nil {
+		err = checkObject(&object)
+	}
+	return object, err
+}
