@@ -6,3 +6,5 @@
 - **Fix:** A restore fetches each cited tombstone once, 16 at a time, and keeps its targets until it ends. A chunk that passes its check is accepted however long that took.
 - **Test:** `TestRestoreFetchesEachCitedTombstoneOnce`.
 - **Cost:** 32 bytes for each target of a cited tombstone, during the restore.
+
+A replay from the genesis still uses the cache of 524,288 targets, and fetches tombstones repeatedly above that.

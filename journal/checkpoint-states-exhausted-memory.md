@@ -6,3 +6,5 @@
 - **Fix:** A batch ends at 16 MiB of states. Above 32 MiB of unwritten states, storage writes further ones at once.
 - **Test:** `TestBatchesCountTheBytesOfCheckpointStates`, `TestConsumerBatchesCountTheBytesOfCheckpointStates` and `TestUnsyncedCheckpointStatesTakeBoundedMemory`.
 - **Cost:** An append above that limit waits for the disk.
+
+The same log then took 228 MiB in a reader, 167 in a view and 271 in a backup. The node took 810 MiB, and 204 with `GOGC=100`: the rest is its [headroom for garbage](garbage-collection.md), of at most 1 GiB.
