@@ -73,6 +73,10 @@ export class Country {
       try {
         return await this.fetchFromAnySource(signal, getSufficientRegistry);
       } catch (error) {
+        if (error instanceof ChainlogError && error.code === "unknown_shard") {
+          await this.confirmRegistry(shard, signal);
+          return getSufficientRegistry();
+        }
         if (!(error instanceof ChainlogError) || error.code !== "unavailable") throw error;
         await sleepUntilAborted(MAX_BACKOFF_MS, signal);
         if (signal.aborted) throw error;
@@ -165,6 +169,17 @@ export class Country {
   close(): void {
     for (const endpoint of this.endpoints.values()) endpoint.close();
     this.endpoints.clear();
+  }
+
+  /** Extends the registry to a confirmed head, since the nodes whose copies lack `shard` may be behind. */
+  private async confirmRegistry(shard: string, signal: AbortSignal): Promise<void> {
+    const name = getRegistryName(this.name);
+    try {
+      await this.getRegistry(name, signal, (await this.getConfirmedHead(name, signal)).size);
+    } catch (error) {
+      if (!(error instanceof ChainlogError) || !TRANSIENT_CODES.has(error.code)) throw error;
+      throw new ChainlogError("no_quorum", `it is unknown whether shard ${shard} exists: ${error.message}`);
+    }
   }
 
   private takePreferredNode(shard: string, nodes: RegisteredNode[]): RegisteredNode | undefined {

@@ -130,6 +130,17 @@ export function encodeVarint(value: bigint | number): Buffer {
   return Buffer.from([...bytes, Number(rest)]);
 }
 
+/** Reports whether `value` is a string that has no UTF-8 encoding. `Buffer.from` would substitute U+FFFD. */
+export function hasUnpairedSurrogate(value: Uint8Array | string): boolean {
+  return typeof value === "string" && /\p{Surrogate}/u.test(value);
+}
+
+/** Returns the bytes of an event key. */
+export function encodeEventKey(key: Uint8Array | string): Buffer {
+  ensure(!hasUnpairedSurrogate(key), "invalid_argument", "key has an unpaired UTF-16 surrogate");
+  return Buffer.from(key);
+}
+
 /** Encodes `bytes`, or a string as `text`. */
 export function encodeBytes(value: Uint8Array | string): Buffer {
   const bytes = Buffer.from(value);

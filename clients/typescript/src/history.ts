@@ -1,5 +1,5 @@
 import { z } from "zod";
-import { KEY_SIZE } from "./encoding.js";
+import { encodeEventKey, KEY_SIZE } from "./encoding.js";
 import { type EventBody, type EventStub, isStub, KEY_HASH_SIZE } from "./entry.js";
 import { formatTarget } from "./erasure.js";
 import { ensure } from "./errors.js";
@@ -175,7 +175,7 @@ export function verifyHistory(text: string, trust: Trust, options: HistoryOption
   ensure(isAscending(keys.map(({ keyHash }) => keyHash)), "invalid_proof", "the key hashes are out of order");
   ensure(new Set(keys.map(({ key }) => !key)).size === 1, "invalid_proof", "only some keys are omitted");
   if (options.key !== undefined) {
-    const expected = computeKeyHash(shard.id, Buffer.from(options.key));
+    const expected = computeKeyHash(shard.id, encodeEventKey(options.key));
     const hasKey = keys.some(({ keyHash }) => keyHash.equals(expected));
     ensure(hasKey, "invalid_proof", "the file does not have the history of options.key");
   }

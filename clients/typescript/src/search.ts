@@ -1,5 +1,6 @@
 import type { Country } from "./country.js";
 import { checkErasureClaims, createStubError, getErasureClaims } from "./erasure.js";
+import { encodeEventKey } from "./encoding.js";
 import { ensure } from "./errors.js";
 import type { Head } from "./head.js";
 import { checkListBounds, computeListDigest, KIND_NUMBERS, matchesSelector, type PositionList } from "./positions.js";
@@ -27,7 +28,7 @@ export class Search {
   /** Yields every accepted match up to a confirmed head, in order of position. */
   async *findRecords(query: Query): AsyncGenerator<DecodedRecord, void> {
     const shardId = this.shard.id;
-    const selector = "kind" in query ? query : { keyHash: computeKeyHash(shardId, Buffer.from(query.key)) };
+    const selector = "kind" in query ? query : { keyHash: computeKeyHash(shardId, encodeEventKey(query.key)) };
     const { size: treeSize } = await this.country.getConfirmedHead(this.shard.name, this.createDeadline());
     for (let firstPosition = 1n; firstPosition <= treeSize;) {
       const list = await this.fetchAgreedList({ shardId, treeSize, selector, firstPosition });

@@ -4,6 +4,7 @@ import type { Response } from "./api.js";
 import { buildAppendRequest, packEntry, unpackEntry } from "./condition.js";
 import { type Country, isRetriable, sleepUntilAborted } from "./country.js";
 import { type EventBody, SALT_SIZE } from "./entry.js";
+import { hasUnpairedSurrogate } from "./encoding.js";
 import { ChainlogError, ensure } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import { type Receipt, verifySavedResponse } from "./receipt.js";
@@ -126,6 +127,11 @@ export class Writer {
     const isPosition = typeof ifLastPosition === "bigint" && BigInt.asUintN(64, ifLastPosition) === ifLastPosition;
     if ("ifLastPosition" in options && !(isPosition && events.length > 0)) {
       const detail = `ifLastPosition is ${String(ifLastPosition)} for ${events.length} events, expected a bigint from 0n and an event`;
+      return { outcome: "refused", error: new ChainlogError("invalid_argument", detail) };
+    }
+    const index = events.findIndex(({ type, key, payload }) => [type, key, payload].some(hasUnpairedSurrogate));
+    if (index >= 0) {
+      const detail = `the type, key or payload of event ${index} has an unpaired UTF-16 surrogate`;
       return { outcome: "refused", error: new ChainlogError("invalid_argument", detail) };
     }
     if (this.queueLength >= MAX_QUEUE_LENGTH) {

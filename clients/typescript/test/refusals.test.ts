@@ -1,0 +1,33 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { ChainlogError } from "../src/index.js";
+import { alterResponses, Cluster, getReceipt, SHARD } from "./cluster.js";
+
+const cluster = await Cluster.start();
+after(() => cluster.stop());
+
+test("a string with an unpaired surrogate is refused", async () => {
+  const client = cluster.createClient();
+  const writer = client.createWriter(SHARD);
+  const event = { type: "gate_in", key: "box\ufffd", payload: '"\u{1f4e6}"' };
+  getReceipt(await writer.appendEvents([event]));
+  for (const member of ["type", "key", "payload"]) {
+    const result = await writer.appendEvents([{ ...event, [member]: "box\ud800" }]);
+    assert.equal(result.outcome === "refused" && result.error.code, "invalid_argument", member);
+  }
+  await assert.rejects(client.getHistory(SHARD, "box\ud800"), { code: "invalid_argument" });
+});
+
+test("only a confirmed registry shows that a shard does not exist", async (context) => {
+  const client = cluster.createClient();
+  const oldHead = (await client.getHead("nl/_registry")).note;
+  await cluster.runCommand("shard", "create", "nl/ams", "--grants-from", "none");
+  // Every node serves an old copy until one is asked to confirm its head.
+  let isStale = true;
+  alterResponses(context, (response) => {
+    if ("confirmed" in response) isStale = false;
+    if (isStale && "page" in response) response.page.head = oldHead;
+  });
+  assert.ok((await client.getHead("nl/ams")).size >= 1n);
+  await assert.rejects(client.getHead("nl/vli"), { name: ChainlogError.name, code: "unknown_shard" });
+});
