@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -62,6 +63,17 @@ func (n *Node) sendPing(to replica.NodeID) {
 
 func (n *Node) requestResend(from replica.NodeID) {
 	n.env.Network.Send(from, peer.Message{Type: frameResend})
+}
+
+// allowsGroup applies the allowlist to the messages of data shards. Pings and the registry's messages
+// always pass, so that a mistaken allowlist can be corrected.
+func (n *Node) allowsGroup(group uint64, address netip.Addr) bool {
+	state := n.env.GetRegistry()
+	if group == 0 || state.AllowsAddress(address) {
+		return true
+	}
+	definition, _ := state.GetShard(state.GetName())
+	return group == shard.ComputeGroup(definition.ID)
 }
 
 // peerHandler is a Node as a peer.Handler.

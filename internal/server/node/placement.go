@@ -35,6 +35,7 @@ type registryFollower struct {
 }
 
 func (n *Node) newRegistryFollower() *registryFollower {
+	n.env.Network.AllowsGroup = n.allowsGroup
 	return &registryFollower{Node: n, served: n.reads.AddShard(n.registry.GetVersion().GetName(), n.registry.GetStore(), (*registryReplica)(n))}
 }
 
@@ -73,6 +74,13 @@ func (f *registryFollower) applyVersion() error {
 		f.credentials.setAuthorities(f.version.State)
 		f.env.Network.SetPeers(listPeers(f.version.State, f.env.Self), f.credentials.authorities.Load())
 		f.updateLeadershipPreference()
+	}
+	if previous != nil && !slices.Equal(previous.ListNetworks(), f.version.ListNetworks()) {
+		// The previous allowlist may have dropped messages in both directions.
+		for number := range f.env.Network.ListPeers() {
+			f.env.Monitor.ReportLoss(number)
+			f.requestResend(number)
+		}
 	}
 	if hasChanged || f.isIncomplete {
 		if err := f.placeShards(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,9 @@ type Handler interface {
 type Network struct {
 	// Locator, if set before SetPeers, finds peers that have left their addresses.
 	Locator *transport.Locator
+	// AllowsGroup, if set before SetPeers, decides whether a group's messages pass to and from a peer whose
+	// connection is not with the IP address in Node.Address. The others are dropped without a report.
+	AllowsGroup func(group uint64, address netip.Addr) bool
 
 	self           uint16
 	getCertificate func() *tls.Certificate
@@ -81,6 +85,8 @@ type Network struct {
 // link is the state for one peer, across its connections.
 type link struct {
 	Node
+	// registeredIP is the zero value if Address has a host name.
+	registeredIP netip.Addr
 	// ctx ends when the peer is removed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -112,6 +118,9 @@ func (n *Network) SetPeers(nodes []Node, authorities *x509.CertPool) {
 			continue
 		}
 		added := &link{Node: node}
+		if address, err := netip.ParseAddrPort(node.Address); err == nil {
+			added.registeredIP = address.Addr().Unmap()
+		}
 		added.ctx, added.cancel = context.WithCancel(context.Background())
 		links[node.Number] = added
 	}
@@ -154,10 +163,14 @@ func (n *Network) HasUnreadInput(peer uint16) bool {
 // Send queues message for a peer without blocking.
 func (n *Network) Send(peer uint16, message Message) {
 	if target := (*n.links.Load())[peer]; target != nil {
-		if queue := target.queue.Load(); queue != nil && !queue.add(message) {
+		if queue := target.queue.Load(); queue != nil && n.isAllowed(target, queue.conn, message.Group) && !queue.add(message) {
 			n.handler.HandleOverflow(peer)
 		}
 	}
+}
+
+func (n *Network) isAllowed(target *link, conn *transport.Conn, group uint64) bool {
+	return n.AllowsGroup == nil || conn.Peer.Address.Unmap() == target.registeredIP || n.AllowsGroup(group, conn.Peer.Address)
 }
 
 // Flush sends the deferred messages without blocking.
@@ -239,7 +252,7 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 		defer cancel()
 		queue.runWriter(ctx)
 	})
-	err = n.readMessages(target.Number, conn)
+	err = n.readMessages(target, conn)
 	target.queue.Store(nil)
 	cancel()
 	writer.Wait()
@@ -247,7 +260,7 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 	return err
 }
 
-func (n *Network) readMessages(peer uint16, conn *transport.Conn) error {
+func (n *Network) readMessages(target *link, conn *transport.Conn) error {
 	var deadlineSetAt time.Time
 	for {
 		// Moving the deadline costs a timer update, so it is not done for every frame.
@@ -264,7 +277,11 @@ func (n *Network) readMessages(peer uint16, conn *transport.Conn) error {
 		if len(payload) < groupBytes {
 			return entry.Errorf(entry.CodeMalformedFrame, "peer frame payload has %d bytes, expected at least %d", len(payload), groupBytes)
 		}
-		if err := n.handler.HandleMessage(peer, frameType, binary.BigEndian.Uint64(payload), payload[groupBytes:]); err != nil {
+		group := binary.BigEndian.Uint64(payload)
+		if !n.isAllowed(target, conn, group) {
+			continue
+		}
+		if err := n.handler.HandleMessage(target.Number, frameType, group, payload[groupBytes:]); err != nil {
 			return err
 		}
 	}
