@@ -7,7 +7,8 @@
 **Cause.** The command reused any key in the directory, to finish an interrupted attempt.
 
 **Fix.** It replaces a key that the confirmed registry lists as removed. The rules of the registry are unchanged, since existing
-logs may hold such an entry, so a program that calls `Configure` can still register that key.
+logs may hold such an entry, so replicas refuse it at admission instead. That check uses the applied registry, and so misses a removal
+that is still being committed.
 
 **Test.** `TestNodeWithARemovedNodesNameGetsANewKey`.
 

@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -44,4 +45,21 @@ func TestNodeWithARemovedNodesNameGetsANewKey(t *testing.T) {
 	if stored := testutil.Must(client.LoadKey(filepath.Join(directory, "node.key"))).GetPublicKey(); key == removedKey || key != stored {
 		t.Fatalf("the node has key %s and its file %s, expected one key other than the removed %s", key, stored, removedKey)
 	}
+	node := entry.Node{Number: 9, Name: "nl-9", Address: testutil.Must(cluster.Ports.AllocateAddress()), FailureDomain: "d", PublicKey: removedKey}
+	_, err := cluster.Client.Configure(harness.NewContext(t), "nl", entry.PutNode{Node: node})
+	testutil.RequireCode(t, err, entry.CodeInvalidConfiguration)
+}
+
+func TestRegistryAdmitsAtMost32Witnesses(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
+	url := "http://" + testutil.Must(cluster.Ports.AllocateAddress())
+	var changes []entry.Change
+	for index := range 33 {
+		changes = append(changes, entry.PutWitness{Witness: entry.Witness{Name: fmt.Sprint("witness-", index), PublicKey: entry.GenerateSigner().GetPublicKey(), URL: url}})
+	}
+	testutil.Must(cluster.Client.Configure(harness.NewContext(t), "nl", changes[:32]...))
+	_, err := cluster.Client.Configure(harness.NewContext(t), "nl", changes[32])
+	testutil.RequireCode(t, err, entry.CodeLimitExceeded)
+	testutil.Must(cluster.Client.Configure(harness.NewContext(t), "nl", changes[32], entry.RemoveWitness{Name: "witness-0"}))
 }

@@ -41,6 +41,11 @@ func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Er
 				return CheckShardCreator(grant.Position, grant.Parent)
 			}
 		}
+		if v.registry != nil {
+			if err := v.registry.CheckAdmission(e.Configure.Changes); err != nil {
+				return err
+			}
+		}
 		return v.checkRegistrySize(prepared)
 	}
 	return v.checkEventsAllowed(e)

@@ -12,12 +12,13 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // MaxWitnesses is the number of a registry's witnesses that are used. Their cosignatures fit in a
 // head beside the replicas' signatures.
-const MaxWitnesses = 32
+const MaxWitnesses = registry.MaxWitnesses
 
 const (
 	// servicePath is the path of a node's Service.
