@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -175,7 +177,8 @@ func TestRecoverResumesAShardAfterARebootWithANodeGone(t *testing.T) {
 func TestAllowlistLimitsRecordsButNotItsOwnRepair(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	cluster.MustRun("", "network", "set", "nl", "192.0.2.0/24")
+	cluster.Run("", "network", "set", "nl", "192.0.2.0/24").RequireExitCode(t, 3)
+	testutil.Must(cluster.Client.Configure(harness.NewContext(t), "nl", entry.SetNetworks{Networks: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}))
 	harness.WaitUntil(t, "reading is refused", func() bool {
 		result := cluster.Run("", "read", "nl/rtm")
 		return result.ExitCode == 3 && strings.Contains(result.Stdout, string(entry.CodeNetworkNotAllowed))

@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -71,7 +72,7 @@ func TestRecoverContinuesTheRegistryFromANodesCopy(t *testing.T) {
 	acceptance := fmt.Sprint("nl/_registry=", size)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after "+acceptance, "nl/_registry")
 	cluster.MustRun("", "recover", "nl/_registry", "--accept-loss-after", acceptance)
-	cluster.MustRun("", "network", "set", "nl", "10.0.0.0/8")
+	testutil.Must(cluster.Client.Configure(harness.NewContext(t), "nl", entry.SetNetworks{Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}))
 	harness.WaitUntil(t, "the other node applies the allowlist", func() bool { return cluster.Run("", "read", "nl/ams").ExitCode == 3 })
 }
 

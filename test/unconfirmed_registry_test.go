@@ -32,12 +32,14 @@ func TestWildcardAndPortRoutingFailWithoutAConfirmedRegistry(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"erase", "nl/*", "--key", "person"}, {"audit", "nl/*"}, {"history", "nl/*", "person"}, {"compact", "nl/*"}, {"grants", "nl/*"},
 		{"backup", "nl/*", t.TempDir()}, {"revoke", "nl/*", "--public-key", stolenKey}, {"append", "NLAMS"}, {"read", "nl/ams"},
-		{"audit", "nl/ams", "--head", headPath},
+		{"audit", "nl/ams", "--head", headPath}, {"status", "nl/ams"}, {"status", "nl/*", "--check"}, {"network", "show", "nl"}, {"witness", "list", "nl"},
 	} {
 		group.Go(func() {
 			expected := "it is unknown whether shard nl/ams exists"
 			if arguments[1] == "nl/*" {
 				expected = "nl/* may have shards"
+			} else if arguments[len(arguments)-1] == "nl" {
+				expected = "no majority of registry nl/_registry"
 			}
 			result := cluster.Run(events, slices.Concat(arguments, []string{"--timeout", "10s"})...)
 			if result.ExitCode == 0 || !strings.Contains(result.Stderr, expected) {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,7 @@ func newNetworkCommand(app *application) *cobra.Command {
 		Example: "  chainlog network show nl",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-			state, err := countryOperator.Client.GetRegistry(ctx, countryOperator.Country)
+			state, err := countryOperator.Client.GetConfirmedRegistry(ctx, countryOperator.Country)
 			if err == nil {
 				app.printNetworks(state.ListNetworks())
 			}
@@ -27,7 +28,7 @@ func newNetworkCommand(app *application) *cobra.Command {
 	}, &cobra.Command{
 		Use:     "set COUNTRY CIDR...",
 		Short:   "Replace the allowlist",
-		Long:    "Serves records only to clients in these networks. The registry, heads and hashes stay public.",
+		Long:    "Serves records only to clients in these networks, which must include the nodes. The registry, heads and hashes stay public.",
 		Example: "  chainlog network set nl 10.0.0.0/16 2001:db8:31::/48",
 		Args:    cobra.MinimumNArgs(2),
 		RunE:    app.newCountryRunner(app.setNetworks),
@@ -50,10 +51,32 @@ func (app *application) setNetworks(ctx context.Context, countryOperator *operat
 		}
 		networks = append(networks, network.Masked())
 	}
+	if err := checkNodesAreAllowed(ctx, countryOperator, networks); err != nil {
+		return err
+	}
 	if _, err := countryOperator.Client.Configure(ctx, countryOperator.Country, entry.SetNetworks{Networks: networks}); err != nil {
 		return err
 	}
 	app.printNetworks(networks)
+	return nil
+}
+
+// checkNodesAreAllowed refuses an allowlist under which a node could not copy history. It does not check a node
+// with a host name, which may resolve differently for its peers.
+func checkNodesAreAllowed(ctx context.Context, countryOperator *operator.Operator, networks []netip.Prefix) error {
+	if len(networks) == 0 {
+		return nil
+	}
+	state, err := countryOperator.Client.GetConfirmedRegistry(ctx, countryOperator.Country)
+	if err != nil {
+		return err
+	}
+	for _, node := range state.ListNodes() {
+		address, err := netip.ParseAddrPort(node.Address)
+		if err == nil && !slices.ContainsFunc(networks, func(network netip.Prefix) bool { return network.Contains(address.Addr().Unmap().WithZone("")) }) {
+			return entry.Errorf(entry.CodeUnsafeChange, "node %s at %s is outside these networks, and could not copy history from its peers; add its network", node.Name, node.Address)
+		}
+	}
 	return nil
 }
 

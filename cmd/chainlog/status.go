@@ -102,6 +102,12 @@ func (app *application) getStatuses(ctx context.Context, arguments []string) ([]
 			return nil, err
 		}
 		status, err := operator.GetShardStatus(ctx, logClient, shard)
+		if entry.GetCode(err) == entry.CodeUnknownShard {
+			// Only a majority of the registry confirms that.
+			if _, err = logClient.GetShardID(ctx, shard); err == nil {
+				status, err = operator.GetShardStatus(ctx, logClient, shard)
+			}
+		}
 		return []operator.ShardStatus{status}, err
 	}
 	countries := logClient.ListCountries()
@@ -135,6 +141,9 @@ func (app *application) printStatuses(statuses []operator.ShardStatus) int {
 	var problems []operator.Problem
 	for _, status := range statuses {
 		app.printJSON(status)
+		if status.Shard.IsRegistry() && status.Leader == "" {
+			app.printNotice("warning: %s has no leader, so %s/* may have shards that no reachable node knows", status.Shard, status.Shard.GetCountry())
+		}
 		var replicas []string
 		for _, replica := range status.Replicas {
 			text := replica.Name + " " + replica.State

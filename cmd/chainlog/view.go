@@ -118,7 +118,10 @@ func (app *application) waitForShards(ctx context.Context, patterns []string, lo
 // views therefore does not keep them from starting.
 func (app *application) resolveReadableShards(ctx context.Context, pattern string, logger *slog.Logger) ([]entry.ShardName, error) {
 	// The view adds the shards that an unconfirmed list lacks as it adds new ones.
-	shards, _, err := app.resolveKnownShards(ctx, pattern)
+	shards, isConfirmed, err := app.resolveKnownShards(ctx, pattern)
+	if err == nil && !isConfirmed {
+		logger.Warn("no majority confirms the registry: starting with the known shards", "pattern", pattern, "shards", shards)
+	}
 	if err == nil && len(shards) == 0 {
 		shards, err = app.resolveShards(ctx, pattern)
 	}

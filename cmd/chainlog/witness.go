@@ -79,7 +79,7 @@ func (app *application) newRegistryRunner(run func(context.Context, *operator.Op
 	return app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, arguments []string) error {
 		requestCtx, cancel := app.withTimeout(ctx)
 		defer cancel()
-		state, err := countryOperator.Client.GetRegistry(requestCtx, countryOperator.Country)
+		state, err := countryOperator.Client.GetConfirmedRegistry(requestCtx, countryOperator.Country)
 		if err != nil {
 			return err
 		}
