@@ -15,7 +15,8 @@ const (
 	// Saved means that a majority of the replicas has synced the entry, and that the client has checked
 	// it into a head that a majority signed. Its position is final.
 	Saved Outcome = "saved"
-	// Refused means that the entry is not in the log and never will be.
+	// Refused means that the entry is not in the log and never will be, unless the caller kept its
+	// signed bytes and passes them to Client.Submit again.
 	Refused Outcome = "refused"
 	// Unknown means that an attempt went unanswered, so the entry is in the log at most once.
 	Unknown Outcome = "unknown"

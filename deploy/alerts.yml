@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape each node's monitoring_address as job "chainlog-node", and each
-# view as job "chainlog-view". Every runbook is a section of docs/operations.md.
+# view as job "chainlog-view". Every runbook is a section of a page in docs/.
 groups:
   - name: chainlog-nodes
     rules:

@@ -80,7 +80,8 @@ type ShardStatus struct {
 	// Staleness bounds the age of the oldest saved entry that the view lacks. Up to 11 s is normal.
 	Staleness time.Duration `json:"staleness_nanoseconds"`
 	Progress
-	// StoredRowCount includes rows whose events are all erased. MemoryBytes excludes the Index.
+	// StoredRowCount includes rows whose events were all erased one by one, but not those of erased keys.
+	// MemoryBytes excludes the Index.
 	StoredRowCount int `json:"stored_row_count"`
 	MemoryBytes    int `json:"memory_bytes"`
 	// AttestedCheckpoint is the latest checkpoint that this view attested, or 0.

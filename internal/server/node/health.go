@@ -19,8 +19,8 @@ const (
 	diskCheckInterval = 250 * time.Millisecond
 	// certificateCheckInterval is how often the certificate file and the witnesses' results are read.
 	certificateCheckInterval = 2 * time.Second
-	// certificateWarningPeriod is how long before its expiry a certificate is a problem.
-	certificateWarningPeriod = 14 * 24 * time.Hour
+	// certificateWarningPeriod is how long before its expiry a certificate is a problem, as in deploy/alerts.yml.
+	certificateWarningPeriod = 30 * 24 * time.Hour
 	// A write that has waited for stallThreshold makes the node decline every leadership, those of
 	// idle shards included, until stallHoldPeriod after the disk has recovered.
 	stallThreshold  = time.Second

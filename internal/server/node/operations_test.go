@@ -237,6 +237,8 @@ func TestCertificateIsReloadedUnlessItIsInvalid(t *testing.T) {
 	if served := getServedExpiry(); !served.Equal(renewed) {
 		t.Fatalf("the served certificate expires at %s, expected %s", served, renewed)
 	}
+	c.issueCertificate(node, time.Now().AddDate(0, 0, 29))
+	node.waitForPage(t, "/metrics", http.StatusOK, `chainlog_node_problem{code="certificate"} 1`)
 }
 
 func TestLoadConfigResolvesPathsAndNamesInvalidFields(t *testing.T) {
