@@ -6,9 +6,11 @@
 
 **Cause.** The reserve only refused new entries. A follower stored whatever the leader sent.
 
-**Fix.** While the live voters with space are a majority, a node below its reserve takes 8 MiB more, which keeps quiet shards current, and then drops appends and stops catching up.
-If they are no majority, events are refused, and it stores the revocations and tombstones. The registry is exempt.
+**Fix.** A follower stores entries until 48 MiB are free, and 8 MiB more, which keeps quiet shards current. It then drops appends and stops catching up. The registry is exempt.
 
-**Test.** `TestFollowerBelowItsReserveLagsUntilItHasSpace`.
+A first version stopped 8 MiB below the reserve unless its peers seemed to need it. A model-run review showed both errors of that guess: it blocked an emptied peer's
+return with 240 MB free, and filled the disk when a peer stopped. The rule now depends only on the disk.
 
-**Cost.** Such a follower of a busy shard stops serving after `max_staleness`, and `compact` waits for it.
+**Tests.** `TestFollowerKeepsSpaceForTheRegistryAndCatchesUpLater`, `TestFollowerBelowItsReserveLetsAnEmptiedPeerRejoin`.
+
+**Cost.** A follower without room for its lag counts as failed: it stops serving after `max_staleness`, `compact` waits for it, and with a second replica of three down not even a revocation commits.

@@ -7,7 +7,8 @@
 **Cause.** The repair needed the new tombstone, and copying that needed a verifier, which was replayed from the damaged record.
 
 **Fix.** With `--scrub`, that verifier is replayed from the replicas and compared with the backup's chain hash. The repair follows the copy.
+A model-run review found that a damaged last row or `state` file had the same effect. The scrub now salvages such a shard, once the cluster is known to extend it.
 
-**Test.** `TestScrubRepairsARecordThatWasErasedSince`.
+**Tests.** `TestScrubRepairsARecordThatWasErasedSince`, `TestScrubRepairsTheLastRowAndTheStateFile`.
 
 **Cost.** None.

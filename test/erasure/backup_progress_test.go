@@ -64,3 +64,20 @@ func TestBackupSucceedsWhileAnyOneNodeIsPaused(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(paused.Resume(), cluster.WaitUntilHealthy(harness.NewContext(t))))
 	}
 }
+
+func TestScrubRepairsTheLastRowAndTheStateFile(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	for name, pattern := range map[string]string{"row": "*/*.table", "state": "state"} {
+		appendMarker(t, cluster, name, name)
+		backUp(t, cluster, directory)
+		path := testutil.Must(filepath.Glob(filepath.Join(directory, "storage", "shards", "nl.rtm", pattern)))[0]
+		content := testutil.Must(os.ReadFile(path))
+		content[len(content)-20] ^= 1
+		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		cluster.MustRun("", "erase", "nl/rtm", "--key", "MARKER-"+name+"-key")
+		backUp(t, cluster, directory, "--scrub")
+		cluster.MustRun("", "fsck", "--backup", directory)
+		requireNoMarkers(t, directory, "MARKER-"+name+"-key")
+	}
+}

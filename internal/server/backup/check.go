@@ -14,7 +14,6 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -91,9 +90,8 @@ func (c *checker) readHeads() error {
 		if !isHead || !name.IsValid() {
 			continue
 		}
-		note, err := fileutil.ReadFile(getHeadPath(c.directory, name), fileutil.MaxSettingsBytes)
-		head, parseErr := proof.ParseHead(note)
-		c.heads[name], c.headErrors[name], c.frontiers[name] = head, cmp.Or(err, parseErr), new(proof.Frontier)
+		head, err := readHeadFile(c.directory, name)
+		c.heads[name], c.headErrors[name], c.frontiers[name] = head, err, new(proof.Frontier)
 	}
 	return nil
 }

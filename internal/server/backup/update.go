@@ -70,11 +70,23 @@ func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entr
 	if name.IsRegistry() {
 		u.result.CopiedCount, u.result.RepairedCount, b.registryResult = b.registryResult.CopiedCount, b.registryResult.RepairedCount, UpdateResult{}
 	}
-	if u.shard, u.progress, err = b.openShard(name, shardID); err != nil {
+	u.shard, u.progress, err = b.openShard(name, shardID)
+	// A salvage loses the progress, but not the head file.
+	previous := u.progress.Head
+	if head, readErr := readHeadFile(b.directory, name); previous == nil && readErr == nil {
+		previous = &head
+	}
+	if storage.IsCorruption(err) && options.Scrub {
+		// No file changes unless the shard still extends the backup.
+		if err = u.chooseHead(ctx, 0, previous); err == nil {
+			u.shard, err = b.salvageShard(ctx, name, shardID)
+		}
+	}
+	if err != nil {
 		return UpdateResult{}, err
 	}
 	defer func() { err = errors.Join(err, u.shard.Close()) }()
-	if err := u.chooseHead(ctx); err != nil {
+	if err := u.chooseHead(ctx, u.shard.GetPosition(), previous); err != nil {
 		return UpdateResult{}, err
 	}
 	if err := u.copyAndRepair(ctx); err != nil {
@@ -145,26 +157,30 @@ func (b *Backup) updateRegistryFor(ctx context.Context, u *update) error {
 	return b.registry.VerifyHead(u.result.Shard, u.head)
 }
 
-// chooseHead gets the current head, and checks that the shard has not lost what the backup holds.
-func (u *update) chooseHead(ctx context.Context) (err error) {
+// chooseHead gets the current head, and checks that the shard has not lost what the backup holds:
+// the records up to position, and the head previous, which may be nil.
+func (u *update) chooseHead(ctx context.Context, position uint64, previous *proof.Head) (err error) {
+	if previous != nil {
+		position = max(position, previous.Size)
+	}
 	name := u.result.Shard
 	if u.head, u.result.IsConfirmed, err = u.client.GetHead(ctx, name, 0); err != nil {
 		return err
 	}
-	if position := u.shard.GetPosition(); u.head.Size < position {
+	if u.head.Size < position {
 		code := entry.CodeNoQuorum
 		if u.result.IsConfirmed {
 			code = entry.CodeTruncated
 		}
 		return entry.Errorf(code, "shard %s ends at position %d, but its backup has %d; keep this backup, and check `chainlog status`", name, u.head.Size, position)
 	}
-	if u.progress.Head == nil {
+	if previous == nil {
 		return nil
 	}
-	evidence, err := u.client.CompareHeads(ctx, name, *u.progress.Head, u.head)
+	evidence, err := u.client.CompareHeads(ctx, name, *previous, u.head)
 	if evidence != nil {
 		return entry.Errorf(entry.CodeForkDetected, "shard %s no longer has the history of its backup at position %d; keep this backup as evidence, and use a new directory",
-			name, u.progress.Head.Size)
+			name, previous.Size)
 	}
 	return err
 }

@@ -46,7 +46,7 @@ type CatchUp struct {
 	// MaxReplayedRecords is the lag above which Run starts from a checkpoint. With math.MaxUint64 it never does.
 	MaxReplayedRecords uint64
 	// MinCompletePeers is the number of Peers that must hold the whole history through Target before Run
-	// starts from a checkpoint. Until then it replays.
+	// starts from a checkpoint. Until then it replays, unless the next record is in an object that a majority has confirmed.
 	MinCompletePeers int
 	// StoreBatch receives the replayed records.
 	StoreBatch func(batch.Verified) error
@@ -60,7 +60,7 @@ type CatchUp struct {
 // later one, Run fails, and succeeds with the leader's next target.
 func (c CatchUp) Run(ctx context.Context, state *verifier.Verifier) (_ *verifier.Verifier, hasSkipped bool, _ error) {
 	for state.GetPosition() < c.Target.Size && c.shouldSkip(ctx, state.GetPosition()) {
-		if c.hasCompletePeers(ctx, state.GetShardID()) {
+		if c.isNextRecordEvicted(ctx, state.GetPosition()) || c.hasCompletePeers(ctx, state.GetShardID()) {
 			if skipped, err := c.skipRecords(ctx, state); skipped != nil || err != nil {
 				return skipped, true, err
 			}

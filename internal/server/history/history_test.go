@@ -190,3 +190,29 @@ func TestCatchUpDoesNotSkipToAnotherHistory(t *testing.T) {
 	_, _, err := catchUp.Run(t.Context(), fork.CopyVerifier())
 	testutil.RequireCode(t, err, entry.CodeChainMismatch)
 }
+
+// evictedPeer has evicted the records before its checkpoint, and cannot read the object store.
+type evictedPeer struct {
+	Peer
+	evictedPosition uint64
+}
+
+func (p evictedPeer) ListReferences(context.Context, uint64) ([]storage.Reference, uint64, error) {
+	return nil, p.evictedPosition, nil
+}
+
+func (p evictedPeer) ReadPage(ctx context.Context, from, to, treeSize uint64) ([]byte, []entry.Hash, error) {
+	if from <= p.evictedPosition {
+		return nil, nil, storage.ErrObjectStore
+	}
+	return p.Peer.ReadPage(ctx, from, to, treeSize)
+}
+
+func TestCatchUpSkipsEvictedRecordsWithOnePeer(t *testing.T) {
+	log := newTestLog(t)
+	peers := []Peer{evictedPeer{log.newHonestPeer(), log.checkpoint - 1}}
+	catchUp := CatchUp{Target: log.GetHead(), Peers: peers, MaxReplayedRecords: 1000, MinCompletePeers: 2, Logger: discardLogger}
+	if _, hasSkipped, err := catchUp.Run(t.Context(), log.Fork(log.kept).CopyVerifier()); err != nil || !hasSkipped {
+		t.Fatalf("the catch-up returned hasSkipped %t and %v", hasSkipped, err)
+	}
+}

@@ -62,6 +62,9 @@ func (n *Node) checkSpace() {
 	} else if err != nil {
 		level = replica.SpaceBelowReserve
 	}
+	if freeBytes, statErr := fileutil.GetFreeBytes(n.config.DataDirectory); statErr == nil {
+		n.env.SetFreeBytes(freeBytes, err != nil)
+	}
 	n.env.Monitor.SetSpace(level)
 	n.health.recordProblem(n.logger, problemDiskFull, err)
 	if writeErr != nil || err != nil && n.env.Log.GetStatus().StallDuration > diskCheckInterval {

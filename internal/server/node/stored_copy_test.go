@@ -1,11 +1,8 @@
 package node
 
 import (
-	"math"
-	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -92,26 +89,4 @@ func TestReplicaSkipsOnlyWhileAMajorityHoldsTheWholeHistory(t *testing.T) {
 		t.Fatalf("%d replicas hold the whole history, expected a majority", len(complete))
 	}
 	c.checkReceipts(complete, writer)
-}
-
-func TestFollowerBelowItsReserveLagsUntilItHasSpace(t *testing.T) {
-	c := startCluster(t, 3, nil)
-	writer, full := c.writers[testShard], c.nodes[2]
-	restartWithReserve := func(reserveBytes int64) {
-		c.stopNodes(full)
-		full.config.ReserveBytes = reserveBytes
-		c.startNodes(full)
-	}
-	restartWithReserve(math.MaxInt64)
-	full.waitForPage(t, "/readyz", http.StatusServiceUnavailable, problemDiskFull)
-	var position uint64
-	for range 40 {
-		position = writer.appendEntry(entry.Entry{Kind: entry.KindEvents, Events: slices.Repeat(newEventEntry("large", strings.Repeat("x", 60<<10)).Events, 12)}).Position
-	}
-	// 20 entries are 14 MiB.
-	if actual := full.getStatus(testShard).Position; actual > position-20 {
-		t.Fatalf("the follower below its reserve is at position %d of %d", actual, position)
-	}
-	restartWithReserve(1)
-	c.checkReceipts(c.nodes, writer)
 }

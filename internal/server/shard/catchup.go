@@ -20,7 +20,7 @@ import (
 // catchUpRetryDelay keeps a failing catch-up from spinning.
 const catchUpRetryDelay = 200 * time.Millisecond
 
-var errBelowReserve = errors.New("the replica catches up once more than reserve_bytes are free")
+var errNoSpaceToCatchUp = errors.New("the disk has no room for the records that the replica lacks; free some space, or move the shard")
 
 // handleSnapshot brings the replica to a point that the leader's Raft log no longer reaches.
 func (s *Runner) handleSnapshot(snapshot replica.Snapshot) {
@@ -47,7 +47,7 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 		return err
 	}
 	if s.isBelowReserve() && !s.admitIntoReserve(0) {
-		return errBelowReserve
+		return errNoSpaceToCatchUp
 	}
 	state, err := s.takeCatchUpState(snapshot.Point.Position)
 	if err != nil {
@@ -158,7 +158,7 @@ func (s *Runner) storeFetched(verified batch.Verified) error {
 		return err
 	}
 	if s.isBelowReserve() && slices.ContainsFunc(verified.GetRecords(), func(record batch.Record) bool { return !s.admitIntoReserve(len(record.Data)) }) {
-		return errBelowReserve
+		return errNoSpaceToCatchUp
 	}
 	return s.storeBatch(verified)
 }

@@ -84,8 +84,9 @@ type Environment struct {
 	// Fail stops the node, after an error that leaves the state of its disk unknown.
 	Fail func(error)
 
-	// reserveEntryBytes counts the entries that followers were offered since the disk fell below its reserve.
-	reserveEntryBytes atomic.Int64
+	// These belong to SetFreeBytes, whose calls must not overlap.
+	remainingEntryBytes atomic.Int64
+	hasMeasuredSpace    bool
 }
 
 // Runner is a running replica. Its methods are safe for concurrent use.

@@ -11,13 +11,38 @@ import (
 const (
 	// diskFullRetryDelay is the retry hint of an entry that is refused for lack of space.
 	diskFullRetryDelay = time.Second
-	// maxReserveEntryBytes bounds the entries that a node below reserve_bytes stores without a majority needing it.
-	maxReserveEntryBytes = 8 << 20
+	// minFreeBytes of the reserve are kept from followers, so that their node can store the registry
+	// change that moves a shard away.
+	minFreeBytes = 48 << 20
+	// finalEntryBytes of entries are stored even then, which keeps quiet shards current.
+	finalEntryBytes = 8 << 20
+	// diskBytesPerEntryByte covers the write-ahead log, the segment and the index.
+	diskBytesPerEntryByte = 3
 )
 
-// findFullVoters returns the voters at level, and whether the live others are a majority.
-func (s *Runner) findFullVoters(level replica.SpaceLevel) (fullNodes []replica.NodeID, hasMajority bool) {
+// SetFreeBytes sets how many more bytes of entries the node's followers store while it is below its reserve.
+func (e *Environment) SetFreeBytes(freeBytes int64, isBelowReserve bool) {
+	if freeBytes > minFreeBytes || !isBelowReserve || !e.hasMeasuredSpace {
+		e.remainingEntryBytes.Store(max(freeBytes-minFreeBytes, 0)/diskBytesPerEntryByte + finalEntryBytes)
+	} else if e.remainingEntryBytes.Load() > finalEntryBytes {
+		e.remainingEntryBytes.Store(finalEntryBytes)
+	}
+	e.hasMeasuredSpace = true
+}
+
+func (s *Runner) isBelowReserve() bool {
+	return s.env.Monitor.GetPeer(s.env.Self).Space >= replica.SpaceBelowReserve
+}
+
+// admitIntoReserve reports whether a replica below the reserve has room for byteCount bytes of the leader's entries.
+func (s *Runner) admitIntoReserve(byteCount int) bool {
+	return s.name.IsRegistry() || s.status.Load().IsLeader || s.env.remainingEntryBytes.Add(-int64(byteCount)) >= 0
+}
+
+// checkSpace fails if this node is at level, or if a voter is and the live others are no majority.
+func (s *Runner) checkSpace(level replica.SpaceLevel) *entry.Error {
 	voters, availableCount := s.status.Load().Voters, 0
+	var fullNodes []replica.NodeID
 	for _, node := range voters {
 		if state := s.env.Monitor.GetPeer(node); state.Space >= level {
 			fullNodes = append(fullNodes, node)
@@ -25,30 +50,7 @@ func (s *Runner) findFullVoters(level replica.SpaceLevel) (fullNodes []replica.N
 			availableCount++
 		}
 	}
-	return fullNodes, availableCount > len(voters)/2
-}
-
-// isBelowReserve also renews the node's maxReserveEntryBytes once its disk has space.
-func (s *Runner) isBelowReserve() bool {
-	isBelow := s.env.Monitor.GetPeer(s.env.Self).Space >= replica.SpaceBelowReserve
-	if !isBelow && s.env.reserveEntryBytes.Load() > 0 {
-		s.env.reserveEntryBytes.Store(0)
-	}
-	return isBelow
-}
-
-// admitIntoReserve reports whether a replica below the reserve should store byteCount bytes of the
-// leader's entries. While the other voters take events without it, those would fill its disk, and
-// its node could then not even store the registry change that moves the shard away.
-func (s *Runner) admitIntoReserve(byteCount int) bool {
-	_, hasMajority := s.findFullVoters(replica.SpaceBelowReserve)
-	return !hasMajority || s.name.IsRegistry() || s.status.Load().IsLeader || s.env.reserveEntryBytes.Add(int64(byteCount)) <= maxReserveEntryBytes
-}
-
-// checkSpace fails if this node is at level, or if a voter is and the live others are no majority.
-func (s *Runner) checkSpace(level replica.SpaceLevel) *entry.Error {
-	fullNodes, hasMajority := s.findFullVoters(level)
-	if len(fullNodes) == 0 || hasMajority && !slices.Contains(fullNodes, s.env.Self) {
+	if len(fullNodes) == 0 || availableCount > len(voters)/2 && !slices.Contains(fullNodes, s.env.Self) {
 		return nil
 	}
 	err := entry.Errorf(entry.CodeOverloaded, "the disk is full on nodes %v of shard %s, which keep the rest of reserve_bytes for revocations and tombstones; free some space",

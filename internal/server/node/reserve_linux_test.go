@@ -1,0 +1,66 @@
+package node
+
+import (
+	"math"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// appendLargeEntries appends about 700 KiB entryCount times.
+func (w *testWriter) appendLargeEntries(entryCount int) {
+	for range entryCount {
+		w.appendEntry(entry.Entry{Kind: entry.KindEvents, Events: slices.Repeat(newEventEntry("large", strings.Repeat("x", 60<<10)).Events, 12)})
+	}
+}
+
+func TestFollowerBelowItsReserveLetsAnEmptiedPeerRejoin(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	writer, emptied, full := c.writers[testShard], c.nodes[1], c.nodes[2]
+	c.stopNodes(full)
+	full.config.ReserveBytes = math.MaxInt64
+	c.startNodes(full)
+	full.waitForPage(t, "/readyz", http.StatusServiceUnavailable, problemDiskFull)
+	writer.appendLargeEntries(16)
+	c.stopNodes(emptied)
+	testutil.RequireNoError(t, os.RemoveAll(emptied.config.DataDirectory))
+	c.startNodes(emptied)
+	waitUntil(t, "the emptied node is ready", emptied.running.checkReadiness)
+	c.checkReceipts(c.nodes, writer)
+}
+
+func TestFollowerKeepsSpaceForTheRegistryAndCatchesUpLater(t *testing.T) {
+	testutil.SkipIfShort(t)
+	disk := testutil.MountSmallDisk(t, 8*diskBytes)
+	if disk == "" {
+		return
+	}
+	c := startCluster(t, 3, func(config *Config) {
+		if config.Name == "nl-3" {
+			config.DataDirectory, config.ReserveBytes = filepath.Join(disk, "data"), diskBytes
+		}
+	})
+	writer, full, filler := c.writers[testShard], c.nodes[2], filepath.Join(disk, "filler")
+	testutil.RequireNoError(t, full.running.createBallast())
+	testutil.RequireNoError(t, os.WriteFile(filler, make([]byte, requireValue(fileutil.GetFreeBytes(disk))(t)-46<<20), 0o600))
+	full.waitForPage(t, "/readyz", http.StatusServiceUnavailable, problemDiskFull)
+	c.electLeader(c.nodes[0])
+	writer.appendLargeEntries(80)
+	c.stopNodes(c.nodes[1])
+	c.changeRegistry(entry.SetNetworks{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}})
+	if freeBytes := requireValue(fileutil.GetFreeBytes(disk))(t); freeBytes < 4<<20 {
+		t.Fatalf("the follower has %d bytes free", freeBytes)
+	}
+	testutil.RequireNoError(t, os.Remove(filler))
+	c.startNodes(c.nodes[1])
+	c.waitUntilReady()
+	c.checkReceipts(c.nodes[2:], writer)
+}
