@@ -241,7 +241,7 @@ func (c *cluster) findLeader() (leader *testNode, followers []*testNode) {
 	waitUntil(c.t, "a node leads "+string(testShard), func() error {
 		leader, followers = nil, nil
 		for _, node := range c.listRunning() {
-			if status := node.getStatus(testShard); status.GetState() == "leader" {
+			if status := node.getStatus(testShard); status.GetState() == "leader" && leader == nil {
 				leader = node
 			} else if status != nil {
 				followers = append(followers, node)
