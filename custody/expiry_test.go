@@ -373,3 +373,51 @@ func TestRowAtPositionOfRecentPageNeedsNoHistory(t *testing.T) {
 		}
 	})
 }
+
+// openViewOfReusedTote returns a view in which the holders of itemCount items depend on the history of the key tote.
+func openViewOfReusedTote(t *testing.T, itemCount int) (*view.View, *countingSource, *logtest.Writer) {
+	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t)), onSearch: func() {}}
+	writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+	for number := range itemCount {
+		item := fmt.Sprint("item", number)
+		packing := `{"eventTime":"2020-01-01T00:00:00Z",` + formatPacking("ADD", "tote", item) + `}`
+		writer.AppendEvents(writer.NewEvent("packing", "tote", packing), writer.NewEvent("packing", item, packing))
+	}
+	for number := range MaxFactCount + 1 {
+		writer.AppendEvents(writer.NewEvent("unpacking", "tote", fmt.Sprintf(`{"eventTime":"2020-01-02T00:00:%02dZ",%s}`, number, formatPacking("DELETE", "tote", ""))))
+	}
+	source.Publish()
+	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+		view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	testutil.Must(v.Get(t.Context(), viewtest.Shard, nil, source.Log.GetPosition()))
+	return v, source, writer
+}
+
+func TestLimitedHoldingsReflectOnePositionDespiteKeysThatNeedHistory(t *testing.T) {
+	v, source, writer := openViewOfReusedTote(t, 10)
+	appendExchange := func(heldKey, otherKey string) uint64 {
+		defer source.Publish()
+		return writer.AppendEvents(writer.NewEvent("loaded", heldKey, `{"holder":"carrier"}`), writer.NewEvent("loaded", otherKey, `{"holder":"depot"}`))
+	}
+	position := appendExchange("z-box", "a-box")
+	source.onSearch = func() { testutil.Must(v.Get(t.Context(), viewtest.Shard, nil, appendExchange("a-box", "z-box"))) }
+	if page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", position, 5)); page.Position != position || page.IsTruncated || !slices.Equal(page.Keys, []string{"z-box"}) {
+		t.Errorf("the page is %+v, expected only z-box at position %d", page, position)
+	}
+}
+
+func TestHoldingsReadHistoryOfChangedContainerOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, source, writer := openViewOfReusedTote(t, 3*rowsPerStep)
+		scan := &holdingsScan{shard: viewtest.Shard, party: "carrier", maxCount: 4 * rowsPerStep}
+		page := testutil.Must(runScan(t.Context(), v, 0, scan))
+		position := writer.AppendEvents(writer.NewEvent("scanned", "tote", `{}`))
+		source.Publish()
+		testutil.Must(v.Get(t.Context(), viewtest.Shard, nil, position))
+		page = testutil.Must(scan.confirmChanged(t.Context(), v, page))
+		if searchCount := source.searchCount.Load(); len(page.Keys) != 0 || searchCount != 1 {
+			t.Errorf("Keys = %v after %d searches, expected none after 1", page.Keys, searchCount)
+		}
+	})
+}

@@ -17,7 +17,7 @@ const MaxFactCount = 32
 type factKind uint8
 
 const (
-	// A handOver's value is the holder.
+	// A handOver's value is the holder, or empty if that is unknown.
 	handOver factKind = iota
 	// A withdrawal remembers an error declaration, for deliveries of its event that follow it.
 	// Its value is the parent that the event names, if any.
@@ -33,6 +33,8 @@ const (
 	firstParentEvent
 	// keyErasure has the address of the latest erasure of the whole key. Only a history gives it.
 	keyErasure
+	// repeatedLink has the order and fingerprint of a later delivery of a link's event. Only mergeFacts gives it.
+	repeatedLink
 	factKindCount
 
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the

@@ -45,21 +45,22 @@ func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName,
 			return page, err
 		}
 		confirmed, err := scan.confirmChanged(ctx, v, page)
-		if err != nil || len(confirmed.Keys) != 0 || !confirmed.IsTruncated {
+		if err != nil || !scan.hasLostPage() {
 			return confirmed, err
 		}
-		afterKey, minPosition = page.Keys[len(page.Keys)-1], page.Position
+		minPosition = page.Position
 	}
 }
 
-// confirmChanged returns page without those of the changed keys that the party does not hold at page.Position.
+// confirmChanged returns the first maxCount keys of page that the party holds at page.Position.
 func (s *holdingsScan) confirmChanged(ctx context.Context, v *view.View, page Holdings) (Holdings, error) {
-	changedKeys := slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool {
-		_, isChanged := s.changed[epcis.NormalizeIdentifier(key)]
-		return !isChanged
-	})
+	changedKeys := slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool { return !s.needsConfirmation(key) })
+	removedCount, histories := 0, completeRows{}
 	for keys := range slices.Chunk(changedKeys, rowsPerStep) {
-		shipments, _, err := readShipments(ctx, v, s.shard, keys, ReadOptions{MinPosition: page.Position, IsExactPosition: true})
+		if earlierCount, _ := slices.BinarySearch(page.Keys, keys[0]); earlierCount-removedCount > s.maxCount {
+			break
+		}
+		shipments, _, err := histories.readShipments(ctx, v, s.shard, keys, ReadOptions{MinPosition: page.Position, IsExactPosition: true})
 		if err != nil {
 			return Holdings{}, err
 		}
@@ -68,10 +69,22 @@ func (s *holdingsScan) confirmChanged(ctx context.Context, v *view.View, page Ho
 				s.holderTimes[key] = shipment.HolderTime.UnixMicro()
 			} else {
 				delete(s.holderTimes, key)
+				removedCount++
 			}
+			// Only the rows of ancestors are of use to later batches.
+			delete(histories, key)
 		}
 	}
+	clear(s.changed)
 	return s.buildPage(page.Position), nil
+}
+
+func (s *holdingsScan) needsConfirmation(key string) bool {
+	if s.listsCandidates || len(s.changed) == 0 {
+		return false
+	}
+	_, isChanged := s.changed[epcis.NormalizeIdentifier(key)]
+	return isChanged
 }
 
 // ListCandidatesAfter is [ListHoldingsAfter] for the keys that have any hand-over to party, or evicted facts. What party
@@ -102,7 +115,7 @@ func runScan(ctx context.Context, v *view.View, minPosition uint64, scan *holdin
 			}
 		case ctx.Err() != nil:
 			return Holdings{}, entry.Errorf(entry.CodeTimeout, "the holdings of %q in shard %s still had %d rows to visit: %v", scan.party, scan.shard, len(scan.pending), ctx.Err())
-		case len(scan.holderTimes)/2 > scan.maxCount:
+		case (len(scan.holderTimes)-len(scan.changed))/2 > scan.maxCount:
 			scan.truncatePage()
 		}
 	}
@@ -183,8 +196,7 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 		s.updatePage(rows, key, row)
 		s.pending = s.appendChildren(s.pending, key, s.expandedParents)
 	}
-	if len(s.pending) == 0 && len(s.holderTimes) == 0 && s.endKey != "" && s.maxCount != 0 {
-		// The party lost every key of the page during the scan, so it starts again.
+	if len(s.pending) == 0 && s.hasLostPage() {
 		s.stopScan()
 	}
 	if s.isComplete() && (s.listsCandidates || len(s.changed) != 0) {
@@ -291,17 +303,23 @@ func (s *holdingsScan) findPossession(rows *shardRows, key string, shipment *sta
 	return possession{}, shipment.facts.getEvictedKinds() != 0
 }
 
-// truncatePage keeps the maxCount smallest keys, and returns them in ascending order.
+// truncatePage keeps the maxCount smallest keys, and returns them in ascending order. Keys that
+// need confirmation do not count toward maxCount, because the party may hold none of them.
 func (s *holdingsScan) truncatePage() []string {
-	keys := slices.Sorted(maps.Keys(s.holderTimes))
-	if len(keys) <= s.maxCount {
-		return keys
+	keys, heldCount := slices.Sorted(maps.Keys(s.holderTimes)), 0
+	for index, key := range keys {
+		if s.needsConfirmation(key) {
+			continue
+		}
+		if heldCount++; heldCount > s.maxCount {
+			s.endKey = key
+			for _, laterKey := range keys[index:] {
+				delete(s.holderTimes, laterKey)
+			}
+			return keys[:index]
+		}
 	}
-	s.endKey = keys[s.maxCount]
-	for _, key := range keys[s.maxCount:] {
-		delete(s.holderTimes, key)
-	}
-	return keys[:s.maxCount]
+	return keys
 }
 
 func (s *holdingsScan) buildPage(position uint64) Holdings {
@@ -311,4 +329,9 @@ func (s *holdingsScan) buildPage(position uint64) Holdings {
 		page.HolderTimes = append(page.HolderTimes, convertTime(s.holderTimes[key]))
 	}
 	return page
+}
+
+// hasLostPage reports that the party has lost every key before endKey since the truncation, so that the scan must start again.
+func (s *holdingsScan) hasLostPage() bool {
+	return len(s.holderTimes) == 0 && s.endKey != "" && s.maxCount != 0
 }

@@ -49,20 +49,20 @@ func TestHoldingsPageIsExactDespiteEntriesBetweenSteps(t *testing.T) {
 		}
 	}
 	for round := range 100 {
-		scan := &holdingsScan{shard: viewtest.Shard, party: "urn:carrier", maxCount: []int{1, 5, keyCount}[round%3]}
-		for !scan.isComplete() {
-			if scan.index == nil {
-				testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0))
+		var scan *holdingsScan
+		var page Holdings
+		for scan == nil || scan.hasLostPage() {
+			scan = &holdingsScan{shard: viewtest.Shard, party: "urn:carrier", maxCount: []int{1, 5, keyCount}[round%3]}
+			for !scan.isComplete() {
+				if scan.index == nil {
+					testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0))
+				}
+				scan.truncatePage()
+				appendChange()
+				testutil.Must(c.View.ReadAt(t.Context(), view.Positions{viewtest.Shard: 0}, scan.runStep))
 			}
-			scan.truncatePage()
-			appendChange()
-			testutil.Must(c.View.ReadAt(t.Context(), view.Positions{viewtest.Shard: 0}, scan.runStep))
-		}
-		scanned := scan.buildPage(c.Get(keys[0]).Position)
-		scan.stopScan()
-		page := testutil.Must(scan.confirmChanged(t.Context(), c.View, scanned))
-		if len(page.Keys) == 0 && len(scanned.Keys) != 0 {
-			page = testutil.Must(ListHoldingsAfter(t.Context(), c.View, viewtest.Shard, scan.party, slices.Max(scanned.Keys), 0, scan.maxCount))
+			scan.stopScan()
+			page = testutil.Must(scan.confirmChanged(t.Context(), c.View, scan.buildPage(c.Get(keys[0]).Position)))
 		}
 		expected := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
 			shipment, _, err := GetShipment(t.Context(), c.View, viewtest.Shard, key, 0)

@@ -114,3 +114,48 @@ func TestLargestStateFitsAndExcessHoldsStayOpen(t *testing.T) {
 		t.Errorf("%d holds are open, expected %d and %q", len(holds), MaxHoldCount, OverflowHoldName)
 	}
 }
+
+func TestPackingDeliveredAgainAfterErasureOfContainerLinksChild(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCIS(formatPacking("ADD", container, carton))
+	c.EraseKey(epcis.NormalizeIdentifier(container))
+	c.appendEPCIS(formatPacking("ADD", container, carton))
+	c.Append(epcis.NormalizeIdentifier(container), "customs_hold", `{"holder":"urn:carrier"}`)
+	c.requireContainer(carton, container)
+	c.requireHold(carton, true)
+	c.requireHoldings("urn:carrier", container, carton)
+	c.EraseKey(epcis.NormalizeIdentifier(container))
+	c.Append(epcis.NormalizeIdentifier(container), "customs_hold", `{"holder":"urn:carrier"}`)
+	c.requireHold(carton, false)
+	c.requireHoldings("urn:carrier", container)
+}
+
+func TestErasedUnpackingDoesNotGiveChildToLaterHolderOfContainer(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(1, formatPacking("ADD", "urn:tote", "urn:box"))
+	c.appendEPCISAt(2, formatHandOver("urn:tote", "urn:first"))
+	c.appendEPCISAt(3, formatPacking("DELETE", "urn:tote", ""))
+	c.EraseEvent("urn:tote", c.getShipment("urn:tote").LastPosition, 0)
+	c.appendEPCISAt(4, formatHandOver("urn:tote", "urn:second"))
+	var err error
+	if holder := c.getShipment("urn:box").Holder; holder != "urn:first" && holder != "" {
+		err = fmt.Errorf("the holder is %s, expected urn:first or none", holder)
+	}
+	testutil.ExpectFailure(t, "the holder is urn:second", err)
+}
+
+func TestHolderWithMalformedTextIsUnknown(t *testing.T) {
+	c := newTester(t)
+	for key, holder := range map[string]string{"urn:a": `urn:p\ud800`, "urn:b": `urn:p\uDC01`, "urn:c": "urn:p\xff"} {
+		c.Append(key, "loaded", `{"holder":"urn:shipper"}`)
+		c.Append(key, "loaded", `{"holder":"`+holder+`"}`)
+		c.requireHolder(key, "")
+	}
+	c.appendEPCIS(strings.Replace(formatHandOver("urn:d", "PARTY"), "PARTY", `urn:p\ud801`, 1))
+	c.requireHolder("urn:d", "")
+	c.appendEPCIS(strings.NewReplacer("PARTY", `urn:p\ud801`, `"KEYS"`, `"urn:e","urn:f"`).Replace(formatHandOver("KEYS", "PARTY")))
+	c.requireHolder("urn:e", "")
+	c.Append("urn:valid", "loaded", `{"holder":"urn:p\ufffd","note":"\ud83d\ude00 \\ud800"}`)
+	c.requireHoldings("urn:p\ufffd", "urn:valid")
+	c.requireHoldings("urn:shipper")
+}

@@ -12,7 +12,7 @@ type link struct {
 	parent    *state
 	// end is maxOrder while the link lasts.
 	start, end eventOrder
-	// isUnknown reports that the parent's key was erased during or after the link. Such a link ends at its start.
+	// isUnknown reports that the parent's key was erased after every delivery of the link's event. Such a link ends at its start.
 	isUnknown bool
 }
 
@@ -26,6 +26,10 @@ type factGap struct {
 
 // listLinks returns the links of child: aggregations first, and within a relation the latest first.
 func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps []factGap) {
+	repetitions := map[uint64][]eventOrder{}
+	for f := range child.facts.listFacts(repeatedLink) {
+		repetitions[f.getFingerprint()] = append(repetitions[f.getFingerprint()], f.getOrder())
+	}
 	for _, kinds := range [...]relation{aggregation, association} {
 		// Every earlier link has ended by certainStart, whatever was evicted.
 		nextStart, certainStart, eviction := maxOrder, maxOrder, child.facts.findEvictionOrder(kinds.added)
@@ -39,11 +43,12 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 			addGap := func(key string) {
 				gaps = append(gaps, factGap{key, findEnd(certainStart, true), certainStart == maxOrder})
 			}
-			isCovered, isErased := r.checkParentHistory(child, &l)
+			isCovered, isErased := r.checkDeliveries(child, l, repetitions[added.getFingerprint()])
 			if l.end, l.isUnknown = findEnd(nextStart, false), isErased; isErased {
 				l.end = l.start
 			}
-			if l.start.isBefore(deletions.eviction) {
+			// Only the child's history has a delivery that follows the erasure.
+			if l.start.isBefore(deletions.eviction) || isErased {
 				addGap(childKey)
 			}
 			if l.start.isBefore(emptyings.eviction) || !isCovered {
@@ -58,6 +63,17 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 		}
 	}
 	return links, gaps
+}
+
+// checkDeliveries applies checkParentHistory to the link's event and to its repetitions. It reports whether any is covered, and whether all are erased.
+func (r *resolver) checkDeliveries(child *state, l link, repetitions []eventOrder) (isCovered, isErased bool) {
+	isCovered, isErased = r.checkParentHistory(child, &l)
+	for index := 0; index < len(repetitions) && !isCovered; index++ {
+		l.start = repetitions[index]
+		isRepetitionCovered, isRepetitionErased := r.checkParentHistory(child, &l)
+		isCovered, isErased = isRepetitionCovered, isErased && isRepetitionErased
+	}
+	return isCovered, isErased
 }
 
 // checkParentHistory reports whether the parent's events in the shard of the link's event reach back to

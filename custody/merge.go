@@ -26,6 +26,8 @@ type Merger struct {
 	relatedKeys []string
 	// incompleteKeys collects resolver.incompleteKeys for CompleteAnswers.
 	incompleteKeys []string
+	// resolver caches the facts of parents between answers, until the rows change.
+	resolver resolver
 }
 
 type mergedRow struct {
@@ -76,6 +78,7 @@ func (m *Merger) CompleteAnswers(answer func(), read func(keys []string, hasAllF
 		if len(isRequested) == 0 {
 			return nil
 		}
+		m.resolver = resolver{}
 		var keys []string
 		for key := range m.loadedKeys {
 			if isRequested[epcis.NormalizeIdentifier(key)] {
@@ -101,6 +104,7 @@ func (m *Merger) markLoaded(key string) (wasLoaded bool) {
 
 // AddRows adds those of rows that it does not have.
 func (m *Merger) AddRows(rows StoredRows) error {
+	m.resolver = resolver{}
 	for _, row := range rows.Rows {
 		added, err := decodeState(row.State)
 		if err != nil || !added.facts.isWellFormed() {
@@ -162,7 +166,8 @@ func (l factList) isWellFormed() bool {
 	return len(l) == 0
 }
 
-// mergeFacts returns the facts of both lists, without repeated and withdrawn events.
+// mergeFacts returns the facts of both lists, without repeated and withdrawn events. A link's
+// repetition becomes a repeatedLink.
 func mergeFacts(a, b factList) (merged factList) {
 	all := slices.Collect(slices.Concat(a, b).visitFacts)
 	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.getOrder(), x.getOrder()) })
@@ -177,8 +182,12 @@ func mergeFacts(a, b factList) (merged factList) {
 	for index, f := range all {
 		_, hasWithdrawal := firstIndexes[identity{f.getFingerprint(), withdrawal}]
 		isRepeated, isWithdrawn := firstIndexes[identity{f.getFingerprint(), f.getKind()}] != index, hasWithdrawal && f.getKind() != withdrawal
-		if f.getFingerprint() == 0 || !isRepeated && !isWithdrawn {
+		switch {
+		case f.getFingerprint() == 0, !isRepeated && !isWithdrawn:
 			merged = append(merged, f...)
+		case !isWithdrawn && (f.startsLink() || f.getKind() == repeatedLink):
+			repetition := statement{order: f.getOrder(), statedTime: f.getStatedTime(), fingerprint: f.getFingerprint()}
+			merged = repetition.appendFact(merged, repeatedLink, "")
 		}
 	}
 	return merged
@@ -192,7 +201,8 @@ func (m *Merger) GetShipment(key string) *Shipment {
 	if !isLive && len(row.openHolds) == 0 {
 		return nil
 	}
-	r, key := &resolver{rows: m}, epcis.NormalizeIdentifier(key)
+	r, key := &m.resolver, epcis.NormalizeIdentifier(key)
+	r.rows, r.incompleteKeys = m, nil
 	shipment := r.buildShipment(key, &row.state)
 	if !isLive {
 		// Erasure has removed the key from memory, so no list of holdings can have it.

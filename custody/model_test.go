@@ -79,7 +79,10 @@ func buildModel(deliveries []*delivery) *model {
 		}
 		m.propagateHandOvers()
 		m.applyRelation(d)
-		if d.isParentErased && d.action != "DELETE" {
+		isDeliveredAfterErasure := slices.ContainsFunc(deliveries, func(other *delivery) bool {
+			return other.occurrence == d.occurrence && other.key == d.key && !other.isErased && !other.isParentErased
+		})
+		if !isDeliveredAfterErasure && d.action != "DELETE" {
 			delete(m.parents, [2]string{d.key, d.eventClass})
 			m.handOvers[d.key] = index + 1
 		}

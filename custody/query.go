@@ -70,6 +70,38 @@ func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key s
 
 // readShipments returns the result of Merger.GetShipment for each of keys, all at one position.
 func readShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions) ([]*Shipment, uint64, error) {
+	return completeRows{}.readShipments(ctx, v, shard, keys, options)
+}
+
+// completeRows maps a key to the rows of its spellings, with all facts and at one position.
+type completeRows map[string][]StoredRow
+
+// readRows returns the rows of keys, and reads the histories of only those that c lacks.
+func (c completeRows) readRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, position uint64) (results []StoredRows, _ error) {
+	missingKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		_, found := c[key]
+		return found
+	})
+	stored, _, _, err := ReadStoredRows(ctx, v, shard, missingKeys, ReadOptions{MinPosition: position, IsExactPosition: true, HasAllFacts: true}, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	rowsByShipment := map[string][]StoredRow{}
+	for _, row := range stored.Rows {
+		normalizedKey := epcis.NormalizeIdentifier(row.Key)
+		rowsByShipment[normalizedKey] = append(rowsByShipment[normalizedKey], row)
+	}
+	for _, key := range missingKeys {
+		c[key] = rowsByShipment[epcis.NormalizeIdentifier(key)]
+	}
+	for _, key := range keys {
+		results = append(results, StoredRows{shard, c[key]})
+	}
+	return results, nil
+}
+
+// readShipments is the function readShipments for several calls at one position, which share the histories in c.
+func (c completeRows) readShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions) ([]*Shipment, uint64, error) {
 	merger, rows, err := loadShipments(ctx, v, shard, keys, options)
 	if err != nil {
 		return nil, 0, err
@@ -80,7 +112,10 @@ func readShipments(ctx context.Context, v *view.View, shard entry.ShardName, key
 			shipments[index] = merger.GetShipment(key)
 		}
 	}, func(keys []string, hasAllFacts bool) ([]StoredRows, error) {
-		stored, _, _, err := ReadStoredRows(ctx, v, shard, keys, ReadOptions{MinPosition: rows.position, IsExactPosition: true, HasAllFacts: hasAllFacts}, math.MaxInt)
+		if hasAllFacts {
+			return c.readRows(ctx, v, shard, keys, rows.position)
+		}
+		stored, _, _, err := ReadStoredRows(ctx, v, shard, keys, ReadOptions{MinPosition: rows.position, IsExactPosition: true}, math.MaxInt)
 		return []StoredRows{stored}, err
 	})
 	return shipments, rows.position, err

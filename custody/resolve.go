@@ -1,6 +1,10 @@
 package custody
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
 
 // maxParentCount bounds the parents that are searched for one shipment's holder, and their levels.
 const maxParentCount = 1024
@@ -18,6 +22,43 @@ type resolver struct {
 	incompleteKeys []string
 	// series caches the facts of parents.
 	series map[seriesKey]factSeries
+	// parentLinks caches the results of listLinks for parents.
+	parentLinks map[*state]linkList
+}
+
+type linkList struct {
+	links []link
+	gaps  []factGap
+}
+
+// getLinks returns the result of listLinks, which is cached if isParent is set.
+func (r *resolver) getLinks(key string, row *state, isParent bool) ([]link, []factGap) {
+	if !isParent {
+		return r.listLinks(key, row)
+	}
+	list, found := r.parentLinks[row]
+	if !found {
+		if r.parentLinks == nil {
+			r.parentLinks = map[*state]linkList{}
+		}
+		list.links, list.gaps = r.listLinks(key, row)
+		r.parentLinks[row] = list
+	}
+	return list.links, slices.Clip(list.gaps)
+}
+
+// findHandOver returns the row's findOwnPossession and the findEvictionOrder of its hand-overs,
+// by binary search if isParent is set.
+func (r *resolver) findHandOver(row *state, limit eventOrder, isParent bool) (_ possession, eviction eventOrder) {
+	if !isParent {
+		return row.findOwnPossession(limit), row.facts.findEvictionOrder(handOver)
+	}
+	series := r.getSeries(row, handOver)
+	index := sort.Search(len(series.facts), func(index int) bool { return !limit.isBefore(series.facts[index].getOrder()) })
+	if index == len(series.facts) {
+		return possession{order: minOrder}, series.eviction
+	}
+	return possession{series.facts[index].getValue(), series.facts[index].getOrder()}, series.eviction
 }
 
 type seriesKey struct {
@@ -71,9 +112,10 @@ func (r *resolver) findPossession(key string, shipment *state) possession {
 	latest, limits := possession{order: minOrder}, map[string]eventOrder{}
 	for queue := []ancestor{{key, shipment, maxOrder}}; len(queue) != 0; queue = queue[1:] {
 		current := queue[0]
-		latest.keepLater(current.state.findOwnPossession(current.limit))
-		links, currentGaps := r.listLinks(current.key, current.state)
-		if eviction := current.state.facts.findEvictionOrder(handOver); eviction != minOrder {
+		own, eviction := r.findHandOver(current.state, current.limit, current.state != shipment)
+		latest.keepLater(own)
+		links, currentGaps := r.getLinks(current.key, current.state, current.state != shipment)
+		if eviction != minOrder {
 			currentGaps = append(currentGaps, factGap{key: current.key, end: eviction})
 		}
 		for _, gap := range currentGaps {
@@ -109,7 +151,7 @@ func (r *resolver) findPossession(key string, shipment *state) possession {
 func (r *resolver) listAncestry(key string) []string {
 	keys, isListed := []string{key}, map[string]bool{key: true}
 	for index := 0; index < len(keys); index++ {
-		links, gaps := r.listLinks(keys[index], r.rows.getState(keys[index]))
+		links, gaps := r.getLinks(keys[index], r.rows.getState(keys[index]), index != 0)
 		for _, l := range links {
 			if l.end == maxOrder && !isListed[l.parentKey] {
 				keys, isListed[l.parentKey] = append(keys, l.parentKey), true

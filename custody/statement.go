@@ -61,6 +61,10 @@ func parseStatement(event *view.Event) statement {
 		facts.Holder = holder
 	}
 	s.addClaims(&facts)
+	// Decoding turns malformed text into U+FFFD, which would merge distinct parties. The holder is then unknown.
+	if !s.isWithdrawal() && strings.Contains(facts.Holder, "\uFFFD") && jsonscan.HasMalformedText(event.Payload) {
+		s.claims[0].value = ""
+	}
 	if isEPCIS {
 		s.setEventTime(facts.Time)
 		s.fingerprint, s.isParent = facts.Fingerprint, facts.IsParent

@@ -6,6 +6,8 @@ package jsonscan
 import (
 	"bytes"
 	"encoding/json"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -52,4 +54,12 @@ func GetMemberString(object gjson.Result, name string) (text string) {
 		}
 	}
 	return text
+}
+
+// escapePattern matches a surrogate pair, an unpaired surrogate, or the start of any other escape.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
+
+// HasMalformedText reports whether the JSON text data has invalid UTF-8 or an unpaired surrogate.
+func HasMalformedText(data []byte) bool {
+	return !utf8.Valid(data) || slices.ContainsFunc(escapePattern.FindAll(data, -1), func(escape []byte) bool { return len(escape) == len(`\ud800`) })
 }
