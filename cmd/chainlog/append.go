@@ -189,7 +189,7 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 				report.keys.normalizeKeys(input.events)
 				if callback = window.admitEntry(input.events, receipts.wrapCallback(pending)); input.ifLastPosition == nil {
 					input.err = writer.AppendAsync(sendCtx, input.events, callback)
-				} else if lastPosition, err := shipments.ResolveCondition(sendCtx, logClient, shard, input.events[0].Key, *input.ifLastPosition); err != nil {
+				} else if lastPosition, err := shipments.ResolveCondition(sendCtx, logClient, report.shard, shard, input.events[0].Key, *input.ifLastPosition); err != nil {
 					input.err = err
 				} else {
 					input.err = writer.AppendIfAsync(sendCtx, lastPosition, input.events, callback)
