@@ -1,11 +1,13 @@
 package staleness
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func shiftClock(offset time.Duration) fault {
@@ -41,4 +43,17 @@ func TestTimeFollowsAMajorityOfTheReplicasClocks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTimeIgnoresOneSlowClockOfTwo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, 1)
+		f.setFaults(shiftClock(-time.Hour), shiftClock(0), dropResponse)
+		time.Sleep(DefaultLimit)
+		var err error
+		if lag := time.Since(time.UnixMicro(f.trackers[0].GetTime())).Round(time.Second); lag != 0 {
+			err = fmt.Errorf("GetTime lags by %s", lag)
+		}
+		testutil.ExpectFailure(t, "GetTime lags by 1h0m0s", err)
+	})
 }
