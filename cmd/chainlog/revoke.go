@@ -45,6 +45,43 @@ func (s *grantSelector) resolve(ctx context.Context, app *application, pattern s
 	return shards, err
 }
 
+// runCheckedChange runs change, and fails if authority of the selected key remains with another key than newKey.
+func (s *grantSelector) runCheckedChange(ctx context.Context, app *application, pattern string, change shardChange, newKey entry.PublicKey) error {
+	logClient, err := app.openClient()
+	if err != nil {
+		return err
+	}
+	// A key that changes its own grants can read the shards only beforehand.
+	isOwnKey := s.publicKey == logClient.GetSigner().GetPublicKey()
+	var derivedErr error
+	if isOwnKey {
+		derivedErr = s.checkDerivedGrants(ctx, app, pattern, newKey)
+	}
+	change.checkResult = func(ctx context.Context) error {
+		if !isOwnKey {
+			derivedErr = s.checkDerivedGrants(ctx, app, pattern, newKey)
+		}
+		return errors.Join(s.checkCoverage(ctx, app, pattern, change, newKey), derivedErr)
+	}
+	return app.runShardChange(ctx, change)
+}
+
+// checkDerivedGrants fails if the selected key's authority in one shard of a country has led to a live grant in another.
+func (s *grantSelector) checkDerivedGrants(ctx context.Context, app *application, pattern string, newKey entry.PublicKey) error {
+	country, isWildcard := parseWildcard(pattern)
+	if !isWildcard || s.position != 0 {
+		return nil
+	}
+	shards, err := app.resolveShardsAndRegistry(ctx, pattern)
+	if err != nil {
+		return err
+	}
+	if err := operator.CheckCreatedShards(ctx, app.logClient, country, s.publicKey, newKey); err != nil {
+		return err
+	}
+	return operator.CheckRotatedCopies(ctx, app.logClient, shards, s.publicKey, newKey)
+}
+
 // checkCoverage fails if a grant that the selected key holds or has held is live after change, unless
 // newKey holds it. It resolves pattern again, because a shard may have been created meanwhile.
 func (s *grantSelector) checkCoverage(ctx context.Context, app *application, pattern string, change shardChange, newKey entry.PublicKey) error {
@@ -92,14 +129,7 @@ under another key, the command fails and names it for --grant.`,
 				shards: shards, preparePath: preparePath, planEntries: selector.planRevocation, appendEntries: selector.appendRevocation,
 				emptyErr: selector.newNotFoundError(arguments[0]),
 			}
-			change.checkResult = func(ctx context.Context) error {
-				err := selector.checkCoverage(ctx, app, arguments[0], change, entry.PublicKey{})
-				if country, isWildcard := parseWildcard(arguments[0]); isWildcard && selector.position == 0 && err == nil {
-					return operator.CheckCreatedShards(ctx, app.logClient, country, selector.publicKey)
-				}
-				return err
-			}
-			return app.runShardChange(command.Context(), change)
+			return selector.runCheckedChange(command.Context(), app, arguments[0], change, entry.PublicKey{})
 		},
 	}
 	selector.addFlags(command, "revoke every live grant of this public `KEY`")

@@ -63,8 +63,7 @@ func (app *application) rotateGrants(ctx context.Context, pattern string, select
 		return logClient.PlanRotation(ctx, shard, selector.publicKey, newKey)
 	}
 	change := shardChange{shards: shards, preparePath: preparePath, planEntries: planEntries, emptyErr: selector.newNotFoundError(pattern)}
-	change.checkResult = func(ctx context.Context) error { return selector.checkCoverage(ctx, app, pattern, change, newKey) }
-	return app.runShardChange(ctx, change)
+	return selector.runCheckedChange(ctx, app, pattern, change, newKey)
 }
 
 func (app *application) rotateRoots(ctx context.Context, pattern string, flags rootFlags, preparePath string) error {

@@ -60,6 +60,11 @@ func (app *application) createShard(ctx context.Context, countryOperator *operat
 			return err
 		}
 	}
+	registry, err := app.logClient.GetRegistry(ctx, countryOperator.Country)
+	if err != nil {
+		return err
+	}
+	_, isRepeated := registry.GetShard(options.Name)
 	status, err := countryOperator.CreateShard(ctx, options)
 	if err != nil {
 		return err
@@ -74,6 +79,11 @@ func (app *application) createShard(ctx context.Context, countryOperator *operat
 	}
 	if err != nil {
 		return fmt.Errorf("%s exists, but its grants are incomplete: %w; run the command again", options.Name, err)
+	}
+	if isRepeated && sourceShard != "" {
+		if err := operator.CheckEarlierCopies(ctx, app.logClient, sourceShard, options.Name); err != nil {
+			return err
+		}
 	}
 	var nodeNames []string
 	for _, replica := range status.Replicas {

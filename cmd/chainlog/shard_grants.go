@@ -88,6 +88,9 @@ func (app *application) copyGrants(ctx context.Context, source grantSource, shar
 	for _, grant := range selection.Withdrawn {
 		app.printNotice("skipped the grant of %q: its key or an issuer's was revoked or replaced in %s; 'chainlog grant' can issue it again", grant.Subject, destination)
 	}
+	for _, grant := range selection.Unaccepted {
+		app.printNotice("the grant of %q allows no entry in %s: its key has not accepted grant %d of %s; 'chainlog grant' can issue it", grant.Subject, destination, grant.Position, shard)
+	}
 	issuers, err := app.logClient.ListAcceptedGrants(ctx, destination, app.logClient.GetSigner().GetPublicKey())
 	if err != nil {
 		return nil, 0, err

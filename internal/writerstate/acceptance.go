@@ -43,9 +43,14 @@ func (q *Query) findAccepted(history History) ([]bool, error) {
 	for i := 0; i < len(q.held) && err == nil; i++ {
 		var assigned assignment
 		assigned, err = q.findAssignment(history, &q.held[i])
-		// Another issuer may continue a subject whose grants have ended, as when a scanner changes brokers.
-		isAccepted[i] = isAccepted[i] || trusted.grants[assigned.signerGrant] || trusted.keys[assigned.signerKey] ||
-			(!trusted.hasLiveGrant && trusted.subjects[q.held[i].Subject])
+		isAccepted[i] = isAccepted[i] || trusted.grants[assigned.signerGrant] || trusted.keys[assigned.signerKey]
+		if isAccepted[i] && q.held[i].IsLive(q.timestamp) && q.held[i].Permissions != entry.PermissionRead {
+			trusted.hasLiveGrant = true
+		}
+	}
+	// Another issuer may continue a subject whose grants have ended without a renewal, as when a scanner changes brokers.
+	for i := range q.held {
+		isAccepted[i] = isAccepted[i] || (!trusted.hasLiveGrant && trusted.subjects[q.held[i].Subject])
 	}
 	return isAccepted, err
 }

@@ -57,15 +57,39 @@ func (h History) readAssignment(position uint64) (assignment, error) {
 	return result, nil
 }
 
-// isUsed reports whether the present key of grant has signed an entry under it.
+// isUsed reports whether the present key of grant has signed an entry under it. A revocation or rotation
+// does not count, because its target determines the grant under which it is signed.
 func (h History) isUsed(grant *verifier.Grant) (bool, error) {
-	if len(grant.Rotations) == 0 {
+	if len(grant.Rotations) == 0 && (grant.RevokedAt == 0 || grant.Position == entry.GenesisPosition) {
 		return len(grant.Streams) > 0 || grant.Position == entry.GenesisPosition, nil
 	}
 	for _, stream := range grant.Streams {
-		if position, err := h.Store.FindSequence(grant.Position, stream.Number, stream.LastSequence); err != nil || position > grant.GetAssignedAt() {
-			return err == nil, err
+		for sequence := stream.LastSequence; sequence > 0; sequence-- {
+			position, err := h.Store.FindSequence(grant.Position, stream.Number, sequence)
+			if err != nil {
+				return false, err
+			}
+			if position <= grant.GetAssignedAt() {
+				break
+			}
+			if hasTarget, err := h.hasTargetGrant(grant, position); err != nil || !hasTarget {
+				return err == nil, err
+			}
 		}
 	}
 	return false, nil
+}
+
+// hasTargetGrant reports whether the entry at position, which the present key of grant signed, is a revocation or rotation.
+func (h History) hasTargetGrant(grant *verifier.Grant, position uint64) (bool, error) {
+	// Any other target is a descendant, and the first key of a grant has issued those itself.
+	if !grant.CanDelegate() || len(grant.Rotations) == 0 {
+		return position == grant.RevokedAt, nil
+	}
+	record, err := h.Store.GetRecord(position)
+	if err != nil {
+		return false, err
+	}
+	decoded, err := entry.Decode(record.Data)
+	return err == nil && (decoded.Kind == entry.KindRevoke || decoded.Kind == entry.KindRotate), err
 }

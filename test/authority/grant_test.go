@@ -66,9 +66,37 @@ func TestNewProcessIgnoresAnUnrelatedGrantAfterItsOwnIsPruned(t *testing.T) {
 	f.issueGrant("broker", "nl", "inspector", "append", "--subject", "forged")
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
 	f.MustRun("", "checkpoint", "nl")
-	var err error
-	if result := f.runAs("inspector", "append", "nl"); result.ExitCode != exitRefused {
-		err = fmt.Errorf("append exited with %d", result.ExitCode)
+	f.expectMissingRefusal("inspector", "append", "nl")
+}
+
+func TestRevokingAnUnsolicitedGrantDoesNotAcceptItsIssuer(t *testing.T) {
+	f := startFixture(t)
+	own := f.issueGrant("admin", "nl", "inspector", "append")
+	f.issueGrant("admin", "nl", "broker", "append,grant", "--depth", "2")
+	f.requireGrantUsed("inspector", own)
+	unsolicited := f.issueGrant("broker", "nl", "inspector", "append", "--subject", "forged")
+	f.issueGrant("broker", "nl", "desk", "append,grant")
+	descendant := f.issueGrant("desk", "nl", "scanner", "append")
+	f.runAs("desk", "rotate", "nl", "--new-public-key", f.getKey("inspector")).RequireExitCode(t, 0)
+	for _, position := range []uint64{unsolicited, descendant} {
+		f.runAs("inspector", "revoke", "nl", "--grant", fmt.Sprint(position)).RequireExitCode(t, 0)
 	}
-	testutil.ExpectFailure(t, "append exited with 0", err)
+	f.issueGrant("broker", "nl", "inspector", "append", "--subject", "forged again")
+	renewed := f.issueGrant("admin", "nl", "inspector", "append,read")
+	f.runAs("inspector", "revoke", "nl", "--grant", fmt.Sprint(own)).RequireExitCode(t, 0)
+	f.requireGrantUsed("inspector", renewed)
+}
+
+func TestRenewalPrecedesAnUnrelatedGrantWithTheSameSubject(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	own := f.issueGrant("admin", "nl", "inspector", "append")
+	f.issueGrant("admin", "nl", "inspector", "read")
+	f.requireGrantUsed("inspector", own)
+	unrelated := f.issueGrant("broker", "nl", "inspector", "append")
+	renewed := f.issueGrant("admin", "nl", "inspector", "append", "--expires", "30d")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
+	f.requireGrantUsed("inspector", renewed)
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(renewed))
+	f.requireGrantUsed("inspector", unrelated)
 }

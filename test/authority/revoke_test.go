@@ -37,3 +37,42 @@ func TestRenewedBrokerRevokesItsScannerAndRotatesItsKey(t *testing.T) {
 	f.requireGrantUsed("successor", first)
 	f.issueGrant("successor", "nl", "scanner", "append", "--expires", "365d")
 }
+
+func TestRevokeNamesTheCopyOfAGrantThatWasRotatedAway(t *testing.T) {
+	f := startFixture(t)
+	original := f.issueGrant("admin", "nl", "stolen", "append")
+	f.runAs("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("intermediate")).RequireExitCode(t, 0)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(original))
+	f.MustRun("", "checkpoint", "nl")
+	f.runAs("intermediate", "rotate", "nl/*", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
+	copied := f.appendEvent("thief", "nl/ams")
+	f.requireRefusal(fmt.Sprintf("remain live in nl/ams (grant %d,", copied), "admin", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
+
+	f.MustRun("", "revoke", "nl/ams", "--grant", fmt.Sprint(copied))
+	f.issueGrant("admin", "nl", "stolen", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
+}
+
+func TestRotateNamesAShardThatASuccessorCreated(t *testing.T) {
+	f := startFixture(t)
+	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("thief"))
+	f.runAs("thief", "shard", "create", "nl/ams").RequireExitCode(t, 0)
+	for _, shard := range []string{"nl", "nl/rtm", "nl/_registry"} {
+		f.runAs("thief", "rotate", shard, "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
+	}
+	arguments := []string{"rotate", "nl/*", "--public-key", f.getKey("admin"), "--new-public-key", f.getKey("replacement")}
+	f.requireRefusal("[nl/ams] were created under", "admin", append(arguments, "--prepare", filepath.Join(t.TempDir(), "proposal.json"))...)
+
+	f.runAs("thief", "rotate", "nl/ams", "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
+	f.MustRun("", arguments...)
+}
+
+func TestOwnRotationNamesACopyInAnUnreadableShard(t *testing.T) {
+	f := startFixture(t)
+	original := f.issueGrant("admin", "nl/*", "stolen", "append")
+	f.runAs("stolen", "rotate", "nl", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(original))
+	f.expectMissingRefusal("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("replacement"))
+}

@@ -93,3 +93,55 @@ func TestShardOfASecondOperatorIsCoveredOrNamed(t *testing.T) {
 	}
 	f.requireRefusal("[nl/ams] were created under", "admin", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 }
+
+func TestFlattenCopiesTheGrantFromAScannersNextBroker(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "old-broker", "append,grant")
+	f.issueGrant("admin", "nl", "new-broker", "append,grant")
+	f.requireGrantUsed("scanner", f.issueGrant("old-broker", "nl", "scanner", "append", "--expires", "30d"))
+	f.issueGrant("new-broker", "nl", "scanner", "append", "--subject", "forged")
+	f.issueGrant("new-broker", "nl", "scanner", "append")
+	f.MustRun("", "shard", "create", "nl/ams", "--delegated-grants", "flatten")
+	f.requireGrantCounts("nl/ams", map[string]int{"scanner": 2})
+	f.MustRun("", "revoke", "nl/ams", "--grant", fmt.Sprint(f.appendEvent("scanner", "nl/ams")))
+	f.appendEvent("scanner", "nl/ams")
+}
+
+// issueStaleCopy leaves the state of a copy that was killed after a revocation between its selection and its append.
+func (f *fixture) issueStaleCopy(destination string) uint64 {
+	f.issueGrant("admin", "nl", "kept", "append")
+	f.issueGrant("admin", "nl", "stolen", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
+	return f.issueGrant("admin", destination, "stolen", "append")
+}
+
+func TestRepeatedCreateNamesAnEarlierCopyOfARevokedGrant(t *testing.T) {
+	f := startFixture(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.issueGrant("admin", "nl/ams", "local", "append")
+	stale := f.issueStaleCopy("nl/ams")
+	f.requireRefusal(fmt.Sprintf("remain live in nl/ams (grant %d,", stale), "admin", "shard", "create", "nl/ams")
+	f.requireGrantCounts("nl/ams", map[string]int{"kept": 1, "local": 1})
+	f.MustRun("", "revoke", "nl/ams", "--grant", fmt.Sprint(stale))
+	f.MustRun("", "shard", "create", "nl/ams")
+}
+
+func TestRepeatedCopyNamesAnEarlierCopyOfARevokedGrant(t *testing.T) {
+	f := startFixture(t)
+	f.issueStaleCopy("nl/rtm")
+	f.expectMissingRefusal("admin", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+}
+
+func TestCopyIgnoresARevocationByAnUnrelatedBroker(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant")
+	f.issueGrant("admin", "nl", "inspector", "append")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	for _, name := range []string{"inspector", "scanner"} {
+		f.issueGrant("broker", "nl/rtm", name, "append")
+		f.runAs("broker", "revoke", "nl/rtm", "--public-key", f.getKey(name)).RequireExitCode(t, 0)
+	}
+	f.runAs("broker", "rotate", "nl/*", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl", "--delegated-grants", "flatten")
+	f.requireGrantCounts("nl/rtm", map[string]int{"inspector": 1, "scanner": 0})
+}

@@ -60,8 +60,8 @@ func CheckSingleCreator(ctx context.Context, logClient *client.Client, country s
 }
 
 // CheckCreatedShards fails if a successor or a delegate of key in the registry created a shard, unless its
-// grant there has ended or the root keys have rotated it.
-func CheckCreatedShards(ctx context.Context, logClient *client.Client, country string, key entry.PublicKey) error {
+// grant there has ended, key or newKey holds it, or the root keys have rotated it.
+func CheckCreatedShards(ctx context.Context, logClient *client.Client, country string, key, newKey entry.PublicKey) error {
 	creators, err := listCreators(ctx, logClient, country)
 	creators = slices.DeleteFunc(creators, func(creator shardCreator) bool { return creator.registryGrant == entry.RootGrant || creator.key == key })
 	if len(creators) == 0 {
@@ -77,7 +77,10 @@ func CheckCreatedShards(ctx context.Context, logClient *client.Client, country s
 			continue
 		}
 		state, err := getConfirmedVerifier(ctx, logClient, creator.shard)
-		if err != nil {
+		if entry.GetCode(err) == entry.CodePermissionDenied {
+			remaining = append(remaining, creator.shard)
+			continue
+		} else if err != nil {
 			return err
 		}
 		grant, isLive := findLiveGrant(state, entry.GenesisPosition)
@@ -85,12 +88,12 @@ func CheckCreatedShards(ctx context.Context, logClient *client.Client, country s
 		if err != nil {
 			return err
 		}
-		if isLive && !slices.ContainsFunc(rotations, func(rotation client.Record) bool { return rotation.Entry.Grant == entry.RootGrant }) {
+		if isLive && grant.PublicKey != key && grant.PublicKey != newKey && !slices.ContainsFunc(rotations, func(rotation client.Record) bool { return rotation.Entry.Grant == entry.RootGrant }) {
 			remaining = append(remaining, creator.shard)
 		}
 	}
 	if len(remaining) > 0 {
-		return newUnsafeChangeError("%v were created under the authority of key %s, and grant 1 is live in each; "+
+		return newUnsafeChangeError("%v were created under the authority of key %s, and grant 1 may be live in each; "+
 			"have the root keys replace it with 'chainlog rotate SHARD --grant 1 --prepare', or revoke it", remaining, key)
 	}
 	return nil

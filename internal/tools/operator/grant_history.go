@@ -12,11 +12,34 @@ import (
 type grantHistory map[uint64]*pastGrant
 
 type pastGrant struct {
-	parent uint64
+	parent  uint64
+	subject string
+	// signers are those of the entries that issued, rotated and revoked the grant.
+	signers []entrySigner
 	// keys has the first key and that of each rotation.
 	keys []entry.PublicKey
 	// isRevoked reports a revocation of this grant itself.
 	isRevoked bool
+}
+
+type entrySigner struct {
+	key   entry.PublicKey
+	grant uint64
+}
+
+// newPastGrant returns the grant that e, a genesis or grant entry, issues.
+func newPastGrant(e *entry.Entry) *pastGrant {
+	issued := e.NewGrant
+	if e.Kind == entry.KindGenesis {
+		issued = &e.Genesis.Creator
+	}
+	grant := &pastGrant{parent: e.Grant, subject: issued.Subject, keys: []entry.PublicKey{issued.PublicKey}}
+	grant.addSigner(e)
+	return grant
+}
+
+func (g *pastGrant) addSigner(e *entry.Entry) {
+	g.signers = append(g.signers, entrySigner{e.Signatures[0].PublicKey, e.Grant})
 }
 
 func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entry.ShardName) (grantHistory, error) {
@@ -28,31 +51,33 @@ func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entr
 	if err != nil {
 		return nil, err
 	}
-	history := grantHistory{entry.GenesisPosition: {keys: []entry.PublicKey{genesis.Entry.Genesis.Creator.PublicKey}}}
+	history := grantHistory{entry.GenesisPosition: newPastGrant(genesis.Entry)}
 	for _, kind := range []entry.Kind{entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
 		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: head.Size}) {
 			switch e := record.Entry; {
 			case err != nil:
 				return nil, err
 			case kind == entry.KindGrant:
-				history[record.Position] = &pastGrant{parent: e.Grant, keys: []entry.PublicKey{e.NewGrant.PublicKey}}
+				history[record.Position] = newPastGrant(e)
 			case kind == entry.KindRotate && history[e.Rotate.Grant] != nil:
 				history[e.Rotate.Grant].keys = append(history[e.Rotate.Grant].keys, e.Rotate.PublicKey)
+				history[e.Rotate.Grant].addSigner(e)
 			case kind == entry.KindRevoke && history[e.Revoke.Grant] != nil:
 				history[e.Revoke.Grant].isRevoked = true
+				history[e.Revoke.Grant].addSigner(e)
 			}
 		}
 	}
 	return history, nil
 }
 
-// findWithdrawnKeys returns the keys whose grant was revoked, or rotated to another key.
-func (h grantHistory) findWithdrawnKeys() map[entry.PublicKey]bool {
-	withdrawn := map[entry.PublicKey]bool{}
+// findWithdrawnKeys returns the keys whose grant was revoked, or rotated to another key, with the signers of those grants.
+func (h grantHistory) findWithdrawnKeys() map[entry.PublicKey][]entrySigner {
+	withdrawn := map[entry.PublicKey][]entrySigner{}
 	for _, grant := range h {
 		for _, key := range grant.keys {
 			if grant.isRevoked || key != grant.keys[len(grant.keys)-1] {
-				withdrawn[key] = true
+				withdrawn[key] = append(withdrawn[key], grant.signers...)
 			}
 		}
 	}
@@ -63,4 +88,15 @@ func (h grantHistory) findWithdrawnKeys() map[entry.PublicKey]bool {
 func (h grantHistory) descendsFromKey(position uint64, key entry.PublicKey) bool {
 	grant := h[position]
 	return grant != nil && (slices.Contains(grant.keys, key) || (grant.parent < position && h.descendsFromKey(grant.parent, key)))
+}
+
+// hasRevocation reports whether the grant at position or one of its ancestors was revoked.
+func (h grantHistory) hasRevocation(position uint64) bool {
+	grant := h[position]
+	return grant != nil && (grant.isRevoked || (grant.parent < position && h.hasRevocation(grant.parent)))
+}
+
+// isRootOrOperator reports whether the grant at position is that of the root keys, or one of its children.
+func (h grantHistory) isRootOrOperator(position uint64) bool {
+	return h[position] == nil || h[position].parent == entry.RootGrant
 }

@@ -36,13 +36,15 @@ type GrantSelection struct {
 	// Own are the grants that the key issued, and for a key that holds a grant from the root keys
 	// also the root's other grants.
 	Own []entry.GrantState
-	// Delegated are the grants that the holders of those issued in turn. One that its key has not
-	// accepted keeps only the read permission, because the key would accept it from the operator.
+	// Delegated are the grants that the holders of those issued in turn.
 	Delegated []entry.GrantState
 	// Unrelated are the grants of other keys that descend from neither.
 	Unrelated []entry.GrantState
 	// Withdrawn are the grants whose key, or an issuer's key, has lost a grant in the destination.
 	Withdrawn []entry.GrantState
+	// Unaccepted are the delegated or rotated grants whose key has accepted neither them nor their subject. The
+	// other lists have only their read permission, because the key would accept a copy from the operator.
+	Unaccepted []entry.GrantState
 }
 
 // SelectGrants reads the live grants of source that descend from the client's key. destination is
@@ -59,12 +61,16 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 		return selection, err
 	}
 	grants := state.ListGrants()[1:]
-	isUnaccepted, err := findUnacceptedGrants(ctx, logClient, source, grants)
+	isUnaccepted, isAcceptedSubject, err := findUnacceptedGrants(ctx, logClient, source, grants)
 	if err != nil {
 		return selection, err
 	}
 	grants = slices.DeleteFunc(grants, func(grant verifier.Grant) bool { return !grant.IsLive(state.GetTimestamp()) })
-	key, isWithdrawn := logClient.GetSigner().GetPublicKey(), history.findWithdrawnKeys()
+	isWithdrawn, err := findWithdrawnGrants(ctx, logClient, source, grants, history)
+	if err != nil {
+		return selection, err
+	}
+	key := logClient.GetSigner().GetPublicKey()
 	// childLists has, for each grant, the list to which its children belong.
 	childLists := map[uint64]*[]entry.GrantState{entry.RootGrant: &selection.Unrelated}
 	if slices.ContainsFunc(grants, func(grant verifier.Grant) bool {
@@ -78,13 +84,17 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 			childLists[grant.Position] = &selection.Own
 			continue
 		}
-		if isWithdrawn[grant.PublicKey] && list != &selection.Unrelated {
+		if isWithdrawn[grant.Position] && list != &selection.Unrelated {
 			list = &selection.Withdrawn
 		}
 		if childLists[grant.Position] = list; list == &selection.Own {
 			childLists[grant.Position] = &selection.Delegated
 		}
-		if isUnaccepted[grant.Position] && (list == &selection.Delegated || len(grant.Rotations) > 0) {
+		// A key continues under a grant with the same subject once its accepted grants have ended.
+		if isUnaccepted[grant.Position] && !isAcceptedSubject[grantHolder{grant.PublicKey, grant.Subject}] && (list == &selection.Delegated || len(grant.Rotations) > 0) {
+			if grant.PublicKey != key && grant.Permissions != entry.PermissionRead && list != &selection.Unrelated {
+				selection.Unaccepted = append(selection.Unaccepted, grant.GrantState)
+			}
 			grant.Permissions, grant.TypePrefixes, grant.Depth = grant.Permissions&entry.PermissionRead, nil, 0
 		}
 		if grant.PublicKey != key && grant.Permissions != 0 {
@@ -94,9 +104,29 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 	return selection, nil
 }
 
+// findWithdrawnGrants returns the positions of those grants of source whose key has lost a grant in destinationHistory.
+// Any broker can issue a grant to any key and revoke it, so a lost grant counts only if an operator, the key
+// itself or one of its issuers in source issued, rotated or revoked it.
+func findWithdrawnGrants(ctx context.Context, logClient *client.Client, source entry.ShardName, grants []verifier.Grant, destinationHistory grantHistory) (map[uint64]bool, error) {
+	signersByKey, isWithdrawn := destinationHistory.findWithdrawnKeys(), map[uint64]bool{}
+	if len(signersByKey) == 0 {
+		return isWithdrawn, nil
+	}
+	sourceHistory, err := fetchGrantHistory(ctx, logClient, source)
+	if err != nil {
+		return nil, err
+	}
+	for _, grant := range grants {
+		isWithdrawn[grant.Position] = slices.ContainsFunc(signersByKey[grant.PublicKey], func(signer entrySigner) bool {
+			return destinationHistory.isRootOrOperator(signer.grant) || sourceHistory.descendsFromKey(grant.Position, signer.key)
+		})
+	}
+	return isWithdrawn, nil
+}
+
 // findUnacceptedGrants asks about each key that holds several of grants.
-func findUnacceptedGrants(ctx context.Context, logClient *client.Client, shard entry.ShardName, grants []verifier.Grant) (map[uint64]bool, error) {
-	positionsByKey, isUnaccepted := map[entry.PublicKey][]uint64{}, map[uint64]bool{}
+func findUnacceptedGrants(ctx context.Context, logClient *client.Client, shard entry.ShardName, grants []verifier.Grant) (isUnaccepted map[uint64]bool, isAcceptedSubject map[grantHolder]bool, _ error) {
+	positionsByKey, isUnaccepted, isAcceptedSubject := map[entry.PublicKey][]uint64{}, map[uint64]bool{}, map[grantHolder]bool{}
 	for _, grant := range grants {
 		positionsByKey[grant.PublicKey] = append(positionsByKey[grant.PublicKey], grant.Position)
 	}
@@ -106,13 +136,15 @@ func findUnacceptedGrants(ctx context.Context, logClient *client.Client, shard e
 		}
 		held, err := logClient.ListGrants(ctx, shard, key)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, grant := range held {
-			isUnaccepted[grant.Position] = grant.IsUnaccepted
+			if isUnaccepted[grant.Position] = grant.IsUnaccepted; !grant.IsUnaccepted {
+				isAcceptedSubject[grantHolder{key, grant.Subject}] = true
+			}
 		}
 	}
-	return isUnaccepted, nil
+	return isUnaccepted, isAcceptedSubject, nil
 }
 
 // CopyGrants issues in destination the grants that SelectGrants has read from source. It returns the
