@@ -65,3 +65,14 @@ func TestServerOfACountryBecomesReadyWhenAnUnreadablePortReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestViewOfACountryIsNotReadyOnceAServedShardHasStopped(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.MustRun("", "shard", "create", "nl/ams", "--grants-from", "nl/rtm")
+	process, publicKey, metricsAddress := newWildcardServer(t, cluster, "view", "nl/*")
+	cluster.MustStart(process)
+	cluster.MustRun("", "revoke", "nl/ams", "--public-key", publicKey)
+	harness.WaitUntil(t, "the view is not ready", func() bool { return !isProbeSuccessful(metricsAddress, "/readyz") })
+	cluster.MustRun("", "get", "nl/rtm", "box", "--view", process.Address)
+}

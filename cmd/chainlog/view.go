@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -145,7 +146,8 @@ func (app *application) resolveReadableShards(ctx context.Context, pattern strin
 
 // superviseView reports the view's start, and returns when ctx ends or the view fails.
 func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, countries []string, metricsAddress string, logger *slog.Logger) (result error) {
-	checkReadiness := func() error { return checkViewReadiness(v, initialShards, countries) }
+	var servedShards sync.Map
+	checkReadiness := func() error { return checkViewReadiness(v, initialShards, countries, &servedShards) }
 	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, checkReadiness, v.NewCollector())
 	if err != nil {
 		return err
@@ -193,13 +195,16 @@ func countStoppedShards(v *view.View) (count int) {
 
 // checkViewReadiness fails unless every one of initialShards serves. A shard that was added later
 // does not count, or opening a port would make all views of a country unready at once. Nor does one
-// of countries that the key may not read, provided that another shard serves.
-func checkViewReadiness(v *view.View, initialShards []entry.ShardName, countries []string) error {
+// of countries that the key may not read, provided that another shard serves. One that was served before, which
+// servedShards records, still counts, because it needs a restart.
+func checkViewReadiness(v *view.View, initialShards []entry.ShardName, countries []string, servedShards *sync.Map) error {
 	result := errors.New("the key may read none of the view's shards")
 	for _, status := range v.GetStatus() {
-		isUnreadable := status.FailureCode == entry.CodePermissionDenied && slices.Contains(countries, status.Shard.GetCountry())
+		_, wasServed := servedShards.Load(status.Shard)
+		isUnreadable := !wasServed && status.FailureCode == entry.CodePermissionDenied && slices.Contains(countries, status.Shard.GetCountry())
 		switch {
 		case status.Phase == view.PhaseServing:
+			servedShards.Store(status.Shard, nil)
 			result = nil
 		case status.FailureCode.IsIntegrityFailure():
 			return entry.Errorf(status.FailureCode, "%s is %s", status.Shard, status.Describe())
