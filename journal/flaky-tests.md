@@ -35,3 +35,11 @@ The first guess for CI's log lines was that the nodes had lost everything and fo
 | `-p 4 -parallel 4`, with the changes for those | 1, in 21.5 minutes and 205 minutes of CPU time |
 
 CI now runs one test for each core. A semaphore of clusters across packages was not built: tests that start two clusters could deadlock on it.
+
+## The longer timeouts and the repetitions were undone
+
+They weakened the tests. Clients have their default timeout again, a replay gets two minutes, and the scenarios of the relays, the defective
+builds and the reboot run once. The build without fsync now skips the store's syncs too, and [one `recover` suffices](recover-needed-a-second-run.md).
+
+With a load average of 150 to 190 from other work, three tests then exceeded the two minutes of their final replay. So CI runs packages with clusters
+one at a time. Each promise test has its own process, because their recorders slowed each other under the race detector.

@@ -1,0 +1,15 @@
+# What the fixes of recovery, moves, storage and authority cost
+
+`chainlog bench --payload-bytes 512 --server-cpus 0-11 --warmup 2s` ran on an otherwise idle machine with 32 AMD EPYC vCPUs. The two commits
+alternated, three times each. A figure is the median, with the range in parentheses. No run had an error or a violation.
+
+| Load | Measure | Before, `c7c2366` | After, `a29af8a` |
+|---|---|---|---|
+| `--rate 0 --shared-client --connections 12 --views 0 --duration 4s` | Events/s | 289,839 (275,618 to 294,304) | 283,835 (279,585 to 322,513) |
+| `--rate 40000 --writers 2000 --duration 8s` | Ack p50, ms | 5.1 (4.8 to 5.9) | 4.8 (4.7 to 4.8) |
+| | Ack p99, ms | 12.9 (12.0 to 20.3) | 12.1 (10.9 to 13.1) |
+| `--rate 10000 --writers 500 --replica-count 4 --duration 8s` | Ack p50, ms | 4.1 (3.9 to 4.2) | 6.5 (6.3 to 6.8) |
+| | Ack p99, ms | 9.2 (8.9 to 10.6) | 15.2 (13.9 to 15.9) |
+
+With three replicas, no cost shows. With four, the latency rises by about 60%, which fits [the second sync](replica-forgets-a-signed-head.md).
+The fixes were not measured one by one.
