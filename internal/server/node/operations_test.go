@@ -172,11 +172,21 @@ func (n *testNode) waitForPage(t *testing.T, path string, expectedStatus int, ex
 func TestProbesAndMetricsFollowTheMajority(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	leader, followers := c.findLeader()
+	// An attempt is refused or unknown if the majority answers late, and the metric counts attempts.
+	attemptCounts := map[api.Outcome]int{}
 	for range 7 {
-		requireValue(sendEntries(leader, testShard, c.writers[testShard].signEntry(newEventEntry("key", ""))))(t)
+		signed := c.writers[testShard].signEntry(newEventEntry("key", ""))
+		testutil.WaitUntil(t, "the entry is saved", func() bool {
+			outcome := requireValue(sendEntries(leader, testShard, signed))(t)[0].Outcome
+			attemptCounts[outcome]++
+			return outcome == api.Outcome_OUTCOME_SAVED
+		})
 	}
 	leader.waitForPage(t, "/readyz", http.StatusOK, "ok")
 	leader.waitForPage(t, "/metrics", http.StatusOK, `chainlog_appends_total{outcome="saved",shard="nl/rtm"} 7`)
+	for label, outcome := range map[string]api.Outcome{"refused": api.Outcome_OUTCOME_REFUSED, "unknown": api.Outcome_OUTCOME_UNKNOWN} {
+		leader.waitForPage(t, "/metrics", http.StatusOK, fmt.Sprintf("chainlog_appends_total{outcome=%q,shard=%q} %d\n", label, testShard, attemptCounts[outcome]))
+	}
 	leader.waitForPage(t, "/debug/pprof/", http.StatusNotFound, "")
 	c.stopNodes(followers[0])
 	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
