@@ -219,7 +219,7 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 // after its own timeout.
 func isAvailabilityFailure(result client.Result) bool {
 	switch entry.GetCode(result.Err) {
-	case entry.CodeOutcomeUnknown, entry.CodeNoQuorum, entry.CodeNotLeader, entry.CodeUnavailable, entry.CodeTimeout:
+	case entry.CodeOutcomeUnknown, entry.CodeNoQuorum, entry.CodeNotLeader, entry.CodeNotReady, entry.CodeOverloaded, entry.CodeUnavailable, entry.CodeTimeout:
 		return true
 	}
 	return false
