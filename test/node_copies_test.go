@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -100,6 +101,26 @@ func TestRecoverDeletesNoRecordsOfDamagedStores(t *testing.T) {
 	mountVolume()
 	cluster.MustStart(cluster.Nodes[1:]...)
 	recoverCountry(t, cluster, receipts)
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRecoverNeedsNoAcceptedLossWhenOnlyStateFilesAreDamaged(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	receipts, process := appendForReceipts(t, cluster, 10), cluster.Nodes[0]
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead log
+	process.Stop()
+	paths := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "*", "*rtm*", "state")))
+	testutil.RequireNoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
+	cluster.MustStart(process)
+	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(cluster.Run("", "status").Stdout, "needs_recover") })
+	var err error
+	if result := cluster.Run("", "recover", "nl/rtm"); result.ExitCode != 0 {
+		err = errors.New(result.String())
+	}
+	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=", err)
+	cluster.RecoverWithLoss("nl/rtm").RequireExitCode(t, 0)
+	cluster.MustRun("", "status", "--wait")
 	requireReceiptsInLog(t, cluster, receipts)
 }
 

@@ -1,11 +1,13 @@
 package promises
 
 import (
+	"errors"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -62,4 +64,17 @@ func TestStatusNamesALogTimeThatIsAhead(t *testing.T) {
 		t.Errorf("expected exit code 1 and the problem log_time_ahead: %s", result)
 	}
 	f.MustRun("", "status", "--wait")
+}
+
+func TestGrantMayExpireBeforeALogTimeThatIsAhead(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	f := startFixture(t, fixtureOptions{isInstrumented: true, defect: "clocks-ahead"})
+	f.appendEntries(1)
+	var err error
+	publicKey := entry.GenerateSigner().GetPublicKey().String()
+	if result := f.Run("", "grant", string(mainShard), "--public-key", publicKey, "--subject", "scanner", "--allow", "append", "--expires", "30d"); result.ExitCode != 0 {
+		err = errors.New(result.String())
+	}
+	testutil.ExpectFailure(t, "has already passed at log time", err)
 }

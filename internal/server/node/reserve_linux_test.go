@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"net/netip"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -37,11 +41,31 @@ func TestFollowerBelowItsReserveLetsAnEmptiedPeerRejoin(t *testing.T) {
 	c.checkReceipts(c.nodes, writer)
 }
 
-func TestFollowerKeepsSpaceForTheRegistryAndCatchesUpLater(t *testing.T) {
+func TestMajorityThatNeedsAFollowerBelowItsReserveRefusesEventsAndSavesRevocations(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	admin, leader, full := c.writers[testShard], c.nodes[0], c.nodes[2]
+	revoked := admin.delegate(entry.PermissionAppend)
+	c.stopNodes(full)
+	full.config.ReserveBytes = math.MaxInt64
+	c.startNodes(full)
+	c.checkReceipts(c.nodes, admin)
+	c.stopNodes(c.nodes[1])
+	c.electLeader(leader)
+	testutil.WaitUntil(t, "the leader knows the state of both followers", func() bool {
+		monitor := leader.running.env.Monitor
+		return monitor.GetPeer(full.Number).Space == replica.SpaceBelowReserve && !monitor.GetPeer(c.nodes[1].Number).IsAlive
+	})
+	requireRefusal(t, requireValue(sendEntries(leader, testShard, revoked.signEntry(newEventEntry("key", ""))))(t)[0], entry.CodeOverloaded)
+	admin.appendEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}})
+}
+
+// startClusterWithFullFollower returns a cluster whose third node has no space for its lag, and the path
+// of the file that fills its disk. The cluster is nil if the test has run in a child process.
+func startClusterWithFullFollower(t *testing.T) (*cluster, string) {
 	testutil.SkipIfShort(t)
 	disk := testutil.MountSmallDisk(t, 8*diskBytes)
 	if disk == "" {
-		return
+		return nil, ""
 	}
 	c := startCluster(t, 3, func(config *Config) {
 		if config.Name == "nl-3" {
@@ -54,6 +78,15 @@ func TestFollowerKeepsSpaceForTheRegistryAndCatchesUpLater(t *testing.T) {
 	full.waitForPage(t, "/readyz", http.StatusServiceUnavailable, problemDiskFull)
 	c.electLeader(c.nodes[0])
 	writer.appendLargeEntries(80)
+	return c, filler
+}
+
+func TestFollowerKeepsSpaceForTheRegistryAndCatchesUpLater(t *testing.T) {
+	c, filler := startClusterWithFullFollower(t)
+	if c == nil {
+		return
+	}
+	writer, disk := c.writers[testShard], filepath.Dir(filler)
 	c.stopNodes(c.nodes[1])
 	c.changeRegistry(entry.SetNetworks{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}})
 	if freeBytes := requireValue(fileutil.GetFreeBytes(disk))(t); freeBytes < 4<<20 {
@@ -63,4 +96,19 @@ func TestFollowerKeepsSpaceForTheRegistryAndCatchesUpLater(t *testing.T) {
 	c.startNodes(c.nodes[1])
 	c.waitUntilReady()
 	c.checkReceipts(c.nodes[2:], writer)
+}
+
+func TestRevocationCommitsWithAFollowerThatHasNoSpaceForItsLag(t *testing.T) {
+	c, _ := startClusterWithFullFollower(t)
+	if c == nil {
+		return
+	}
+	admin := c.writers[testShard]
+	revoked := admin.delegate(entry.PermissionAppend)
+	c.stopNodes(c.nodes[1])
+	results, err := sendEntries(c.nodes[0], testShard, admin.signEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}}))
+	if err != nil || results[0].Outcome != api.Outcome_OUTCOME_SAVED {
+		err = errors.Join(fmt.Errorf("the revocation was not saved: results are %v", results), err)
+	}
+	testutil.ExpectFailure(t, "the revocation was not saved", err)
 }

@@ -58,6 +58,17 @@ func TestNewNodeDoesNotClaimAnEmptyStoreBesidePeersWithObjects(t *testing.T) {
 	}
 }
 
+func TestNewNodeDoesNotClaimAnEmptyStoreBesidePeersWithoutObjects(t *testing.T) {
+	f := newArchiveFixture(t, newHistory(t, 33).extend(100), 2, 10)
+	f.checkSettled()
+	mountPoint := &memoryBucket{objects: map[string][]byte{}}
+	var err error
+	if _, stepErr := f.openReplica(vfs.NewMem(), mountPoint).archiver.RunStep(t.Context()); len(mountPoint.objects) > 0 {
+		err = errors.Join(errors.New("the archiver claimed the mount point"), stepErr)
+	}
+	testutil.ExpectFailure(t, "claimed the mount point", err)
+}
+
 func TestDivergedReplicaCallsNoObjectUnknown(t *testing.T) {
 	h := newHistory(t, 34).extend(200)
 	fork := &history{Log: h.Fork(20), random: h.random}
