@@ -16,11 +16,6 @@ type inputOffset struct {
 	count     uint64
 }
 
-// encodePrefix returns the start of an ID. It keeps the IDs of one input adjacent and ascending, which is cheapest to store.
-func (o inputOffset) encodePrefix() []byte {
-	return binary.BigEndian.AppendUint64(o.firstHash[:], o.count)
-}
-
 // outboxIDs names the entries of an input. An ID depends on the entry and on all before it, so a
 // second run recognizes the input, also if it has grown, while equal lines stay distinct.
 type outboxIDs struct {
@@ -47,7 +42,8 @@ func (ids *outboxIDs) computeNextID(input inputEntry) []byte {
 	if ids.count++; ids.count == 1 {
 		copy(ids.firstHash[:], ids.runningHash[:])
 	}
-	return append(ids.encodePrefix(), ids.runningHash[:16]...)
+	// The prefix keeps the IDs of one input adjacent and ascending, which is cheapest to store.
+	return append(binary.BigEndian.AppendUint64(ids.firstHash[:], ids.count), ids.runningHash[:16]...)
 }
 
 // outboxIDMatcher gives the lines after a refused one their earlier IDs, also if that line has been
@@ -94,32 +90,7 @@ func (m *outboxIDMatcher) loadRefused() error {
 }
 
 // findMatch names the input's next entry. The caller advances by setting m.candidates.
-func (m *outboxIDMatcher) findMatch(input inputEntry) (outboxMatch, error) {
-	match, err := m.findStoredMatch(input)
-	for _, state := range m.candidates {
-		// Inputs with different first lines are unrelated.
-		if err == nil && !match.isKnown && state.count > 0 {
-			err = m.skipQueued(state, &match)
-		}
-	}
-	return match, err
-}
-
-// skipQueued treats a queued entry after state, which the new match replaces, as refused.
-func (m *outboxIDMatcher) skipQueued(state outboxIDs, match *outboxMatch) error {
-	id, err := m.outbox.FindID(inputOffset{state.firstHash, state.count + 1}.encodePrefix())
-	if id == nil {
-		return err
-	}
-	queued, _ := m.outbox.GetResult(id) // A damaged record has no digest, like a saved one.
-	if queued.Outcome != client.Unknown || queued.Digest == (entry.Hash{}) {
-		return nil
-	}
-	match.candidates = append(match.candidates, outboxIDs{parseOffset(id), queued.Digest})
-	return m.outbox.SetRefusedDigest(id, queued.Digest)
-}
-
-func (m *outboxIDMatcher) findStoredMatch(input inputEntry) (match outboxMatch, _ error) {
+func (m *outboxIDMatcher) findMatch(input inputEntry) (match outboxMatch, _ error) {
 	skipped, err := m.listSkippedStates()
 	for index, state := range slices.Concat(m.candidates, skipped) {
 		next := state
