@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -12,10 +13,15 @@ import (
 
 func TestWritersOfOneClientTakeDistinctStreams(t *testing.T) {
 	f := newFixture(t, 1)
+	// All fixtures have one shard ID, so only a grant position that no other test uses has its own counter.
+	appendEvents(f.scanner, 777)
+	device := f.NewClient(f.Log.AddWriter("device", entry.PermissionAppend).Signers[0])
 	const writerCount = 64
 	streams := map[uint8]bool{}
 	for range writerCount {
-		receipt := testutil.Must(f.newWriter(client.WriterOptions{}).Append(t.Context(), newEvent("payload")))
+		writer := device.NewWriter(shard, client.WriterOptions{})
+		receipt := testutil.Must(writer.Append(t.Context(), newEvent("payload")))
+		writer.Close()
 		streams[testutil.Must(entry.Decode(f.Log.GetRecord(receipt.Position).Data)).Stream] = true
 	}
 	requireEqual(t, "number of streams", len(streams), writerCount)
@@ -31,4 +37,19 @@ func TestWriterThatKeepsLosingItsStreamNamesTheLimit(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "256 streams") {
 		t.Fatalf("the error is %v, expected the limit of 256 streams", err)
 	}
+}
+
+func TestOpenProposalsOfOneShardDoNotCollide(t *testing.T) {
+	f := newFixture(t, 1)
+	isTaken := map[[2]uint64]bool{}
+	var err error
+	for index := range 257 {
+		header := testutil.Must(f.client.Prepare(t.Context(), shard, entry.Entry{Kind: entry.KindEvents}))[0].Entry
+		slot := [2]uint64{uint64(header.Stream), header.Sequence}
+		if isTaken[slot] {
+			err = fmt.Errorf("proposal %d has the stream and sequence number of another", index)
+		}
+		isTaken[slot] = true
+	}
+	testutil.ExpectFailure(t, "has the stream and sequence number of another", err)
 }
