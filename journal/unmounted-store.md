@@ -10,4 +10,6 @@
 
 **Tests.** `TestNothingIsWrittenToAStoreThatIsNotMounted`, `TestNewNodeDoesNotClaimAnEmptyStoreBesidePeersWithObjects`.
 
-**Cost.** One listing for each upload. The operator marks an empty store that replaces a lost one. A new node's first shard without objects can still claim an empty mount point.
+**Cost.** One listing for each upload. The operator marks an empty store that replaces a lost one.
+
+**Open.** A node that has never used the store still claims an empty mount point, if one of its shards has no objects or its peers have not answered yet. An independent model-run review showed that on real processes. Marking a directory only on the operator's command would close it.
