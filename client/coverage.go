@@ -48,6 +48,21 @@ func (c *Client) CheckRotated(ctx context.Context, shard entry.ShardName, oldKey
 		len(remaining), oldKey, shard, strings.Join(remaining[:min(len(remaining), maxNamedGrants)], "; "))
 }
 
+// IsGrantRotated reports whether oldKey has held the live grant at position, and newKey holds it now.
+// It needs the permission of ListGrants for oldKey.
+func (c *Client) IsGrantRotated(ctx context.Context, shard entry.ShardName, position uint64, oldKey, newKey entry.PublicKey) (bool, error) {
+	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, includeFormer: true})
+	if err != nil {
+		return false, err
+	}
+	for _, grant := range state.formerGrants {
+		if grant.GetPosition() == position {
+			return slices.Equal(grant.GetPublicKey(), newKey[:]), nil
+		}
+	}
+	return false, nil
+}
+
 // appendAndCheck appends entries, and returns the error of check if all are saved.
 func (c *Client) appendAndCheck(ctx context.Context, shard entry.ShardName, entries []entry.Entry, check func() error) ([]Result, error) {
 	results := c.AppendEntries(ctx, shard, entries...)

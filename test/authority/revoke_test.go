@@ -76,3 +76,13 @@ func TestOwnRotationNamesACopyInAnUnreadableShard(t *testing.T) {
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(original))
 	f.expectMissingRefusal("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("replacement"))
 }
+
+func TestWildcardRotationFinishesAfterACreatedShardWasRotated(t *testing.T) {
+	f := startFixture(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("second"))
+	for _, pattern := range []string{"nl/ams", "nl/*"} {
+		f.runAs("second", "rotate", pattern, "--new-public-key", f.getKey("third")).RequireExitCode(t, 0)
+	}
+	f.runAs("third", "append", "nl").RequireExitCode(t, 0)
+}

@@ -78,7 +78,10 @@ func CheckCreatedShards(ctx context.Context, logClient *client.Client, country s
 		}
 		state, err := getConfirmedVerifier(ctx, logClient, creator.shard)
 		if entry.GetCode(err) == entry.CodePermissionDenied {
-			remaining = append(remaining, creator.shard)
+			// A key loses read access by its own rotation. Any other unreadable shard counts as remaining.
+			if isRotated, err := logClient.IsGrantRotated(ctx, creator.shard, entry.GenesisPosition, key, newKey); err != nil || !isRotated {
+				remaining = append(remaining, creator.shard)
+			}
 			continue
 		} else if err != nil {
 			return err
