@@ -421,3 +421,14 @@ func TestHoldingsReadHistoryOfChangedContainerOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestHoldingsReadNoHistoryOfChildrenUnchangedSinceErasureOfContainer(t *testing.T) {
+	v, source, writer := openViewOfReusedTote(t, 3*rowsPerStep)
+	source.Log.Admin.EraseKey("tote")
+	position := writer.AppendEvents(writer.NewEvent("loaded", "tote", `{"holder":"carrier"}`))
+	source.Publish()
+	page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", position, 5))
+	if searchCount := source.searchCount.Load(); !slices.Equal(page.Keys, []string{"tote"}) || searchCount != 1 {
+		t.Errorf("Keys = %v after %d searches, expected only tote after 1", page.Keys, searchCount)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // link is an interval in which a child had one parent.
@@ -48,7 +50,7 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 				l.end = l.start
 			}
 			// Only the child's history has a delivery that follows the erasure.
-			if l.start.isBefore(deletions.eviction) || isErased {
+			if l.start.isBefore(deletions.eviction) || isErased && r.mayHaveDeliveryAfterErasure(child, l) {
 				addGap(childKey)
 			}
 			if l.start.isBefore(emptyings.eviction) || !isCovered {
@@ -63,6 +65,17 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 		}
 	}
 	return links, gaps
+}
+
+// mayHaveDeliveryAfterErasure reports whether the child's last event may follow the erasure of the link's parent.
+// The lastPosition of a state merged from several rows may belong to another shard.
+func (r *resolver) mayHaveDeliveryAfterErasure(child *state, l link) bool {
+	if len(child.shardFacts) > 1 {
+		return true
+	}
+	l.start.address = child.lastPosition * entry.MaxEvents
+	_, isErased := r.checkParentHistory(child, &l)
+	return !isErased
 }
 
 // checkDeliveries applies checkParentHistory to the link's event and to its repetitions. It reports whether any is covered, and whether all are erased.

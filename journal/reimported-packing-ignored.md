@@ -10,4 +10,4 @@
 
 **Tests.** `TestPackingDeliveredAgainAfterErasureOfContainerLinksChild`, and the corrected model.
 
-**Cost.** An answer that depends on a link to an erased container also reads the child's history. Rows are unchanged.
+**Cost.** An answer that depends on a link to an erased container also reads the child's history, if the child has an event since the erasure. Rows are unchanged.
