@@ -7,7 +7,7 @@
 **Cause.** The shard refuses events when its live majority needs a full disk. The Writer retries `overloaded` until the timeout, and `append` did not stop for that code.
 Since its send window starts at 16 KiB, each further window waited a whole timeout.
 
-**Fix.** `append` also stops after a line that ends with `overloaded` or `not_ready`.
+**Fix.** `append` also stops after a line that ends with `overloaded` or `not_ready`. An independent model-run review showed that this abandoned a slow shard that was still saving lines, so `overloaded` counts only after a timeout without a receipt (`TestOverloadStopsAppendOnlyAfterATimeoutWithoutAReceipt`).
 
 **Tests.** `TestAppendStopsAtTheFirstTimeoutOnAFullDisk`. `TestMajorityThatNeedsAFollowerBelowItsReserveRefusesEventsAndSavesRevocations` shows the refusal.
 

@@ -115,7 +115,7 @@ func (s *shardView) resetState() {
 	s.table.resetRows()
 	s.appliedPosition.Store(0)
 	s.updateProgress(func(progress *Progress) {
-		*progress = Progress{Phase: progress.Phase, Reason: progress.Reason, RefusedSnapshots: progress.RefusedSnapshots}
+		*progress = Progress{Phase: progress.Phase, Reason: progress.Reason, HasServed: progress.HasServed, RefusedSnapshots: progress.RefusedSnapshots}
 	})
 }
 
@@ -223,6 +223,7 @@ func (s *shardView) startServing(ctx context.Context, stream viewsource.Stream, 
 		}
 	}
 	s.table.isServing = true
+	s.updateProgress(func(progress *Progress) { progress.HasServed = true })
 	s.cache.confirmReusedChunks()
 	s.setTrustedStream(stream)
 	s.logger.Info("view reached the head", "position", s.table.position, "restored_from", s.getProgress().RestoredFrom)

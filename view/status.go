@@ -32,6 +32,8 @@ type Progress struct {
 	Reason string `json:"reason,omitempty"`
 	// FailureCode is the code of the error that caused PhaseStopped, if any.
 	FailureCode entry.Code `json:"failure_code,omitempty"`
+	// HasServed reports that the shard has finished a start since the view was opened.
+	HasServed bool `json:"has_served"`
 	// AppliedPosition is the last entry applied, and StartPosition the one that the view must reach to serve.
 	AppliedPosition uint64 `json:"applied_position"`
 	StartPosition   uint64 `json:"start_position"`

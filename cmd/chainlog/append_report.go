@@ -119,6 +119,7 @@ type appendReport struct {
 	lastSentNumber, sentFailureCount int
 	// isInputUnfinished reports that append stopped before the end of its input.
 	isInputUnfinished bool
+	lastReceiptTime   time.Time
 }
 
 func (r *appendReport) printResult(number int, result client.Result) {
@@ -188,7 +189,7 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 			r.receiptErr = fmt.Errorf("%s %d: %w", r.unit, pending.number, pending.receiptErr)
 			stopSending(entry.Errorf(entry.CodeCanceled, "not sent, because the receipt of %s %d could not be written", r.unit, pending.number))
 		}
-		if isAvailabilityFailure(pending.result) {
+		if r.shouldStopAfter(pending.result) {
 			stopSending(entry.Errorf(entry.CodeUnavailable, "not sent, because %s did not save %s %d in time; see 'chainlog status'", r.shard, r.unit, pending.number))
 		}
 	}
@@ -213,6 +214,17 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 		return fmt.Errorf("%w; the input after %s %d was not sent", context.Cause(sendCtx), r.unit, r.lastNumber)
 	}
 	return outputErr
+}
+
+// shouldStopAfter must get every result. A Writer also refuses entries as overloaded while its shard saves others.
+func (r *appendReport) shouldStopAfter(result client.Result) bool {
+	if result.Outcome == client.Saved {
+		r.lastReceiptTime = time.Now()
+	}
+	if entry.GetCode(result.Err) == entry.CodeOverloaded && time.Since(r.lastReceiptTime) < r.app.timeout {
+		return false
+	}
+	return isAvailabilityFailure(result)
 }
 
 // isAvailabilityFailure reports whether later entries would probably fail in the same way, each

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -146,8 +145,7 @@ func (app *application) resolveReadableShards(ctx context.Context, pattern strin
 
 // superviseView reports the view's start, and returns when ctx ends or the view fails.
 func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, countries []string, metricsAddress string, logger *slog.Logger) (result error) {
-	var servedShards sync.Map
-	checkReadiness := func() error { return checkViewReadiness(v, initialShards, countries, &servedShards) }
+	checkReadiness := func() error { return checkViewReadiness(v, initialShards, countries) }
 	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, checkReadiness, v.NewCollector())
 	if err != nil {
 		return err
@@ -195,16 +193,14 @@ func countStoppedShards(v *view.View) (count int) {
 
 // checkViewReadiness fails unless every one of initialShards serves. A shard that was added later
 // does not count, or opening a port would make all views of a country unready at once. Nor does one
-// of countries that the key may not read, provided that another shard serves. One that was served before, which
-// servedShards records, still counts, because it needs a restart.
-func checkViewReadiness(v *view.View, initialShards []entry.ShardName, countries []string, servedShards *sync.Map) error {
+// of countries that the key may not read, provided that another shard serves. One that was served before
+// still counts, because it needs a restart.
+func checkViewReadiness(v *view.View, initialShards []entry.ShardName, countries []string) error {
 	result := errors.New("the key may read none of the view's shards")
 	for _, status := range v.GetStatus() {
-		_, wasServed := servedShards.Load(status.Shard)
-		isUnreadable := !wasServed && status.FailureCode == entry.CodePermissionDenied && slices.Contains(countries, status.Shard.GetCountry())
+		isUnreadable := !status.HasServed && status.FailureCode == entry.CodePermissionDenied && slices.Contains(countries, status.Shard.GetCountry())
 		switch {
 		case status.Phase == view.PhaseServing:
-			servedShards.Store(status.Shard, nil)
 			result = nil
 		case status.FailureCode.IsIntegrityFailure():
 			return entry.Errorf(status.FailureCode, "%s is %s", status.Shard, status.Describe())

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+func TestOverloadStopsAppendOnlyAfterATimeoutWithoutAReceipt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		report := appendReport{app: &application{timeout: defaultTimeout}}
+		overloaded := client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeOverloaded, "queued too long")}
+		if report.shouldStopAfter(client.Result{Outcome: client.Saved}) || report.shouldStopAfter(overloaded) {
+			t.Fatal("append stops while the shard is saving lines")
+		}
+		if time.Sleep(defaultTimeout); !report.shouldStopAfter(overloaded) {
+			t.Fatalf("append continues after %s without a receipt", defaultTimeout)
+		}
+	})
+}
