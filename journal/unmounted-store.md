@@ -6,10 +6,10 @@
 
 **Cause.** A node claimed any store without a marker, took its objects for lost, and uploaded them again.
 
-**Fix.** A store is claimed only if the node has never seen one, and neither the replica nor a peer has objects. Each upload checks the marker first.
+**First fix.** A node claimed a store only if it had never seen one, and neither the replica nor a peer had objects. An independent model-run review showed on real processes that a new node still claimed an empty mount point, if one of its shards had no objects or its peers had not answered yet. A mistyped S3 prefix has the same effect.
 
-**Tests.** `TestNothingIsWrittenToAStoreThatIsNotMounted`, `TestNewNodeDoesNotClaimAnEmptyStoreBesidePeersWithObjects`.
+**Fix.** No node marks a store; the operator does, and `dev` and a local `bench` do for theirs. Each listing and each upload checks the marker first.
 
-**Cost.** One listing for each upload. The operator marks an empty store that replaces a lost one.
+**Tests.** `TestNothingIsWrittenToAStoreThatIsNotMounted`, `TestNewNodeDoesNotClaimAnEmptyStoreBesidePeersWithObjects`, `TestNewNodeDoesNotClaimAnEmptyStoreBesidePeersWithoutObjects`.
 
-**Open.** A node that has never used the store still claims an empty mount point, if one of its shards has no objects or its peers have not answered yet. An independent model-run review showed that on real processes. Marking a directory only on the operator's command would close it.
+**Cost.** One listing for each upload, and one step when a store is set up. A store that is in use has its marker.

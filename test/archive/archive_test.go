@@ -111,6 +111,7 @@ func TestExistingCountryMovesItsHistoryToAnObjectStore(t *testing.T) {
 	keptPosition := appendSegment(t, cluster)
 
 	load := cluster.StartLoad(shard, 1)
+	testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Join(store, "country"), 0o700), os.WriteFile(filepath.Join(store, "country", "nl"), nil, 0o600)))
 	for _, process := range cluster.Nodes {
 		restartWithConfig(t, cluster, process, func(config *node.Config) { config.ObjectStore, config.LocalHistoryBytes = "file://"+store, 1 })
 	}

@@ -43,6 +43,7 @@ type storeRequest struct {
 func newObjectStore(t *testing.T) *objectStore {
 	backend := s3mem.New()
 	testutil.RequireNoError(t, backend.CreateBucket(bucketName))
+	testutil.Must(backend.PutObject(bucketName, "country/nl", nil, strings.NewReader(""), 0, nil))
 	return &objectStore{t: t, backend: backend, handler: gofakes3.New(backend).Server()}
 }
 

@@ -281,7 +281,7 @@ func (l *recordLog) listStorePrefix(ctx context.Context, prefix string) (listing
 
 func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	l, requestCount := a.log, a.listingRequestCount.Load()
-	if err := a.shard.checkStore(ctx, a.config.ListCopies()); err != nil {
+	if err := a.shard.checkStore(ctx); err != nil {
 		return err
 	}
 	listing, err := l.listStorePrefix(ctx, a.shard.directory+"-")

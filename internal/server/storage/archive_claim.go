@@ -2,15 +2,10 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
-
-// claimName is an empty file that exists once the node has seen its country's marker in an object store.
-const claimName = "object-store-claimed"
 
 // HasObjectStore reports whether the shard's Store has Options.Objects.
 func (s *ShardStore) HasObjectStore() bool { return s.store.options.Objects != nil }
@@ -38,33 +33,11 @@ func (s *ShardStore) checkStoreOwner(ctx context.Context) error {
 	return nil
 }
 
-// checkStore fails unless the store is the country's, and erasure can reach it. A store without a marker
-// may be an empty mount point, so it is claimed only if neither this node nor a peer has used one.
-func (s *ShardStore) checkStore(ctx context.Context, peers []ArchivedCopy) error {
-	bucket, country := s.store.options.Objects, s.name.GetCountry()
-	wasClaimed, err := hasFile(s.store.files, claimName)
-	if err != nil {
-		return err
-	}
-	hasObjects := func(peer ArchivedCopy) bool {
-		isFound, _ := PeerHasObjects(ctx, peer)
-		return isFound
-	}
-	if err = bucket.CheckDeletion(ctx); err == nil {
-		err = objectstore.CheckOwner(ctx, bucket, country)
-	}
-	if errors.Is(err, objectstore.ErrUnclaimed) && !wasClaimed && !s.HasObjects() && !slices.ContainsFunc(peers, hasObjects) {
-		err = objectstore.Claim(ctx, bucket, country)
-	}
-	if err != nil {
+// checkStore fails unless the store is the country's, and erasure can reach it. No node marks a store: it cannot tell
+// a new one from an empty mount point or a mistyped address, where no erasure would reach its uploads.
+func (s *ShardStore) checkStore(ctx context.Context) error {
+	if err := s.store.options.Objects.CheckDeletion(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrObjectStore, err)
 	}
-	if wasClaimed {
-		return nil
-	}
-	file, err := s.store.files.OpenForWrite(claimName)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), syncParent(s.store.files, claimName))
+	return s.checkStoreOwner(ctx)
 }

@@ -99,6 +99,10 @@ func (*memoryBucket) AbortUploads(context.Context, string) error { return nil }
 
 func (*memoryBucket) CheckDeletion(context.Context) error { return nil }
 
+func newMarkedBucket() *memoryBucket {
+	return &memoryBucket{objects: map[string][]byte{"country/nl": nil}}
+}
+
 func (b *memoryBucket) clone() *memoryBucket {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -154,7 +158,7 @@ type archiveFixture struct {
 }
 
 func newArchiveFixture(t *testing.T, h *history, replicaCount int, position uint64) *archiveFixture {
-	f := &archiveFixture{history: h, t: t, bucket: &memoryBucket{objects: map[string][]byte{}}}
+	f := &archiveFixture{history: h, t: t, bucket: newMarkedBucket()}
 	for range replicaCount {
 		f.replicas = append(f.replicas, f.openReplica(vfs.NewCrashableMem(), f.bucket))
 	}

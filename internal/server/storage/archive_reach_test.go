@@ -62,11 +62,9 @@ func TestNewNodeDoesNotClaimAnEmptyStoreBesidePeersWithoutObjects(t *testing.T) 
 	f := newArchiveFixture(t, newHistory(t, 33).extend(100), 2, 10)
 	f.checkSettled()
 	mountPoint := &memoryBucket{objects: map[string][]byte{}}
-	var err error
-	if _, stepErr := f.openReplica(vfs.NewMem(), mountPoint).archiver.RunStep(t.Context()); len(mountPoint.objects) > 0 {
-		err = errors.Join(errors.New("the archiver claimed the mount point"), stepErr)
+	if _, err := f.openReplica(vfs.NewMem(), mountPoint).archiver.RunStep(t.Context()); !errors.Is(err, ErrObjectStore) || len(mountPoint.objects) > 0 {
+		t.Fatalf("the archiver returned %v, and wrote %d objects to the mount point", err, len(mountPoint.objects))
 	}
-	testutil.ExpectFailure(t, "claimed the mount point", err)
 }
 
 func TestDivergedReplicaCallsNoObjectUnknown(t *testing.T) {
@@ -90,7 +88,7 @@ func TestEveryGrantOfAnEvictedSegmentIsProvedWithoutTheStore(t *testing.T) {
 	for h.GetPosition() < size {
 		h.AddWriter("scanner", entry.PermissionAppend)
 	}
-	f := &archiveFixture{history: h, t: t, bucket: &memoryBucket{objects: map[string][]byte{}}, segmentHeight: segmentHeight}
+	f := &archiveFixture{history: h, t: t, bucket: newMarkedBucket(), segmentHeight: segmentHeight}
 	f.replicas = append(f.replicas, f.openReplica(vfs.NewMem(), f.bucket))
 	f.compactAt(size)
 	if testutil.RequireNoError(t, f.runArchivers()); f.replicas[0].GetEvictedPosition() != size-1 {

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -154,11 +155,21 @@ func (c *Cluster) buildTopology(country string) provision.Topology {
 }
 
 func (c *Cluster) initCountry(country string, roots entry.Roots) error {
+	objectStore := objectstore.DeriveCountryURL(c.options.ObjectStore, country)
+	if objectStore != "" {
+		bucket, err := objectstore.Open(objectStore)
+		if err == nil {
+			err = objectstore.Claim(context.Background(), bucket, country)
+		}
+		if err != nil {
+			return entry.Errorf(entry.CodeInvalidConfiguration, "object_store: %v", err)
+		}
+	}
 	_, err := provision.InitCountry(provision.CountryOptions{
 		Directory: c.Directory, Topology: c.buildTopology(country), Roots: roots,
 		ConfigureNode: func(config *node.Config) {
 			config.MarkerDirectory = filepath.Join(c.MarkerDirectory, config.Name)
-			config.ObjectStore = objectstore.DeriveCountryURL(c.options.ObjectStore, country)
+			config.ObjectStore = objectStore
 			if c.options.ConfigureNode != nil {
 				c.options.ConfigureNode(config)
 			}

@@ -78,7 +78,7 @@ func CheckOwner(ctx context.Context, bucket Bucket, country string) error {
 		}
 	}
 	if err == nil && len(markers) == 0 {
-		return fmt.Errorf("%w; check that it is mounted, or create the empty object %s%s if it replaces a lost store", ErrUnclaimed, countryPrefix, country)
+		return fmt.Errorf("%w; check its address and that it is mounted, or create the empty object %s%s if it is new", ErrUnclaimed, countryPrefix, country)
 	}
 	return err
 }
