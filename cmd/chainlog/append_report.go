@@ -218,13 +218,18 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 
 // shouldStopAfter must get every result. A Writer also refuses entries as overloaded while its shard saves others.
 func (r *appendReport) shouldStopAfter(result client.Result) bool {
-	if result.Outcome == client.Saved {
+	if isProgress(result) {
 		r.lastReceiptTime = time.Now()
 	}
 	if entry.GetCode(result.Err) == entry.CodeOverloaded && time.Since(r.lastReceiptTime) < r.app.timeout {
 		return false
 	}
 	return isAvailabilityFailure(result)
+}
+
+// isProgress reports whether the shard has decided the entry. For a failed condition, it saves the fallback.
+func isProgress(result client.Result) bool {
+	return result.Outcome == client.Saved || entry.GetCode(result.Err) == entry.CodeConditionFailed
 }
 
 // isAvailabilityFailure reports whether later entries would probably fail in the same way, each

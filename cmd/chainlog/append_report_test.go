@@ -21,3 +21,16 @@ func TestOverloadStopsAppendOnlyAfterATimeoutWithoutAReceipt(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedConditionCountsAsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		report, window := appendReport{app: &application{timeout: defaultTimeout}}, newSendWindow(defaultTimeout)
+		failed := client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeConditionFailed, "the key has a later event")}
+		if report.shouldStopAfter(failed) || report.shouldStopAfter(client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeOverloaded, "queued too long")}) {
+			t.Error("append stops while the shard is deciding conditions")
+		}
+		if window.admitEntry(make([]entry.Event, 1), func(client.Result) {})(failed); window.sizeBytes == minWindowBytes {
+			t.Error("the window did not grow after a prompt result")
+		}
+	})
+}

@@ -45,7 +45,7 @@ func (w *sendWindow) admitEntry(events []entry.Event, callback func(client.Resul
 	w.pendingBytes += entryBytes
 	startTime := time.Now()
 	return func(result client.Result) {
-		w.releaseEntry(entryBytes, time.Since(startTime), result.Outcome == client.Saved)
+		w.releaseEntry(entryBytes, time.Since(startTime), isProgress(result))
 		callback(result)
 	}
 }
