@@ -53,6 +53,9 @@ func deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	})
 	for _, id := range expired {
 		err = cmp.Or(err, records.Delete(id))
+		if backlog := tx.Bucket(backlogBucket); backlog != nil {
+			err = cmp.Or(err, backlog.Delete(id))
+		}
 	}
 	return err
 }

@@ -12,5 +12,18 @@
 
 **Cost.** About 80 bytes for each refused line, which are never pruned. An earlier run's queue is uploaded before the first new line is stored, if the cluster answers.
 
-**Open.** Correcting a queued line that no upload has reached still queues the later lines again (`TestLinesAfterCorrectionsOfQueuedOnesAreRecognized`).
-Commit d691264 treated every replaced line of the queue as refused. A second review showed that it lost the second of two equal releases and reordered hand-overs, so it was reverted.
+## A corrected line that no upload had reached
+
+**Found by** an independent model-run review of the fix above.
+
+**Symptom.** Offline, `a x d` was queued and corrected to `a b d`. `d` was saved twice.
+
+**Cause.** Nothing had refused `x`, so `d` got a new ID. The same bytes can also be two inputs, such as two holds that are each followed by an equal release.
+Commit d691264 took them for a correction, lost the second release, and was reverted. No rule can tell the two cases apart.
+
+**Fix.** Before its first upload, `append` stores a fingerprint of each queued event. It stops with exit code 2 at a new line that repeats one of
+another input, also after that one's upload, and names the ways out. That covers a changed first line, inserted and deleted lines, and `--atomic`.
+
+**Test.** `test/commands/testdata/script/outbox_correction.txtar`.
+
+**Cost.** About 100 bytes for each entry that a run leaves queued, until it is pruned. A distinct event that equals such an entry's needs distinct content or another outbox.

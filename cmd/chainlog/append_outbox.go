@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"os"
@@ -35,6 +36,7 @@ type outboxRun struct {
 	logClient *client.Client
 	report    *appendReport
 	ids       outboxIDMatcher
+	backlog   *outboxBacklog
 	// hasEarlierQueue reports that an earlier run has left entries, which no upload of this one has tried.
 	hasEarlierQueue bool
 	// isOnline reports that the cluster answered at the start.
@@ -67,6 +69,9 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 	run.ids = outboxIDMatcher{outbox: run.outbox, candidates: []outboxIDs{{}}}
 	queuedCount, err := run.outbox.CountQueued()
 	if err := cmp.Or(err, run.ids.loadRefused()); err != nil {
+		return err
+	}
+	if run.backlog, err = loadBacklog(report.app, run.outbox); err != nil {
 		return err
 	}
 	run.hasEarlierQueue = queuedCount > 0
@@ -181,14 +186,17 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 		clear(r.isNew)
 		return err
 	}
+	stopInput := func(number int, cause error) error {
+		if err := flushEntries(); err != nil {
+			return err
+		}
+		r.report.printResult(number, client.Result{Outcome: client.Refused, Err: cause})
+		r.report.isInputUnfinished = true
+		return r.report.app.flushOutput()
+	}
 	for _, input := range batch {
 		if invalidErr := cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields()); invalidErr != nil {
-			if err := flushEntries(); err != nil {
-				return err
-			}
-			r.report.printResult(input.number, client.Result{Outcome: client.Refused, Err: invalidErr})
-			r.report.isInputUnfinished = true
-			return r.report.app.flushOutput()
+			return stopInput(input.number, invalidErr)
 		}
 		match, err := r.ids.findMatch(input)
 		if err == nil && !match.isKnown && r.hasEarlierQueue && r.isOnline {
@@ -203,6 +211,10 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 		}
 		if err != nil {
 			return err
+		}
+		if err := r.backlog.checkEntry(input, match); err != nil {
+			// The exit code of the queued lines would say that an upload finishes the input.
+			return cmp.Or(stopInput(input.number, err), markReported(fmt.Errorf("%w\nThe input from %s %d on was not queued", err, r.report.unit, max(input.number, 1)), exitUsage))
 		}
 		if r.ids.candidates, r.hasInput = match.candidates, true; match.err == nil {
 			entries = append(entries, client.OutboxEntry{ID: match.id, Digest: match.digest, Events: input.events, IfLastPosition: input.ifLastPosition})

@@ -62,6 +62,8 @@ type outboxMatch struct {
 	digest entry.Hash
 	// isKnown reports that an earlier run has queued the entry, and that it is not refused.
 	isKnown bool
+	// hasRecord is also set for a refused entry.
+	hasRecord bool
 	// err is the failure to read its record.
 	err error
 	// candidates are those for the following entry.
@@ -96,13 +98,14 @@ func (m *outboxIDMatcher) findMatch(input inputEntry) (match outboxMatch, _ erro
 		next := state
 		id := next.computeNextID(input)
 		stored, readErr := m.outbox.GetResult(id)
-		isKnown := entry.GetCode(readErr) != entry.CodeNotFound && stored.Outcome != client.Refused
+		hasRecord := entry.GetCode(readErr) != entry.CodeNotFound
+		isKnown := hasRecord && stored.Outcome != client.Refused
 		if index == 0 || isKnown {
 			// The entry may stand for refused ones after state.
 			isPassed := func(other outboxIDs) bool { return other.count <= state.count }
 			match = outboxMatch{id: id, digest: next.runningHash, candidates: append([]outboxIDs{next}, slices.DeleteFunc(slices.Clone(skipped), isPassed)...)}
 		}
-		if isKnown {
+		if match.hasRecord = match.hasRecord || hasRecord; isKnown {
 			match.isKnown, match.err = true, readErr
 			break
 		}

@@ -87,23 +87,3 @@ func TestLinesAfterACorrectedOneWithoutADigestAreRecognized(t *testing.T) {
 		t.Fatal("the second line counts as new")
 	}
 }
-
-func TestLinesAfterCorrectionsOfQueuedOnesAreRecognized(t *testing.T) {
-	outbox := testutil.Must(client.OpenOutbox(t.TempDir(), "nl/rtm"))
-	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
-	for _, eventTypes := range []string{"a x y d z f", "a b c d e f", "a b c d e f"} {
-		matcher := outboxIDMatcher{outbox: outbox, candidates: []outboxIDs{{}}}
-		testutil.RequireNoError(t, matcher.loadRefused())
-		for eventType := range strings.FieldsSeq(eventTypes) {
-			events := []entry.Event{{Type: eventType, Key: []byte("key")}}
-			match := testutil.Must(matcher.findMatch(inputEntry{events: events}))
-			matcher.candidates = match.candidates
-			testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: match.id, Digest: match.digest, Events: events}))
-		}
-	}
-	var err error
-	if count := testutil.Must(outbox.CountQueued()); count != 9 {
-		err = fmt.Errorf("%d entries are queued, expected each of the 9 types once", count)
-	}
-	testutil.ExpectFailure(t, "11 entries are queued", err)
-}

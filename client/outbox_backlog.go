@@ -1,0 +1,56 @@
+package client
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"go.etcd.io/bbolt"
+)
+
+// backlogBucket maps the ID of an entry that RecordBacklog found queued to the caller's fingerprint. It is created on first use.
+var backlogBucket = []byte("backlog/1")
+
+// RecordBacklog stores a fingerprint of each queued entry, which outlasts the entry's events until the entry is
+// pruned. It returns the fingerprints of this and all earlier calls by ID. If only the write fails, as on a
+// full disk, it returns them together with the error.
+func (o *Outbox) RecordBacklog(computeFingerprint func(OutboxEntry) []byte) (map[string][]byte, error) {
+	fingerprints, added := map[string][]byte{}, map[string][]byte{}
+	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
+		if backlog := tx.Bucket(backlogBucket); backlog != nil {
+			cursor := backlog.Cursor()
+			for id, fingerprint := cursor.First(); id != nil; id, fingerprint = cursor.Next() {
+				fingerprints[string(id)] = bytes.Clone(fingerprint)
+			}
+		}
+		return tx.Bucket(queueBucket).ForEach(func(_, id []byte) error {
+			if _, isRecorded := fingerprints[string(id)]; isRecorded {
+				return nil
+			}
+			// Upload reports a damaged record.
+			if record, err := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id)); err == nil {
+				queued, err := o.convertRecord(bytes.Clone(id), &record)
+				if err != nil {
+					return err
+				}
+				added[string(id)] = computeFingerprint(queued.OutboxEntry)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, o.convertError(err)
+	}
+	if maps.Copy(fingerprints, added); len(added) == 0 {
+		return fingerprints, nil
+	}
+	return fingerprints, o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
+		backlog, err := tx.CreateBucketIfNotExists(backlogBucket)
+		for _, id := range slices.Sorted(maps.Keys(added)) {
+			if err == nil {
+				err = backlog.Put([]byte(id), added[id])
+			}
+		}
+		return err
+	}))
+}
