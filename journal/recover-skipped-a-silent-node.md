@@ -14,4 +14,4 @@ that log ends. A replica that does not vote gives no advice while a voter may st
 **Tests.** `TestRecoverWaitsForACompleteReplicaBehindACutLink`, `TestRecoverWaitsForAPausedCompleteReplica`,
 `TestRecoverComparesABackupWithUnappliedEntries` and `TestRecoverDoesNotTrustADiskThatItsNodeHasSuperseded`.
 
-**Cost.** Reports between replicas have more fields. A rebooted node still counts as intact, since `recover` is the remedy for a reboot with a node gone.
+**Cost.** Reports between replicas have more fields. The rule was later [extended to rebooted nodes](recover-trusted-a-rebooted-disk.md).

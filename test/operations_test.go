@@ -167,7 +167,8 @@ func TestRecoverResumesAShardAfterARebootWithANodeGone(t *testing.T) {
 	}
 	cluster.MustStart(cluster.Nodes[:2]...)
 	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(cluster.Run("", "status").Stdout, "chainlog recover") })
-	cluster.MustRun("", "recover", "nl/*")
+	cluster.Run("", "recover", "nl/*").RequireExitCode(t, 3)
+	cluster.MustRun("", "recover", "nl/*", "--lost-node", cluster.Nodes[2].Name)
 	cluster.MustRun(harness.FormatEvents("after", 1), "append", "nl/rtm")
 	if after := cluster.MustRun("", "read", "nl/rtm").Stdout; !strings.HasPrefix(after, before) {
 		t.Errorf("the log before the reboot was\n%s\nand is now\n%s", before, after)

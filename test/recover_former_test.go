@@ -118,8 +118,10 @@ func TestRecoverDoesNotWaitForARemovedNode(t *testing.T) {
 	// A new generation keeps the lagging node from adopting the later memberships.
 	testutil.RequireNoError(t, f.current.SimulateReboot())
 	f.MustStart(f.current)
-	harness.WaitUntil(t, "recover starts a generation", func() bool { return strings.Contains(f.Run("", "recover", "nl/rtm").Stdout, `"recovered":true`) })
-	harness.WaitUntil(t, "the other shard resumes", func() bool { return f.Run("", "recover", "nl/ams").ExitCode == 0 })
+	harness.WaitUntil(t, "recover starts a generation", func() bool {
+		return strings.Contains(f.Run("", "recover", "nl/rtm", "--lost-node", f.lagging.Name).Stdout, `"recovered":true`)
+	})
+	harness.WaitUntil(t, "the other shard resumes", func() bool { return f.Run("", "recover", "nl/ams", "--lost-node", f.lagging.Name).ExitCode == 0 })
 	receipts := appendForReceipts(t, f.Cluster, 20)
 	f.MustRun("", "node", "replace", "nl", f.outgoing.Name, "--with", f.incoming.Name)
 	f.outgoing.Stop()

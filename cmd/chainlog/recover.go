@@ -26,7 +26,8 @@ the registry.
 
 It refuses if it cannot rule out the loss of a receipt, and names the flag that accepts that loss:
 
-  --lost-node          A node that does not answer may hold the only copy. Start it if you can.
+  --lost-node          Any node that does not answer may hold the only copy, since another node may have
+                       rebooted from an old disk image. Start it if you can.
   --head               The shard was restored, or a majority has lost data. The log must reach every head
                        given. Give the backup's heads, and all newer ones that consumers have saved.
   --accept-loss-after  The same, if you have no head. The refusal names the position.

@@ -146,7 +146,8 @@ func (n *Node) checkRegistryCopies(ctx context.Context, request replica.Recovery
 			absentNames = append(absentNames, node.Name)
 		}
 	}
-	if len(absentNames) > 0 && (request.AcceptsLossAfterHeads || request.AcceptLossAfter != nil) {
+	hasLostReplica := slices.ContainsFunc(version.ListReplicaNodes(version.GetName()), func(node entry.Node) bool { return slices.Contains(request.LostNodes, node.Number) })
+	if len(absentNames) > 0 && (hasLostReplica || request.AcceptsLossAfterHeads || request.AcceptLossAfter != nil) {
 		return entry.Errorf(entry.CodeUnsafeChange, "nodes %[1]s do not answer node %[2]s, and may hold a longer copy of the registry; start or reconnect them, or if their disks are lost add --lost-node %[1]s",
 			strings.Join(absentNames, ","), n.config.Name)
 	}

@@ -137,7 +137,7 @@ func TestRebootedNodesWaitForTheirPeersOrForRecovery(t *testing.T) {
 		testutil.RequireCode(t, requestHead(node, testShard, 0), entry.CodeNotReady)
 	}
 	recoverShard := func(node *testNode, signer *entry.Signer) error {
-		_, err := call(node, signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(testShard)})
+		_, err := call(node, signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(testShard), LostNodes: []string{c.nodes[2].Name}})
 		return err
 	}
 	testutil.RequireCode(t, recoverShard(c.nodes[0], entry.GenerateSigner()), entry.CodePermissionDenied)

@@ -111,7 +111,7 @@ func (s *localState) buildReport() *report {
 		own.applied = s.applied.membership.getLogVersion(entryID{unapplied[count-1].GetTerm(), unapplied[count-1].GetIndex()})
 	}
 	version := own.getDataThrough(own.last)
-	own.hasAcknowledgedEntries = !s.state.hasLostWrites && !s.hasSupersededDisk &&
+	own.hasAcknowledgedEntries = !s.state.hasLostWrites && !s.state.hasSupersededDisk &&
 		(own.hasLog || s.state.origin != logVersion{} && !version.isBefore(dataVersion{s.state.origin, own.position}))
 	if own.endPosition, own.hasEndPosition = own.position, !slices.ContainsFunc(unapplied, isProposal); s.reviewed.logVersion == version.logVersion {
 		own.endPosition, own.hasEndPosition = s.reviewed.position, true

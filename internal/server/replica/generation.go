@@ -163,7 +163,7 @@ func (r *Replica) startGeneration() {
 		isFounder:  true,
 		origin:     own.getDataThrough(own.last).logVersion,
 	}
-	r.membership, r.hasSupersededDisk = newFounderMembership(r.state), false
+	r.membership = newFounderMembership(r.state)
 	r.config.Logger.Info("starting a generation", "generation", generation, "raft_id", r.state.id, "position", r.applied.Position)
 	r.disk.rewriteAndHold()
 	latest := r.reports.latest

@@ -27,6 +27,8 @@ type durableState struct {
 	isNew bool
 	// hasLostWrites is Config.HasLostWrites, kept until the replica gives up this Raft ID.
 	hasLostWrites bool
+	// hasSupersededDisk is true from SetDiskEpoch until the disk is confirmed or the log is given up.
+	hasSupersededDisk bool
 }
 
 // walRecord says: the log continues after previous with entries, and unless isPartial ends there.
@@ -73,7 +75,7 @@ func (d *decoder) readEntries(previousIndex uint64) []*raftpb.Entry {
 
 func encodeRecord(record walRecord) [][]byte {
 	s := record.state
-	header := appendFlags(append(make([]byte, 0, 96), formatVersion), record.isPartial, s.isFounder, s.isNew, s.hasLostWrites, record.isFragment)
+	header := appendFlags(append(make([]byte, 0, 96), formatVersion), record.isPartial, s.isFounder, s.isNew, s.hasLostWrites, record.isFragment, s.hasSupersededDisk)
 	header = appendNumbers(header, s.id, s.generation, s.diskEpoch, s.term, s.vote, s.commit)
 	header = appendNumbers(header, s.floor.term, s.floor.index, record.previous.term, record.previous.index)
 	return appendEntryParts(appendLogVersion(header, s.origin), record.entries)
@@ -85,7 +87,7 @@ func (d *decoder) readEntryID() entryID {
 
 func decodeRecord(data []byte) (record walRecord, err error) {
 	d, s := newDecoder(data), &record.state
-	d.readFlags(&record.isPartial, &s.isFounder, &s.isNew, &s.hasLostWrites, &record.isFragment)
+	d.readFlags(&record.isPartial, &s.isFounder, &s.isNew, &s.hasLostWrites, &record.isFragment, &s.hasSupersededDisk)
 	s.id, s.generation, s.diskEpoch = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	s.term, s.vote, s.commit = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	s.floor, record.previous, s.origin = d.readEntryID(), d.readEntryID(), d.readLogVersion()

@@ -7,8 +7,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// Every receipt is on a quorum. The answers to a recovery therefore cover all receipts only if every
-// quorum includes a node that has answered and still holds all that it acknowledged.
+// Every receipt is on a quorum, but no replica can show that it still holds all that it acknowledged: after a
+// reboot, an old disk image looks like the disk of a replica that lagged. So a recovery needs the answer of
+// every node that may hold a replica, unless the operator has accepted its loss.
 
 // listQuorumNodes returns the nodes that may be part of a quorum.
 func (c *reportCollector) listQuorumNodes() []NodeID {
@@ -54,7 +55,7 @@ func (c *reportCollector) findQuorumVoters(own *report, isCounted func(NodeID, *
 	return nil
 }
 
-// coversEveryQuorum reports whether this replica and the answers hold every receipt.
+// coversEveryQuorum reports whether this replica and the answers hold every receipt, unless a disk is an old image.
 func (c *reportCollector) coversEveryQuorum() bool {
 	return c.findQuorumNodes(c.buildReport(), func(_ NodeID, p *report) bool { return p == nil || !p.hasAcknowledgedEntries }) == nil
 }
@@ -76,12 +77,7 @@ func (c *reportCollector) checkAbsentNodes(own *report) *entry.Error {
 	}
 	code, risk, names := entry.CodeNoQuorum, "be a quorum that still issues receipts", formatAwaited(c.findQuorumNodes(own, isAwaited))
 	if names == "" {
-		code, risk = entry.CodeUnsafeChange, "hold the only copy of receipts"
-		nodes := c.findQuorumNodes(own, func(_ NodeID, p *report) bool { return p == nil || !p.hasLog || !p.hasAcknowledgedEntries })
-		if !c.coversEveryQuorum() {
-			nodes = listNodesOnce(nodes, request.FormerNodes)
-		}
-		names = formatAwaited(nodes)
+		code, risk, names = entry.CodeUnsafeChange, "hold the only copy of receipts", formatAwaited(listNodesOnce(c.listQuorumNodes(), request.FormerNodes))
 	}
 	if names == "" {
 		return nil

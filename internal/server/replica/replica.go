@@ -107,8 +107,6 @@ type localState struct {
 	reviewed dataVersion
 	// fragments are part of each rewrite until the replica has an intact log again.
 	fragments fragmentSet
-	// hasSupersededDisk is true from SetDiskEpoch until the disk is confirmed or the log is given up.
-	hasSupersededDisk bool
 	// isAheadOfLeader is true if the last snapshot ended before the applied records.
 	isAheadOfLeader bool
 

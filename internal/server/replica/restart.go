@@ -55,7 +55,7 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 	r.queueCommitted(r.log.getRange(r.log.base.index, r.state.commit))
 	r.pipeline.recoveredIndex = r.state.commit
 	r.reports.discardReports()
-	if r.config.TrustDisk && r.state.diskEpoch != 0 {
+	if r.config.TrustDisk && r.state.diskEpoch != 0 && !r.state.hasSupersededDisk {
 		r.state.diskEpoch = r.config.DiskEpoch
 	}
 	r.suspendProvisionalVoter("the process restarted")
@@ -72,12 +72,14 @@ func (r *Replica) SetDiskEpoch(epoch uint64) {
 		return
 	}
 	r.now, r.config.DiskEpoch, r.effects.Messages = r.config.Clock(), epoch, nil
-	r.hasSupersededDisk = true
+	r.state.hasSupersededDisk = true
 	r.stopRaft()
 	r.reports.discardReports()
 	if !r.hasLog() {
 		r.state.isNew = false
 		r.rejoin("the node has run on another disk")
+	} else {
+		r.disk.writeState()
 	}
 }
 
@@ -101,7 +103,6 @@ func (r *Replica) rejoin(reason string) {
 	if own := r.buildReport(); own.hasAcknowledgedEntries {
 		origin = own.getDataThrough(own.last).logVersion
 	}
-	r.hasSupersededDisk = false
 	stored := max(r.pipeline.storedIndex, r.log.base.index)
 	if entries := r.log.getRange(stored, r.log.getLastIndex()); len(entries) > 0 {
 		r.disk.fragments.addEntries(r.state.generation, entryID{r.log.getTerm(stored), stored}, entries)
@@ -231,7 +232,7 @@ func (r *Replica) confirmDisk() {
 	if r.state.hasLostWrites || len(r.reports.listMissingNodes()) > 0 || r.reports.isOutdated() || r.reports.isSuperseded() {
 		return
 	}
-	r.reports.frozenBy, r.hasSupersededDisk = 0, false
+	r.reports.frozenBy, r.state.hasSupersededDisk = 0, false
 	if r.reports.findNewestMembership().isSoleVoter(r.state.id) {
 		r.confirmSoleVoter()
 		return

@@ -171,9 +171,9 @@ func (s *localState) describeProblem(status Status) string {
 	case !s.hasLog() && s.applied.isRestored() && status.Leader == 0:
 		return fmt.Sprintf("restored from a backup at position %d; if no other replica has the shard, run `chainlog recover` with the newest known head", s.applied.Position)
 	case status.NeedsRecover:
-		return "too many replicas have lost or cannot confirm their data; run `chainlog recover` to continue from the most recent remaining log"
+		return "too many replicas have lost or cannot confirm their data; start every node, and run `chainlog recover` to continue from the most recent remaining log"
 	case len(status.WaitingFor) > 0:
-		return fmt.Sprintf("the disk is unconfirmed until nodes %v answer; start them, or run `chainlog recover` if they are gone for good", status.WaitingFor)
+		return fmt.Sprintf("the disk is unconfirmed until nodes %v answer; start them, or run `chainlog recover` with --lost-node if they are gone for good", status.WaitingFor)
 	case status.Leader == 0:
 		return fmt.Sprintf("no leader; a majority of nodes %v must be running and connected", s.config.Placement.listNodes())
 	case !s.hasLog() && s.isAheadOfLeader:

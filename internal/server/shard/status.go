@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -149,10 +150,13 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 		problem := &api.Problem{Code: "not_ready", Message: current.Problem, Remedy: "wait; the replica catches up by itself"}
 		switch {
 		case current.NeedsRecover:
-			problem.Code, problem.Remedy = "needs_recover", fmt.Sprintf("run `chainlog recover %s`", s.name)
+			problem.Code, problem.Remedy = "needs_recover", fmt.Sprintf("start every node that can start, and run `chainlog recover %s`", s.name)
 		case current.State == replica.StateUnconfirmed:
 			problem.Code = "unconfirmed"
-			problem.Remedy = fmt.Sprintf("start nodes %v; if one is gone for good, run `chainlog recover %s`", s.listNodeNames(current.WaitingFor), s.name)
+			if names := s.listNodeNames(current.WaitingFor); len(names) > 0 {
+				problem.Remedy = fmt.Sprintf("start nodes %v; if they are gone for good, `chainlog recover %s --lost-node %s` accepts the loss of any receipt that only they hold",
+					names, s.name, strings.Join(names, ","))
+			}
 		case current.Leader == 0 || current.IsLeader:
 			// The names come from the registry, because a replica with an empty disk knows no voters.
 			var names []string

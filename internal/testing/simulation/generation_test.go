@@ -29,11 +29,11 @@ func (s *transcript) abandonRecovery() {
 	s.network.isolateNode(s.c)
 	s.rebootAll()
 	s.runFor(time.Second)
-	s.require(s.waitForResponse(s.a.requestRecovery(nil)).err == nil, "recover must succeed on A")
+	s.require(s.waitForResponse(s.a.requestRecovery(acceptLossOfNodes(s.c))).err == nil, "recover must succeed on A")
 	s.network.connectPair(s.b, s.c)
 	s.network.isolateNode(s.a)
 	s.runFor(time.Second)
-	s.require(s.waitForResponse(s.b.requestRecovery(nil)).err == nil, "recover must succeed on B")
+	s.require(s.waitForResponse(s.b.requestRecovery(acceptLossOfNodes(s.a))).err == nil, "recover must succeed on B")
 	s.appendEntry()
 }
 

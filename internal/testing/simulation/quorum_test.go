@@ -72,7 +72,7 @@ func TestRecoverResumesAppendsOnThreeOfFiveNodes(t *testing.T) {
 		s.getNode(4).cutPower()
 		s.getNode(5).cutPower()
 		s.runFor(time.Second)
-		s.require(s.waitForResponse(s.a.requestRecovery(nil)).err == nil, "recover must succeed")
+		s.require(s.waitForResponse(s.a.requestRecovery(acceptLossOfNodes(s.nodes[3:]...))).err == nil, "recover must succeed")
 		s.appendEntry()
 		s.requireRecovery()
 	})

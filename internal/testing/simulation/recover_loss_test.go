@@ -248,7 +248,7 @@ func TestRecoveredGenerationResumesAfterAReconnectWhileANodeIsGone(t *testing.T)
 		s.rebootAll()
 		s.c.cutPower()
 		s.runFor(observationPeriod)
-		founder := s.requireRecoverSuccess(s.a, nil)
+		founder := s.requireRecoverSuccess(s.a, acceptLossOfNodes(s.c))
 		s.network.isolateNode(founder)
 		s.runFor(observationPeriod)
 		s.network.restoreAllLinks()
@@ -344,6 +344,7 @@ func TestRefusedRecoverLeavesAMajorityAbleToElect(t *testing.T) {
 		s.c.start()
 		s.waitUntil("A has opened its replica", func() bool { return s.a.process.replica != nil })
 		options := acceptLossAfterHead(s.checker.getSize()+1, entry.Hash{})
+		options.LostNodes = []replica.NodeID{s.b.id}
 		for {
 			_, err := s.recoverFrom(s.a, options)
 			s.require(err != nil && (err.Code == entry.CodeNoQuorum || err.Code == entry.CodeTruncated), "recover returned %v, expected a refusal before the election", err)
@@ -353,5 +354,20 @@ func TestRefusedRecoverLeavesAMajorityAbleToElect(t *testing.T) {
 			s.runFor(time.Millisecond)
 		}
 		s.waitUntil("A and C elect a leader", func() bool { return s.a.getStatus().AcceptsAppends || s.c.getStatus().AcceptsAppends })
+	})
+}
+
+func TestSupersededDiskStaysSupersededAfterARestart(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.b.wipeDisk()
+		s.a.disk.epoch += 2
+		p := s.a.process
+		p.run(func() { p.replica.SetDiskEpoch(s.a.disk.epoch) })
+		s.runFor(observationPeriod)
+		s.a.kill()
+		s.a.start()
+		s.b.start()
+		s.runFor(observationPeriod)
+		s.requireRecoverRefusal(s.c, nil, entry.CodeUnsafeChange, "nodes nl-1,nl-2 have lost data")
 	})
 }
