@@ -22,6 +22,9 @@ type ApplyPoint struct {
 
 	id         entryID
 	membership membership
+	// minTimestamp is the latest timestamp of a proposal if that is later than the last record's, or else 0.
+	// A proposal whose entries were all refused leaves no record, but an expiry that it found must stay final.
+	minTimestamp int64
 }
 
 // isRestored reports whether the records came from a backup rather than from a Raft log.
@@ -120,6 +123,9 @@ func NewApplier(shardID entry.Hash, state []byte) (*Applier, error) {
 	}
 	d := newDecoder(state)
 	point, verifierState := d.readPoint(), d.ReadBytes()
+	if d.HasMore() {
+		point.minTimestamp = int64(d.ReadUvarint())
+	}
 	if err := d.Finish(); err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidState, "decode apply state: %v", err)
 	}
@@ -144,7 +150,11 @@ func EncodeRestoredState(v *verifier.Verifier) []byte {
 // EncodeState returns the state at GetPoint, for storage to save atomically with the records. It
 // holds no erasable content.
 func (a *Applier) EncodeState() []byte {
-	return codec.AppendBytes(appendPoint([]byte{formatVersion}, a.point), a.verifier.EncodeState())
+	state := codec.AppendBytes(appendPoint([]byte{formatVersion}, a.point), a.verifier.EncodeState())
+	if a.point.minTimestamp != 0 {
+		state = appendNumbers(state, uint64(a.point.minTimestamp))
+	}
+	return state
 }
 
 // GetPoint returns the point after the last Batch or Snapshot.
@@ -170,14 +180,21 @@ func (a *Applier) Install(snapshot Snapshot, v *verifier.Verifier) error {
 // follows ResolveConditions.
 func (a *Applier) Apply(batch Batch) Applied {
 	var applied Applied
+	v, minTimestamp := a.verifier, a.point.minTimestamp
 	if batch.proposal != nil {
 		a.applyProposal(batch.proposal, batch.conditions, &applied)
+		minTimestamp = max(minTimestamp, batch.proposal.timestamp)
 	}
-	v := a.verifier
+	if minTimestamp <= v.GetTimestamp() {
+		minTimestamp = 0
+	}
 	if len(applied.Verified.GetRecords()) > 0 {
 		applied.Size, applied.Root = v.GetPosition(), v.ComputeRoot()
 	}
-	a.point = ApplyPoint{Position: v.GetPosition(), ChainHash: v.GetChainHash(), Root: cmp.Or(applied.Root, a.point.Root), id: batch.id, membership: batch.membership}
+	a.point = ApplyPoint{
+		Position: v.GetPosition(), ChainHash: v.GetChainHash(), Root: cmp.Or(applied.Root, a.point.Root),
+		id: batch.id, membership: batch.membership, minTimestamp: minTimestamp,
+	}
 	applied.Progress = Progress{point: a.point, checkpointDueAt: a.findCheckpointDueTime()}
 	if v.GetPosition() != 0 && !v.GetShardName().IsRegistry() {
 		applied.Progress.idleCheckpointDueAt = a.idleIntervalStart + IdleCheckpointInterval.Microseconds()

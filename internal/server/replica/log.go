@@ -31,8 +31,6 @@ type memoryLog struct {
 	// endOffsets[i] is baseOffset plus the size of entries[:i+1].
 	endOffsets []uint64
 	baseOffset uint64
-	// baseTimestamp is that of the last proposal that discardThrough released, or 0.
-	baseTimestamp int64
 }
 
 func (l *memoryLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }
@@ -101,15 +99,15 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	}
 }
 
-// findLastTimestamp returns the timestamp of the last known proposal up to index, or 0.
-func (l *memoryLog) findLastTimestamp(index uint64) int64 {
-	for _, e := range slices.Backward(l.entries[:l.clampCount(index)]) {
+// findLastTimestamp returns the timestamp of the last proposal among the entries, or 0.
+func (l *memoryLog) findLastTimestamp() int64 {
+	for _, e := range slices.Backward(l.entries) {
 		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
 			_, timestamp, _ := newDecoder(e.GetData()).readProposalHeader()
 			return timestamp
 		}
 	}
-	return l.baseTimestamp
+	return 0
 }
 
 // discardThrough releases the entries up to index.
@@ -119,7 +117,6 @@ func (l *memoryLog) discardThrough(index uint64) {
 		return
 	}
 	last := l.entries[count-1]
-	l.baseTimestamp = l.findLastTimestamp(index)
 	l.base, l.baseOffset = entryID{term: last.GetTerm(), index: last.GetIndex()}, l.endOffsets[count-1]
 	clear(l.entries[:count])
 	l.entries, l.endOffsets = l.entries[count:], l.endOffsets[count:]

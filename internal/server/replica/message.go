@@ -26,7 +26,8 @@ const (
 //
 //   - MsgHeartbeat has the leader's Match for the recipient in Index, and its term in LogTerm.
 //   - MsgHeartbeatResp and MsgAppResp have the sender's commit index in Commit.
-//   - MsgSnap has the index before the leader's first entry in Index, and the apply point in Context.
+//   - MsgSnap has the index before the leader's first entry in Index, the apply point in Context, and
+//     that point's minTimestamp in Commit.
 func encodeRaftMessage(generation uint64, m *raftpb.Message) [][]byte {
 	header := append(make([]byte, 0, 80), formatVersion, kindRaft)
 	header = appendNumbers(header, generation, uint64(m.GetType()), m.GetFrom(), m.GetTo())

@@ -210,8 +210,7 @@ func (r *Replica) propose(bundles []*bundle, checkpointTags []any) bool {
 	if !isKnown {
 		return false
 	}
-	// A proposal whose entries were all refused leaves no record, but an expiry that it found must stay final.
-	timestamp = max(timestamp, r.log.findLastTimestamp(r.log.getLastIndex()))
+	timestamp = max(timestamp, r.applied.minTimestamp, r.log.findLastTimestamp())
 	p := &r.proposer
 	proposal := &Proposal{shardID: r.config.ShardID, bundles: bundles, timestamp: timestamp, needsCheckpoint: len(checkpointTags) > 0, checkpointTags: checkpointTags, proposedAt: r.now.Monotonic}
 	if dueAt := r.pipeline.idleCheckpointDueAt; len(bundles) == 0 && dueAt != 0 && timestamp >= dueAt {

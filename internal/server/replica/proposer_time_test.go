@@ -23,12 +23,6 @@ func TestProposalWithoutRecordsBoundsLaterTimestamps(t *testing.T) {
 	for range 3 {
 		group.advanceTime(busyTickInterval)
 	}
-	for node := NodeID(2); node <= 3; node++ {
-		log := group.replicas[node].log
-		if log.discardThrough(log.getLastIndex()); log.findLastTimestamp(log.getLastIndex()) != first {
-			t.Errorf("node %d would lead without knowing timestamp %d", node, first)
-		}
-	}
 	if second := proposeAt(first - time.Minute.Microseconds()); second < first {
 		t.Errorf("the second proposal has timestamp %d, expected at least %d", second, first)
 	}

@@ -206,6 +206,7 @@ func (r *Replica) annotateMessage(m *raftpb.Message) {
 		r.leadership.readCount = max(r.leadership.readCount, decodeReadCount(m))
 	case raftpb.MsgSnap:
 		m.Index, m.Context = new(r.log.base.index), m.GetSnapshot().GetData()
+		m.Commit = new(min(uint64(r.applied.minTimestamp), maxCounter))
 		// A snapshot is a few bytes, so the leader repeats it after each heartbeat instead of
 		// tracking the follower's progress with it.
 		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)

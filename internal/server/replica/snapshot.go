@@ -19,7 +19,7 @@ type pendingSnapshot struct {
 func (r *Replica) receiveSnapshot(m *raftpb.Message) error {
 	d := newDecoder(m.GetContext())
 	point := d.readPoint()
-	point.Root = d.readHash()
+	point.Root, point.minTimestamp = d.readHash(), int64(m.GetCommit())
 	if point.membership.generation != r.state.generation || point.id.index == 0 || point.id.term == 0 {
 		d.Fail("entry %d of generation %d is not in generation %d", point.id.index, point.membership.generation, r.state.generation)
 	}
