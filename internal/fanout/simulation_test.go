@@ -134,7 +134,7 @@ func (s *simulation) startProcess(index int, isReplica bool) *process {
 	p.feed = p.server.AddFeed(s.log.Name, options)
 	s.goroutines.Go(func() { p.server.Run(p.ctx) })
 	p.Listen(func(accepted net.Conn, from *simnet.Machine) {
-		conn := newConn(observedConn{accepted, p, from.Address}, from.Address)
+		conn := newConn(&observedConn{Conn: accepted, from: p, to: from.Address}, from.Address)
 		defer conn.Close()
 		if err := p.server.ServeTail(p.ctx, conn, func(string) (*feed.Feed, error) { return p.feed, nil }); err != nil {
 			_ = conn.WriteError(err) // The subscriber may have left.
@@ -155,17 +155,23 @@ type observedConn struct {
 	net.Conn
 	from *process
 	to   netip.Addr
+	// unsent is the start of a frame that continues in the next write.
+	unsent []byte
 }
 
-func (c observedConn) Write(data []byte) (int, error) {
+func (c *observedConn) Write(data []byte) (int, error) {
 	c.from.mutex.Lock()
-	sent := data
-	if c.from.onFrame != nil {
-		sent = nil
-		for rest := data; len(rest) > 0; {
-			length := min(len(rest), transport.FrameHeaderBytes+int(binary.BigEndian.Uint32(rest)))
-			sent, rest = append(sent, c.from.onFrame(c.from, c.to, bytes.Clone(rest[:length]))...), rest[length:]
+	var sent []byte
+	for c.unsent = append(c.unsent, data...); len(c.unsent) >= transport.FrameHeaderBytes; {
+		length := transport.FrameHeaderBytes + int(binary.BigEndian.Uint32(c.unsent))
+		if length > len(c.unsent) {
+			break
 		}
+		frame := c.unsent[:length:length]
+		if c.unsent = c.unsent[length:]; c.from.onFrame != nil {
+			frame = c.from.onFrame(c.from, c.to, frame)
+		}
+		sent = append(sent, frame...)
 	}
 	c.from.mutex.Unlock()
 	if len(sent) == 0 {
