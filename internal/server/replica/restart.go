@@ -55,8 +55,10 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 	r.queueCommitted(r.log.getRange(r.log.base.index, r.state.commit))
 	r.pipeline.recoveredIndex = r.state.commit
 	r.reports.discardReports()
-	if r.config.TrustDisk && r.state.diskEpoch != 0 && !r.state.hasSupersededDisk {
-		r.state.diskEpoch = r.config.DiskEpoch
+	if r.config.TrustDisk && r.state.diskEpoch != 0 {
+		if !r.state.hasSupersededDisk {
+			r.state.diskEpoch = r.config.DiskEpoch
+		}
 	}
 	r.suspendProvisionalVoter("the process restarted")
 	if r.isUnconfirmed() {
