@@ -3,12 +3,12 @@ package main
 import (
 	"context"
 	"net/netip"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
 
 func newNetworkCommand(app *application) *cobra.Command {
@@ -61,8 +61,6 @@ func (app *application) setNetworks(ctx context.Context, countryOperator *operat
 	return nil
 }
 
-// checkNodesAreAllowed refuses an allowlist under which a node could not copy history. It does not check a node
-// with a host name, which may resolve differently for its peers.
 func checkNodesAreAllowed(ctx context.Context, countryOperator *operator.Operator, networks []netip.Prefix) error {
 	if len(networks) == 0 {
 		return nil
@@ -72,9 +70,8 @@ func checkNodesAreAllowed(ctx context.Context, countryOperator *operator.Operato
 		return err
 	}
 	for _, node := range state.ListNodes() {
-		address, err := netip.ParseAddrPort(node.Address)
-		if err == nil && !slices.ContainsFunc(networks, func(network netip.Prefix) bool { return network.Contains(address.Addr().Unmap().WithZone("")) }) {
-			return entry.Errorf(entry.CodeUnsafeChange, "node %s at %s is outside these networks, and could not copy history from its peers; add its network", node.Name, node.Address)
+		if err := (provision.NodeSpec{Name: node.Name, Address: node.Address}).CheckNetworks(networks); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -15,12 +16,12 @@ import (
 
 // SetAddress records the address at which the named node already answers.
 func (o *Operator) SetAddress(ctx context.Context, name, address string) (entry.Node, error) {
-	_, node, err := o.findNodeWithoutMajority(ctx, name)
+	state, node, err := o.findNodeWithoutMajority(ctx, name)
 	if err != nil || node.Address == address {
 		return node, err
 	}
 	spec := provision.NodeSpec{Name: node.Name, Address: address, FailureDomain: node.FailureDomain}
-	if err := spec.Validate(); err != nil {
+	if err := cmp.Or(spec.Validate(), spec.CheckNetworks(state.ListNetworks())); err != nil {
 		return node, err
 	}
 	node.Address = address

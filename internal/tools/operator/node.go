@@ -26,6 +26,9 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 	if err := checkRegisteredCA(state, ca); err != nil {
 		return entry.Node{}, err
 	}
+	if err := spec.CheckNetworks(state.ListNetworks()); err != nil {
+		return entry.Node{}, err
+	}
 	registryShard, _ := state.GetShard(state.GetName())
 	files := provision.NodeFiles{Spec: spec, Signer: entry.GenerateSigner(), CA: ca, RegistryGenesis: registryShard.Genesis}
 	keyPath := filepath.Join(directory, provision.NodeKeyFileName)

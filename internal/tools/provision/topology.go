@@ -104,7 +104,7 @@ func (topology Topology) parseNames() (string, []entry.ShardName, error) {
 	}
 	seenNames, seenAddresses := make(map[string]bool), make(map[string]bool)
 	for _, spec := range topology.Nodes {
-		if err := spec.Validate(); err != nil {
+		if err := cmp.Or(spec.Validate(), spec.CheckNetworks(topology.Networks)); err != nil {
 			return "", nil, err
 		}
 		if seenNames[spec.Name] || seenAddresses[spec.Address] {
