@@ -76,6 +76,8 @@ type sharedShard struct {
 	// hasWriter is set once a Writer has chosen a replica.
 	hasWriter     atomic.Bool
 	verifiedHeads headCache
+	// hasNoPredecessor is set once ResolveCondition has found that no country's shard took the shard's earlier events.
+	hasNoPredecessor atomic.Bool
 	// rejectedTombstones holds the positions of the tombstones that a Consumer found invalid.
 	rejectedTombstones sync.Map
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -13,16 +14,34 @@ import (
 //
 // Otherwise the error is an *entry.Error with entry.CodeConditionFailed, whose LastPosition is the
 // actual position. The log then has an entry without events instead, and later appends are not delayed.
+//
+// On a port, the condition also covers the country's shard that took its earlier events; see Client.ResolveCondition.
 func (w *Writer) AppendIf(ctx context.Context, lastPosition uint64, events ...entry.Event) (Receipt, error) {
-	result := w.appendAndWait(ctx, newConditionalEntry(lastPosition, events))
+	result := w.appendAndWait(ctx, w.prepareConditionalEntry(ctx, lastPosition, events))
 	return result.Receipt, result.Err
 }
 
-// AppendIfAsync is to AppendIf what AppendAsync is to Append.
+// AppendIfAsync is to AppendIf what AppendAsync is to Append. It waits for Client.ResolveCondition.
 func (w *Writer) AppendIfAsync(ctx context.Context, lastPosition uint64, events []entry.Event, callback func(Result)) error {
-	pending := newConditionalEntry(lastPosition, events)
+	pending := w.prepareConditionalEntry(ctx, lastPosition, events)
 	pending.callback = callback
 	return w.enqueue(ctx, pending)
+}
+
+// prepareConditionalEntry returns the entry with the result of ResolveCondition, which is its condition or its refusal.
+func (w *Writer) prepareConditionalEntry(ctx context.Context, lastPosition uint64, events []entry.Event) *pendingEntry {
+	pending := newConditionalEntry(lastPosition, events)
+	if pending.hasResult() || w.shared.hasNoPredecessor.Load() {
+		return pending
+	}
+	startTime := time.Now()
+	ctx, cancel := joinContexts(ctx, w.ctx, startTime.Add(w.options.Timeout))
+	defer cancel()
+	resolved, err := w.client.ResolveCondition(ctx, w.shard, pending.content.Events[0].Key, lastPosition)
+	if pending.ifLastPosition, pending.preparationTime = &resolved, time.Since(startTime); err != nil {
+		pending.result = newFailedResult(entry.AsError(err), false)
+	}
+	return pending
 }
 
 func newConditionalEntry(lastPosition uint64, events []entry.Event) *pendingEntry {

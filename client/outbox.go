@@ -58,7 +58,7 @@ type OutboxEntry struct {
 type OutboxResult struct {
 	// OutboxEntry has no Events once the entry has been saved, even if the shard loses it later.
 	OutboxEntry
-	// Result has the outcome Unknown while the entry is queued.
+	// Result has the outcome Unknown while the entry is queued, or its shard cannot prove its receipt.
 	Result
 }
 
@@ -75,10 +75,14 @@ type Outbox struct {
 	MayRefuse func(id []byte) bool
 	// IsUnordered, if set before Upload, lets later entries pass those that wait for a grant.
 	IsUnordered bool
+	// RoutesToCountry, if set before Upload, sends a port's entries to its country's shard until it has its own.
+	RoutesToCountry bool
 
 	shard       entry.ShardName
 	database    outboxDatabase
 	uploadMutex sync.Mutex
+	// nextDeferredCheckTime is guarded by uploadMutex.
+	nextDeferredCheckTime time.Time
 	// closeMutex is held for reading by read transactions, which may use the pages that Close overwrites.
 	closeMutex sync.RWMutex
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
@@ -103,6 +107,8 @@ type outboxRecord struct {
 	refusal   entry.Error
 	// condition is nil unless data has one. Its fallback is signed whenever data is.
 	condition *signedCondition
+	// isInCountry reports that the entry was last signed for the country's shard, in place of the outbox's port.
+	isInCountry bool
 }
 
 func (r *outboxRecord) encode() []byte {
@@ -116,6 +122,9 @@ func (r *outboxRecord) encode() []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, c.lastPosition), r.refusal.LastPosition)
 		buffer = slices.Concat(buffer, c.fallbackSignature.PublicKey[:], c.fallbackSignature.Value[:], c.fallbackDigest[:])
 	}
+	if r.isInCountry {
+		buffer = append(buffer, 1)
+	}
 	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer))
 }
 
@@ -126,13 +135,14 @@ func decodeOutboxRecord(id, encoded []byte) (outboxRecord, error) {
 	}
 	reader.ReadInto(record.chainHash[:])
 	record.refusal = entry.Error{Code: entry.Code(reader.ReadString()), Message: reader.ReadString()}
-	if len(encoded)-reader.GetOffset() > crc32.Size {
+	if len(encoded)-reader.GetOffset() > crc32.Size+1 {
 		record.condition = &signedCondition{lastPosition: reader.ReadUvarint()}
 		record.refusal.LastPosition = reader.ReadUvarint()
 		reader.ReadInto(record.condition.fallbackSignature.PublicKey[:])
 		reader.ReadInto(record.condition.fallbackSignature.Value[:])
 		reader.ReadInto(record.condition.fallbackDigest[:])
 	}
+	record.isInCountry = len(encoded)-reader.GetOffset() > crc32.Size && reader.ReadUvarint() == 1
 	if checksum := crc32.ChecksumIEEE(encoded[:reader.GetOffset()]); reader.ReadUint32() != checksum || reader.Finish() != nil {
 		return outboxRecord{}, entry.Errorf(entry.CodeCorruptData, "the outbox record with ID %x fails its checksum", id)
 	}
@@ -323,6 +333,10 @@ func (o *Outbox) GetResult(id []byte) (result OutboxResult, _ error) {
 		record, err := decodeOutboxRecord(id, encoded)
 		if err == nil {
 			result, err = o.convertRecord(id, &record)
+		}
+		if result.Outcome == Saved && isDeferred(tx, result.Receipt) {
+			result.Result = Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeOutcomeUnknown,
+				"an earlier upload got position %d, which shard %s cannot prove now; a later upload checks it again", result.Receipt.Position, result.Receipt.Shard)}
 		}
 		return err
 	})

@@ -4,16 +4,26 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/bbolt"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-// lastReceiptKey maps, in shardBucket, to a copy of the latest saved outboxRecord. Its chain hash
-// commits to all earlier receipts.
-var lastReceiptKey = []byte("last receipt")
+// lastReceiptKey maps, in shardBucket, to a copy of the latest saved outboxRecord. Its chain hash commits to
+// all earlier receipts that are not deferred. lastCountryReceiptKey does so for the records with isInCountry.
+var lastReceiptKey, lastCountryReceiptKey = []byte("last receipt"), []byte("last country receipt")
+
+func getLastReceiptKey(isInCountry bool) []byte {
+	if isInCountry {
+		return lastCountryReceiptKey
+	}
+	return lastReceiptKey
+}
 
 // savedRecord is the record of a saved entry with its ID.
 type savedRecord struct {
@@ -24,16 +34,26 @@ type savedRecord struct {
 // CheckReceipts checks the outbox's receipts against the shard's current chain. An entry that a restore
 // has lost becomes refused with entry.CodeChainMismatch, and can be queued again. If the shard has
 // another ID than the outbox's, the call fails, and GetResult reports no entry as saved.
+//
+// If the shard answers but cannot prove a receipt, as during an outage of its object store, the call succeeds.
+// GetResult then reports that entry and the earlier ones as Unknown, until a later check has their proof.
 func (o *Outbox) CheckReceipts(ctx context.Context, c *Client) error {
 	o.uploadMutex.Lock()
 	defer o.uploadMutex.Unlock()
+	o.nextDeferredCheckTime = time.Time{}
 	return (&upload{Outbox: o, client: c}).checkReceipts(ctx)
 }
 
 func (u *upload) checkReceipts(ctx context.Context) error {
-	err := u.checkShardID(ctx)
+	err := u.selectWriteShard(ctx)
 	if err == nil {
-		err = u.checkLastReceipt(ctx, u.client.CheckReceipt)
+		err = u.checkLastReceipt(ctx, u.writeShard, nil)
+	}
+	if countryShard := entry.ShardName(u.shard.GetCountry()); err == nil && countryShard != u.writeShard {
+		err = u.checkLastReceipt(ctx, countryShard, nil)
+	}
+	if err == nil {
+		err = u.checkDeferredReceipts(ctx)
 	}
 	u.areReceiptsConfirmed.Store(err == nil)
 	return err
@@ -43,57 +63,73 @@ func (u *upload) checkReceipts(ctx context.Context) error {
 // GetResult reports as saved is as of an earlier check.
 func (o *Outbox) AreReceiptsConfirmed() bool { return o.areReceiptsConfirmed.Load() }
 
-// checkShardID binds the outbox to one shard, because its receipts and signatures mean nothing in
-// another shard of the same name.
-func (u *upload) checkShardID(ctx context.Context) error {
-	shardID, err := u.client.GetShardID(ctx, u.shard)
+// loadLastReceipt returns the latest receipt from shard, which has position 0 if there is none.
+func (u *upload) loadLastReceipt(shard entry.ShardName) (Receipt, error) {
+	key := getLastReceiptKey(shard != u.shard)
+	encoded, err := u.readShardValue(key)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if last, err := decodeOutboxRecord(key, encoded); err == nil {
+		return last.getReceipt(u.shard), nil
+	}
+	// Only lastReceiptKey is missing from the files of an earlier version.
+	if encoded == nil && shard != u.shard {
+		return Receipt{}, nil
+	}
+	saved, err := u.listSavedRecords(shard, math.MaxUint64)
+	if err != nil || len(saved) == 0 {
+		return Receipt{}, u.convertError(err)
+	}
+	return saved[0].getReceipt(u.shard), u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put(key, saved[0].encode()) }))
+}
+
+// checkLastReceipt checks the latest receipt from shard against the head of next, a later saved result, or
+// without one against a confirmed head. If the receipt is not in that chain, it examines the earlier ones.
+func (u *upload) checkLastReceipt(ctx context.Context, shard entry.ShardName, next *Result) error {
+	last, err := u.loadLastReceipt(shard)
+	if err != nil || last.Position == 0 {
+		return err
+	}
+	// An outage of a shard that takes no more entries must not stop the upload.
+	check := u.client.CheckReceipt
+	if next != nil || shard == u.writeShard {
+		var head proof.Head
+		if next != nil {
+			head = next.Proof.Head
+		} else if head, err = u.client.GetConfirmedHead(ctx, shard, 0); err != nil {
+			return err
+		}
+		if head.Size < last.Position || next != nil && next.Receipt.Position <= last.Position {
+			return u.withdrawLostReceipts(ctx, last)
+		}
+		check = func(ctx context.Context, last Receipt) error { return u.client.checkReceiptInHead(ctx, last, head) }
+	}
+	var isLastDeferred bool
+	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
+		isLastDeferred = isDeferred(tx, last)
+		return nil
+	}); err != nil || isLastDeferred {
+		return u.convertError(err)
+	}
+	if hasVerdict, err := u.checkOrDefer(ctx, last, check); !hasVerdict || err == nil {
+		return err
+	}
+	return u.withdrawLostReceipts(ctx, last)
+}
+
+// withdrawLostReceipts marks the saved entries up to lost that the current chain lacks as refused, so that
+// Enqueue takes them again.
+func (u *upload) withdrawLostReceipts(ctx context.Context, lost Receipt) error {
+	saved, err := u.listSavedRecords(lost.Shard, lost.Position)
+	if err != nil {
+		return u.convertError(err)
+	}
+	last, err := u.loadLastReceipt(lost.Shard)
 	if err != nil {
 		return err
 	}
-	storedID, err := u.readShardValue([]byte(u.shard))
-	if err == nil && storedID == nil {
-		err = u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put([]byte(u.shard), shardID[:]) })
-	} else if err == nil && !bytes.Equal(storedID, shardID[:]) {
-		mismatch := entry.Errorf(entry.CodeInvalidConfiguration, "outbox %s belongs to the shard with ID %x, but %s has ID %s in this cluster; use another directory",
-			u.database.Path(), storedID, u.shard, shardID)
-		u.shardMismatch.Store(mismatch)
-		return mismatch
-	}
-	u.shardMismatch.Store(nil)
-	return u.convertError(err)
-}
-
-func (o *Outbox) readShardValue(key []byte) (value []byte, err error) {
-	err = o.runReadTransaction(func(tx *bbolt.Tx) error {
-		value = bytes.Clone(tx.Bucket(shardBucket).Get(key))
-		return nil
-	})
-	return value, err
-}
-
-// checkLastReceipt calls check with the latest receipt. If that is not in the chain or not known, it
-// examines the others.
-func (u *upload) checkLastReceipt(ctx context.Context, check func(context.Context, Receipt) error) error {
-	encoded, err := u.readShardValue(lastReceiptKey)
-	if err != nil {
-		return u.convertError(err)
-	}
-	if last, err := decodeOutboxRecord(lastReceiptKey, encoded); err == nil {
-		if err := check(ctx, last.getReceipt(u.shard)); entry.GetCode(err) != entry.CodeChainMismatch {
-			return err
-		}
-	}
-	return u.withdrawLostReceipts(ctx)
-}
-
-// withdrawLostReceipts marks the saved entries that the current chain lacks as refused, so that
-// Enqueue takes them again.
-func (u *upload) withdrawLostReceipts(ctx context.Context) error {
-	saved, err := u.listSavedRecords()
-	if err != nil || len(saved) == 0 {
-		return u.convertError(err)
-	}
-	head, err := u.client.GetConfirmedHead(ctx, u.shard, 0)
+	head, err := u.client.GetConfirmedHead(ctx, lost.Shard, 0)
 	if err != nil {
 		return err
 	}
@@ -110,12 +146,18 @@ func (u *upload) withdrawLostReceipts(ctx context.Context) error {
 		record.refusal = *entry.Errorf(err.Code, "the entry was saved, but the shard has been restored without it; queue it again (%s)", err.Message)
 	}
 	if lostCount > 0 {
-		u.client.cluster.logger.Warn("the shard has lost entries that it had saved", "shard", u.shard, "lost_count", lostCount)
+		u.client.cluster.logger.Warn("the shard has lost entries that it had saved", "shard", lost.Shard, "lost_count", lostCount)
 	}
 	return u.convertError(u.database.Update(func(tx *bbolt.Tx) error {
-		err := tx.Bucket(shardBucket).Delete(lastReceiptKey)
+		var confirmedPosition uint64
 		if lostCount < len(saved) {
-			err = cmp.Or(err, tx.Bucket(shardBucket).Put(lastReceiptKey, saved[lostCount].encode()))
+			confirmedPosition = saved[lostCount].position
+		}
+		err := deleteDeferred(tx, lost.Shard, confirmedPosition, lost.Position)
+		if key := getLastReceiptKey(lost.Shard != u.shard); lost == last && confirmedPosition == 0 {
+			err = cmp.Or(err, tx.Bucket(shardBucket).Delete(key))
+		} else if lost == last {
+			err = cmp.Or(err, tx.Bucket(shardBucket).Put(key, saved[lostCount].encode()))
 		}
 		for _, record := range saved[:lostCount] {
 			err = cmp.Or(err, tx.Bucket(entriesBucket).Put(record.id, record.encode()))
@@ -124,12 +166,12 @@ func (u *upload) withdrawLostReceipts(ctx context.Context) error {
 	}))
 }
 
-// listSavedRecords returns the saved entries in descending order of position.
-func (o *Outbox) listSavedRecords() (saved []savedRecord, err error) {
+// listSavedRecords returns the entries saved in shard up to maxPosition, in descending order of position.
+func (o *Outbox) listSavedRecords(shard entry.ShardName, maxPosition uint64) (saved []savedRecord, err error) {
 	err = o.runReadTransaction(func(tx *bbolt.Tx) error {
 		return tx.Bucket(entriesBucket).ForEach(func(id, encoded []byte) error {
 			// GetResult and Enqueue report a damaged record.
-			if record, err := decodeOutboxRecord(id, encoded); err == nil && record.outcome == Saved {
+			if record, err := decodeOutboxRecord(id, encoded); err == nil && record.outcome == Saved && record.getShard(o.shard) == shard && record.position <= maxPosition {
 				saved = append(saved, savedRecord{bytes.Clone(id), record})
 			}
 			return nil
@@ -139,6 +181,6 @@ func (o *Outbox) listSavedRecords() (saved []savedRecord, err error) {
 	return saved, err
 }
 
-func (r *outboxRecord) getReceipt(shard entry.ShardName) Receipt {
-	return Receipt{Shard: shard, Position: r.position, ChainHash: r.chainHash}
+func (r *outboxRecord) getReceipt(outboxShard entry.ShardName) Receipt {
+	return Receipt{Shard: r.getShard(outboxShard), Position: r.position, ChainHash: r.chainHash}
 }

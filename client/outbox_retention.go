@@ -44,13 +44,19 @@ func (o *Outbox) Prune(cutoff time.Time) error {
 func deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	records := tx.Bucket(entriesBucket)
 	var expired [][]byte
+	hasCountryRecord := false
 	err := records.ForEach(func(id, encoded []byte) error {
 		// GetResult and Enqueue report a damaged record.
 		if record, err := decodeOutboxRecord(id, encoded); err == nil && record.outcome != Unknown && record.finishTime < cutoff {
 			expired = append(expired, id)
+		} else if record.isInCountry {
+			hasCountryRecord = true
 		}
 		return nil
 	})
+	if !hasCountryRecord {
+		err = cmp.Or(err, tx.Bucket(shardBucket).Delete(lastCountryReceiptKey))
+	}
 	for _, id := range expired {
 		err = cmp.Or(err, records.Delete(id))
 		if backlog := tx.Bucket(backlogBucket); backlog != nil {

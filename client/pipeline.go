@@ -22,6 +22,8 @@ type pendingEntry struct {
 	// ifLastPosition is nil unless content has a condition.
 	ifLastPosition *uint64
 	sizeBytes      int
+	// preparationTime is the part of the timeout that passed before queueTime.
+	preparationTime time.Duration
 	// queueTime is the time of the call, and sendTime that of the latest attempt.
 	queueTime, sendTime, deadline time.Time
 	callback                      func(Result)

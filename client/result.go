@@ -95,5 +95,10 @@ func classifyRefusal(code entry.Code) refusalClass {
 	return refusalTransient
 }
 
+// isReversedByRotation reports whether a rotation back to the entry's key would validate a copy of an entry that was refused with code.
+func isReversedByRotation(code entry.Code) bool {
+	return code == entry.CodeWrongKey || code == entry.CodeThresholdNotMet
+}
+
 // getContextError returns the coded cause of ctx, which must be done.
 func getContextError(ctx context.Context) *entry.Error { return retry.ConvertError(context.Cause(ctx)) }

@@ -39,8 +39,10 @@ type upload struct {
 	*Outbox
 	client   *Client
 	onResult func(OutboxResult)
-	state    *writerState
-	session  *session
+	// writeShard is the shard for which entries are signed.
+	writeShard entry.ShardName
+	state      *writerState
+	session    *session
 	// nextSequence follows the last entry that was signed in session.
 	nextSequence uint64
 	endedGrants  endedGrants
@@ -135,8 +137,13 @@ func (u *upload) dequeueDamaged(damaged queuedEntry) error {
 // signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
 // that none allows.
 func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, err error) {
+	if u.writeShard != u.shard {
+		if err := u.selectWriteShard(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if !u.session.allowsContent(batch[0].content) {
-		if u.state, err = u.client.getWriterState(ctx, u.shard, u.client.signer.GetPublicKey()); err != nil {
+		if u.state, err = u.client.getWriterState(ctx, u.writeShard, u.client.signer.GetPublicKey()); err != nil {
 			return nil, err
 		}
 		grant, refusal := u.state.selectGrant(batch[0].content, 0, u.endedGrants)
@@ -170,6 +177,7 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 	sent := signEntries(u.session.shardID, u.client.signer, entries)
 	for i := range entries {
 		batch[i].content, batch[i].record.data, batch[i].record.condition = &entries[i].Entry, entries[i].Encode(), sent[i].condition
+		batch[i].record.isInCountry = u.writeShard != u.shard
 	}
 	signed = batch[:len(entries)]
 	return signed, u.storeBatch(signed)
@@ -218,31 +226,31 @@ func (o *Outbox) mayRefuse(id []byte) bool {
 
 // submitBatch submits the signed entries and stores what it learns.
 func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
-	encoded := make([]signedEntry, len(batch))
-	for i := range batch {
-		encoded[i] = signedEntry{batch[i].record.data, batch[i].record.condition}
-	}
-	results := u.client.submitEntries(ctx, u.shard, encoded, true)
+	shard := batch[0].record.getShard(u.shard)
+	resolved := u.resolveConditions(ctx, shard, batch)
+	results := u.client.submitEntries(ctx, shard, resolved.entries, true)
 	failedIndex := slices.IndexFunc(results, func(result Result) bool { return !result.hasUsedSequence() })
 	if failedIndex >= 0 && endsSession(entry.GetCode(results[failedIndex].Err)) {
-		if results[failedIndex] = u.client.confirmRefusal(ctx, u.shard, encoded[failedIndex], true); results[failedIndex].hasUsedSequence() {
-			batch, results, failedIndex = batch[:failedIndex+1], results[:failedIndex+1], -1
+		confirmed := u.client.confirmRefusal(ctx, shard, resolved.entries[failedIndex], true)
+		if isReversedByRotation(entry.GetCode(confirmed.Err)) {
+			confirmed = u.client.fenceSequence(ctx, shard, batch[failedIndex].content, resolved.entries[failedIndex])
+		}
+		if results[failedIndex] = confirmed; confirmed.hasUsedSequence() {
+			results, failedIndex = results[:failedIndex+1], -1
 		}
 	}
 	if savedIndex := slices.IndexFunc(results, func(result Result) bool { return result.Outcome == Saved }); savedIndex >= 0 && failedIndex != 0 {
 		// The shard may have been restored since the last check, and all receipts must lie on one chain.
-		if err := u.checkLastReceipt(ctx, func(ctx context.Context, last Receipt) error {
-			return u.client.checkReceiptInHead(ctx, last, results[savedIndex].Proof.Head)
-		}); err != nil {
+		if err := u.checkLastReceipt(ctx, shard, &results[savedIndex]); err != nil {
 			return err
 		}
 	}
 	for i, result := range results {
 		if i == failedIndex {
-			return u.handleFailure(batch, i, entry.AsError(result.Err))
+			return u.handleFailure(batch, i, result)
 		}
 		if result.Outcome == Refused {
-			batch[i].record.outcome, batch[i].record.refusal = Refused, *entry.AsError(result.Err)
+			batch[i].record.outcome, batch[i].record.refusal = Refused, *entry.AsError(cmp.Or(resolved.failures[i], result.Err))
 			continue
 		}
 		if batch[i].proof = result.Proof; u.ReceiptDirectory != "" {
@@ -250,21 +258,21 @@ func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
 				return cmp.Or(u.storeBatch(batch[:i]), err)
 			}
 		}
-		batch[i].record = outboxRecord{outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash}
+		batch[i].record = outboxRecord{outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, isInCountry: shard != u.shard}
 	}
-	return u.storeBatch(batch)
+	return cmp.Or(u.storeBatch(batch[:len(results)]), resolved.err)
 }
 
 // handleFailure stores the receipts before batch[failedIndex], and acts on that entry's failure.
-func (u *upload) handleFailure(batch []queuedEntry, failedIndex int, failure *entry.Error) error {
-	failed := &batch[failedIndex]
-	switch class := classifyRefusal(failure.Code); {
-	case class == refusalGrantEnded && failed.content.Signatures[0].PublicKey == u.client.signer.GetPublicKey():
-		u.endedGrants.add(failed.content.Grant, failure)
-	case class == refusalGrantEnded || class == refusalSequenceTaken:
-	default:
+func (u *upload) handleFailure(batch []queuedEntry, failedIndex int, result Result) error {
+	failed, failure := &batch[failedIndex], entry.AsError(result.Err)
+	class := classifyRefusal(failure.Code)
+	if result.Outcome != Refused || class != refusalGrantEnded && class != refusalSequenceTaken {
 		// The entries were valid when they were signed, so this is no verdict on their content.
 		return cmp.Or(u.storeBatch(batch[:failedIndex]), error(failure))
+	}
+	if class == refusalGrantEnded && failed.content.Signatures[0].PublicKey == u.client.signer.GetPublicKey() && failed.record.getShard(u.shard) == u.writeShard {
+		u.endedGrants.add(failed.content.Grant, failure)
 	}
 	for i := failedIndex; i < len(batch); i++ {
 		batch[i].record.data = encodeUnsigned(batch[i].content.Events)
@@ -302,7 +310,7 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 	var err error
 	for _, last := range slices.Backward(batch) {
 		if last.record.outcome == Saved {
-			err = cmp.Or(tx.Bucket(shardBucket).Put(lastReceiptKey, last.record.encode()), putLogTime(tx, last.proof.Record.Timestamp))
+			err = cmp.Or(tx.Bucket(shardBucket).Put(getLastReceiptKey(last.record.isInCountry), last.record.encode()), putLogTime(tx, last.proof.Record.Timestamp))
 			break
 		}
 	}

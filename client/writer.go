@@ -206,7 +206,7 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 		return err
 	}
 	now := time.Now()
-	pending.queueTime, pending.deadline = now, now.Add(w.options.Timeout)
+	pending.queueTime, pending.deadline = now, now.Add(w.options.Timeout-pending.preparationTime)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(pending.deadline) {
 		pending.deadline = deadline
 	}

@@ -6,9 +6,11 @@
 
 **Cause.** `get` merges both shards, but a condition covers one.
 
-**Fix.** `append` looks up the key in the country's shard first. An outbox, the proxy and the libraries still check only the shard that they name.
-An outbox stores its condition offline, and a view cannot tell a conditional release from another, since an entry does not contain its condition.
+**Fix.** Before it sends a conditional entry to such a port, each client has a replica of the port compare the condition with both shards (`ConditionService`).
+The node reads under its own key. An earlier fix searched from `append`, and so covered neither other clients nor a key without `read` in the country's shard.
+An outbox asks before each submission. If the condition is false, it still sends the entry, with one that must fail, because an earlier attempt may have been saved.
 
-**Tests.** `TestConditionOfPortCoversCountryShard`.
+**Tests.** `TestConditionOfPortCoversCountryShard`, `TestQueuedConditionOfPortCoversCountryShard`, `TestProxyConditionOfPortCoversCountryShard` and `TestConditionOfPortCoversCountryShardThatTheKeyCannotRead`.
 
-**Cost.** Up to two searches for each conditional line of such a port. `TestQueuedConditionOfPortCoversCountryShard` is an expected failure.
+**Cost.** A new service, which a node of e21c547 lacks. Each condition on such a port takes one request with up to three searches, is not pipelined, and needs a majority of the country's shard.
+While that has none, a condition in an outbox holds up the entries behind it.

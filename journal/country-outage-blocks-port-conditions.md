@@ -4,7 +4,7 @@
 
 **Symptom.** With two of three replicas of `nl` killed, a true condition on a key with events only in the port was refused with `no_quorum`.
 
-**Cause.** `append` searches the country's shard for each conditional line.
+**Cause.** The country's shard is searched for each condition.
 
 **Fix.** None: this is the cost of a correct condition. The country's shard still takes events of any key, and only its majority can confirm that it has no later one. Without the search, a release could lift an unseen hold.
 

@@ -17,7 +17,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 )
 
 const (
@@ -189,10 +188,8 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 				report.keys.normalizeKeys(input.events)
 				if callback = window.admitEntry(input.events, receipts.wrapCallback(pending)); input.ifLastPosition == nil {
 					input.err = writer.AppendAsync(sendCtx, input.events, callback)
-				} else if lastPosition, err := shipments.ResolveCondition(sendCtx, logClient, report.shard, shard, input.events[0].Key, *input.ifLastPosition); err != nil {
-					input.err = err
-				} else {
-					input.err = writer.AppendIfAsync(sendCtx, lastPosition, input.events, callback)
+				} else if input.err = checkWriteShard(sendCtx, logClient, report.shard, shard); input.err == nil {
+					input.err = writer.AppendIfAsync(sendCtx, *input.ifLastPosition, input.events, callback)
 				}
 			}
 			if input.err != nil {

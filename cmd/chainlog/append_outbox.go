@@ -64,7 +64,7 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 		return err
 	}
 	defer func() { err = errors.Join(err, run.outbox.Close()) }()
-	run.outbox.ReceiptDirectory = report.receiptDirectory
+	run.outbox.ReceiptDirectory, run.outbox.RoutesToCountry = report.receiptDirectory, true
 	run.outbox.MayRefuse = func(id []byte) bool { return run.isNew[string(id)] || options.refusesUnauthorized }
 	run.ids = outboxIDMatcher{outbox: run.outbox, candidates: []outboxIDs{{}}}
 	queuedCount, err := run.outbox.CountQueued()
@@ -104,7 +104,7 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 	return err
 }
 
-// checkShard returns an error if the cluster has no such shard. Before an outbox is created, it waits
+// checkShard returns an error if no shard takes the events. Before an outbox is created, it waits
 // for the cluster as long as an upload would, so that a slow answer leaves no outbox for a mistyped
 // shard. Any other failure then counts as the first upload's, so an offline device waits only once.
 func (r *outboxRun) checkShard(ctx context.Context, directory string) error {
@@ -115,7 +115,7 @@ func (r *outboxRun) checkShard(ctx context.Context, directory string) error {
 		ctx, cancel = context.WithTimeout(ctx, shardCheckTimeout)
 		defer cancel()
 	}
-	_, err := r.logClient.GetShardID(ctx, r.report.shard)
+	_, err := r.logClient.ResolveWriteShard(ctx, r.report.shard)
 	if code := entry.GetCode(err); code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
 		return err
 	}
@@ -229,8 +229,9 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 // appendEntries queues and uploads entries, and returns their results.
 func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEntry) ([]client.Result, error) {
 	// Enqueue skips saved entries, so a repeated input first learns which of them the shard has lost.
+	// An entry has no events once it was saved, even if its receipt is unconfirmed.
 	if len(entries) > 0 && !r.outbox.AreReceiptsConfirmed() && r.mayUpload() {
-		if first, err := r.outbox.GetResult(entries[0].ID); err == nil && first.Outcome == client.Saved {
+		if first, err := r.outbox.GetResult(entries[0].ID); err == nil && first.Events == nil {
 			r.uploadErr, r.uploadTime = r.outbox.CheckReceipts(ctx, r.logClient), time.Now()
 		}
 	}

@@ -79,7 +79,7 @@ func (b *outboxBacklog) checkEntry(input inputEntry, match outboxMatch) error {
 }
 
 func newRepeatedEventError(earlier client.Result) error {
-	state := "is still queued"
+	state := "is still queued or unconfirmed"
 	if earlier.Outcome == client.Saved {
 		state = fmt.Sprintf("is now saved at position %d of %s", earlier.Receipt.Position, earlier.Receipt.Shard)
 	}

@@ -35,6 +35,18 @@ func connectWriter(ctx context.Context, logClient *client.Client, shard entry.Sh
 	return writer, shard, err
 }
 
+// checkWriteShard fails if port has got its own shard since ResolveWriteShard returned writeShard for it.
+func checkWriteShard(ctx context.Context, logClient *client.Client, port, writeShard entry.ShardName) error {
+	if writeShard == port {
+		return nil
+	}
+	currentShard, err := logClient.ResolveWriteShard(ctx, port)
+	if err == nil && currentShard != writeShard {
+		err = entry.Errorf(entry.CodeUnavailable, "%s now has its own shard, which a condition in %s does not cover; run append again", port, writeShard)
+	}
+	return err
+}
+
 // isAwaitingGrant reports whether port was just added to a country in whose shard the key has a grant.
 func isAwaitingGrant(ctx context.Context, logClient *client.Client, port entry.ShardName) bool {
 	// After a failure the caller reports the missing grant, which is the better message.

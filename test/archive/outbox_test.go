@@ -1,11 +1,11 @@
 package archive
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -21,16 +21,23 @@ func TestOutboxWithAnEvictedReceiptAppendsWhileTheStoreIsDown(t *testing.T) {
 	})
 	// The receipt's tile has no grant, so its chain hashes do not stay local.
 	cluster.MustRun(harness.FormatEvents("earlier", 1000), "append", shard)
-	cluster.MustRun(harness.FormatEvents("first", 1), "append", shard, "--outbox-directory", outbox)
+	first := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("first", 1), "append", shard, "--outbox-directory", outbox))
 	appendSegment(t, cluster)
 	waitUntilEvicted(t, cluster.Nodes...)
 	testutil.RequireNoError(t, os.Rename(store, offline))
 
-	var err error
-	if result := cluster.Run(harness.FormatEvents("second", 1), "append", shard, "--outbox-directory", outbox, "--timeout", "3s"); result.ExitCode != 0 {
-		err = errors.New(result.String())
+	// The first line's receipt cannot be proved, and the second line is saved regardless.
+	grown := harness.FormatEvents("first", 2)
+	result := cluster.Run(grown, "append", shard, "--outbox-directory", outbox, "--timeout", "10s").RequireExitCode(t, 4)
+	lines := harness.DecodeLines[harness.ResultLine](t, result)
+	if len(lines) != 2 || lines[0].Outcome != client.Unknown || lines[1].Outcome != client.Saved {
+		t.Fatalf("expected an unknown and a saved line: %s", result)
 	}
-	testutil.ExpectFailure(t, "exited with 4", err)
+	cluster.MustRun(harness.FormatEvents("second", 1), "append", shard, "--outbox-directory", outbox, "--timeout", "10s")
+
 	testutil.RequireNoError(t, os.Rename(offline, store))
-	cluster.MustRun(harness.FormatEvents("second", 1), "append", shard, "--outbox-directory", outbox)
+	repeated := harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(grown, "append", shard, "--outbox-directory", outbox))
+	if repeated[0].Position != first.Position || repeated[1].Position != lines[1].Position {
+		t.Errorf("append printed %+v, expected positions %d and %d", repeated, first.Position, lines[1].Position)
+	}
 }

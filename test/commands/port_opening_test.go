@@ -3,15 +3,19 @@ package commands
 import (
 	"bufio"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -51,12 +55,46 @@ func TestConditionOfPortCoversCountryShard(t *testing.T) {
 
 func TestQueuedConditionOfPortCoversCountryShard(t *testing.T) {
 	t.Parallel()
-	cluster, _ := openPortAfterHold(t)
-	var err error
-	if result := cluster.Run(formatRelease(0), "append", "NLAMS", "--outbox-directory", t.TempDir()); !strings.Contains(result.Stdout, string(entry.CodeConditionFailed)) {
-		err = fmt.Errorf("append printed %s, expected condition_failed", result.Stdout)
+	cluster, position := openPortAfterHold(t)
+	input := strings.Join([]string{formatRelease(0), formatRelease(position), formatRelease(position)}, "\n")
+	result := cluster.Run(input, "append", "NLAMS", "--outbox-directory", t.TempDir()).RequireExitCode(t, 3)
+	lines := harness.DecodeLines[harness.ResultLine](t, result)
+	if len(lines) != 3 || lines[0].Code != entry.CodeConditionFailed || lines[1].Outcome != client.Saved || lines[2].Code != entry.CodeConditionFailed ||
+		!strings.Contains(result.Stdout, fmt.Sprintf(`"last_position":%d,"line":1`, position)) {
+		t.Errorf("expected that only line 2 is saved, and that line 1 names position %d: %s", position, result)
 	}
-	testutil.ExpectFailure(t, `"outcome":"saved"`, err)
+}
+
+func TestProxyConditionOfPortCoversCountryShard(t *testing.T) {
+	t.Parallel()
+	cluster, position := openPortAfterHold(t)
+	proxy := startProxy(t, cluster)
+	for _, headers := range [][]string{nil, {"Idempotency-Key", "stale"}} {
+		if answer := proxy.getAnswer("append?shard=nl/ams", formatRelease(0), headers...); answer.status != http.StatusPreconditionFailed {
+			t.Errorf("with headers %q, the answer is %+v, expected status 412", headers, answer)
+		}
+	}
+	if answer := proxy.getAnswer("append?shard=nl/ams", formatRelease(position), "Idempotency-Key", "current"); answer.status != http.StatusOK {
+		t.Errorf("the answer is %+v, expected status 200", answer)
+	}
+}
+
+func TestConditionOfPortCoversCountryShardThatTheKeyCannotRead(t *testing.T) {
+	t.Parallel()
+	cluster, position := openPortAfterHold(t)
+	ctx, device := harness.NewContext(t), testutil.Must(cluster.Client.WithKey(entry.GenerateSigner()))
+	defer device.Close()
+	_, err := device.ResolveCondition(ctx, "nl/ams", []byte("box"), 0)
+	testutil.RequireCode(t, err, entry.CodePermissionDenied)
+
+	cluster.MustRun("", "grant", "nl/ams", "--public-key", device.GetSigner().GetPublicKey().String(), "--subject", "device", "--allow", "append")
+	writer, release := device.NewWriter("nl/ams", client.WriterOptions{}), entry.NewEvent("customs_release", []byte("box"), nil)
+	defer writer.Close()
+	_, err = writer.AppendIf(ctx, 0, release)
+	if testutil.RequireCode(t, err, entry.CodeConditionFailed); entry.AsError(err).LastPosition != position {
+		t.Errorf("LastPosition is %d, expected %d", entry.AsError(err).LastPosition, position)
+	}
+	testutil.Must(writer.AppendIf(ctx, position, release))
 }
 
 func TestConditionAtPositionOfEventsInPortAndCountryIsRefused(t *testing.T) {
@@ -106,14 +144,25 @@ func TestConditionsCoverWriterThatStartedBeforePortOpened(t *testing.T) {
 func TestConditionOfPortCoversConcurrentEventInCountryShard(t *testing.T) {
 	t.Parallel()
 	cluster, position := openPortAfterHold(t)
-	ctx, writer := harness.NewContext(t), cluster.Client.NewWriter("nl/ams", client.WriterOptions{})
-	defer writer.Close()
-	portPosition := testutil.Must(shipments.ResolveCondition(ctx, cluster.Client, "nl/ams", "nl/ams", []byte("box"), position))
-	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl")
-	_, err := writer.AppendIf(ctx, portPosition, entry.NewEvent("customs_release", []byte("box"), nil))
+	ctx := harness.NewContext(t)
+	portPosition := testutil.Must(cluster.Client.ResolveCondition(ctx, "nl/ams", []byte("box"), position))
+	hold := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl"))
+
+	// This is the request that a Writer sends after ResolveCondition.
+	signer := entry.GenerateSigner()
+	grant := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun("", "grant", "nl/ams", "--public-key", signer.GetPublicKey().String(), "--subject", "customs", "--allow", "append"))
+	release := entry.Entry{Kind: entry.KindEvents, Grant: grant.Position, Sequence: 1, Events: []entry.Event{entry.NewEvent("customs_release", []byte("box"), nil)}}
+	release.Sign(testutil.Must(cluster.Client.GetShardID(ctx, "nl/ams")), signer)
+	request := &api.AppendRequest{Shard: "nl/ams", ConditionalEntries: []*api.ConditionalEntry{{Entry: release.Encode(), IfLastPosition: &portPosition}}}
+	endpoint := testutil.Must(cluster.Client.ListEndpoints(ctx, "nl/ams"))[0]
+	result := testutil.Must(transport.NewAppendClient(endpoint.HTTPClient, endpoint.URL).Append(ctx, connect.NewRequest(request))).Msg.GetResults()[0]
 	var failure error
-	if code := entry.GetCode(err); err == nil || code != entry.CodeConditionFailed {
-		failure = fmt.Errorf("saved = %t with code %q, expected condition_failed", err == nil, code)
+	if code := entry.Code(result.GetError().GetCode()); code != entry.CodeConditionFailed {
+		failure = fmt.Errorf("saved = %t with code %q, expected condition_failed", result.GetOutcome() == api.Outcome_OUTCOME_SAVED, code)
+	}
+	cluster.MustRun("", "get", "NLAMS", "box", "--min-position", fmt.Sprint(result.GetPosition()))
+	if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "NLAMS", "box", "--min-position", fmt.Sprint(hold.Position))); !answer.State.CustomsHold {
+		t.Errorf("get returned %+v, expected that the concurrent hold stays open", answer)
 	}
 	testutil.ExpectFailure(t, "saved = true", failure)
 }

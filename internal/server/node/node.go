@@ -59,6 +59,7 @@ type Node struct {
 	metrics     *metrics
 	budgets     *transport.Budgets
 	collector   *witness.Collector
+	logClients  logClientCache
 	// witness cosigns for other countries. It is nil unless the configuration enables it.
 	witness *witness.Service
 
@@ -285,6 +286,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		listener.Close()
 		return nil
 	})
+	n.addCleanup(n.logClients.closeClients)
 	n.completeEnvironment()
 	n.startStalenessMonitor()
 	n.addCleanup(func() error {
@@ -365,6 +367,7 @@ func (n *Node) completeEnvironment() {
 func (n *Node) newServer() *transport.Server {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewAppendServiceHandler((*appendService)(n), transport.HandlerOptions))
+	mux.Handle(apiconnect.NewConditionServiceHandler((*conditionService)(n), transport.HandlerOptions))
 	mux.Handle(apiconnect.NewAdminServiceHandler((*adminService)(n), transport.HandlerOptions))
 	mux.Handle(apiconnect.NewPeerServiceHandler((*peerService)(n), transport.HandlerOptions))
 	n.reads.RegisterHandlers(mux)

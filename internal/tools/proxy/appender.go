@@ -113,7 +113,7 @@ func (a *Appender) getUploader(shard entry.ShardName) (*uploader, error) {
 			return nil, err
 		}
 		outbox.IsUnordered = true // The requests are independent.
-		created := &uploader{client: a.client, outbox: outbox, retention: a.retention, requests: make(chan *request, maxBatchRequests)}
+		created := &uploader{client: a.client, shard: shard, outbox: outbox, retention: a.retention, requests: make(chan *request, maxBatchRequests)}
 		a.uploaders[shard] = created
 		a.uploads.Go(func() { created.runUploads(a.ctx) })
 	}

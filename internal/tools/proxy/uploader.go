@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 // uploader appends the requests with an idempotency key through one shard's outbox.
 type uploader struct {
 	client    *client.Client
+	shard     entry.ShardName
 	outbox    *client.Outbox
 	retention time.Duration
 	requests  chan *request
@@ -45,6 +47,12 @@ func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, conten
 		hash.Write(binary.BigEndian.AppendUint64(nil, *content.IfLastPosition))
 	}
 	pending := &request{client.OutboxEntry{ID: hash.Sum(codec.AppendBytes(nil, idempotencyKey)), Events: content.Events, IfLastPosition: content.IfLastPosition}, make(chan client.Result, 1)}
+	// While the country's shard is unavailable, a queued condition of a port would delay all later requests.
+	if _, err := u.outbox.GetResult(pending.ID); content.IfLastPosition != nil && len(content.Events) > 0 && entry.GetCode(err) == entry.CodeNotFound {
+		if _, err := u.client.ResolveCondition(ctx, u.shard, content.Events[0].Key, *content.IfLastPosition); retry.IsRetriable(entry.GetCode(err)) {
+			return newUnknownResult(err)
+		}
+	}
 	select {
 	case u.requests <- pending:
 	case <-ctx.Done():

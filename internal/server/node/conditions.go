@@ -1,33 +1,48 @@
-package shipments
+package node
 
 import (
 	"cmp"
 	"context"
 
+	"connectrpc.com/connect"
+
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
-// ResolveCondition converts a condition on key in a port and its predecessor, which a Reader merges,
-// into one on writeShard, an earlier result of ResolveWriteShard for port. It fails with
-// entry.CodeConditionFailed if it finds that lastPosition is not that of the latest event in both, or is ambiguous.
-func ResolveCondition(ctx context.Context, logClient *client.Client, port, writeShard entry.ShardName, key []byte, lastPosition uint64) (uint64, error) {
-	if writeShard != port {
-		currentShard, err := logClient.ResolveWriteShard(ctx, port)
-		if err == nil && currentShard != writeShard {
-			err = entry.Errorf(entry.CodeUnavailable, "%s now has its own shard, which a condition in %s does not cover; run append again", port, writeShard)
-		}
-		return lastPosition, err
+// conditionService is a Node as an apiconnect.ConditionServiceHandler. It reads under the node's key,
+// so a writer needs no permission in the country's shard.
+type conditionService Node
+
+// ResolveCondition implements apiconnect.ConditionServiceHandler.
+func (s *conditionService) ResolveCondition(ctx context.Context, request *connect.Request[api.ResolveConditionRequest]) (*connect.Response[api.ResolveConditionResponse], error) {
+	if _, err := s.reads.AuthorizeCaller(ctx, request.Msg.Shard, entry.PermissionAppend); err != nil {
+		return nil, err
 	}
+	if len(request.Msg.Key) == 0 {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "key is empty")
+	}
+	logClient, err := (*Node)(s).getLogClient()
+	if err != nil {
+		return nil, err
+	}
+	position, err := resolveCondition(ctx, logClient, entry.ShardName(request.Msg.Shard), request.Msg.Key, request.Msg.IfLastPosition)
+	if entry.GetCode(err) == entry.CodeConditionFailed {
+		return newResponse(&api.ResolveConditionResponse{Error: transport.EncodeError(err)}, nil)
+	}
+	return newResponse(&api.ResolveConditionResponse{IfLastPosition: position}, err)
+}
+
+// resolveCondition returns the result of client.Client.ResolveCondition.
+func resolveCondition(ctx context.Context, logClient *client.Client, port entry.ShardName, key []byte, lastPosition uint64) (uint64, error) {
 	shards, err := logClient.AddPredecessors(ctx, []entry.ShardName{port})
 	if err != nil || len(shards) == 1 {
 		return lastPosition, err
 	}
 	inCountry, err := findLastEvent(ctx, logClient, shards[1], client.Query{Key: key}, lastPosition)
-	if entry.GetCode(err) == entry.CodePermissionDenied {
-		// Such a caller has read only the port.
-		return lastPosition, nil
-	} else if err != nil || inCountry.position == 0 {
+	if err != nil || inCountry.position == 0 {
 		return lastPosition, err
 	}
 	inPort, err := findLastEvent(ctx, logClient, port, client.Query{Key: key, From: lastPosition}, lastPosition)

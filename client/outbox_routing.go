@@ -1,0 +1,71 @@
+package client
+
+import (
+	"bytes"
+	"context"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// getShard returns the shard for which the record was last signed in the outbox of outboxShard.
+func (r *outboxRecord) getShard(outboxShard entry.ShardName) entry.ShardName {
+	if r.isInCountry {
+		return entry.ShardName(outboxShard.GetCountry())
+	}
+	return outboxShard
+}
+
+// selectWriteShard sets u.writeShard, and checks the ID of each shard that the outbox has used.
+// An outbox that has used its port's own shard never returns to the country's.
+func (u *upload) selectWriteShard(ctx context.Context) error {
+	writeShard, countryShard := u.shard, entry.ShardName(u.shard.GetCountry())
+	storedID, err := u.readShardValue([]byte(u.shard))
+	if err == nil && storedID == nil && u.RoutesToCountry {
+		writeShard, err = u.client.ResolveWriteShard(ctx, u.shard)
+	}
+	if err == nil {
+		storedID, err = u.readShardValue([]byte(countryShard))
+	}
+	if err == nil && storedID != nil && writeShard != countryShard {
+		err = u.checkShardID(ctx, countryShard)
+	}
+	if err != nil {
+		return err
+	}
+	if writeShard != u.writeShard {
+		u.writeShard, u.session, u.endedGrants = writeShard, nil, endedGrants{}
+	}
+	if err = u.checkShardID(ctx, writeShard); err == nil {
+		u.shardMismatch.Store(nil)
+	}
+	return err
+}
+
+// checkShardID binds the outbox to shard, because its receipts and signatures mean nothing in
+// another shard of the same name.
+func (u *upload) checkShardID(ctx context.Context, shard entry.ShardName) error {
+	shardID, err := u.client.GetShardID(ctx, shard)
+	if err != nil {
+		return err
+	}
+	storedID, err := u.readShardValue([]byte(shard))
+	if err == nil && storedID == nil {
+		err = u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put([]byte(shard), shardID[:]) }))
+	} else if err == nil && !bytes.Equal(storedID, shardID[:]) {
+		mismatch := entry.Errorf(entry.CodeInvalidConfiguration, "outbox %s belongs to the shard with ID %x, but %s has ID %s in this cluster; use another directory",
+			u.database.Path(), storedID, shard, shardID)
+		u.shardMismatch.Store(mismatch)
+		return mismatch
+	}
+	return err
+}
+
+func (o *Outbox) readShardValue(key []byte) (value []byte, err error) {
+	err = o.runReadTransaction(func(tx *bbolt.Tx) error {
+		value = bytes.Clone(tx.Bucket(shardBucket).Get(key))
+		return nil
+	})
+	return value, o.convertError(err)
+}
