@@ -35,6 +35,8 @@ const (
 	keyErasure
 	// repeatedLink has the order and fingerprint of a later delivery of a link's event. Only mergeFacts gives it.
 	repeatedLink
+	// erasedEvent has the maximum order of an erased event, which may have ended a link. A row keeps only the latest.
+	erasedEvent
 	factKindCount
 
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the
@@ -121,6 +123,16 @@ func (l factList) listFacts(kind factKind) iter.Seq[fact] {
 	return func(yield func(fact) bool) {
 		l.visitFacts(func(f fact) bool { return f.getKind() != kind || yield(f) })
 	}
+}
+
+// omitKind returns a copy without the facts of kind.
+func (l factList) omitKind(kind factKind) (remaining factList) {
+	for f := range l.visitFacts {
+		if f.getKind() != kind {
+			remaining = append(remaining, f...)
+		}
+	}
+	return remaining
 }
 
 func (l factList) hasParent() bool {
@@ -212,12 +224,20 @@ func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCoun
 		if pending != nil && f.getOrder().isBefore(s.order) {
 			appendPending()
 		}
-		if !s.isWithdrawal() || f.getFingerprint() != s.fingerprint {
+		if !s.removesFact(f) {
 			buffer = limiter.limitLastFact(append(buffer, f...), len(buffer))
 		}
 	}
 	appendPending()
 	return buffer
+}
+
+// removesFact reports whether s withdraws or supersedes f.
+func (s *statement) removesFact(f fact) bool {
+	if s.isWithdrawal() {
+		return f.getFingerprint() == s.fingerprint
+	}
+	return s.claims[0].kind == erasedEvent && f.getKind() == erasedEvent
 }
 
 // isRedundant reports whether facts has an earlier delivery of s, or its withdrawal.

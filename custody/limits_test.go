@@ -137,11 +137,8 @@ func TestErasedUnpackingDoesNotGiveChildToLaterHolderOfContainer(t *testing.T) {
 	c.appendEPCISAt(3, formatPacking("DELETE", "urn:tote", ""))
 	c.EraseEvent("urn:tote", c.getShipment("urn:tote").LastPosition, 0)
 	c.appendEPCISAt(4, formatHandOver("urn:tote", "urn:second"))
-	var err error
-	if holder := c.getShipment("urn:box").Holder; holder != "urn:first" && holder != "" {
-		err = fmt.Errorf("the holder is %s, expected urn:first or none", holder)
-	}
-	testutil.ExpectFailure(t, "the holder is urn:second", err)
+	c.requireHolder("urn:box", "")
+	c.requireHoldings("urn:second", "urn:tote")
 }
 
 func TestHolderWithMalformedTextIsUnknown(t *testing.T) {

@@ -16,6 +16,8 @@ type link struct {
 	start, end eventOrder
 	// isUnknown reports that the parent's key was erased after every delivery of the link's event. Such a link ends at its start.
 	isUnknown bool
+	// isEndUncertain reports that an erased event may have ended the link at any time between start and end.
+	isEndUncertain bool
 }
 
 // factGap says that the row of key may lack facts that decide its links or holder up to end.
@@ -32,6 +34,7 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 	for f := range child.facts.listFacts(repeatedLink) {
 		repetitions[f.getFingerprint()] = append(repetitions[f.getFingerprint()], f.getOrder())
 	}
+	erasures := newFactSeries(child.facts, erasedEvent)
 	for _, kinds := range [...]relation{aggregation, association} {
 		// Every earlier link has ended by certainStart, whatever was evicted.
 		nextStart, certainStart, eviction := maxOrder, maxOrder, child.facts.findEvictionOrder(kinds.added)
@@ -48,6 +51,10 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 			isCovered, isErased := r.checkDeliveries(child, l, repetitions[added.getFingerprint()])
 			if l.end, l.isUnknown = findEnd(nextStart, false), isErased; isErased {
 				l.end = l.start
+			}
+			if erasures.hasFactAfter(l.start) || r.getSeries(l.parent, erasedEvent).hasFactAfter(l.start) {
+				// An unpacking that names the child confirms that the link lasted until then.
+				l.isEndUncertain = l.end == emptyings.findNext(l.start, nextStart, nil, false)
 			}
 			// Only the child's history has a delivery that follows the erasure.
 			if l.start.isBefore(deletions.eviction) || isErased && r.mayHaveDeliveryAfterErasure(child, l) {
@@ -136,6 +143,10 @@ func newFactSeries(facts factList, kind factKind) factSeries {
 		series.facts = append(series.facts, f)
 	}
 	return series
+}
+
+func (s factSeries) hasFactAfter(order eventOrder) bool {
+	return len(s.facts) != 0 && order.isBefore(s.facts[0].getOrder())
 }
 
 // findNext returns the order of the first fact after start that has value, or limit if that is earlier.

@@ -141,6 +141,10 @@ func (r *mergedRow) addState(address RowAddress, added state) {
 	if slices.Contains(r.addresses, address) {
 		return
 	}
+	// No index lists an alias whose events are all erased, so only some queries would see its erasedEvent.
+	if added.eventCount == 0 && address.Key != epcis.NormalizeIdentifier(address.Key) {
+		added.facts = added.facts.omitKind(erasedEvent)
+	}
 	r.shardFacts = append(r.shardFacts, shardFacts{address.Shard, added.facts})
 	added.shardFacts = r.shardFacts
 	for _, hold := range decodeHolds(added.holds, address.Key) {

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -57,12 +58,15 @@ type model struct {
 	handOvers map[string]int
 	// parents maps a key and an EPCIS type to the key's parent.
 	parents map[[2]string]string
+	// packings has the delivery that set each of parents, and isUnpacked those that a DELETE of the child ended.
+	packings   map[[2]string]*delivery
+	isUnpacked map[*delivery]bool
 }
 
 var relationClasses = []string{"AggregationEvent", "AssociationEvent"}
 
 func buildModel(deliveries []*delivery) *model {
-	m := &model{deliveries: deliveries, handOvers: map[string]int{}, parents: map[[2]string]string{}}
+	m := &model{deliveries: deliveries}
 	for _, d := range deliveries {
 		isCopy := func(other *delivery) bool {
 			return other.occurrence == d.occurrence && other.key == d.key && !other.isErased
@@ -73,13 +77,34 @@ func buildModel(deliveries []*delivery) *model {
 		}
 	}
 	slices.SortStableFunc(m.effective, func(a, b *delivery) int { return a.getEffectiveTime().Compare(b.getEffectiveTime()) })
+	m.replayDeliveries(func(*delivery) bool { return false })
+	alternative := &model{deliveries: deliveries, effective: m.effective}
+	alternative.replayDeliveries(m.mayBeEndedByErasedEvent)
+	maps.DeleteFunc(m.handOvers, func(key string, number int) bool { return alternative.handOvers[key] != number })
+	return m
+}
+
+func (m *model) mayBeEndedByErasedEvent(packing *delivery) bool {
+	packingIndex := slices.Index(m.deliveries, packing)
+	for index, d := range m.deliveries {
+		mayBeLater := index > packingIndex || d.logTime.After(packing.getEffectiveTime())
+		if d.isErased && mayBeLater && (d.key == packing.key || d.key == packing.parent) && !strings.HasPrefix(d.eventType, "customs_") {
+			return !m.isUnpacked[packing]
+		}
+	}
+	return false
+}
+
+// replayDeliveries applies m.effective, and unpacks a child right after each packing for which endsAtOnce is true.
+func (m *model) replayDeliveries(endsAtOnce func(packing *delivery) bool) {
+	m.handOvers, m.parents, m.packings, m.isUnpacked = map[string]int{}, map[[2]string]string{}, map[[2]string]*delivery{}, map[*delivery]bool{}
 	for index, d := range m.effective {
 		if d.holder != "" {
 			m.handOvers[d.key] = index + 1
 		}
 		m.propagateHandOvers()
 		m.applyRelation(d)
-		isDeliveredAfterErasure := slices.ContainsFunc(deliveries, func(other *delivery) bool {
+		isDeliveredAfterErasure := slices.ContainsFunc(m.deliveries, func(other *delivery) bool {
 			return other.occurrence == d.occurrence && other.key == d.key && !other.isErased && !other.isParentErased
 		})
 		if !isDeliveredAfterErasure && d.action != "DELETE" {
@@ -87,8 +112,10 @@ func buildModel(deliveries []*delivery) *model {
 			m.handOvers[d.key] = index + 1
 		}
 		m.propagateHandOvers()
+		if child := [2]string{d.key, d.eventClass}; m.packings[child] == d && endsAtOnce(d) {
+			delete(m.parents, child)
+		}
 	}
-	return m
 }
 
 func (m *model) applyRelation(d *delivery) {
@@ -101,9 +128,10 @@ func (m *model) applyRelation(d *delivery) {
 			}
 		}
 	case d.action != "DELETE":
-		m.parents[child] = d.parent
+		m.parents[child], m.packings[child] = d.parent, d
 	case m.parents[child] == d.parent:
 		delete(m.parents, child)
+		m.isUnpacked[m.packings[child]] = true
 	}
 }
 

@@ -101,8 +101,20 @@ func (s *state) findOwnPossession(limit eventOrder) possession {
 }
 
 // findPossession returns the latest hand-over of the shipment, or of an ancestor up to the end of
-// the links that lead to it.
+// the links that lead to it. The holder is unknown if it depends on whether an erased event ended a link.
 func (r *resolver) findPossession(key string, shipment *state) possession {
+	latest, hasUncertainLink := r.searchHandOvers(key, shipment, false)
+	// The result is monotonic in each link's end, so the two extremes bound all other cases.
+	if hasUncertainLink {
+		if earliest, _ := r.searchHandOvers(key, shipment, true); earliest.order != latest.order {
+			latest.holder = nil
+		}
+	}
+	return latest
+}
+
+// searchHandOvers is one search of findPossession. With endsUncertainLinks, a link with isEndUncertain ends at its start.
+func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLinks bool) (_ possession, hasUncertainLink bool) {
 	type ancestor struct {
 		key   string
 		state *state
@@ -125,6 +137,10 @@ func (r *resolver) findPossession(key string, shipment *state) possession {
 			gaps = append(gaps, gap)
 		}
 		for _, l := range links {
+			hasUncertainLink = hasUncertainLink || l.isEndUncertain
+			if l.isEndUncertain && endsUncertainLinks {
+				l.end = l.start
+			}
 			if current.limit.isBefore(l.end) {
 				l.end = current.limit
 			}
@@ -144,7 +160,7 @@ func (r *resolver) findPossession(key string, shipment *state) possession {
 			r.incompleteKeys = append(r.incompleteKeys, gap.key)
 		}
 	}
-	return latest
+	return latest, hasUncertainLink
 }
 
 // listAncestry returns key and the keys of the shipment's current ancestors, the innermost first.

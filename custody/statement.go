@@ -53,6 +53,9 @@ func parseStatement(event *view.Event) statement {
 	s := statement{order: eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}, statedTime: logTime}
 	if event.IsErased {
 		s.isParent = true
+		if _, change := ParseHoldType(event.Type); change == 0 {
+			s.addClaim(erasedEvent, "")
+		}
 		return s
 	}
 	holder, timeText := parseHolder(event.Payload)

@@ -27,7 +27,7 @@ func (app *application) printErasurePlan(shard entry.ShardName, plan erasure.Pla
 		}
 		app.printText("%s %q: events matched: %d%s", shard, match.Key, match.EventCount, suffix)
 		if match.ChangesPacking {
-			app.printNotice("warning: the event of key %q packs or unpacks a container; erasing it undoes that, which can change the contents' holder and customs holds", match.Key)
+			app.printNotice("warning: the event of key %q packs or unpacks a container; erasing it can change the contents' holder and customs holds", match.Key)
 		}
 		for _, name := range match.OpenHolds {
 			hold := "an open customs hold"
