@@ -7,4 +7,10 @@
 - **Test:** `TestRestoreFetchesEachCitedTombstoneOnce`.
 - **Cost:** 32 bytes for each target of a cited tombstone, during the restore.
 
-A replay from the genesis still uses the cache of 524,288 targets, and fetches tombstones repeatedly above that.
+## Replays
+
+A replay, `audit` and `backup` had the same fault, above 524,288 targets (2,097,152 for `audit`).
+
+- **Fix:** Their cache evicts to an unlinked temporary file, and a check holds 256 tombstones at a time.
+- **Tests:** `TestReplayFetchesEachTombstoneOfABulkErasureOnce`, `TestEvictedTombstoneCoversOnlyItsTargets`.
+- **Cost:** 26 bytes in `TMPDIR` for each evicted target. The file is emptied at 4 GiB or 262,144 tombstones. If it cannot be written, tombstones are fetched again.

@@ -120,6 +120,7 @@ func TestCandidateThatFailsItsCheckGivesNoBatch(t *testing.T) {
 
 func TestFullTombstoneCacheKeepsTheLatestAndItsBound(t *testing.T) {
 	const tombstoneCount, targetsPerTombstone, capacity = 20, 10, 3
+	t.Setenv("TMPDIR", t.TempDir()+"/absent")
 	fetchCount := 0
 	tombstones := batch.Tombstones{MaxTargets: capacity * targetsPerTombstone, Fetch: func(_ context.Context, positions []uint64) ([]*entry.Tombstone, error) {
 		fetchCount += len(positions)

@@ -2,7 +2,6 @@ package batch_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -25,9 +24,37 @@ func TestReplayFetchesEachTombstoneOfABulkErasureOnce(t *testing.T) {
 	for range 3 {
 		testutil.Must(tombstones.FindAll(t.Context(), positions))
 	}
-	var err error
-	if fetchedCount > len(positions) {
-		err = fmt.Errorf("tombstones were fetched repeatedly: %d fetches for %d", fetchedCount, len(positions))
+	if fetchedCount != len(positions) {
+		t.Errorf("%d tombstones were fetched, expected %d", fetchedCount, len(positions))
 	}
-	testutil.ExpectFailure(t, "tombstones were fetched repeatedly", err)
+}
+
+func TestEvictedTombstoneCoversOnlyItsTargets(t *testing.T) {
+	const recordCount = 600
+	byPosition, fetchedCount := map[uint64]*entry.Tombstone{}, 0
+	tombstones := batch.Tombstones{MaxTargets: 1, Fetch: func(_ context.Context, positions []uint64) (found []*entry.Tombstone, _ error) {
+		for _, position := range positions {
+			found, fetchedCount = append(found, byPosition[position]), fetchedCount+1
+		}
+		return found, nil
+	}}
+	records := make([]batch.Record, recordCount)
+	for index := range records {
+		position := uint64(index + 1)
+		stub := entry.Event{KeyHash: entry.KeyHash{1, byte(index)}, ErasedBy: recordCount + position}
+		records[index].Position, records[index].Entry = position, &entry.Entry{Events: []entry.Event{{}, stub}}
+		byPosition[stub.ErasedBy] = &entry.Tombstone{Targets: []entry.Target{{}, {KeyHash: stub.KeyHash, Position: position, Index: 1}}}
+	}
+	testutil.RequireNoError(t, tombstones.CheckStubs(t.Context(), records))
+	testutil.RequireNoError(t, tombstones.CheckStubs(t.Context(), records))
+	for _, index := range []int{0, 255, 256, recordCount - 1} {
+		records[index].Position++
+		if err := tombstones.CheckStubs(t.Context(), records); entry.GetCode(err) != entry.CodeInvalidStub {
+			t.Errorf("CheckStubs returned %v for an uncovered stub in record %d", err, index)
+		}
+		records[index].Position--
+	}
+	if fetchedCount != recordCount {
+		t.Errorf("%d tombstones were fetched, expected %d", fetchedCount, recordCount)
+	}
 }
