@@ -3,6 +3,7 @@ package test
 import (
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -75,4 +76,45 @@ func TestViewOfACountryIsNotReadyOnceAServedShardHasStopped(t *testing.T) {
 	cluster.MustRun("", "revoke", "nl/ams", "--public-key", publicKey)
 	harness.WaitUntil(t, "the view is not ready", func() bool { return !isProbeSuccessful(metricsAddress, "/readyz") })
 	cluster.MustRun("", "get", "nl/rtm", "box", "--view", process.Address)
+}
+
+func TestViewOfACountryIsNotReadyUntilAnAddedPortIsGrantedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	process, publicKey, metricsAddress := newWildcardServer(t, cluster, "view", "nl/*")
+	process.Command = append(process.Command, "--cache-directory", t.TempDir())
+	t.Cleanup(process.Kill)
+	cluster.MustStart(process)
+	cluster.MustRun("", "shard", "create", "nl/ams", "--grants-from", "nl/rtm")
+	for _, holder := range []string{"carrier", "importer"} {
+		cluster.MustRun("", "get", "nl/ams", "box", "--view", process.Address)
+		cluster.MustRun("", "revoke", "nl/ams", "--public-key", publicKey)
+		harness.WaitUntil(t, "the view is not ready", func() bool { return !isProbeSuccessful(metricsAddress, "/readyz") })
+		cluster.MustRun(`{"key":"box","type":"loaded","payload":{"holder":"`+holder+`"}}`, "append", "nl/ams")
+		cluster.MustRun("", "grant", "nl/ams", "--public-key", publicKey, "--subject", "view", "--allow", "read")
+		harness.WaitUntil(t, "the view is ready again", func() bool { return isProbeSuccessful(metricsAddress, "/readyz") })
+		if result := cluster.MustRun("", "get", "nl/ams", "box", "--view", process.Address); !strings.Contains(result.Stdout, holder) {
+			t.Errorf("expected the holder %s in %s", holder, result)
+		}
+	}
+}
+
+func TestRelayOfACountryFollowsAShardAgainAfterANewGrant(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.MustRun("", "shard", "create", "nl/ams", "--grants-from", "nl/rtm")
+	process, publicKey, metricsAddress := newWildcardServer(t, cluster, "relay", "nl/*")
+	cluster.MustStart(process)
+	cluster.MustRun("", "revoke", "nl/rtm", "--public-key", publicKey)
+	harness.WaitUntil(t, "the relay reports the revocation", func() bool { return strings.Contains(process.ReadLogTail(), "permission_denied") })
+	cluster.MustRun("", "grant", "nl/rtm", "--public-key", publicKey, "--subject", "relay", "--allow", "read")
+	harness.WaitUntil(t, "the relay sends a page", func() bool {
+		ctx := harness.NewContext(t)
+		options := client.ConsumerOptions{From: harness.AppendAndGetPosition(t, cluster, 1) + 1, Relays: []string{process.Address}}
+		consumer := testutil.Must(cluster.Client.NewConsumer(ctx, "nl/rtm", options))
+		defer consumer.Close()
+		harness.AppendAndGetPosition(t, cluster, 1)
+		testutil.Must(consumer.Next(ctx))
+		return regexp.MustCompile(`(?m)^chainlog_relay_sent_bytes_total [1-9]`).MatchString(harness.ScrapeMetrics(t, metricsAddress))
+	})
 }

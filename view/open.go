@@ -37,7 +37,7 @@ func Open(ctx context.Context, c *client.Client, definition Definition, shards [
 		}
 		v.group.Go(func() {
 			if err := v.relay.Serve(runContext, handler); err != nil {
-				v.recordFailure(fmt.Errorf("serve on %s: %w", options.Listener.Addr(), err))
+				v.failures.addFailure(fmt.Errorf("serve on %s: %w", options.Listener.Addr(), err))
 			}
 		})
 	} else {
@@ -72,6 +72,7 @@ func newClusterView(ctx context.Context, c *client.Client, definition Definition
 	if err != nil {
 		return nil, err
 	}
+	v.client = c
 	if err := v.checkKeptHeads(ctx, c); err != nil {
 		return nil, errors.Join(err, v.unlockCache())
 	}
@@ -99,7 +100,8 @@ func newClusterSource(ctx context.Context, c *client.Client, name entry.ShardNam
 // attachCluster connects the shard's source to its logger, relay and head file.
 func (s *shardView) attachCluster(cluster *viewsource.Cluster) error {
 	cluster.Logger, cluster.OnAlarm, cluster.Staleness = s.logger, s.reportAlarm, s.trackStaleness()
-	cluster.Relayed = s.view.relay.AddShard(s.name, s.cache.readVerifiedChunk)
+	s.relayed = s.view.relay.AddShard(s.name, s.cache.readVerifiedChunk)
+	cluster.Relayed = s.relayed
 	if s.view.options.CacheDirectory == "" {
 		return nil
 	}

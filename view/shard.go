@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
@@ -31,6 +33,7 @@ type shardView struct {
 	table   table
 	cache   *chunkCache // nil without a CacheDirectory
 	catalog snapshotCatalog
+	relayed *relay.RelayedShard // nil without a Listener
 	// savedState is nil without a CacheDirectory.
 	savedState *savedstate.Store
 
@@ -62,26 +65,44 @@ func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shar
 	return s
 }
 
-// finalError marks an error after which a shard stops for good.
+// finalError marks an error after which a shard stops.
 type finalError struct{ error }
 
-// runLoop follows the log until ctx ends or the shard fails, and then frees the rows.
+// runLoop follows the log until ctx ends or the shard fails permanently.
 func (s *shardView) runLoop(ctx context.Context) {
+	for failure := s.followUntilStopped(ctx); failure != nil; failure = s.followUntilStopped(ctx) {
+		removeFailure := s.view.failures.addFailure(fmt.Errorf("shard %s: %w", s.name, failure))
+		canResume := entry.GetCode(failure) == entry.CodePermissionDenied && slices.Contains(s.view.options.FollowedCountries, s.name.GetCountry())
+		if !canResume || !relay.WaitForReadPermission(ctx, s.view.client, s.name) {
+			return
+		}
+		removeFailure()
+		s.watermark.clearStopReason()
+		s.updateProgress(func(progress *Progress) {
+			progress.Phase, progress.Reason, progress.FailureCode = PhaseStarting, "", ""
+		})
+		s.logger.Info("the key may read the shard again")
+	}
+}
+
+// followUntilStopped follows the log, and then frees the rows. It returns the shard's failure, or nil if ctx has ended.
+func (s *shardView) followUntilStopped(ctx context.Context) error {
 	failure := s.followWithRestarts(ctx)
 	if ctx.Err() != nil {
 		s.watermark.stopServing(entry.Errorf(entry.CodeClosed, "the view of shard %s is closed", s.name))
 		s.resetState()
 		s.setPhase(PhaseStopped, "")
-		return
+		return nil
 	}
 	s.watermark.stopServing(failure)
 	s.resetState()
-	// No further tombstone will reach the cache.
+	// No further tombstone will reach the cache or the relay, and a later start may skip some.
 	s.deleteSavedState()
+	s.relayed.DropContent()
 	failure = errors.Join(failure, s.cache.retainChunks(nil))
 	s.updateProgress(func(progress *Progress) { progress.FailureCode = entry.GetCode(failure) })
 	s.setPhase(PhaseStopped, failure.Error())
-	s.view.recordFailure(fmt.Errorf("shard %s: %w", s.name, failure))
+	return failure
 }
 
 // followWithRestarts starts the shard again after each error that another start can avoid.

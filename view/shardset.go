@@ -47,7 +47,7 @@ func (v *View) followNewShards(ctx context.Context, c *client.Client) {
 	for name := range c.WatchNewShards(ctx, v.options.FollowedCountries, v.ListShards()) {
 		if err := v.addShard(ctx, c, name); err != nil && ctx.Err() == nil {
 			v.options.Logger.Error("a new shard cannot be added", "shard", name, "error", err)
-			v.recordFailure(fmt.Errorf("add shard %s: %w", name, err))
+			v.failures.addFailure(fmt.Errorf("add shard %s: %w", name, err))
 		}
 	}
 }

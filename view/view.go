@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
@@ -47,6 +48,7 @@ type Options struct {
 	Relays []string
 	// FollowedCountries, such as "nl", makes the view add each further shard of those countries
 	// once the client's key may read it. Reads of such a shard wait for that until their deadline.
+	// A shard of those countries that stops for lack of the read permission starts again once the key has it.
 	FollowedCountries []string
 
 	// Attest makes the view upload and attest a snapshot at each checkpoint, in
@@ -92,15 +94,13 @@ type View struct {
 
 	// relay is set if there is a Listener.
 	relay *relay.Relay
-	// staleness is nil for a log in memory.
+	// client and staleness are nil for a log in memory.
+	client    *client.Client
 	staleness *staleness.Monitor
 
-	cancel context.CancelFunc
-	group  sync.WaitGroup
-	// failed is closed when failure is set, by the first shard that stops for good.
-	failed   chan struct{}
-	failOnce sync.Once
-	failure  error
+	cancel   context.CancelFunc
+	group    sync.WaitGroup
+	failures failureList
 	// unlockCache is set if there is a CacheDirectory.
 	unlockCache func() error
 }
@@ -139,7 +139,7 @@ func newView(definition Definition, sources map[entry.ShardName]viewsource.Sourc
 	definition.Expiry = maps.Clone(definition.Expiry)
 	options.FollowedCountries = slices.Clone(options.FollowedCountries)
 
-	v := &View{definition: definition, options: options, failed: make(chan struct{})}
+	v := &View{definition: definition, options: options, failures: failureList{added: make(chan struct{})}}
 	shards := map[entry.ShardName]*shardView{}
 	for name, source := range sources {
 		shards[name] = newShardView(v, name, source)
@@ -163,13 +163,6 @@ func (v *View) startShards() context.Context {
 	return ctx
 }
 
-func (v *View) recordFailure(err error) {
-	v.failOnce.Do(func() {
-		v.failure = err
-		close(v.failed)
-	})
-}
-
 // ListShards returns the view's shards in ascending order.
 func (v *View) ListShards() []entry.ShardName { return slices.Clone(v.shards.Load().names) }
 
@@ -183,18 +176,6 @@ func (v *View) WaitUntilReady(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// WaitForFailure returns the reason for which the first shard stopped, such as a
-// fork or a revoked read permission, or nil when ctx ends first. A stopped shard
-// refuses reads; the others carry on. Unreachable nodes are no failure.
-func (v *View) WaitForFailure(ctx context.Context) error {
-	select {
-	case <-v.failed:
-		return v.failure
-	case <-ctx.Done():
-		return nil
-	}
 }
 
 // Close stops the view and frees its rows. Reads then fail with CodeClosed.

@@ -14,7 +14,7 @@ type watermark struct {
 	mutex sync.Mutex
 	// position is 0 while the shard serves none.
 	position uint64
-	// stopReason is set once the shard will never serve again.
+	// stopReason is set while the shard is stopped.
 	stopReason error
 	// waiters maps a channel to the position at which it is closed.
 	waiters map[chan struct{}]uint64
@@ -44,6 +44,12 @@ func (w *watermark) stopServing(reason error) {
 	defer w.mutex.Unlock()
 	w.position, w.stopReason = 0, reason
 	w.wakeWaiters(math.MaxUint64)
+}
+
+func (w *watermark) clearStopReason() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.stopReason = nil
 }
 
 func (w *watermark) wakeWaiters(position uint64) {

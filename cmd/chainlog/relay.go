@@ -82,19 +82,25 @@ func (app *application) runRelay(ctx context.Context, server *relay.Relay, shard
 	logger := app.newLogger()
 	// followShard fails only if its shard was the last one running.
 	followShard := func(shard entry.ShardName, onStarted func()) error {
-		err := fmt.Errorf("shard %s: %w", shard, server.FollowShard(groupContext, shard, onStarted))
-		if groupContext.Err() != nil {
-			return err
+		for {
+			err := fmt.Errorf("shard %s: %w", shard, server.FollowShard(groupContext, shard, onStarted))
+			if groupContext.Err() != nil {
+				return err
+			}
+			if entry.GetCode(err).IsIntegrityFailure() {
+				integrityFailure.Store(&err)
+			}
+			if runningCount.Add(-1) == 0 {
+				return *cmp.Or(integrityFailure.Load(), &err)
+			}
+			logger.Error("a shard is no longer relayed", "error", err)
+			onStarted()
+			if entry.GetCode(err) != entry.CodePermissionDenied || !relay.WaitForReadPermission(groupContext, app.logClient, shard) {
+				return nil
+			}
+			runningCount.Add(1)
+			logger.Info("the key may read the shard again", "shard", shard)
 		}
-		if entry.GetCode(err).IsIntegrityFailure() {
-			integrityFailure.Store(&err)
-		}
-		if runningCount.Add(-1) == 0 {
-			return *cmp.Or(integrityFailure.Load(), &err)
-		}
-		logger.Error("a shard is no longer relayed", "error", err)
-		onStarted()
-		return nil
 	}
 	for _, shard := range shards {
 		group.Go(func() error {

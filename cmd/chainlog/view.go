@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -145,7 +146,13 @@ func (app *application) resolveReadableShards(ctx context.Context, pattern strin
 
 // superviseView reports the view's start, and returns when ctx ends or the view fails.
 func (app *application) superviseView(ctx context.Context, v *view.View, initialShards []entry.ShardName, countries []string, metricsAddress string, logger *slog.Logger) (result error) {
-	checkReadiness := func() error { return checkViewReadiness(v, initialShards, countries) }
+	var hasStarted atomic.Bool
+	checkReadiness := func() error {
+		if hasStarted.Load() {
+			return checkViewReadiness(v, nil, countries)
+		}
+		return checkViewReadiness(v, initialShards, countries)
+	}
 	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, checkReadiness, v.NewCollector())
 	if err != nil {
 		return err
@@ -157,6 +164,7 @@ func (app *application) superviseView(ctx context.Context, v *view.View, initial
 		err := wait.RetryUntilSuccess(waitContext, viewProgressInterval/20, checkReadiness)
 		cancel()
 		if err == nil {
+			hasStarted.Store(true)
 			if err := app.printReady(); err != nil {
 				return err
 			}
@@ -174,12 +182,16 @@ func (app *application) superviseView(ctx context.Context, v *view.View, initial
 			}
 		}
 	}
-	failure := v.WaitForFailure(ctx)
 	// Once the view is ready, a shard that stops does not take the others with it.
-	for count := countStoppedShards(v); count > 0 && count < len(v.ListShards()) && ctx.Err() == nil; count = countStoppedShards(v) {
-		wait.Sleep(ctx, viewProgressInterval)
+	for ; ; wait.Sleep(ctx, viewProgressInterval) {
+		failure := v.WaitForFailure(ctx)
+		count := countStoppedShards(v)
+		// A shard may have started again between the two calls.
+		isShardFailure := count > 0 || entry.GetCode(failure) == entry.CodePermissionDenied
+		if ctx.Err() != nil || !isShardFailure || count == len(v.ListShards()) {
+			return failure
+		}
 	}
-	return failure
 }
 
 func countStoppedShards(v *view.View) (count int) {
@@ -191,20 +203,19 @@ func countStoppedShards(v *view.View) (count int) {
 	return count
 }
 
-// checkViewReadiness fails unless every one of initialShards serves. A shard that was added later
-// does not count, or opening a port would make all views of a country unready at once. Nor does one
-// of countries that the key may not read, provided that another shard serves. One that was served before
-// still counts, because it needs a restart.
+// checkViewReadiness fails unless each of initialShards serves, and each shard that has served before.
+// Any other does not count, or opening a port would make all views of a country unready at once. Nor does
+// one of countries that the key has never been able to read, provided that another shard serves.
 func checkViewReadiness(v *view.View, initialShards []entry.ShardName, countries []string) error {
 	result := errors.New("the key may read none of the view's shards")
 	for _, status := range v.GetStatus() {
-		isUnreadable := !status.HasServed && status.FailureCode == entry.CodePermissionDenied && slices.Contains(countries, status.Shard.GetCountry())
+		isUnreadable := status.FailureCode == entry.CodePermissionDenied && slices.Contains(countries, status.Shard.GetCountry())
 		switch {
 		case status.Phase == view.PhaseServing:
 			result = nil
 		case status.FailureCode.IsIntegrityFailure():
 			return entry.Errorf(status.FailureCode, "%s is %s", status.Shard, status.Describe())
-		case slices.Contains(initialShards, status.Shard) && !isUnreadable:
+		case status.HasServed, slices.Contains(initialShards, status.Shard) && !isUnreadable:
 			return fmt.Errorf("%s is %s", status.Shard, status.Describe())
 		}
 	}

@@ -205,6 +205,14 @@ func (r *Relay) removeShard(shard *RelayedShard) {
 	shard.readers.staleness.Close()
 }
 
+// DropContent drops the shard's pages and chunks. Call it when no further tombstone will reach them.
+func (s *RelayedShard) DropContent() {
+	if s != nil {
+		s.feed.DropPages()
+		s.chunks.clear()
+	}
+}
+
 // PublishPages implements subscriber.Relay.
 func (s *RelayedShard) PublishPages(state subscriber.ReaderState, pages []*api.Page, records []verifier.Record) {
 	s.readers.state.Store(&state)
