@@ -3,6 +3,6 @@
 - **Found by:** an independent model-run test of the views.
 - **Symptom:** At a second mass restart within a minute, most of 24 views stalled for 10 to 30 s.
 - **Cause:** Each view asked a random replica for its parents, and each replica had a tree of its own.
-- **Fix:** All views ask the replicas in an order that the manifest sets. Chunk requests still have no cycle check: if the first replica answers only some views at two restarts, a cycle can form, which the 10 s timeout ends.
-- **Test:** `TestAllViewsAskOneReplicaForTheTreeOfAManifest`.
-- **Cost:** None.
+- **Fix:** All views ask the replicas in an order that the manifest sets. If the first replica answers only some views, they still join different trees. So a request carries the index of its tree, and a relay in an earlier tree fetches nothing for it.
+- **Tests:** `TestAllViewsAskOneReplicaForTheTreeOfAManifest`, `TestViewsInTheTreesOfTwoReplicasDoNotWaitForEachOther`.
+- **Cost:** The field `tree_index` in `GetChunkRequest`, which earlier versions ignore.

@@ -104,7 +104,11 @@ func (s *RelayedShard) getChunk(ctx context.Context, request *api.GetChunkReques
 			return NewChunkResponse(request, chunk), nil
 		}
 	}
-	fetched, err := NewDownload(s.relay.client, s.name, manifestHash, s).fetchShared(ctx, chunkHash, func(data []byte) error {
+	download := NewDownload(s.relay.client, s.name, manifestHash, s)
+	if treeIndex := download.assignSources(ctx); treeIndex < request.TreeIndex {
+		return nil, entry.Errorf(entry.CodeNotFound, "this relay lacks chunk %s, and fetches none for tree_index %d, which is above its own %d", chunkHash, request.TreeIndex, treeIndex)
+	}
+	fetched, err := download.fetchShared(ctx, chunkHash, func(data []byte) error {
 		chunk, err := snapshot.DecodeChunk(data)
 		if err == nil && chunk.Hash != chunkHash {
 			return entry.Errorf(entry.CodeInvalidSnapshot, "a copy of chunk %s has hash %s", chunkHash, chunk.Hash)

@@ -39,6 +39,8 @@ type Download struct {
 
 	mutex      sync.Mutex
 	isAssigned bool
+	// treeIndex is that of api.GetChunkRequest.
+	treeIndex uint32
 	// stripes holds each stripe's sources that have not failed: its relays, nearest first, and one replica.
 	stripes [][]*chunkSource
 }
@@ -101,11 +103,12 @@ func (d *Download) fetchAndKeep(ctx context.Context, hash entry.Hash, check func
 }
 
 func (d *Download) fetchFromSources(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) (fetchedChunk, error) {
+	treeIndex := d.assignSources(ctx)
 	// accepted keeps a slower replica's copy from reaching check after one has passed.
 	var checkMutex sync.Mutex
 	var accepted fetchedChunk
 	fetch := func(ctx context.Context, service apiconnect.SnapshotServiceClient) (fetchedChunk, error) {
-		response, err := service.GetChunk(ctx, connect.NewRequest(&api.GetChunkRequest{Shard: string(d.shard), ManifestHash: d.manifestHash[:], ChunkHash: hash[:], AcceptsCompressed: true}))
+		response, err := service.GetChunk(ctx, connect.NewRequest(&api.GetChunkRequest{Shard: string(d.shard), ManifestHash: d.manifestHash[:], ChunkHash: hash[:], AcceptsCompressed: true, TreeIndex: treeIndex}))
 		if err != nil {
 			return fetchedChunk{}, excludeSourceIfMissing(err)
 		}
@@ -145,17 +148,25 @@ func excludeSourceIfMissing(err error) error {
 	return err
 }
 
+// assignSources returns d.treeIndex. The first call asks a replica for the sources.
+func (d *Download) assignSources(ctx context.Context) uint32 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isAssigned {
+		d.isAssigned = true
+		d.stripes, d.treeIndex = d.listSources(ctx)
+	}
+	return d.treeIndex
+}
+
 // acquireSource counts a request to the nearest source of a chunk that has not failed, or returns nil.
-// The first call asks a replica for the sources.
 //
 // Each source gets every chunk for itself, so one stripe's can take over from another's. Otherwise one
 // slow link would set the pace of all views below it.
 func (d *Download) acquireSource(ctx context.Context, hash entry.Hash) *chunkSource {
+	d.assignSources(ctx)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.isAssigned {
-		d.isAssigned, d.stripes = true, d.listSources(ctx)
-	}
 	if len(d.stripes) == 0 {
 		return nil
 	}
@@ -194,7 +205,7 @@ func (d *Download) createRelaySources(assigned []*api.ChunkStripe) [][]*chunkSou
 
 // listSources asks the replicas in an order that the manifest sets, so that all views join the same
 // trees. It returns nothing if none answers, which leaves client.CallReplicas.
-func (d *Download) listSources(ctx context.Context) [][]*chunkSource {
+func (d *Download) listSources(ctx context.Context) (_ [][]*chunkSource, treeIndex uint32) {
 	request := &api.AssignChunkSourceRequest{Shard: string(d.shard), ManifestHash: d.manifestHash[:]}
 	if d.relayed != nil {
 		request.RelayOffer, _ = d.relayed.GetOffer()
@@ -203,15 +214,16 @@ func (d *Download) listSources(ctx context.Context) [][]*chunkSource {
 		callContext, cancel := context.WithTimeout(ctx, chosenReplicaTimeout)
 		response, err := replicas[0].service.AssignChunkSource(callContext, connect.NewRequest(request))
 		if cancel(); err != nil {
+			treeIndex++
 			continue
 		}
 		stripes := d.createRelaySources(response.Msg.GetStripes())
 		for index := range stripes {
 			stripes[index] = append(stripes[index], replicas[index%len(replicas)])
 		}
-		return stripes
+		return stripes, treeIndex
 	}
-	return nil
+	return nil, treeIndex
 }
 
 func (d *Download) listReplicas(ctx context.Context) (replicas []*chunkSource) {

@@ -581,8 +581,11 @@ type GetChunkRequest struct {
 	ManifestHash      []byte                 `protobuf:"bytes,2,opt,name=manifest_hash,json=manifestHash,proto3" json:"manifest_hash,omitempty"`
 	ChunkHash         []byte                 `protobuf:"bytes,3,opt,name=chunk_hash,json=chunkHash,proto3" json:"chunk_hash,omitempty"`
 	AcceptsCompressed bool                   `protobuf:"varint,4,opt,name=accepts_compressed,json=acceptsCompressed,proto3" json:"accepts_compressed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The number of replicas that failed to assign the caller's sources. A relay with a lower number
+	// fetches nothing for it, since the trees of two replicas can form a cycle.
+	TreeIndex     uint32 `protobuf:"varint,5,opt,name=tree_index,json=treeIndex,proto3" json:"tree_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChunkRequest) Reset() {
@@ -641,6 +644,13 @@ func (x *GetChunkRequest) GetAcceptsCompressed() bool {
 		return x.AcceptsCompressed
 	}
 	return false
+}
+
+func (x *GetChunkRequest) GetTreeIndex() uint32 {
+	if x != nil {
+		return x.TreeIndex
+	}
+	return 0
 }
 
 type GetChunkResponse struct {
@@ -888,13 +898,15 @@ const file_chainlog_v1_snapshot_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\"1\n" +
 	"\x13GetManifestResponse\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x9a\x01\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xb9\x01\n" +
 	"\x0fGetChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x1d\n" +
 	"\n" +
 	"chunk_hash\x18\x03 \x01(\fR\tchunkHash\x12-\n" +
-	"\x12accepts_compressed\x18\x04 \x01(\bR\x11acceptsCompressed\"M\n" +
+	"\x12accepts_compressed\x18\x04 \x01(\bR\x11acceptsCompressed\x12\x1d\n" +
+	"\n" +
+	"tree_index\x18\x05 \x01(\rR\ttreeIndex\"M\n" +
 	"\x10GetChunkResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12#\n" +
 	"\ris_compressed\x18\x02 \x01(\bR\fisCompressed\"\x8f\x01\n" +
