@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxOfferCount is the number of latest, sufficiently attested snapshots that one
-	// start tries. Replicas keep fewer per version, so older ones are gone.
+	// start tries for each set of attesters. Replicas keep fewer per version, so older ones are gone.
 	maxOfferCount = 6
 	// firstSearchLength is the number of positions below the head that are searched
 	// first for attestations. Each further range is searchGrowthFactor times as long.
@@ -54,6 +54,16 @@ func (o *snapshotOffer) listDistinctGrants(held snapshot.HeldKeys, checkGrant fu
 		}
 	}
 	return grants
+}
+
+// formatGrants returns equal strings for offers that are attested under the same grants.
+func (o *snapshotOffer) formatGrants() string {
+	var grants []uint64
+	for _, record := range o.attestations {
+		grants = append(grants, record.Entry.Grant)
+	}
+	slices.Sort(grants)
+	return fmt.Sprint(slices.Compact(grants))
 }
 
 func (o *snapshotOffer) getLastPosition() uint64 {

@@ -43,7 +43,7 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) 
 		return nil, viewsource.StreamOptions{}, err
 	}
 	s.requestRecentSnapshot(ctx, start, head, 0)
-	for failed := []*snapshotOffer(nil); len(failed) < maxOfferCount; {
+	for failed := []*snapshotOffer(nil); ; {
 		offer, err := s.chooseOffer(ctx, failed)
 		if err != nil {
 			return nil, viewsource.StreamOptions{}, err
@@ -70,11 +70,15 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) 
 }
 
 // chooseOffer returns the latest sufficiently attested offer that is not among
-// failed, or nil. It reports why it passes over the latest ones.
+// failed, and whose attesters have fewer than maxOfferCount there, or nil. It reports why it passes over the latest ones.
 func (s *shardView) chooseOffer(ctx context.Context, failed []*snapshotOffer) (*snapshotOffer, error) {
 	minCount := s.view.options.MinAttestationCount
+	failureCounts := map[string]int{}
+	for _, offer := range failed {
+		failureCounts[offer.formatGrants()]++
+	}
 	chosen, err := s.catalog.findOffer(ctx, func(offer *snapshotOffer) bool {
-		return !slices.Contains(failed, offer) && s.catalog.checkOffer(offer, minCount) == nil
+		return !slices.Contains(failed, offer) && s.catalog.checkOffer(offer, minCount) == nil && failureCounts[offer.formatGrants()] < maxOfferCount
 	})
 	for index, offer := range s.catalog.offers {
 		if offer == chosen || index == maxOfferCount {

@@ -457,3 +457,15 @@ func (s heldStream) ReadRecords(ctx context.Context) ([]client.Record, error) {
 		return nil, ctx.Err()
 	}
 }
+
+func TestUnavailableSnapshotsOfOneKeyWithTwoGrantsHideNoOtherSnapshot(t *testing.T) {
+	f, checkpoint := newRestoreFixture(t)
+	rotated, renewed := f.Log.AddWriter("a", entry.PermissionAttest), f.Log.AddWriter("a", entry.PermissionAttest)
+	rotated.Rotate(rotated, logtest.NewSigner("second key"))
+	for range maxOfferCount + 1 {
+		manifest := f.forgeSnapshot()
+		manifest.Chunks[0].Hash[0]++
+		f.attestManifest(manifest, rotated, renewed)
+	}
+	f.openView(f.Source, Options{}).requireFallback(checkpoint, "not_found")
+}
