@@ -432,3 +432,17 @@ func TestHoldingsReadNoHistoryOfChildrenUnchangedSinceErasureOfContainer(t *test
 		t.Errorf("Keys = %v after %d searches, expected only tote after 1", page.Keys, searchCount)
 	}
 }
+
+func TestHoldingsReadNoHistoryOfChildrenWithOtherEventsSinceErasureOfContainer(t *testing.T) {
+	v, source, writer := openViewOfReusedTote(t, 3*rowsPerStep)
+	source.Log.Admin.EraseKey("tote")
+	for number := range 3 * rowsPerStep {
+		writer.AppendEvent("scanned", fmt.Sprint("item", number), `{}`)
+	}
+	position := writer.AppendEvent("loaded", "tote", `{"holder":"carrier"}`)
+	source.Publish()
+	page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", position, 5))
+	if searchCount := source.searchCount.Load(); !slices.Equal(page.Keys, []string{"tote"}) || searchCount != 1 {
+		t.Errorf("Keys = %v after %d searches, expected only tote after 1", page.Keys, searchCount)
+	}
+}

@@ -37,6 +37,8 @@ const (
 	repeatedLink
 	// erasedEvent has the maximum order of an erased event, which may have ended a link. A row keeps only the latest.
 	erasedEvent
+	// lastRepeatedPacking has the address of the latest delivery of a packing that the row had already.
+	lastRepeatedPacking
 	factKindCount
 
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the
@@ -90,7 +92,9 @@ func (f fact) getOrder() eventOrder {
 func (f fact) getStatedTime() int64   { return int64(binary.BigEndian.Uint64(f[3:])) }
 func (f fact) getFingerprint() uint64 { return binary.BigEndian.Uint64(f[19:]) }
 func (f fact) getValue() []byte       { return f[factHeaderSize:] }
-func (f fact) startsLink() bool       { return f.getKind() == aggregated || f.getKind() == associated }
+func (f fact) startsLink() bool       { return f.getKind().startsLink() }
+
+func (k factKind) startsLink() bool { return k == aggregated || k == associated }
 
 func (s *statement) appendFact(buffer []byte, kind factKind, value string) []byte {
 	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(kind)), uint16(len(value)))
@@ -209,7 +213,11 @@ func (l *factLimiter) limitLastFact(buffer []byte, start int) []byte {
 
 // appendMergedFacts appends the list that results from applying s to facts.
 func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCount int) []byte {
-	if s.claimCount == 0 || s.isRedundant(facts) {
+	if s.claimCount != 0 && s.isRedundant(facts) {
+		repetition := s.describeRepetition()
+		s = &repetition
+	}
+	if s.claimCount == 0 {
 		return append(buffer, facts...)
 	}
 	limiter := factLimiter{maxCount: maxFactCount}
@@ -237,7 +245,17 @@ func (s *statement) removesFact(f fact) bool {
 	if s.isWithdrawal() {
 		return f.getFingerprint() == s.fingerprint
 	}
-	return s.claims[0].kind == erasedEvent && f.getKind() == erasedEvent
+	kind := s.claims[0].kind
+	return kind == f.getKind() && (kind == erasedEvent || kind == lastRepeatedPacking)
+}
+
+// describeRepetition returns what a row keeps of a redundant statement.
+func (s *statement) describeRepetition() statement {
+	repetition := statement{order: eventOrder{s.order.logTime, s.order.logTime, s.order.address}, statedTime: s.order.logTime}
+	if s.claims[s.claimCount-1].kind.startsLink() {
+		repetition.addClaim(lastRepeatedPacking, "")
+	}
+	return repetition
 }
 
 // isRedundant reports whether facts has an earlier delivery of s, or its withdrawal.

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"sort"
-
-	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // link is an interval in which a child had one parent.
@@ -74,15 +72,14 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 	return links, gaps
 }
 
-// mayHaveDeliveryAfterErasure reports whether the child's last event may follow the erasure of the link's parent.
-// The lastPosition of a state merged from several rows may belong to another shard.
+// mayHaveDeliveryAfterErasure reports whether a repeated packing of the child may follow the erasure of the link's parent.
+// In a state merged from several rows, its position may belong to another shard.
 func (r *resolver) mayHaveDeliveryAfterErasure(child *state, l link) bool {
-	if len(child.shardFacts) > 1 {
-		return true
-	}
-	l.start.address = child.lastPosition * entry.MaxEvents
-	_, isErased := r.checkParentHistory(child, &l)
-	return !isErased
+	return slices.ContainsFunc(newFactSeries(child.facts, lastRepeatedPacking).facts, func(repetition fact) bool {
+		l.start = repetition.getOrder()
+		_, isErased := r.checkParentHistory(child, &l)
+		return !isErased || len(child.shardFacts) > 1
+	})
 }
 
 // checkDeliveries applies checkParentHistory to the link's event and to its repetitions. It reports whether any is covered, and whether all are erased.
