@@ -31,7 +31,7 @@ const (
 	associationEmptied
 	// firstParentEvent has the address of the event that set state.mayBeParent.
 	firstParentEvent
-	// keyErasure has the address of the latest erasure of the whole key. Only a history gives it.
+	// keyErasure has the address of the latest erasure of the whole key, and the log time of the last event before it. Only a history gives it.
 	keyErasure
 	// repeatedLink has the order and fingerprint of a later delivery of a link's event. Only mergeFacts gives it.
 	repeatedLink

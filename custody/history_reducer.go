@@ -15,6 +15,8 @@ type historyReducer struct {
 	bounded []byte
 	// complete has its facts in the log's order, with repeated and withdrawn ones.
 	complete state
+	// lastLogTime is that of the latest event, erased or not.
+	lastLogTime int64
 }
 
 func (r *historyReducer) AddEvent(event *view.Event) {
@@ -24,6 +26,7 @@ func (r *historyReducer) AddEvent(event *view.Event) {
 		return
 	}
 	s, parsed := &r.complete, parseStatement(event)
+	r.lastLogTime = parsed.order.logTime
 	if s.updateHeader(event, &parsed) {
 		s.facts = appendAddressFact(s.facts, firstParentEvent, parsed.order.logTime, parsed.order.address)
 	}
@@ -39,7 +42,7 @@ func (r *historyReducer) hasCompleteState() bool {
 
 func (r *historyReducer) EraseKey(position uint64) {
 	if r.bounded = nil; r.hasCompleteState() {
-		r.complete = state{facts: appendAddressFact(nil, keyErasure, 0, position*entry.MaxEvents)}
+		r.complete = state{facts: appendAddressFact(nil, keyErasure, r.lastLogTime, position*entry.MaxEvents)}
 	}
 }
 

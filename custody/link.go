@@ -14,6 +14,8 @@ type link struct {
 	start, end eventOrder
 	// isUnknown reports that the parent's key was erased after every delivery of the link's event. Such a link ends at its start.
 	isUnknown bool
+	// isUnpacked reports that an unpacking names the child at end, which confirms that the link lasted until then.
+	isUnpacked bool
 	// isEndUncertain reports that an erased event may have ended the link at any time between start and end.
 	isEndUncertain bool
 }
@@ -50,10 +52,9 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 			if l.end, l.isUnknown = findEnd(nextStart, false), isErased; isErased {
 				l.end = l.start
 			}
-			if erasures.hasFactAfter(l.start) || r.getSeries(l.parent, erasedEvent).hasFactAfter(l.start) {
-				// An unpacking that names the child confirms that the link lasted until then.
-				l.isEndUncertain = l.end == emptyings.findNext(l.start, nextStart, nil, false)
-			}
+			l.isUnpacked = !isErased && l.end != emptyings.findNext(l.start, nextStart, nil, false)
+			l.isEndUncertain = !l.isUnpacked && (erasures.hasFactAfter(l.start) || r.getSeries(l.parent, erasedEvent).hasFactAfter(l.start) ||
+				r.isErasedInOtherShard(childKey, child, l) || r.isErasedInOtherShard(l.parentKey, child, l))
 			// Only the child's history has a delivery that follows the erasure.
 			if l.start.isBefore(deletions.eviction) || isErased && r.mayHaveDeliveryAfterErasure(child, l) {
 				addGap(childKey)

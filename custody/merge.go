@@ -26,6 +26,9 @@ type Merger struct {
 	relatedKeys []string
 	// incompleteKeys collects resolver.incompleteKeys for CompleteAnswers.
 	incompleteKeys []string
+	// linkedRows collects resolver.linkedRows, and checkedRows the results of TakeUncheckedKeys.
+	linkedRows, checkedRows map[RowAddress]bool
+	keyErasures             map[string][]shardErasure
 	// resolver caches the facts of parents between answers, until the rows change.
 	resolver resolver
 }
@@ -106,9 +109,9 @@ func (m *Merger) markLoaded(key string) (wasLoaded bool) {
 func (m *Merger) AddRows(rows StoredRows) error {
 	m.resolver = resolver{}
 	for _, row := range rows.Rows {
-		added, err := decodeState(row.State)
-		if err != nil || !added.facts.isWellFormed() {
-			return fmt.Errorf("a custody row of %d bytes from shard %s does not decode", len(row.State), rows.Shard)
+		added, err := decodeStoredRow(rows.Shard, row)
+		if err != nil {
+			return err
 		}
 		for _, child := range row.ChildKeys {
 			m.relatedKeys = append(m.relatedKeys, string(child))
@@ -125,6 +128,14 @@ func (m *Merger) AddRows(rows StoredRows) error {
 		}
 	}
 	return nil
+}
+
+func decodeStoredRow(shard entry.ShardName, row StoredRow) (state, error) {
+	decoded, err := decodeState(row.State)
+	if err != nil || !decoded.facts.isWellFormed() {
+		return state{}, fmt.Errorf("a custody row of %d bytes from shard %s does not decode", len(row.State), shard)
+	}
+	return decoded, nil
 }
 
 func (m *Merger) getOrCreateRow(key string) *mergedRow {
@@ -206,8 +217,9 @@ func (m *Merger) GetShipment(key string) *Shipment {
 		return nil
 	}
 	r, key := &m.resolver, epcis.NormalizeIdentifier(key)
-	r.rows, r.incompleteKeys = m, nil
+	r.rows, r.incompleteKeys, r.keyErasures = m, nil, m.keyErasures
 	shipment := r.buildShipment(key, &row.state)
+	m.addLinkedRows(r.linkedRows)
 	if !isLive {
 		// Erasure has removed the key from memory, so no list of holdings can have it.
 		shipment.Holder, shipment.HolderTime = "", time.Time{}
@@ -223,10 +235,11 @@ func (m *Merger) GetShipment(key string) *Shipment {
 // ListHeldKeys returns the Shipment.Key of each loaded shipment that party holds, in ascending order.
 func (m *Merger) ListHeldKeys(party string) (keys []string) {
 	party = epcis.NormalizeIdentifier(party)
-	r := &resolver{rows: m}
+	r := &resolver{rows: m, keyErasures: m.keyErasures}
 	for key, row := range m.shipments {
 		if row.isInMemory && string(r.findPossession(key, &row.state).holder) == party {
 			keys = append(keys, row.addresses[0].Key)
+			m.addLinkedRows(r.linkedRows)
 		}
 	}
 	m.incompleteKeys = append(m.incompleteKeys, r.incompleteKeys...)

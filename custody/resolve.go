@@ -20,6 +20,10 @@ type resolver struct {
 	rows rowSource
 	// incompleteKeys are the normalized keys whose histories may change the answers so far.
 	incompleteKeys []string
+	// keyErasures has the known erasures of normalized keys.
+	keyErasures map[string][]shardErasure
+	// linkedRows has both keys and the shard of each link without isUnpacked that the last holder may depend on.
+	linkedRows []RowAddress
 	// series caches the facts of parents.
 	series map[seriesKey]factSeries
 	// parentLinks caches the results of listLinks for parents.
@@ -103,12 +107,16 @@ func (s *state) findOwnPossession(limit eventOrder) possession {
 // findPossession returns the latest hand-over of the shipment, or of an ancestor up to the end of
 // the links that lead to it. The holder is unknown if it depends on whether an erased event ended a link.
 func (r *resolver) findPossession(key string, shipment *state) possession {
+	r.linkedRows = nil
 	latest, hasUncertainLink := r.searchHandOvers(key, shipment, false)
 	// The result is monotonic in each link's end, so the two extremes bound all other cases.
 	if hasUncertainLink {
 		if earliest, _ := r.searchHandOvers(key, shipment, true); earliest.order != latest.order {
 			latest.holder = nil
 		}
+	}
+	if len(latest.holder) == 0 || latest.order == shipment.findOwnPossession(maxOrder).order {
+		r.linkedRows = nil
 	}
 	return latest
 }
@@ -151,6 +159,9 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 				latest = possession{order: l.end}
 			case !isSearched || searchedLimit.isBefore(l.end):
 				limits[l.parentKey] = l.end
+				if shard := current.state.getFactShard(l.start); shard != "" && !l.isUnpacked {
+					r.linkedRows = append(r.linkedRows, RowAddress{shard, current.key}, RowAddress{shard, l.parentKey})
+				}
 				queue = append(queue, ancestor{l.parentKey, l.parent, l.end})
 			}
 		}

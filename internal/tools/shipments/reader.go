@@ -20,7 +20,11 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
-const maxConcurrentShards = 16
+const (
+	maxConcurrentShards = 16
+	// maxHistoriesPerCall keeps a call of loadKeyErasures within a view's deadline.
+	maxHistoriesPerCall = 256
+)
 
 // Reader answers from the views of several shards.
 type Reader struct {
@@ -74,15 +78,52 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*custody.Merger,
 	}
 }
 
+// completeAnswers calls answer, which queries merger, until no history can change its results.
+func (r *Reader) completeAnswers(ctx context.Context, merger *custody.Merger, listsChildren bool, answer func()) error {
+	for {
+		err := merger.CompleteAnswers(answer, func(keys []string, hasAllFacts bool) ([]custody.StoredRows, error) {
+			return r.readRows(ctx, keys, listsChildren, hasAllFacts)
+		})
+		if err != nil {
+			return err
+		}
+		if hasErasure, err := r.loadKeyErasures(ctx, merger); err != nil || !hasErasure {
+			return err
+		}
+	}
+}
+
+// loadKeyErasures reads the histories of the merger's unchecked keys, and reports whether any was erased.
+func (r *Reader) loadKeyErasures(ctx context.Context, merger *custody.Merger) (hasErasure bool, _ error) {
+	keys := map[entry.ShardName][]string{}
+	for _, query := range r.Queries {
+		keys[query.Shard] = merger.TakeUncheckedKeys(query.Shard)
+	}
+	results, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
+		result := custody.StoredRows{Shard: query.Shard}
+		for part := range slices.Chunk(keys[query.Shard], maxHistoriesPerCall) {
+			rows, err := r.Views.GetRows(ctx, query, part, false, true)
+			if err != nil {
+				return result, err
+			}
+			result.Rows = append(result.Rows, rows.Rows...)
+		}
+		return result, nil
+	})
+	for _, rows := range results {
+		isErased, addErr := merger.AddKeyErasures(rows)
+		hasErasure, err = hasErasure || isErased, cmp.Or(err, addErr)
+	}
+	return hasErasure, err
+}
+
 // GetShipment returns the custody of key, or nil if no shard has its row.
 func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *custody.Shipment, _ error) {
 	merger, err := r.loadAncestry(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	err = merger.CompleteAnswers(func() { shipment = merger.GetShipment(key) }, func(keys []string, hasAllFacts bool) ([]custody.StoredRows, error) {
-		return r.readRows(ctx, keys, false, hasAllFacts)
-	})
+	err = r.completeAnswers(ctx, merger, false, func() { shipment = merger.GetShipment(key) })
 	if err != nil || shipment == nil {
 		return nil, err
 	}
@@ -140,12 +181,9 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 	}
 	// Another row can have a later hand-over of a candidate, or the contents of one that is a container.
 	merger := new(custody.Merger)
-	readRows := func(keys []string, hasAllFacts bool) ([]custody.StoredRows, error) {
-		return r.readRows(ctx, keys, true, hasAllFacts)
-	}
-	err = merger.LoadKeys(append(candidates, expiredKeys...), func(keys []string) ([]custody.StoredRows, error) { return readRows(keys, false) })
+	err = merger.LoadKeys(append(candidates, expiredKeys...), func(keys []string) ([]custody.StoredRows, error) { return r.readRows(ctx, keys, true, false) })
 	if err == nil {
-		err = merger.CompleteAnswers(func() { holdings.Keys = merger.ListHeldKeys(party) }, readRows)
+		err = r.completeAnswers(ctx, merger, true, func() { holdings.Keys = merger.ListHeldKeys(party) })
 	}
 	if err != nil {
 		return Holdings{}, err

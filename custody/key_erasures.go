@@ -1,0 +1,74 @@
+package custody
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+)
+
+// shardErasure says that a tombstone in shard erased all of a key's events there, up to the order end.
+type shardErasure struct {
+	shard entry.ShardName
+	end   eventOrder
+}
+
+// getFactShard returns the shard of the state's fact at order. It is empty outside a mergedRow.
+func (s *state) getFactShard(order eventOrder) entry.ShardName {
+	for _, row := range s.shardFacts {
+		if s.hasFactIn(row, order) {
+			return row.shard
+		}
+	}
+	return ""
+}
+
+// isErasedInOtherShard reports whether the erasure of key in a shard other than the link's may have removed its end.
+func (r *resolver) isErasedInOtherShard(key string, child *state, l link) bool {
+	return slices.ContainsFunc(r.keyErasures[key], func(erasure shardErasure) bool {
+		return l.start.isBefore(erasure.end) && erasure.shard != child.getFactShard(l.start)
+	})
+}
+
+// TakeUncheckedKeys returns the keys whose erasure in shard would make an inherited holder of the answers so far unknown,
+// except those of earlier calls. Such an erasure leaves no row. Pass their rows to AddKeyErasures, and then answer again.
+func (m *Merger) TakeUncheckedKeys(shard entry.ShardName) (keys []string) {
+	if m.checkedRows == nil {
+		m.checkedRows = map[RowAddress]bool{}
+	}
+	for linked := range m.linkedRows {
+		if address := (RowAddress{shard, linked.Key}); linked.Shard != shard && !m.checkedRows[address] {
+			keys, m.checkedRows[address] = append(keys, linked.Key), true
+		}
+	}
+	return keys
+}
+
+// AddKeyErasures records the erasures of whole keys in rows, which were read with ReadOptions.HasAllFacts.
+// It reports whether there is any.
+func (m *Merger) AddKeyErasures(rows StoredRows) (hasErasure bool, _ error) {
+	if m.resolver = (resolver{}); m.keyErasures == nil {
+		m.keyErasures = map[string][]shardErasure{}
+	}
+	for _, row := range rows.Rows {
+		decoded, err := decodeStoredRow(rows.Shard, row)
+		if err != nil {
+			return false, err
+		}
+		for f := range decoded.facts.listFacts(keyErasure) {
+			key, logTime := epcis.NormalizeIdentifier(row.Key), f.getOrder().logTime
+			m.keyErasures[key], hasErasure = append(m.keyErasures[key], shardErasure{rows.Shard, eventOrder{logTime, logTime, math.MaxUint64}}), true
+		}
+	}
+	return hasErasure, nil
+}
+
+func (m *Merger) addLinkedRows(addresses []RowAddress) {
+	if m.linkedRows == nil && len(addresses) != 0 {
+		m.linkedRows = map[RowAddress]bool{}
+	}
+	for _, address := range addresses {
+		m.linkedRows[address] = true
+	}
+}
