@@ -2,6 +2,7 @@ package view
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -35,5 +36,24 @@ func TestJSONIndexOmitsARestoredStateAboveTheMaximumDepth(t *testing.T) {
 	index := newNestedIndex()().(*jsonIndex[nestedState])
 	if index.OnChange(Change{NewState: []byte(`{"Payloads":` + newNestedArray(10_000) + "}")}); len(index.sets) != 0 {
 		t.Errorf("the index has %d terms, expected none", len(index.sets))
+	}
+}
+
+func TestIndexOfAStartedViewListsARowWhoseEventsAreAllErased(t *testing.T) {
+	f := newFixture(t)
+	f.definition.NewIndex, f.definition.ReduceErased = newNestedIndex(), true
+	f.definition.Reduce = NewJSONReducer(func(*nestedState, *Event) error { return nil })
+	f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "1"), 0)
+	f.appendSnapshot(f.openAttesters()...)
+	f.Compact()
+	for _, options := range []Options{{}, {IgnoreSnapshots: true}} {
+		rowCount := 0
+		_, err := f.openView(f.Source, options).ReadAt(t.Context(), Positions{testShard: f.Log.GetPosition()}, func(reader *Reader) error {
+			rowCount = len(slices.Collect(reader.FindRows(testShard, "term")))
+			return nil
+		})
+		if err != nil || rowCount != 1 {
+			t.Errorf("with IgnoreSnapshots %t, the index lists %d rows, expected 1; error: %v", options.IgnoreSnapshots, rowCount, err)
+		}
 	}
 }

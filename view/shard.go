@@ -92,7 +92,7 @@ func (s *shardView) followUntilStopped(ctx context.Context) error {
 		s.watermark.stopServing(entry.Errorf(entry.CodeClosed, "the view of shard %s is closed", s.name))
 		s.resetState()
 		s.setPhase(PhaseStopped, "")
-		return nil
+		return nil //nolint:nilerr // Close is no failure.
 	}
 	s.watermark.stopServing(failure)
 	s.resetState()

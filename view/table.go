@@ -236,7 +236,7 @@ func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
 		return
 	}
 	present := newRow
-	if len(newRow.State) == 0 || len(newRow.Key) == 0 {
+	if len(newRow.State) == 0 || len(newRow.Key) == 0 && len(oldRow.State) != 0 {
 		present = oldRow
 	}
 	t.index.OnChange(Change{Key: present.Key, KeyHash: present.KeyHash, OldState: oldRow.State, NewState: newRow.State})
