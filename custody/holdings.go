@@ -136,7 +136,7 @@ type holdingsScan struct {
 	// history is nil if no row can have expired. Otherwise it covers every change before those.
 	history *historyIndex
 	// changed has the normalized keys whose holders history may not give, because they or their ancestors
-	// have changed or lack facts. The value is true after a removal, when any party may be the holder.
+	// have changed or lack facts. The value is true if any party may be the holder.
 	changed map[string]bool
 	// pending holds the unvisited rows that were handed to party, and their descendants.
 	pending []entry.KeyHash
@@ -188,7 +188,7 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 	if s.expandedParents == nil {
 		s.startPage()
 	}
-	s.visitChanges(rows, s.removedKeys, true)
+	s.visitChanges(rows, append(s.removedKeys, s.listUncheckedChanges(rows)...), true)
 	s.visitChanges(rows, s.changedKeys, false)
 	s.changedKeys, s.removedKeys = nil, nil
 	for count := 0; count < rowsPerStep && len(s.pending) != 0; count++ {
@@ -215,13 +215,27 @@ func (s *holdingsScan) startPage() {
 	s.expandedParents, s.holderTimes, s.endKey = map[string]bool{}, map[string]int64{}, ""
 }
 
+// listUncheckedChanges returns those of changedKeys that may have an expired row, or a new parent with one.
+// Neither their rows nor the history index then have all the facts that decide their holders.
+func (s *holdingsScan) listUncheckedChanges(rows *shardRows) (keys []string) {
+	if s.history == nil {
+		return nil
+	}
+	for _, key := range s.changedKeys {
+		if key != epcis.NormalizeIdentifier(key) || !s.history.isOnlyRow(rows.reader.Get(s.shard, []byte(key))) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // visitChanges visits the rows of keys and their descendants.
-func (s *holdingsScan) visitChanges(rows *shardRows, keys []string, isRemoval bool) {
+func (s *holdingsScan) visitChanges(rows *shardRows, keys []string, mayHaveAnyHolder bool) {
 	var stack []entry.KeyHash
 	expandedParents := map[string]bool{}
 	visitKey := func(key string, row view.Row) {
 		if s.history != nil {
-			s.changed[key] = s.changed[key] || isRemoval
+			s.changed[key] = s.changed[key] || mayHaveAnyHolder
 		}
 		s.updatePage(rows, key, row)
 		stack = s.appendChildren(stack, key, expandedParents)

@@ -1,0 +1,75 @@
+package custody
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
+	"github.com/ridgeway-exchange/chainlog/view"
+	"github.com/ridgeway-exchange/chainlog/view/viewtest"
+)
+
+func TestHoldingsCoverReusedKeysThatChangeDuringTheCall(t *testing.T) {
+	const toteCount = 10
+	for name, test := range map[string]struct{ expiredPayload, earlierPayload, concurrentPayload string }{
+		"new row":   {`{"holder":"carrier"}`, "", `{}`},
+		"hand-over": {`{"holder":"depot"}`, `{}`, `{"holder":"carrier"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t))}
+			writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+			appendPacking := func(key string, number int) {
+				packing := formatPacking("ADD", fmt.Sprint("tote", number), fmt.Sprint("item", number))
+				writer.AppendEvent("packing", fmt.Sprint(key, number), `{"eventTime":"2020-01-01T00:00:00Z",`+packing+`}`)
+			}
+			for number := range toteCount {
+				if number%2 == 0 {
+					appendPacking("tote", number)
+					appendPacking("item", number)
+				}
+				writer.AppendEvent("delivered", fmt.Sprint("tote", number), test.expiredPayload)
+			}
+			source.Log.AdvanceClock(2 * day)
+			source.Log.AppendCheckpoint()
+			for number := 0; number < toteCount && test.earlierPayload != ""; number++ {
+				writer.AppendEvent("scanned", fmt.Sprint("tote", number), test.earlierPayload)
+			}
+			source.Publish()
+			v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+				view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+			t.Cleanup(func() { _ = v.Close() })
+			var mutex sync.Mutex
+			changedCount := 0
+			source.onSearch = func() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if changedCount < toteCount {
+					position := writer.AppendEvent("scanned", fmt.Sprint("tote", changedCount), test.concurrentPayload)
+					changedCount++
+					source.Publish()
+					testutil.Must(v.Get(t.Context(), viewtest.Shard, nil, position))
+				}
+			}
+			page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 2*toteCount))
+			var expected []string
+			for number := range 2 * toteCount {
+				key := fmt.Sprint([]string{"item", "tote"}[number/toteCount], number%toteCount)
+				shipments, _, err := readShipments(t.Context(), v, viewtest.Shard, []string{key}, ReadOptions{MinPosition: page.Position, IsExactPosition: true})
+				if testutil.RequireNoError(t, err); shipments[0] != nil && shipments[0].Holder == "carrier" {
+					expected = append(expected, key)
+				}
+			}
+			if !slices.Contains(expected, "tote1") || !slices.Equal(page.Keys, expected) {
+				t.Errorf("Keys = %v at position %d, expected %v, with tote1", page.Keys, page.Position, expected)
+			}
+		})
+	}
+}
