@@ -11,7 +11,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Witnesses | Replicas that roll back and replay an old cosigned head pass `audit --witness`; only `--head` exposes them. |
 | Object store | Nobody lists the objects of a lost shard that is not created again. A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Former replicas | Erasures do not reach one that reports `former_replica_fork`, and `compact` waits for it. In one run, one that was longer than the new history reported nothing. `recover` may count one that cannot open as lost. |
-| Views | A cycle of chunk requests may cost 10 s if the first replica answers only some views. One key with a rotated second grant can use up a starting view's six attempts. |
-| Custody | After the erasure of a container, `holdings` reads the history of each former child with a later event, and may time out if there are very many. |
 | Fan-out | A stripe's children are authorized by key alone, so a shared key may outlast a change of the allowlist. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
