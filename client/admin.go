@@ -56,8 +56,8 @@ func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, que
 	states, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
 		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
 	}, func(a, b *writerState) bool {
-		return a.revokedAt == b.revokedAt && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
-			return a.Position == b.Position && a.Parent == b.Parent && a.IsUnaccepted == b.IsUnaccepted && reflect.DeepEqual(a.Grant, b.Grant)
+		return a.revokedAt == b.revokedAt && proto.Equal(a.successors, b.successors) && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
+			return a.Position == b.Position && a.Parent == b.Parent && (query.ignoreAcceptance || a.IsUnaccepted == b.IsUnaccepted) && reflect.DeepEqual(a.Grant, b.Grant)
 		}) && slices.EqualFunc(a.formerGrants, b.formerGrants, func(a, b *api.FormerGrant) bool { return proto.Equal(a, b) })
 	})
 	if err != nil {
@@ -75,6 +75,11 @@ func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entr
 // ListAcceptedGrants is ListGrants for the grants under which key signs by default.
 func (c *Client) ListAcceptedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
 	return c.listGrants(ctx, shard, stateQuery{publicKey: key})
+}
+
+// newHeldGrantsQuery selects all live grants of key. A replica that lacks history can answer it.
+func newHeldGrantsQuery(key entry.PublicKey) stateQuery {
+	return stateQuery{publicKey: key, includeUnaccepted: true, ignoreAcceptance: true}
 }
 
 func (c *Client) listGrants(ctx context.Context, shard entry.ShardName, query stateQuery) ([]HeldGrant, error) {
@@ -135,7 +140,7 @@ func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, gra
 	lookups.SetLimit(maxConcurrentLookups)
 	for i := range grants {
 		lookups.Go(func() error {
-			held, err := c.ListGrants(lookupCtx, shard, grants[i].PublicKey)
+			held, err := c.listGrants(lookupCtx, shard, newHeldGrantsQuery(grants[i].PublicKey))
 			index := slices.IndexFunc(held, func(grant HeldGrant) bool {
 				return isIssuer[grant.Parent] && isSameGrant(&grant.Grant, &grants[i], time.Now())
 			})
@@ -165,7 +170,7 @@ func isSameGrant(held, requested *entry.Grant, now time.Time) bool {
 // Prepare. It returns none if the key holds none, so a repeated revocation finishes an interrupted
 // one. The latest grant is first, because revoking an ancestor would end it too.
 func (c *Client) PlanRevocation(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]entry.Entry, error) {
-	grants, err := c.ListGrants(ctx, shard, key)
+	grants, err := c.listGrants(ctx, shard, newHeldGrantsQuery(key))
 	slices.SortFunc(grants, func(a, b HeldGrant) int { return cmp.Compare(b.Position, a.Position) })
 	var entries []entry.Entry
 	for _, grant := range grants {

@@ -21,7 +21,7 @@ func (c *Client) CheckRevoked(ctx context.Context, shard entry.ShardName, key en
 // CheckRotated is CheckRevoked for oldKey, except for the grants that newKey holds, and for the targets of
 // planned, the entries that the root keys have yet to sign.
 func (c *Client) CheckRotated(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey, planned ...entry.Entry) error {
-	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, includeFormer: true})
+	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, ignoreAcceptance: true, includeFormer: true})
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (c *Client) CheckRotated(ctx context.Context, shard entry.ShardName, oldKey
 // IsGrantRotated reports whether oldKey has held the live grant at position, and newKey holds it now.
 // It needs the permission of ListGrants for oldKey.
 func (c *Client) IsGrantRotated(ctx context.Context, shard entry.ShardName, position uint64, oldKey, newKey entry.PublicKey) (bool, error) {
-	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, includeFormer: true})
+	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, ignoreAcceptance: true, includeFormer: true})
 	if err != nil {
 		return false, err
 	}
@@ -61,6 +61,21 @@ func (c *Client) IsGrantRotated(ctx context.Context, shard entry.ShardName, posi
 		}
 	}
 	return false, nil
+}
+
+// HasOtherSuccessor reports whether a grant of oldKey in shard, live or ended, was ever rotated to another key
+// than newKey. It needs the permission of ListGrants for oldKey.
+func (c *Client) HasOtherSuccessor(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) (bool, error) {
+	query := newHeldGrantsQuery(oldKey)
+	query.includeSuccessors = true
+	state, err := c.getAgreedGrants(ctx, shard, query)
+	if err != nil {
+		return false, err
+	}
+	if state.successors == nil {
+		return false, entry.Errorf(entry.CodeUnsafeChange, "the nodes of %s do not list the successors of key %s; upgrade them, or use a key with the read permission", shard, oldKey)
+	}
+	return slices.ContainsFunc(state.successors.GetPublicKeys(), func(key []byte) bool { return !slices.Equal(key, newKey[:]) }), nil
 }
 
 // appendAndCheck appends entries, and returns the error of check if all are saved.

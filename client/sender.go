@@ -231,7 +231,8 @@ func (s *sender) switchSession(grant HeldGrant) {
 // only a new stream can ask for the state.
 func (s *sender) refreshState(content *entry.Entry, targets []uint64) error {
 	query := stateQuery{
-		publicKey: s.client.signer.GetPublicKey(), includeUnaccepted: s.options.Grant != 0, targets: targets, previousGrant: s.previousGrant,
+		publicKey: s.client.signer.GetPublicKey(), includeUnaccepted: s.options.Grant != 0, ignoreAcceptance: s.options.Grant != 0,
+		targets: targets, previousGrant: s.previousGrant,
 		isSufficient: func(state *writerState) bool {
 			_, refusal := state.selectGrant(content, s.options.Grant, s.endedGrants)
 			return refusal == nil

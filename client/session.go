@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +24,8 @@ type HeldGrant struct {
 	entry.Grant
 	// Parent is the position of the issuer's grant.
 	Parent uint64
-	// IsUnaccepted marks a grant from an issuer that is unrelated to the grants that the key has used.
-	// A Writer signs under it only if WriterOptions.Grant selects it, which accepts it.
+	// IsUnaccepted marks a grant from an issuer that is unrelated to the grants that the key has used or, before
+	// its first entry, received. A Writer signs under it only if WriterOptions.Grant selects it, which accepts it.
 	IsUnaccepted bool
 
 	streams []*api.StreamState
@@ -35,7 +37,9 @@ type HeldGrant struct {
 type stateQuery struct {
 	publicKey         entry.PublicKey
 	includeUnaccepted bool
+	ignoreAcceptance  bool
 	includeFormer     bool
+	includeSuccessors bool
 	targets           []uint64
 	previousGrant     uint64
 	// isSufficient, if set, ends the paging early.
@@ -54,9 +58,10 @@ type writerState struct {
 	// revocation. Both are zero if the shard knows no such grant.
 	endedGrant *entry.Error
 	revokedAt  uint64
-	// unacceptedGrant is the position of a live grant that the key has not accepted, or 0.
-	unacceptedGrant uint64
-	formerGrants    []*api.FormerGrant
+	// unacceptedGrants are the first live grants that the key has not accepted.
+	unacceptedGrants []*api.UnacceptedGrant
+	successors       *api.Successors
+	formerGrants     []*api.FormerGrant
 	// isPartial reports that the key has further grants.
 	isPartial bool
 }
@@ -212,8 +217,12 @@ func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended 
 	refusal = cmp.Or(refusal, ended.latestVerdict, s.endedGrant, entry.Errorf(entry.CodeUnknownGrant,
 		"key %s has no usable grant in shard %s: it was never granted, or its grant is revoked or expired; ask for one with 'chainlog grant'",
 		s.publicKey, s.shard))
-	if s.unacceptedGrant != 0 {
-		refusal = entry.Errorf(refusal.Code, "%s; another issuer gave the key grant %d, which it uses only after 'chainlog accept'", refusal.Message, s.unacceptedGrant)
+	var candidates []string
+	for _, grant := range s.unacceptedGrants {
+		candidates = append(candidates, fmt.Sprintf("grant %d (subject %q, issued under grant %d)", grant.GetPosition(), grant.GetSubject(), grant.GetParent()))
+	}
+	if len(candidates) > 0 {
+		refusal = entry.Errorf(refusal.Code, "%s; or select with 'chainlog accept' one that the key has not accepted: %s", refusal.Message, strings.Join(candidates, ", "))
 	}
 	return HeldGrant{}, refusal
 }
@@ -230,7 +239,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 	}
 	request := &api.GetWriterStateRequest{
 		Shard: string(shard), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
-		Targets: query.targets, PreviousGrant: query.previousGrant,
+		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
 	for pageIndex := range maxPageCount {
@@ -254,7 +263,8 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 
 func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool) {
 	if s.fetchTime = time.Now(); isFirst {
-		s.rootStreams, s.unacceptedGrant, s.formerGrants = response.GetRootStreams(), response.GetUnacceptedGrant(), response.GetFormerGrants()
+		s.rootStreams, s.unacceptedGrants = response.GetRootStreams(), response.GetUnacceptedGrants()
+		s.formerGrants, s.successors = response.GetFormerGrants(), response.GetSuccessors()
 		if ended := response.GetEndedGrant(); ended != nil {
 			s.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
 			s.revokedAt = response.GetRevokedAt()

@@ -81,7 +81,7 @@ func (app *application) createShard(ctx context.Context, countryOperator *operat
 		return fmt.Errorf("%s exists, but its grants are incomplete: %w; run the command again", options.Name, err)
 	}
 	if isRepeated && sourceShard != "" {
-		if err := operator.CheckEarlierCopies(ctx, app.logClient, sourceShard, options.Name); err != nil {
+		if err := app.checkEarlierCopies(ctx, source, sourceShard, options.Name); err != nil {
 			return err
 		}
 	}

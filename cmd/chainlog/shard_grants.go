@@ -22,18 +22,44 @@ const (
 type grantSource struct {
 	shard           string
 	delegatedGrants string
+	keptKeyTexts    []string
 }
 
 func (source *grantSource) addFlags(command *cobra.Command, name, usage string) {
 	command.Flags().StringVar(&source.shard, name, "", usage)
 	command.Flags().StringVar(&source.delegatedGrants, "delegated-grants", "",
 		"`MODE` for grants that others delegated: flatten issues them directly, skip leaves them to 'shard copy-grants' with their issuer's key")
+	command.Flags().StringSliceVar(&source.keptKeyTexts, "keep-public-keys", nil,
+		"public `KEYS` that are meant to stay live in SHARD, although they were revoked or replaced in the source")
+}
+
+func (source *grantSource) parseKeptKeys() (keys []entry.PublicKey, _ error) {
+	for _, text := range source.keptKeyTexts {
+		key, err := entry.ParsePublicKey(text)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// checkEarlierCopies fails if an interrupted copy from shard may have left a withdrawn key live in destination.
+func (app *application) checkEarlierCopies(ctx context.Context, source grantSource, shard, destination entry.ShardName) error {
+	keptKeys, err := source.parseKeptKeys()
+	if err != nil {
+		return err
+	}
+	return operator.CheckEarlierCopies(ctx, app.logClient, shard, destination, keptKeys)
 }
 
 // resolveSource validates source, and returns its shard.
 func (app *application) resolveSource(ctx context.Context, source grantSource, destination entry.ShardName) (entry.ShardName, error) {
 	if !slices.Contains([]string{"", delegatedGrantsFlatten, delegatedGrantsSkip}, source.delegatedGrants) {
 		return "", newUsageError("--delegated-grants is %q; expected %s or %s", source.delegatedGrants, delegatedGrantsFlatten, delegatedGrantsSkip)
+	}
+	if _, err := source.parseKeptKeys(); err != nil {
+		return "", err
 	}
 	shard, err := app.resolveShard(ctx, source.shard)
 	if err == nil && shard.GetCountry() != destination.GetCountry() {
@@ -123,10 +149,13 @@ func newShardCopyGrantsCommand(app *application) *cobra.Command {
 			emptyErr := error(entry.Errorf(entry.CodeNotFound, "the signing key has issued no live grant in %s that can be copied", source.shard))
 			for _, shard := range shards {
 				results, _, err := app.copyGrants(command.Context(), source, sourceShard, shard, entry.MaxDepth)
+				if err == nil {
+					err = app.checkEarlierCopies(command.Context(), source, sourceShard, shard)
+				}
 				if entry.GetCode(err) == entry.CodeInvalidArgument {
 					return err
 				} else if err != nil {
-					results = []client.Result{{Outcome: client.Refused, Err: err}}
+					results = append(results, client.Result{Outcome: client.Refused, Err: err})
 				}
 				for _, result := range results {
 					app.printResultLine(shard, result, &tally)

@@ -1,6 +1,7 @@
 package writerstate
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -17,42 +18,139 @@ type trustedAssigners struct {
 	hasLiveGrant bool
 }
 
+func (q *Query) newTrustedAssigners() *trustedAssigners {
+	return &trustedAssigners{grants: map[uint64]bool{entry.RootGrant: true}, keys: map[entry.PublicKey]bool{q.key: true}, subjects: map[string]bool{}}
+}
+
+func (t *trustedAssigners) containsSigner(assigned assignment) bool {
+	return t.grants[assigned.signerGrant] || t.keys[assigned.signerKey]
+}
+
 // findAccepted reports for each held grant whether the key has accepted it. Anyone with a grant can
 // issue or rotate one to any key, so only the key's signature under a grant shows its consent.
-// A key that has used no grant accepts all.
 func (q *Query) findAccepted(history History) ([]bool, error) {
 	all := slices.Repeat([]bool{true}, len(q.held))
-	previous := q.request.PreviousGrant
-	if previous > q.position || slices.ContainsFunc(q.held, func(grant verifier.Grant) bool { return grant.Position == previous }) {
-		previous = 0
-	}
-	if len(q.held) == 0 || (len(q.held) == 1 && previous == 0) {
+	if q.request.IgnoreAcceptance {
 		return all, nil
 	}
-	trusted := trustedAssigners{grants: map[uint64]bool{entry.RootGrant: true}, keys: map[entry.PublicKey]bool{q.key: true}, subjects: map[string]bool{}}
-	err := trusted.addPrunedGrant(history, previous)
-	isAccepted := make([]bool, len(q.held))
+	isUsed := make([]bool, len(q.held))
+	var err error
 	for i := 0; i < len(q.held) && err == nil; i++ {
-		if isAccepted[i], err = history.isUsed(&q.held[i]); isAccepted[i] {
-			err = q.addUsedGrant(history, &trusted, &q.held[i])
-		}
+		isUsed[i], err = history.isUsed(&q.held[i])
 	}
-	if len(trusted.subjects) == 0 {
+	if err != nil || !slices.Contains(isUsed, false) {
 		return all, err
 	}
+	trusted, previous := q.newTrustedAssigners(), q.request.PreviousGrant
+	if previous <= q.position && !slices.ContainsFunc(q.held, func(grant verifier.Grant) bool { return grant.Position == previous }) {
+		_, err = trusted.addPrunedGrant(history, previous)
+	}
+	assignments := make([]assignment, len(q.held))
 	for i := 0; i < len(q.held) && err == nil; i++ {
-		var assigned assignment
-		assigned, err = q.findAssignment(history, &q.held[i])
-		isAccepted[i] = isAccepted[i] || trusted.grants[assigned.signerGrant] || trusted.keys[assigned.signerKey]
-		if isAccepted[i] && q.held[i].IsLive(q.timestamp) && q.held[i].Permissions != entry.PermissionRead {
-			trusted.hasLiveGrant = true
+		if assignments[i], err = q.findAssignment(history, &q.held[i]); isUsed[i] {
+			q.addUsedGrant(trusted, &q.held[i], assignments[i])
 		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(trusted.subjects) > 0:
+		return q.findTrusted(trusted, assignments), nil
+	case !slices.ContainsFunc(q.held, q.allowsEntries):
+		return all, nil
+	}
+	return q.findAcceptedByHistory(history, assignments)
+}
+
+// allowsEntries reports whether grant is live and has another permission than read.
+func (q *Query) allowsEntries(grant verifier.Grant) bool {
+	return grant.IsLive(q.timestamp) && grant.Permissions != entry.PermissionRead
+}
+
+// findTrusted is findAccepted for a key that has used a grant. assignments has that of each held grant.
+func (q *Query) findTrusted(trusted *trustedAssigners, assignments []assignment) []bool {
+	isAccepted, hasLiveGrant := make([]bool, len(q.held)), trusted.hasLiveGrant
+	for i := range q.held {
+		isAccepted[i] = trusted.containsSigner(assignments[i])
+		hasLiveGrant = hasLiveGrant || (isAccepted[i] && q.allowsEntries(q.held[i]))
 	}
 	// Another issuer may continue a subject whose grants have ended without a renewal, as when a scanner changes brokers.
 	for i := range q.held {
-		isAccepted[i] = isAccepted[i] || (!trusted.hasLiveGrant && trusted.subjects[q.held[i].Subject])
+		isAccepted[i] = isAccepted[i] || (!hasLiveGrant && trusted.subjects[q.held[i].Subject])
 	}
-	return isAccepted, err
+	return isAccepted
+}
+
+// findAcceptedByHistory is findAccepted for a key that has used none of the grants that it holds.
+func (q *Query) findAcceptedByHistory(history History, assignments []assignment) ([]bool, error) {
+	past, err := history.listTenures(q.key, q.position)
+	if err != nil {
+		return nil, err
+	}
+	isHeld := map[uint64]bool{}
+	for i := range q.held {
+		isHeld[q.held[i].GetAssignedAt()] = true
+	}
+	past = slices.DeleteFunc(past, func(held tenure) bool { return isHeld[held.assignedAt] })
+	isUnambiguous, err := q.findUnambiguous(history, assignments, past)
+	if err != nil || !slices.Contains(isUnambiguous, false) {
+		return isUnambiguous, err
+	}
+	trusted := q.newTrustedAssigners()
+	for _, ended := range past {
+		wasUsed, err := history.wasUsed(ended)
+		if wasUsed {
+			_, err = q.addTenure(history, trusted, ended)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(trusted.subjects) == 0 {
+		return isUnambiguous, nil
+	}
+	return q.findTrusted(trusted, assignments), nil
+}
+
+// findUnambiguous reports for each held grant whether the key would accept it whichever of its present and
+// past grants its holder had asked for. At least one held grant must allow entries.
+func (q *Query) findUnambiguous(history History, assignments []assignment, past []tenure) ([]bool, error) {
+	firstIndex := slices.IndexFunc(q.held, q.allowsEntries)
+	first, common, needsSameSubject := &q.held[firstIndex], q.newTrustedAssigners(), false
+	q.addUsedGrant(common, first, assignments[firstIndex])
+	// Nothing depends on the choice between first and an equivalent grant: one with its subject that has ended, or has its parent.
+	intersectAssigners := func(trusted *trustedAssigners, isEquivalent bool) {
+		if isEquivalent && !trusted.containsSigner(assignments[firstIndex]) {
+			needsSameSubject = true
+			return
+		}
+		maps.DeleteFunc(common.grants, func(grant uint64, _ bool) bool { return !trusted.grants[grant] })
+		maps.DeleteFunc(common.keys, func(key entry.PublicKey, _ bool) bool { return !trusted.keys[key] })
+	}
+	for i := range q.held {
+		if grant := &q.held[i]; grant.Permissions != entry.PermissionRead {
+			trusted := q.newTrustedAssigners()
+			q.addUsedGrant(trusted, grant, assignments[i])
+			intersectAssigners(trusted, grant.Subject == first.Subject && (grant.Parent == first.Parent || !grant.IsLive(q.timestamp)))
+		}
+	}
+	for _, ended := range past {
+		trusted := q.newTrustedAssigners()
+		issued, err := q.addTenure(history, trusted, ended)
+		if err != nil {
+			return nil, err
+		}
+		if issued.permissions != entry.PermissionRead {
+			intersectAssigners(trusted, issued.subject == first.Subject)
+		}
+	}
+	// If the holder asked for first, a later grant with another subject would misattribute its entries.
+	needsSameSubject = needsSameSubject || !common.containsSigner(assignments[firstIndex])
+	isAccepted := make([]bool, len(q.held))
+	for i := range q.held {
+		isAccepted[i] = common.containsSigner(assignments[i]) && (!needsSameSubject || q.held[i].Subject == first.Subject)
+	}
+	return isAccepted, nil
 }
 
 // findAssignment returns the signer of the entry that gave grant its present key.
@@ -64,29 +162,50 @@ func (q *Query) findAssignment(history History, grant *verifier.Grant) (assignme
 	return history.readAssignment(grant.GetAssignedAt())
 }
 
-func (q *Query) addUsedGrant(history History, trusted *trustedAssigners, grant *verifier.Grant) error {
-	trusted.grants[grant.Position], trusted.subjects[grant.Subject] = true, true
+func (q *Query) addUsedGrant(trusted *trustedAssigners, grant *verifier.Grant, assigned assignment) {
+	trusted.grants[grant.Position], trusted.subjects[grant.Subject], trusted.keys[assigned.signerKey] = true, true, true
 	trusted.hasLiveGrant = trusted.hasLiveGrant || grant.IsLive(q.timestamp)
 	for _, issuer := range grant.Issuers {
 		trusted.grants[issuer.Grant], trusted.keys[q.ancestors[issuer.Grant].PublicKey] = true, true
 	}
-	assigned, err := q.findAssignment(history, grant)
-	trusted.keys[assigned.signerKey] = true
-	return err
+}
+
+// addTenure is addUsedGrant for a grant that the key no longer holds. It returns the assignment that issued the grant.
+func (q *Query) addTenure(history History, trusted *trustedAssigners, ended tenure) (assignment, error) {
+	assigned, err := history.readAssignment(ended.assignedAt)
+	if err != nil {
+		return assignment{}, err
+	}
+	trusted.grants[ended.grant], trusted.keys[assigned.signerKey] = true, true
+	issuers, err := trusted.addPrunedGrant(history, ended.grant)
+	if err != nil {
+		return assignment{}, err
+	}
+	for _, issuer := range issuers {
+		if rotations := history.Index.listRotations(issuer, 0, q.position); len(rotations) > 0 {
+			latest, err := history.readAssignment(rotations[len(rotations)-1])
+			if err != nil {
+				return assignment{}, err
+			}
+			trusted.keys[latest.key] = true
+		}
+	}
+	return history.readAssignment(ended.grant)
 }
 
 // addPrunedGrant is addUsedGrant for the grant at position, by the entries that issued it and its ancestors.
-func (t *trustedAssigners) addPrunedGrant(history History, position uint64) error {
+// It returns the positions of the ancestors.
+func (t *trustedAssigners) addPrunedGrant(history History, position uint64) (issuers []uint64, _ error) {
 	for first := position; position != entry.RootGrant; {
 		assigned, err := history.readAssignment(position)
 		if err != nil || assigned.subject == "" || assigned.signerGrant >= position {
-			return err
+			return issuers, err
 		}
 		if position == first {
 			t.subjects[assigned.subject] = true
 		}
-		position = assigned.signerGrant
+		position, issuers = assigned.signerGrant, append(issuers, assigned.signerGrant)
 		t.grants[position], t.keys[assigned.signerKey] = true, true
 	}
-	return nil
+	return issuers, nil
 }

@@ -1,7 +1,8 @@
 package writerstate
 
 import (
-	"sync"
+	"math"
+	"sort"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -9,52 +10,80 @@ import (
 
 // Store holds a shard's records.
 type Store interface {
-	GetRecord(position uint64) (entry.Record, error)
+	// GetRecords returns the records at a prefix of positions that is not empty.
+	GetRecords(positions []uint64, maxBytes int) ([]entry.Record, error)
 	// FindSequence returns the position of the entry with a sequence number, or 0.
 	FindSequence(grant uint64, stream uint8, sequence uint64) (uint64, error)
+	// FindKind returns the first limit positions in [from, to] of the accepted entries of kind.
+	FindKind(kind entry.Kind, from, to uint64, limit int) ([]uint64, error)
 }
 
-// History gives access to what a shard's state does not keep: the earlier keys of a grant, and who assigned them.
+// History gives access to what a shard's state does not keep: pruned grants, the earlier keys of a grant, and who assigned them.
 type History struct {
 	Store Store
-	// Assignments caches the assignment at each position that was read. It belongs to one Store.
-	Assignments *sync.Map
+	Index *Index
 }
 
 // assignment is an entry that gave a grant to a key: a genesis, a grant or a rotation. It is zero for other kinds.
 type assignment struct {
+	grant       uint64
 	key         entry.PublicKey
 	signerKey   entry.PublicKey
 	signerGrant uint64
-	// subject is empty for a rotation.
-	subject string
+	// subject and permissions are empty for a rotation.
+	subject     string
+	permissions entry.Permissions
 }
 
-func (h History) readAssignment(position uint64) (assignment, error) {
-	if cached, found := h.Assignments.Load(position); found {
-		return cached.(assignment), nil
-	}
-	record, err := h.Store.GetRecord(position)
+func decodeAssignment(position uint64, data []byte) (assignment, error) {
+	decoded, err := entry.Decode(data)
 	if err != nil {
 		return assignment{}, err
 	}
-	decoded, err := entry.Decode(record.Data)
-	if err != nil {
-		return assignment{}, err
-	}
-	result := assignment{signerKey: decoded.Signatures[0].PublicKey, signerGrant: decoded.Grant}
+	var assigned entry.Grant
 	switch decoded.Kind {
 	case entry.KindGenesis:
-		result.key, result.subject = decoded.Genesis.Creator.PublicKey, decoded.Genesis.Creator.Subject
+		assigned = decoded.Genesis.Creator
 	case entry.KindGrant:
-		result.key, result.subject = decoded.NewGrant.PublicKey, decoded.NewGrant.Subject
+		assigned = *decoded.NewGrant
 	case entry.KindRotate:
-		result.key = decoded.Rotate.PublicKey
+		position, assigned.PublicKey = decoded.Rotate.Grant, decoded.Rotate.PublicKey
 	default:
 		return assignment{}, nil
 	}
-	h.Assignments.Store(position, result)
-	return result, nil
+	return assignment{
+		grant: position, key: assigned.PublicKey, signerKey: decoded.Signatures[0].PublicKey, signerGrant: decoded.Grant,
+		subject: assigned.Subject, permissions: assigned.Permissions,
+	}, nil
+}
+
+func (h History) readAssignment(position uint64) (assignment, error) {
+	if cached, found := h.Index.assignments.Load(position); found {
+		return cached.(assignment), nil
+	}
+	records, err := h.Store.GetRecords([]uint64{position}, indexPageBytes)
+	if err != nil {
+		return assignment{}, err
+	}
+	result, err := decodeAssignment(position, records[0].Data)
+	if result != (assignment{}) {
+		h.Index.assignments.Store(position, result)
+	}
+	return result, err
+}
+
+// listTenures returns every tenure of key as of lastPosition, in the order of their assignment.
+func (h History) listTenures(key entry.PublicKey, lastPosition uint64) ([]tenure, error) {
+	positions, err := h.Index.listAssignments(h.Store, key, lastPosition)
+	tenures := make([]tenure, len(positions))
+	for i, position := range positions {
+		assigned, err := h.readAssignment(position)
+		if err != nil {
+			return nil, err
+		}
+		tenures[i] = tenure{assigned.grant, position, h.Index.listRotations(assigned.grant, position, lastPosition)}
+	}
+	return tenures, err
 }
 
 // isUsed reports whether the present key of grant has signed an entry under it. A revocation or rotation
@@ -72,7 +101,7 @@ func (h History) isUsed(grant *verifier.Grant) (bool, error) {
 			if position <= grant.GetAssignedAt() {
 				break
 			}
-			if hasTarget, err := h.hasTargetGrant(grant, position); err != nil || !hasTarget {
+			if hasTarget, err := h.hasTargetGrant(position); err != nil || !hasTarget {
 				return err == nil, err
 			}
 		}
@@ -80,16 +109,56 @@ func (h History) isUsed(grant *verifier.Grant) (bool, error) {
 	return false, nil
 }
 
-// hasTargetGrant reports whether the entry at position, which the present key of grant signed, is a revocation or rotation.
-func (h History) hasTargetGrant(grant *verifier.Grant, position uint64) (bool, error) {
-	// Any other target is a descendant, and the first key of a grant has issued those itself.
-	if !grant.CanDelegate() || len(grant.Rotations) == 0 {
-		return position == grant.RevokedAt, nil
+// wasUsed is isUsed for a tenure that a rotation or a checkpoint has ended, so that no state has its streams.
+func (h History) wasUsed(ended tenure) (wasUsed bool, err error) {
+	if cached, found := h.Index.usage.Load(ended.assignedAt); found {
+		return cached.(bool), nil
 	}
-	record, err := h.Store.GetRecord(position)
-	if err != nil {
+	for stream := 0; stream <= math.MaxUint8 && !wasUsed; stream++ {
+		if wasUsed, err = h.wasStreamUsed(ended, uint8(stream)); err != nil {
+			return false, err
+		}
+	}
+	h.Index.usage.Store(ended.assignedAt, wasUsed)
+	return wasUsed, nil
+}
+
+func (h History) wasStreamUsed(ended tenure, stream uint8) (_ bool, err error) {
+	// findPosition returns math.MaxUint64 after the stream's last entry, and after an error.
+	findPosition := func(sequence int) (position uint64) {
+		if err == nil {
+			position, err = h.Store.FindSequence(ended.grant, stream, uint64(sequence))
+		}
+		if position == 0 {
+			return math.MaxUint64
+		}
+		return position
+	}
+	upperSequence := 1
+	position := findPosition(upperSequence)
+	if position == math.MaxUint64 {
 		return false, err
 	}
-	decoded, err := entry.Decode(record.Data)
-	return err == nil && (decoded.Kind == entry.KindRevoke || decoded.Kind == entry.KindRotate), err
+	for ; position <= ended.assignedAt; position = findPosition(upperSequence) {
+		upperSequence *= 2
+	}
+	earlierCount := sort.Search(upperSequence, func(index int) bool { return findPosition(index+1) > ended.assignedAt })
+	for sequence := earlierCount + 1; ; sequence++ {
+		if position = findPosition(sequence); position >= ended.getEnd() {
+			return false, err
+		}
+		if hasTarget, err := h.hasTargetGrant(position); err != nil || !hasTarget {
+			return err == nil, err
+		}
+	}
+}
+
+// hasTargetGrant reports whether the entry at position is a revocation or rotation.
+func (h History) hasTargetGrant(position uint64) (bool, error) {
+	for _, kind := range []entry.Kind{entry.KindRevoke, entry.KindRotate} {
+		if found, err := h.Store.FindKind(kind, position, position, 1); err != nil || len(found) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

@@ -18,8 +18,10 @@ const (
 	// MaxTargets bounds the targets of one request.
 	MaxTargets = 64
 	// maxPageBytes bounds the grants of one response. Anyone who may delegate can give a key any number.
-	maxPageBytes    = 2 << 20
-	maxFormerGrants = 1000
+	maxPageBytes        = 2 << 20
+	maxFormerGrants     = 1000
+	maxUnacceptedGrants = 10
+	maxSuccessorKeys    = 10
 )
 
 // Query is a request with copies of the grants that its answer needs, so that no I/O holds the state.
@@ -77,7 +79,8 @@ func (q *Query) HasExpiryBy(timestamp int64) bool {
 // AdvanceTime judges expiry by timestamp, which no later entry of the shard may precede.
 func (q *Query) AdvanceTime(timestamp int64) { q.timestamp = max(q.timestamp, timestamp) }
 
-// BuildResponse answers the request. It reads history only for a key with several grants, or for former grants.
+// BuildResponse answers the request. It reads no history for a key that has used its only grant, unless that was rotated or
+// the request is for former grants or successors.
 func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, error) {
 	isAccepted, err := q.findAccepted(history)
 	if err != nil {
@@ -95,6 +98,9 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 		}
 		if !isAccepted[i] {
 			response.UnacceptedGrant = cmp.Or(response.UnacceptedGrant, grant.Position)
+			if len(response.UnacceptedGrants) < maxUnacceptedGrants {
+				response.UnacceptedGrants = append(response.UnacceptedGrants, &api.UnacceptedGrant{Position: grant.Position, Subject: grant.Subject, Parent: grant.Parent})
+			}
 		}
 		switch targets := q.listTargets(grant, isAccepted[i]); {
 		case !isAccepted[i] && !q.request.IncludeUnaccepted && len(targets) == 0:
@@ -109,8 +115,34 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 			response.Grants, pageBytes = append(response.Grants, encoded), pageBytes+proto.Size(encoded)
 		}
 	}
+	if q.request.IncludeSuccessors {
+		if response.Successors, err = q.listSuccessors(history); err != nil {
+			return nil, err
+		}
+	}
 	response.FormerGrants, err = q.listFormerGrants(history)
 	return response, err
+}
+
+func (q *Query) listSuccessors(history History) (*api.Successors, error) {
+	tenures, err := history.listTenures(q.key, q.position)
+	successors, isListed, isVisited := &api.Successors{}, map[entry.PublicKey]bool{q.key: true}, map[uint64]bool{}
+	for _, held := range tenures {
+		if isVisited[held.grant] {
+			continue
+		}
+		isVisited[held.grant] = true
+		for _, position := range held.laterRotations {
+			assigned, err := history.readAssignment(position)
+			if err != nil || len(successors.PublicKeys) == maxSuccessorKeys {
+				return successors, err
+			}
+			if !isListed[assigned.key] {
+				isListed[assigned.key], successors.PublicKeys = true, append(successors.PublicKeys, assigned.key[:])
+			}
+		}
+	}
+	return successors, err
 }
 
 // listTargets returns the targets for which the key should sign under grant. The shard refuses one that does not exist.

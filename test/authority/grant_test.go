@@ -66,7 +66,67 @@ func TestNewProcessIgnoresAnUnrelatedGrantAfterItsOwnIsPruned(t *testing.T) {
 	f.issueGrant("broker", "nl", "inspector", "append", "--subject", "forged")
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
 	f.MustRun("", "checkpoint", "nl")
-	f.expectMissingRefusal("inspector", "append", "nl")
+	f.requireRefusal("forged", "inspector", "append", "nl")
+	f.MustRun("", "shard", "create", "nl/ams", "--delegated-grants", "flatten")
+	f.requireGrantCounts("nl/ams", map[string]int{"inspector": 0})
+	f.requireGrantUsed("inspector", f.issueGrant("admin", "nl", "inspector", "append"))
+}
+
+func TestKeyKeepsItsIssuerAfterItsGrantIsRotatedAway(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	f.issueGrant("admin", "nl", "stranger", "append,grant")
+	own := f.issueGrant("broker", "nl", "first", "append")
+	for _, keys := range [][2]string{{"first", "scanner"}, {"scanner", "unused"}, {"unused", "last"}} {
+		if keys[0] != "unused" {
+			f.requireGrantUsed(keys[0], own)
+		}
+		f.runAs(keys[0], "rotate", "nl", "--new-public-key", f.getKey(keys[1])).RequireExitCode(t, 0)
+	}
+	f.requireGrantUsed("last", own)
+	for _, name := range []string{"scanner", "unused"} {
+		f.issueGrant("stranger", "nl", name, "append", "--subject", "forged")
+		f.requireRefusal("forged", name, "append", "nl")
+	}
+	f.requireGrantUsed("scanner", f.issueGrant("broker", "nl", "scanner", "append"))
+	f.issueGrant("broker", "nl", "unused", "append")
+	f.requireRefusal("forged", "unused", "append", "nl")
+}
+
+func TestNewKeyWithUnrelatedIssuersMustSelectItsGrant(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	f.issueGrant("admin", "nl", "stranger", "append,grant")
+	for name, test := range map[string]struct{ issuer, unsolicitedSubject string }{
+		"inspector": {"admin", "forged"}, "scanner": {"broker", "forged"}, "gate": {"broker", "gate"},
+	} {
+		unsolicited := f.issueGrant("stranger", "nl", name, "append", "--subject", test.unsolicitedSubject)
+		own := f.issueGrant(test.issuer, "nl", name, "append")
+		for _, candidate := range []uint64{unsolicited, own} {
+			f.requireRefusal(fmt.Sprintf("grant %d (subject", candidate), name, "append", "nl")
+		}
+		f.runAs(name, "accept", "nl", "--grant", fmt.Sprint(own)).RequireExitCode(t, 0)
+		f.requireGrantUsed(name, own)
+	}
+}
+
+func TestNewKeyIgnoresAnUnrelatedGrantAfterItsUnusedGrantEnds(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "stranger", "append,grant")
+	own := f.issueGrant("admin", "nl", "scanner", "append")
+	f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "forged")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
+	f.requireRefusal("forged", "scanner", "append", "nl")
+	f.MustRun("", "checkpoint", "nl")
+	f.requireRefusal("forged", "scanner", "append", "nl")
+}
+
+func TestGrantThatIsRotatedAndRenewedBeforeItsUseIsUnambiguous(t *testing.T) {
+	f := startFixture(t)
+	own := f.issueGrant("admin", "nl", "scanner", "append", "--expires", "30d")
+	f.runAs("scanner", "rotate", "nl", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	f.issueGrant("admin", "nl", "successor", "append", "--subject", "scanner")
+	f.requireGrantUsed("successor", own)
 }
 
 func TestRevokingAnUnsolicitedGrantDoesNotAcceptItsIssuer(t *testing.T) {
@@ -99,4 +159,15 @@ func TestRenewalPrecedesAnUnrelatedGrantWithTheSameSubject(t *testing.T) {
 	f.requireGrantUsed("inspector", renewed)
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(renewed))
 	f.requireGrantUsed("inspector", unrelated)
+}
+
+func TestNewKeyIgnoresAnUnsolicitedGrantThatIsItsOnlyOne(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "stranger", "append,grant")
+	f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "forged")
+	var err error
+	if result := f.runAs("scanner", "append", "nl"); result.ExitCode != exitRefused {
+		err = fmt.Errorf("append exited with %d", result.ExitCode)
+	}
+	testutil.ExpectFailure(t, "append exited with 0", err)
 }

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -88,14 +87,4 @@ func (f *fixture) requireRefusal(expectedText, name string, arguments ...string)
 	if result := f.runAs(name, arguments...).RequireExitCode(f.t, exitRefused); !strings.Contains(result.Stdout, expectedText) {
 		f.t.Fatalf("expected %q in the refusal: %s", expectedText, result)
 	}
-}
-
-// expectMissingRefusal marks a known issue: the command should be refused, and exits with 0.
-func (f *fixture) expectMissingRefusal(name string, arguments ...string) {
-	f.t.Helper()
-	var err error
-	if result := f.runAs(name, arguments...); result.ExitCode != exitRefused {
-		err = fmt.Errorf("%s exited with %d", arguments[0], result.ExitCode)
-	}
-	testutil.ExpectFailure(f.t, arguments[0]+" exited with 0", err)
 }

@@ -74,7 +74,13 @@ func TestOwnRotationNamesACopyInAnUnreadableShard(t *testing.T) {
 	f.runAs("stolen", "rotate", "nl", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
 	f.MustRun("", "shard", "create", "nl/ams")
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(original))
-	f.expectMissingRefusal("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("replacement"))
+	f.MustRun("", "checkpoint", "nl")
+	f.requireRefusal("may not read nl/ams", "stolen", "rotate", "nl/*", "--new-public-key", f.getKey("replacement"))
+	f.appendEvent("replacement", "nl/rtm")
+
+	f.issueGrant("admin", "nl", "stolen", "append")
+	f.requireRefusal("may not read nl/ams", "stolen", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
+	f.runAs("replacement", "revoke", "nl/*", "--public-key", f.getKey("replacement")).RequireExitCode(t, 0)
 }
 
 func TestWildcardRotationFinishesAfterACreatedShardWasRotated(t *testing.T) {

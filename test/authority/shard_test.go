@@ -128,8 +128,10 @@ func TestRepeatedCreateNamesAnEarlierCopyOfARevokedGrant(t *testing.T) {
 
 func TestRepeatedCopyNamesAnEarlierCopyOfARevokedGrant(t *testing.T) {
 	f := startFixture(t)
-	f.issueStaleCopy("nl/rtm")
-	f.expectMissingRefusal("admin", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+	stale := f.issueStaleCopy("nl/rtm")
+	f.requireRefusal(fmt.Sprintf("remain live in nl/rtm (grant %d,", stale), "admin", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+	f.requireGrantCounts("nl/rtm", map[string]int{"kept": 1})
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl", "--keep-public-keys", f.getKey("stolen"))
 }
 
 func TestCopyIgnoresARevocationByAnUnrelatedBroker(t *testing.T) {

@@ -53,6 +53,7 @@ export const responseSchemas = {
       }),
     ),
     nextGrant: uint64,
+    unacceptedGrants: listOf(z.object({ position: uint64, subject: z.string(), parent: uint64 })),
   }),
   "ReadService/GetHead": z.object({ head: note, confirmed: z.boolean().default(false), registryPosition: uint64 }),
   "ReadService/FindPositions": z.object({

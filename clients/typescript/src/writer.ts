@@ -202,22 +202,30 @@ export class Writer {
 
   private async fetchGrants(signal: AbortSignal): Promise<WriterGrant[]> {
     const { shard } = this;
-    const grants = await this.country.callReplicas(shard, signal, async (endpoint) => {
+    const responses = await this.country.callReplicas(shard, signal, async (endpoint) => {
       const pages = [];
       let fromGrant = 0n;
       do {
         ensure(pages.length < MAX_GRANT_PAGES, "limit_exceeded", `more than ${MAX_GRANT_PAGES} pages of grants`);
         const request = { shard, fromGrant: String(fromGrant), previousGrant: String(this.previousGrant) };
         const page = await endpoint.callMethod("AppendService/GetWriterState", request, signal);
-        pages.push(page.grants);
+        pages.push(page);
         fromGrant = page.nextGrant;
       } while (fromGrant !== 0n);
-      return pages.flat();
+      return pages;
     });
+    const grants = responses.flatMap((response) => response.grants);
+    const candidates = (responses[0]?.unacceptedGrants ?? [])
+      .map(
+        (grant) =>
+          `grant ${grant.position} (subject ${JSON.stringify(grant.subject)}, issued under grant ${grant.parent})`,
+      )
+      .join(", ");
+    const advice = candidates && `; select with 'chainlog accept' one that the key has not accepted: ${candidates}`;
     const holder = `key ${this.key.publicKey.toString("hex")}`;
-    ensure(grants.length > 0, "unknown_grant", `${holder} has no live grant in ${shard}`);
+    ensure(grants.length > 0, "unknown_grant", `${holder} has no usable grant in ${shard}${advice}`);
     const appendGrants = grants.filter(({ permissions }) => permissions & Permission.append);
-    ensure(appendGrants.length > 0, "permission_denied", `${holder} lacks the append permission in ${shard}`);
+    ensure(appendGrants.length > 0, "permission_denied", `${holder} lacks the append permission in ${shard}${advice}`);
     return appendGrants.map((grant) => ({
       ...grant,
       nextSequence: grant.streams.find(({ stream }) => stream === this.stream)?.nextSequence ?? 1n,

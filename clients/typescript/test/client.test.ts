@@ -75,7 +75,7 @@ test("a writer finds its grant beyond the first page", async () => {
 
 test("a writer signs under the first grant that allows the entry, and under none from an unrelated issuer", async () => {
   const { key } = await cluster.createGrantedKey("first", "append", "--types", "gate_");
-  await cluster.createGrantedKey("stranger", "append,grant");
+  await cluster.createGrantedKey("unrelated", "append,grant");
   const grantFlags = ["--public-key", key.publicKey.toString("hex"), "--allow", "append"];
   await cluster.appendByCommand("grant", ...grantFlags, "--subject", "second", "--types", "gate_,loaded");
   const writer = cluster.createClient({ key }).createWriter(SHARD);
@@ -115,6 +115,22 @@ test("a grant limits what is appended and read, until it is revoked", async () =
   assert.equal(getOutcome(await writer.appendEvents([createEvent("limited")])), "refused unknown_grant");
   await cluster.appendByCommand("checkpoint");
   assert.equal(findRecords(await readAll(admin), "limited").length, 1);
+});
+
+test("a new key with grants from unrelated issuers signs only under the one that it accepts", async () => {
+  await cluster.createGrantedKey("unrelated", "append,grant");
+  const key = SigningKey.generate();
+  const keyPath = join(cluster.directory, "inspector.key");
+  await key.save(keyPath);
+  const flags = ["--public-key", key.publicKey.toString("hex"), "--allow", "append", "--subject"];
+  await cluster.appendByCommand("grant", ...flags, "forged", "--key-file", "unrelated.key");
+  const grant = await cluster.appendByCommand("grant", ...flags, "inspector");
+  const writer = cluster.createClient({ key }).createWriter(SHARD);
+  const result = await writer.appendEvents([createEvent("ambiguous")]);
+  assert.equal(result.outcome, "refused");
+  assert.match(result.error.message, /"forged".*"inspector"/);
+  await cluster.appendByCommand("accept", "--grant", String(grant), "--key-file", keyPath);
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("ambiguous")])), "saved");
 });
 
 test("writers that share a stream save each event once", async () => {

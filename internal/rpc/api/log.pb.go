@@ -733,8 +733,12 @@ type GetWriterStateRequest struct {
 	Targets []uint64 `protobuf:"varint,6,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	// The grant under which the caller last signed, or 0. It counts as used after a checkpoint has pruned it.
 	PreviousGrant uint64 `protobuf:"varint,7,opt,name=previous_grant,json=previousGrant,proto3" json:"previous_grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// List every live grant as accepted, which a replica can do without the shard's history.
+	IgnoreAcceptance bool `protobuf:"varint,8,opt,name=ignore_acceptance,json=ignoreAcceptance,proto3" json:"ignore_acceptance,omitempty"`
+	// Fill successors.
+	IncludeSuccessors bool `protobuf:"varint,9,opt,name=include_successors,json=includeSuccessors,proto3" json:"include_successors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetWriterStateRequest) Reset() {
@@ -816,6 +820,20 @@ func (x *GetWriterStateRequest) GetPreviousGrant() uint64 {
 	return 0
 }
 
+func (x *GetWriterStateRequest) GetIgnoreAcceptance() bool {
+	if x != nil {
+		return x.IgnoreAcceptance
+	}
+	return false
+}
+
+func (x *GetWriterStateRequest) GetIncludeSuccessors() bool {
+	if x != nil {
+		return x.IncludeSuccessors
+	}
+	return false
+}
+
 type GetWriterStateResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId []byte                 `protobuf:"bytes,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -836,8 +854,12 @@ type GetWriterStateResponse struct {
 	FormerGrants []*FormerGrant `protobuf:"bytes,8,rep,name=former_grants,json=formerGrants,proto3" json:"former_grants,omitempty"`
 	// The first live grant that the key has not accepted, or 0.
 	UnacceptedGrant uint64 `protobuf:"varint,9,opt,name=unaccepted_grant,json=unacceptedGrant,proto3" json:"unaccepted_grant,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first 10 such grants.
+	UnacceptedGrants []*UnacceptedGrant `protobuf:"bytes,10,rep,name=unaccepted_grants,json=unacceptedGrants,proto3" json:"unaccepted_grants,omitempty"`
+	// Present only with include_successors.
+	Successors    *Successors `protobuf:"bytes,11,opt,name=successors,proto3" json:"successors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWriterStateResponse) Reset() {
@@ -933,6 +955,126 @@ func (x *GetWriterStateResponse) GetUnacceptedGrant() uint64 {
 	return 0
 }
 
+func (x *GetWriterStateResponse) GetUnacceptedGrants() []*UnacceptedGrant {
+	if x != nil {
+		return x.UnacceptedGrants
+	}
+	return nil
+}
+
+func (x *GetWriterStateResponse) GetSuccessors() *Successors {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+type UnacceptedGrant struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Subject  string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The position of the issuer's grant.
+	Parent        uint64 `protobuf:"varint,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnacceptedGrant) Reset() {
+	*x = UnacceptedGrant{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnacceptedGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnacceptedGrant) ProtoMessage() {}
+
+func (x *UnacceptedGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnacceptedGrant.ProtoReflect.Descriptor instead.
+func (*UnacceptedGrant) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UnacceptedGrant) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *UnacceptedGrant) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *UnacceptedGrant) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+type Successors struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 10 keys that have held one of the key's grants after it, even if that grant has ended.
+	PublicKeys    [][]byte `protobuf:"bytes,1,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Successors) Reset() {
+	*x = Successors{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Successors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Successors) ProtoMessage() {}
+
+func (x *Successors) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Successors.ProtoReflect.Descriptor instead.
+func (*Successors) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Successors) GetPublicKeys() [][]byte {
+	if x != nil {
+		return x.PublicKeys
+	}
+	return nil
+}
+
 type FormerGrant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -946,7 +1088,7 @@ type FormerGrant struct {
 
 func (x *FormerGrant) Reset() {
 	*x = FormerGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1100,7 @@ func (x *FormerGrant) String() string {
 func (*FormerGrant) ProtoMessage() {}
 
 func (x *FormerGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1113,7 @@ func (x *FormerGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGrant.ProtoReflect.Descriptor instead.
 func (*FormerGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FormerGrant) GetPosition() uint64 {
@@ -1019,7 +1161,7 @@ type WriterGrant struct {
 
 func (x *WriterGrant) Reset() {
 	*x = WriterGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1173,7 @@ func (x *WriterGrant) String() string {
 func (*WriterGrant) ProtoMessage() {}
 
 func (x *WriterGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1186,7 @@ func (x *WriterGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterGrant.ProtoReflect.Descriptor instead.
 func (*WriterGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriterGrant) GetPosition() uint64 {
@@ -1127,7 +1269,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1281,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1294,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamState) GetStream() uint32 {
@@ -1187,7 +1329,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1341,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1354,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHeadRequest) GetShard() string {
@@ -1265,7 +1407,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1419,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1432,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetHeadResponse) GetHead() []byte {
@@ -1326,7 +1468,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1480,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1493,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetPositionsRequest) GetNonce() []byte {
@@ -1385,7 +1527,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1539,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1552,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetPositionsResponse) GetNonce() []byte {
@@ -1459,7 +1601,7 @@ type GetConsistencyProofRequest struct {
 
 func (x *GetConsistencyProofRequest) Reset() {
 	*x = GetConsistencyProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1613,7 @@ func (x *GetConsistencyProofRequest) String() string {
 func (*GetConsistencyProofRequest) ProtoMessage() {}
 
 func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1626,7 @@ func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetConsistencyProofRequest) GetShard() string {
@@ -1517,7 +1659,7 @@ type GetConsistencyProofResponse struct {
 
 func (x *GetConsistencyProofResponse) Reset() {
 	*x = GetConsistencyProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1671,7 @@ func (x *GetConsistencyProofResponse) String() string {
 func (*GetConsistencyProofResponse) ProtoMessage() {}
 
 func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1684,7 @@ func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetConsistencyProofResponse) GetHashes() [][]byte {
@@ -1564,7 +1706,7 @@ type GetLeafProofRequest struct {
 
 func (x *GetLeafProofRequest) Reset() {
 	*x = GetLeafProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1718,7 @@ func (x *GetLeafProofRequest) String() string {
 func (*GetLeafProofRequest) ProtoMessage() {}
 
 func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1731,7 @@ func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofRequest.ProtoReflect.Descriptor instead.
 func (*GetLeafProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetLeafProofRequest) GetShard() string {
@@ -1623,7 +1765,7 @@ type GetLeafProofResponse struct {
 
 func (x *GetLeafProofResponse) Reset() {
 	*x = GetLeafProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1777,7 @@ func (x *GetLeafProofResponse) String() string {
 func (*GetLeafProofResponse) ProtoMessage() {}
 
 func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1790,7 @@ func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofResponse.ProtoReflect.Descriptor instead.
 func (*GetLeafProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetLeafProofResponse) GetLeafHash() []byte {
@@ -1682,7 +1824,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1836,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1849,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Page) GetFirstPosition() uint64 {
@@ -1769,7 +1911,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1923,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1936,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -1841,7 +1983,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1995,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2008,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadResponse) GetPage() *Page {
@@ -1892,7 +2034,7 @@ type ProvedRecord struct {
 
 func (x *ProvedRecord) Reset() {
 	*x = ProvedRecord{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2046,7 @@ func (x *ProvedRecord) String() string {
 func (*ProvedRecord) ProtoMessage() {}
 
 func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2059,7 @@ func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedRecord.ProtoReflect.Descriptor instead.
 func (*ProvedRecord) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProvedRecord) GetPosition() uint64 {
@@ -1971,7 +2113,7 @@ type GetRecordsRequest struct {
 
 func (x *GetRecordsRequest) Reset() {
 	*x = GetRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2125,7 @@ func (x *GetRecordsRequest) String() string {
 func (*GetRecordsRequest) ProtoMessage() {}
 
 func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2138,7 @@ func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRecordsRequest) GetShard() string {
@@ -2039,7 +2181,7 @@ type GetRecordsResponse struct {
 
 func (x *GetRecordsResponse) Reset() {
 	*x = GetRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2193,7 @@ func (x *GetRecordsResponse) String() string {
 func (*GetRecordsResponse) ProtoMessage() {}
 
 func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2206,7 @@ func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRecordsResponse) GetHead() []byte {
@@ -2112,7 +2254,7 @@ type FindRecordsRequest struct {
 
 func (x *FindRecordsRequest) Reset() {
 	*x = FindRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2266,7 @@ func (x *FindRecordsRequest) String() string {
 func (*FindRecordsRequest) ProtoMessage() {}
 
 func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2279,7 @@ func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsRequest.ProtoReflect.Descriptor instead.
 func (*FindRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FindRecordsRequest) GetShard() string {
@@ -2238,7 +2380,7 @@ type FindRecordsResponse struct {
 
 func (x *FindRecordsResponse) Reset() {
 	*x = FindRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2392,7 @@ func (x *FindRecordsResponse) String() string {
 func (*FindRecordsResponse) ProtoMessage() {}
 
 func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2405,7 @@ func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsResponse.ProtoReflect.Descriptor instead.
 func (*FindRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FindRecordsResponse) GetHead() []byte {
@@ -2316,7 +2458,7 @@ type FindPositionsRequest struct {
 
 func (x *FindPositionsRequest) Reset() {
 	*x = FindPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2470,7 @@ func (x *FindPositionsRequest) String() string {
 func (*FindPositionsRequest) ProtoMessage() {}
 
 func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2483,7 @@ func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindPositionsRequest) GetShard() string {
@@ -2447,7 +2589,7 @@ type FindPositionsResponse struct {
 
 func (x *FindPositionsResponse) Reset() {
 	*x = FindPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2601,7 @@ func (x *FindPositionsResponse) String() string {
 func (*FindPositionsResponse) ProtoMessage() {}
 
 func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2614,7 @@ func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindPositionsResponse) GetPositions() []uint64 {
@@ -2525,7 +2667,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2679,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2692,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetCheckpointRequest) GetShard() string {
@@ -2590,7 +2732,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2744,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2757,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetCheckpointResponse) GetHead() []byte {
@@ -2667,7 +2809,7 @@ type CheckReadPermissionRequest struct {
 
 func (x *CheckReadPermissionRequest) Reset() {
 	*x = CheckReadPermissionRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2821,7 @@ func (x *CheckReadPermissionRequest) String() string {
 func (*CheckReadPermissionRequest) ProtoMessage() {}
 
 func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2834,7 @@ func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionRequest.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckReadPermissionRequest) GetShard() string {
@@ -2731,7 +2873,7 @@ type CheckReadPermissionResponse struct {
 
 func (x *CheckReadPermissionResponse) Reset() {
 	*x = CheckReadPermissionResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2885,7 @@ func (x *CheckReadPermissionResponse) String() string {
 func (*CheckReadPermissionResponse) ProtoMessage() {}
 
 func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2898,7 @@ func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionResponse.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 // RelayOffer tells a source that the caller will serve what it receives to others.
@@ -2774,7 +2916,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2928,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2941,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RelayOffer) GetPort() uint32 {
@@ -2835,7 +2977,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2989,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3002,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Relay) GetAddress() string {
@@ -2932,7 +3074,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"after_term\x18\x02 \x01(\x04R\tafterTerm\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"D\n" +
 	"\x11GetLeaderResponse\x12/\n" +
-	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\x82\x02\n" +
+	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\xde\x02\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2942,7 +3084,9 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x12include_unaccepted\x18\x04 \x01(\bR\x11includeUnaccepted\x12%\n" +
 	"\x0einclude_former\x18\x05 \x01(\bR\rincludeFormer\x12\x18\n" +
 	"\atargets\x18\x06 \x03(\x04R\atargets\x12%\n" +
-	"\x0eprevious_grant\x18\a \x01(\x04R\rpreviousGrant\"\x9b\x03\n" +
+	"\x0eprevious_grant\x18\a \x01(\x04R\rpreviousGrant\x12+\n" +
+	"\x11ignore_acceptance\x18\b \x01(\bR\x10ignoreAcceptance\x12-\n" +
+	"\x12include_successors\x18\t \x01(\bR\x11includeSuccessors\"\x9f\x04\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -2955,7 +3099,20 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"next_grant\x18\a \x01(\x04R\tnextGrant\x12=\n" +
 	"\rformer_grants\x18\b \x03(\v2\x18.chainlog.v1.FormerGrantR\fformerGrants\x12)\n" +
-	"\x10unaccepted_grant\x18\t \x01(\x04R\x0funacceptedGrant\"g\n" +
+	"\x10unaccepted_grant\x18\t \x01(\x04R\x0funacceptedGrant\x12I\n" +
+	"\x11unaccepted_grants\x18\n" +
+	" \x03(\v2\x1c.chainlog.v1.UnacceptedGrantR\x10unacceptedGrants\x127\n" +
+	"\n" +
+	"successors\x18\v \x01(\v2\x17.chainlog.v1.SuccessorsR\n" +
+	"successors\"_\n" +
+	"\x0fUnacceptedGrant\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\x04R\x06parent\"-\n" +
+	"\n" +
+	"Successors\x12\x1f\n" +
+	"\vpublic_keys\x18\x01 \x03(\fR\n" +
+	"publicKeys\"g\n" +
 	"\vFormerGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -3140,7 +3297,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -3154,33 +3311,35 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*GetLeaderResponse)(nil),           // 9: chainlog.v1.GetLeaderResponse
 	(*GetWriterStateRequest)(nil),       // 10: chainlog.v1.GetWriterStateRequest
 	(*GetWriterStateResponse)(nil),      // 11: chainlog.v1.GetWriterStateResponse
-	(*FormerGrant)(nil),                 // 12: chainlog.v1.FormerGrant
-	(*WriterGrant)(nil),                 // 13: chainlog.v1.WriterGrant
-	(*StreamState)(nil),                 // 14: chainlog.v1.StreamState
-	(*GetHeadRequest)(nil),              // 15: chainlog.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),             // 16: chainlog.v1.GetHeadResponse
-	(*GetPositionsRequest)(nil),         // 17: chainlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),        // 18: chainlog.v1.GetPositionsResponse
-	(*GetConsistencyProofRequest)(nil),  // 19: chainlog.v1.GetConsistencyProofRequest
-	(*GetConsistencyProofResponse)(nil), // 20: chainlog.v1.GetConsistencyProofResponse
-	(*GetLeafProofRequest)(nil),         // 21: chainlog.v1.GetLeafProofRequest
-	(*GetLeafProofResponse)(nil),        // 22: chainlog.v1.GetLeafProofResponse
-	(*Page)(nil),                        // 23: chainlog.v1.Page
-	(*ReadRequest)(nil),                 // 24: chainlog.v1.ReadRequest
-	(*ReadResponse)(nil),                // 25: chainlog.v1.ReadResponse
-	(*ProvedRecord)(nil),                // 26: chainlog.v1.ProvedRecord
-	(*GetRecordsRequest)(nil),           // 27: chainlog.v1.GetRecordsRequest
-	(*GetRecordsResponse)(nil),          // 28: chainlog.v1.GetRecordsResponse
-	(*FindRecordsRequest)(nil),          // 29: chainlog.v1.FindRecordsRequest
-	(*FindRecordsResponse)(nil),         // 30: chainlog.v1.FindRecordsResponse
-	(*FindPositionsRequest)(nil),        // 31: chainlog.v1.FindPositionsRequest
-	(*FindPositionsResponse)(nil),       // 32: chainlog.v1.FindPositionsResponse
-	(*GetCheckpointRequest)(nil),        // 33: chainlog.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 34: chainlog.v1.GetCheckpointResponse
-	(*CheckReadPermissionRequest)(nil),  // 35: chainlog.v1.CheckReadPermissionRequest
-	(*CheckReadPermissionResponse)(nil), // 36: chainlog.v1.CheckReadPermissionResponse
-	(*RelayOffer)(nil),                  // 37: chainlog.v1.RelayOffer
-	(*Relay)(nil),                       // 38: chainlog.v1.Relay
+	(*UnacceptedGrant)(nil),             // 12: chainlog.v1.UnacceptedGrant
+	(*Successors)(nil),                  // 13: chainlog.v1.Successors
+	(*FormerGrant)(nil),                 // 14: chainlog.v1.FormerGrant
+	(*WriterGrant)(nil),                 // 15: chainlog.v1.WriterGrant
+	(*StreamState)(nil),                 // 16: chainlog.v1.StreamState
+	(*GetHeadRequest)(nil),              // 17: chainlog.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),             // 18: chainlog.v1.GetHeadResponse
+	(*GetPositionsRequest)(nil),         // 19: chainlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),        // 20: chainlog.v1.GetPositionsResponse
+	(*GetConsistencyProofRequest)(nil),  // 21: chainlog.v1.GetConsistencyProofRequest
+	(*GetConsistencyProofResponse)(nil), // 22: chainlog.v1.GetConsistencyProofResponse
+	(*GetLeafProofRequest)(nil),         // 23: chainlog.v1.GetLeafProofRequest
+	(*GetLeafProofResponse)(nil),        // 24: chainlog.v1.GetLeafProofResponse
+	(*Page)(nil),                        // 25: chainlog.v1.Page
+	(*ReadRequest)(nil),                 // 26: chainlog.v1.ReadRequest
+	(*ReadResponse)(nil),                // 27: chainlog.v1.ReadResponse
+	(*ProvedRecord)(nil),                // 28: chainlog.v1.ProvedRecord
+	(*GetRecordsRequest)(nil),           // 29: chainlog.v1.GetRecordsRequest
+	(*GetRecordsResponse)(nil),          // 30: chainlog.v1.GetRecordsResponse
+	(*FindRecordsRequest)(nil),          // 31: chainlog.v1.FindRecordsRequest
+	(*FindRecordsResponse)(nil),         // 32: chainlog.v1.FindRecordsResponse
+	(*FindPositionsRequest)(nil),        // 33: chainlog.v1.FindPositionsRequest
+	(*FindPositionsResponse)(nil),       // 34: chainlog.v1.FindPositionsResponse
+	(*GetCheckpointRequest)(nil),        // 35: chainlog.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 36: chainlog.v1.GetCheckpointResponse
+	(*CheckReadPermissionRequest)(nil),  // 37: chainlog.v1.CheckReadPermissionRequest
+	(*CheckReadPermissionResponse)(nil), // 38: chainlog.v1.CheckReadPermissionResponse
+	(*RelayOffer)(nil),                  // 39: chainlog.v1.RelayOffer
+	(*Relay)(nil),                       // 40: chainlog.v1.Relay
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3190,46 +3349,48 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	1,  // 4: chainlog.v1.AppendResult.error:type_name -> chainlog.v1.Error
 	2,  // 5: chainlog.v1.AppendResult.leader:type_name -> chainlog.v1.LeaderHint
 	2,  // 6: chainlog.v1.GetLeaderResponse.leader:type_name -> chainlog.v1.LeaderHint
-	13, // 7: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
-	14, // 8: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
+	15, // 7: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
+	16, // 8: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
 	1,  // 9: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
-	12, // 10: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
-	14, // 11: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	23, // 12: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	26, // 13: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	26, // 14: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	26, // 15: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 16: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 17: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 18: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	15, // 19: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	17, // 20: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	19, // 21: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	21, // 22: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	24, // 23: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	27, // 24: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	29, // 25: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	31, // 26: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	33, // 27: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	35, // 28: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 29: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 30: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	11, // 31: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	16, // 32: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	18, // 33: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	20, // 34: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	22, // 35: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	25, // 36: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	28, // 37: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	30, // 38: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	32, // 39: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	34, // 40: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	36, // 41: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 10: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
+	12, // 11: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
+	13, // 12: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
+	16, // 13: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	25, // 14: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	28, // 15: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	28, // 16: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	28, // 17: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 18: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 19: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 20: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	17, // 21: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	19, // 22: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	21, // 23: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	23, // 24: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	26, // 25: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	29, // 26: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	31, // 27: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	33, // 28: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	35, // 29: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	37, // 30: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 31: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 32: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	11, // 33: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	18, // 34: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	20, // 35: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	22, // 36: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	24, // 37: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	27, // 38: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	30, // 39: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	32, // 40: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	34, // 41: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	36, // 42: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	38, // 43: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }
@@ -3239,23 +3400,23 @@ func file_chainlog_v1_log_proto_init() {
 	}
 	file_chainlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_chainlog_v1_log_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_log_proto_msgTypes[28].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[30].OneofWrappers = []any{
 		(*FindRecordsRequest_KeyHash)(nil),
 		(*FindRecordsRequest_Kind)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[30].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[32].OneofWrappers = []any{
 		(*FindPositionsRequest_KeyHash)(nil),
 		(*FindPositionsRequest_Kind)(nil),
 		(*FindPositionsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[32].OneofWrappers = []any{}
+	file_chainlog_v1_log_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

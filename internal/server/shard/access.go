@@ -133,7 +133,7 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 		}
 		query.AdvanceTime(timestamp)
 	}
-	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Assignments: &s.assignments})
+	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Index: &s.assignments})
 	if err == nil {
 		return response, nil
 	}
@@ -160,9 +160,14 @@ func (s *appliedStore) waitForStore() *storage.ShardStore {
 	return s.runner.store
 }
 
-// GetRecord implements writerstate.Store.
-func (s *appliedStore) GetRecord(position uint64) (entry.Record, error) {
-	return s.waitForStore().GetRecord(position)
+// GetRecords implements writerstate.Store.
+func (s *appliedStore) GetRecords(positions []uint64, maxBytes int) ([]entry.Record, error) {
+	return s.waitForStore().GetRecords(positions, maxBytes)
+}
+
+// FindKind implements writerstate.Store.
+func (s *appliedStore) FindKind(kind entry.Kind, from, to uint64, limit int) ([]uint64, error) {
+	return s.waitForStore().FindKind(kind, from, to, limit)
 }
 
 // FindSequence implements writerstate.Store.

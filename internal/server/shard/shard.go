@@ -38,6 +38,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -132,8 +133,8 @@ type Runner struct {
 	needsSalvage atomic.Bool
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
-	// assignments is the cache of writerstate.History.
-	assignments sync.Map
+	// assignments is the index of writerstate.History.
+	assignments writerstate.Index
 
 	heads       headState
 	syncs       *syncScheduler

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -205,7 +204,7 @@ func (s *appendService) GetWriterState(_ context.Context, request *connect.Reque
 	if err != nil {
 		return nil, err
 	}
-	response, err := query.BuildResponse(writerstate.History{Store: indexedLog{log, state}, Assignments: &sync.Map{}})
+	response, err := query.BuildResponse(writerstate.History{Store: indexedLog{log, state}, Index: &writerstate.Index{}})
 	if err != nil {
 		return nil, err
 	}
@@ -221,9 +220,22 @@ type indexedLog struct {
 	index *sequenceIndex
 }
 
-// GetRecord implements writerstate.Store.
-func (l indexedLog) GetRecord(position uint64) (entry.Record, error) {
-	return l.log.GetRecord(position), nil
+// GetRecords implements writerstate.Store.
+func (l indexedLog) GetRecords(positions []uint64, _ int) (records []entry.Record, _ error) {
+	for _, position := range positions {
+		records = append(records, l.log.GetRecord(position))
+	}
+	return records, nil
+}
+
+// FindKind implements writerstate.Store.
+func (l indexedLog) FindKind(kind entry.Kind, from, to uint64, limit int) (positions []uint64, _ error) {
+	for position := from; position <= to && len(positions) < limit; position++ {
+		if decoded, err := entry.Decode(l.log.GetRecord(position).Data); err == nil && decoded.Kind == kind && l.log.GetVerdict(position).Err == nil {
+			positions = append(positions, position)
+		}
+	}
+	return positions, nil
 }
 
 // FindSequence implements writerstate.Store.

@@ -64,12 +64,14 @@ func findSuccessors(rotated []*pastGrant, key entry.PublicKey) map[grantHolder]b
 
 // CheckRotatedCopies fails if a grant was rotated from key to another than newKey, and that key holds a live grant
 // with the same subject in one of shards. A copy that was issued after the rotation has never belonged to key.
+// If there was such a rotation, it also fails for each shard that the client may not read.
 func CheckRotatedCopies(ctx context.Context, logClient *client.Client, shards []entry.ShardName, key, newKey entry.PublicKey) error {
-	histories := make([]grantHistory, len(shards))
+	histories, hasHiddenSuccessor := make([]grantHistory, len(shards)), make([]bool, len(shards))
 	err := errors.Join(client.MapShards(shards, func(shard entry.ShardName) (err error) {
 		histories[slices.Index(shards, shard)], err = fetchRotatedGrants(ctx, logClient, shard)
 		if code := entry.GetCode(err); (code == entry.CodePermissionDenied || code == entry.CodeNetworkNotAllowed) && key == logClient.GetSigner().GetPublicKey() {
-			return nil // A key needs no read access to replace or revoke itself.
+			// A key needs no read access to replace or revoke itself.
+			hasHiddenSuccessor[slices.Index(shards, shard)], err = logClient.HasOtherSuccessor(ctx, shard, key, newKey)
 		}
 		return err
 	})...)
@@ -84,7 +86,11 @@ func CheckRotatedCopies(ctx context.Context, logClient *client.Client, shards []
 	maps.DeleteFunc(successors, func(holder grantHolder, _ bool) bool { return holder.key == newKey })
 	return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
 		if histories[slices.Index(shards, shard)] == nil {
-			return nil
+			if len(successors) == 0 && !slices.Contains(hasHiddenSuccessor, true) {
+				return nil
+			}
+			return newUnsafeChangeError("a grant of key %s was once rotated to another key, and the signing key may not read %s to check for copies of it; "+
+				"have the operator run the command with --public-key", key, shard)
 		}
 		var remaining []string
 		for holder := range successors {
@@ -108,7 +114,8 @@ func CheckRotatedCopies(ctx context.Context, logClient *client.Client, shards []
 
 // CheckEarlierCopies fails if the client's key has issued a live grant in destination whose holder was revoked or
 // replaced in source. An interrupted CopyGrants leaves such a grant, but so does a deliberate one, so this revokes none.
-func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, destination entry.ShardName) error {
+// It skips the grants that keptKeys hold.
+func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, keptKeys []entry.PublicKey) error {
 	sourceHistory, sourceErr := fetchGrantHistory(ctx, logClient, source)
 	destinationHistory, destinationErr := fetchGrantHistory(ctx, logClient, destination)
 	if err := errors.Join(sourceErr, destinationErr); err != nil {
@@ -133,14 +140,14 @@ func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, d
 	for _, position := range slices.Sorted(maps.Keys(destinationHistory)) {
 		grant, isLive := findLiveGrant(destinationState, position)
 		issuer, _ := destinationState.GetGrant(grant.Parent)
-		if isLive && issuer.PublicKey == logClient.GetSigner().GetPublicKey() &&
+		if isLive && issuer.PublicKey == logClient.GetSigner().GetPublicKey() && !slices.Contains(keptKeys, grant.PublicKey) &&
 			isWithdrawn[grantHolder{destinationHistory[position].keys[0], grant.Subject}] && !isLiveInSource[grantHolder{grant.PublicKey, grant.Subject}] {
-			remaining = append(remaining, fmt.Sprintf("grant %d, of %q", position, grant.Subject))
+			remaining = append(remaining, fmt.Sprintf("grant %d, of %q with key %s", position, grant.Subject, grant.PublicKey))
 		}
 	}
 	if len(remaining) == 0 {
 		return nil
 	}
-	return newUnsafeChangeError("grants that were revoked or replaced in %s remain live in %s (%s); judge each, and revoke it with --grant",
+	return newUnsafeChangeError("grants that were revoked or replaced in %s remain live in %s (%s); judge each, and revoke it with --grant or pass its key to --keep-public-keys",
 		source, destination, strings.Join(remaining, "; "))
 }

@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -124,27 +127,36 @@ func findWithdrawnGrants(ctx context.Context, logClient *client.Client, source e
 	return isWithdrawn, nil
 }
 
-// findUnacceptedGrants asks about each key that holds several of grants.
+// findUnacceptedGrants asks about each key of grants, unless its only grant is directly from the client's key or the root keys.
 func findUnacceptedGrants(ctx context.Context, logClient *client.Client, shard entry.ShardName, grants []verifier.Grant) (isUnaccepted map[uint64]bool, isAcceptedSubject map[grantHolder]bool, _ error) {
-	positionsByKey, isUnaccepted, isAcceptedSubject := map[entry.PublicKey][]uint64{}, map[uint64]bool{}, map[grantHolder]bool{}
-	for _, grant := range grants {
-		positionsByKey[grant.PublicKey] = append(positionsByKey[grant.PublicKey], grant.Position)
+	const maxConcurrentLookups = 32
+	needsLookup, isOwnIssuer := map[entry.PublicKey]bool{}, map[uint64]bool{entry.RootGrant: true}
+	for _, grant := range grants { // A parent precedes its children.
+		_, hasSeveral := needsLookup[grant.PublicKey]
+		needsLookup[grant.PublicKey] = hasSeveral || len(grant.Rotations) > 0 || !isOwnIssuer[grant.Parent]
+		isOwnIssuer[grant.Position] = grant.PublicKey == logClient.GetSigner().GetPublicKey() && len(grant.Rotations) == 0
 	}
-	for key, positions := range positionsByKey {
-		if len(positions) == 1 {
+	isUnaccepted, isAcceptedSubject = map[uint64]bool{}, map[grantHolder]bool{}
+	var mutex sync.Mutex
+	lookups, lookupCtx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxConcurrentLookups)
+	for key, isNeeded := range needsLookup {
+		if !isNeeded {
 			continue
 		}
-		held, err := logClient.ListGrants(ctx, shard, key)
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, grant := range held {
-			if isUnaccepted[grant.Position] = grant.IsUnaccepted; !grant.IsUnaccepted {
-				isAcceptedSubject[grantHolder{key, grant.Subject}] = true
+		lookups.Go(func() error {
+			held, err := logClient.ListGrants(lookupCtx, shard, key)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, grant := range held {
+				if isUnaccepted[grant.Position] = grant.IsUnaccepted; !grant.IsUnaccepted {
+					isAcceptedSubject[grantHolder{key, grant.Subject}] = true
+				}
 			}
-		}
+			return err
+		})
 	}
-	return isUnaccepted, isAcceptedSubject, nil
+	return isUnaccepted, isAcceptedSubject, lookups.Wait()
 }
 
 // CopyGrants issues in destination the grants that SelectGrants has read from source. It returns the
