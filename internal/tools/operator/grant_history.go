@@ -12,8 +12,9 @@ import (
 type grantHistory map[uint64]*pastGrant
 
 type pastGrant struct {
-	parent  uint64
-	subject string
+	parent     uint64
+	subject    string
+	isAttester bool
 	// signers are those of the entries that issued, rotated and revoked the grant.
 	signers []entrySigner
 	// keys has the first key and that of each rotation.
@@ -33,7 +34,7 @@ func newPastGrant(e *entry.Entry) *pastGrant {
 	if e.Kind == entry.KindGenesis {
 		issued = &e.Genesis.Creator
 	}
-	grant := &pastGrant{parent: e.Grant, subject: issued.Subject, keys: []entry.PublicKey{issued.PublicKey}}
+	grant := &pastGrant{parent: e.Grant, subject: issued.Subject, isAttester: isAttester(issued), keys: []entry.PublicKey{issued.PublicKey}}
 	grant.addSigner(e)
 	return grant
 }

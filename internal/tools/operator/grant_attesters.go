@@ -1,0 +1,82 @@
+package operator
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// isAttester reports whether views count the attestations under grant.
+func isAttester(grant *entry.Grant) bool {
+	return grant.Permissions.Contains(entry.PermissionAttest) && !grant.CanDelegate()
+}
+
+// limitAttesters removes the attest permission from each grant whose copy would give one holder a second attester in the
+// destination. Views link an attester's keys by the rotations in one shard, and a copy has none.
+func (s *GrantSelection) limitAttesters(ctx context.Context, logClient *client.Client, source entry.ShardName, destinationHistory grantHistory) error {
+	isSourceAttester := map[grantHolder]bool{}
+	for _, grant := range slices.Concat(s.Own, s.Delegated) {
+		if isAttester(&grant.Grant) {
+			isSourceAttester[grantHolder{grant.PublicKey, grant.Subject}] = true
+		}
+	}
+	if len(isSourceAttester) == 0 {
+		return nil
+	}
+	rotated, err := fetchRotatedGrants(ctx, logClient, source)
+	if err != nil {
+		return err
+	}
+	var attesters []*pastGrant
+	for position, grant := range destinationHistory {
+		if grant.isAttester && !destinationHistory.hasRevocation(position) {
+			attesters = append(attesters, grant)
+		}
+	}
+	links := slices.AppendSeq(slices.Collect(maps.Values(rotated)), maps.Values(destinationHistory))
+	links = slices.DeleteFunc(links, func(grant *pastGrant) bool { return !grant.isAttester || len(grant.keys) == 1 })
+	for _, list := range []*[]entry.GrantState{&s.Own, &s.Delegated} {
+		for i := range *list {
+			grant := &(*list)[i]
+			if !isAttester(&grant.Grant) {
+				continue
+			}
+			linkedKeys := findLinkedKeys(links, grant.PublicKey)
+			if !slices.ContainsFunc(attesters, func(other *pastGrant) bool {
+				// A rotation in a third shard leaves only the subject in common.
+				mayBeRotatedElsewhere := other.subject == grant.Subject && !isSourceAttester[grantHolder{other.keys[len(other.keys)-1], other.subject}]
+				return !slices.Contains(other.keys, grant.PublicKey) && (other.hasKeyIn(linkedKeys) || mayBeRotatedElsewhere)
+			}) {
+				attesters = append(attesters, &pastGrant{subject: grant.Subject, keys: []entry.PublicKey{grant.PublicKey}})
+				continue
+			}
+			s.RepeatedAttesters = append(s.RepeatedAttesters, *grant)
+			grant.Permissions &^= entry.PermissionAttest
+		}
+		*list = slices.DeleteFunc(*list, func(grant entry.GrantState) bool { return grant.Permissions == 0 })
+	}
+	return nil
+}
+
+// findLinkedKeys returns key, and each key that a chain of grants connects to it.
+func findLinkedKeys(grants []*pastGrant, key entry.PublicKey) map[entry.PublicKey]bool {
+	linked := map[entry.PublicKey]bool{key: true}
+	for previousCount := 0; previousCount != len(linked); {
+		previousCount = len(linked)
+		for _, grant := range grants {
+			if grant.hasKeyIn(linked) {
+				for _, holder := range grant.keys {
+					linked[holder] = true
+				}
+			}
+		}
+	}
+	return linked
+}
+
+func (g *pastGrant) hasKeyIn(keys map[entry.PublicKey]bool) bool {
+	return slices.ContainsFunc(g.keys, func(key entry.PublicKey) bool { return keys[key] })
+}
