@@ -12,6 +12,18 @@ import (
 // key's holder adds signatures with Sign and needs no network, and SubmitProposal appends it.
 type Proposal struct {
 	Entries []ProposedEntry
+	// Scope is what the entries are meant to cover. It is not signed, and SubmitProposal does not check it.
+	Scope ProposalScope
+}
+
+// ProposalScope lets 'chainlog submit' check for the shards and grants that were added while the root keys signed.
+type ProposalScope struct {
+	// Pattern is an argument of ResolveShardList, and Shards is what it named when the entries were prepared.
+	Pattern string            `json:"pattern"`
+	Shards  []entry.ShardName `json:"shards"`
+	// OldKey, if not zero, is the key whose grants the entries revoke, or rotate to NewKey.
+	OldKey entry.PublicKey `json:"old_key,omitzero"`
+	NewKey entry.PublicKey `json:"new_key,omitzero"`
 }
 
 // ProposedEntry is an entry with its header and the signatures collected so far.
@@ -29,6 +41,7 @@ type proposalFile struct {
 	Entries []proposalFileEntry `json:"entries"`
 	// Geneses holds the genesis of each shard ID.
 	Geneses map[entry.Hash][]byte `json:"geneses,omitempty"`
+	Scope   ProposalScope         `json:"scope,omitzero"`
 }
 
 type proposalFileEntry struct {
@@ -69,7 +82,7 @@ func (p *Proposal) Sign(signer *entry.Signer) {
 
 // SaveProposal atomically replaces the file at path.
 func SaveProposal(path string, proposal *Proposal) error {
-	file := proposalFile{fileHeader: fileHeader{fileVersion}, Geneses: map[entry.Hash][]byte{}}
+	file := proposalFile{fileHeader: fileHeader{fileVersion}, Geneses: map[entry.Hash][]byte{}, Scope: proposal.Scope}
 	for _, proposed := range proposal.Entries {
 		if len(proposed.Genesis) > 0 {
 			file.Geneses[proposed.ShardID] = proposed.Genesis
@@ -88,7 +101,7 @@ func LoadProposal(path string) (*Proposal, error) {
 	if err := readJSONFile("proposal", path, &file); err != nil {
 		return nil, err
 	}
-	var proposal Proposal
+	proposal := Proposal{Scope: file.Scope}
 	for i, saved := range file.Entries {
 		decoded, err := entry.Decode(saved.Entry)
 		if err != nil {

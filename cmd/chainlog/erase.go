@@ -23,6 +23,8 @@ type eraseOptions struct {
 	hasPosition, hasIndex bool
 	isDryRun              bool
 	preparePath           string
+	// pattern is the SHARD argument of an erasure by key.
+	pattern string
 }
 
 func newEraseCommand(app *application) *cobra.Command {
@@ -83,6 +85,7 @@ func (app *application) runErase(command *cobra.Command, pattern string, options
 	if err != nil {
 		return err
 	}
+	options.pattern = pattern
 	spellings := erasure.ListSpellings(keys)
 	planErrors := make([]error, len(shards))
 	plans := client.MapShards(shards, func(shard entry.ShardName) erasure.Plan {
@@ -157,7 +160,7 @@ func (app *application) applyErasure(ctx context.Context, shards []entry.ShardNa
 		app.printText("dry run: nothing was erased")
 		return nil
 	case options.preparePath != "":
-		return app.runShardChange(ctx, shardChange{shards: shards, preparePath: options.preparePath,
+		return app.runShardChange(ctx, shardChange{shards: shards, scope: client.ProposalScope{Pattern: options.pattern}, preparePath: options.preparePath,
 			planEntries: func(_ context.Context, _ *client.Client, shard entry.ShardName) ([]entry.Entry, error) {
 				return getTombstones(shard), nil
 			}})

@@ -74,7 +74,9 @@ give the values that a line omits.`,
 			if err != nil {
 				return err
 			}
-			return app.runShardChange(command.Context(), newGrantChange(shards, grants, preparePath))
+			change := newGrantChange(shards, grants, preparePath)
+			change.scope.Pattern = arguments[0]
+			return app.runShardChange(command.Context(), change)
 		},
 	}
 	flags := command.Flags()

@@ -51,6 +51,7 @@ func (s *grantSelector) runCheckedChange(ctx context.Context, app *application, 
 	if err != nil {
 		return err
 	}
+	change.scope = client.ProposalScope{Pattern: pattern, OldKey: s.publicKey, NewKey: newKey}
 	// A key that changes its own grants can read the shards only beforehand.
 	isOwnKey := s.publicKey == logClient.GetSigner().GetPublicKey()
 	var derivedErr error

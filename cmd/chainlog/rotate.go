@@ -86,5 +86,7 @@ func (app *application) rotateRoots(ctx context.Context, pattern string, flags r
 		return []entry.Entry{{Kind: entry.KindRotate, Rotate: &entry.Rotate{Roots: roots}}}, nil
 	}
 	emptyErr := entry.Errorf(entry.CodeAlreadyExists, "%s already has these root keys and this threshold", pattern)
-	return app.runShardChange(ctx, shardChange{shards: shards, preparePath: preparePath, planEntries: planEntries, emptyErr: emptyErr})
+	return app.runShardChange(ctx, shardChange{
+		shards: shards, scope: client.ProposalScope{Pattern: pattern}, preparePath: preparePath, planEntries: planEntries, emptyErr: emptyErr,
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,8 @@ import (
 // shardChange is a command that appends entries other than events to one or more shards.
 type shardChange struct {
 	shards []entry.ShardName
+	// scope is saved with a proposal for a wildcard or a key. Its Shards are ignored.
+	scope client.ProposalScope
 	// planEntries returns the entries that one shard needs. Calls are concurrent.
 	planEntries func(ctx context.Context, logClient *client.Client, shard entry.ShardName) ([]entry.Entry, error)
 	// appendEntries, if set, replaces Client.AppendEntries. It is also called without entries.
@@ -90,6 +93,10 @@ func (app *application) prepareShardChange(ctx context.Context, logClient *clien
 		return asUsageError(entry.Errorf(entry.CodeAlreadyExists, "%s exists and may hold signatures; choose another path", change.preparePath))
 	}
 	var proposal client.Proposal
+	if strings.Contains(change.scope.Pattern, "*") || change.scope.OldKey != (entry.PublicKey{}) {
+		proposal.Scope = change.scope
+		proposal.Scope.Shards = change.shards
+	}
 	for _, shard := range change.shards {
 		entries, err := change.planEntries(ctx, logClient, shard)
 		if err != nil {

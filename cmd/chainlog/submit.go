@@ -1,6 +1,11 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -12,7 +17,8 @@ func newSubmitCommand(app *application) *cobra.Command {
 		Use:   "submit FILE",
 		Short: "Append entries that the root keys have signed",
 		Long: `Appends the entries of a file from --prepare and 'sign', and prints a receipt for each. Submitting it
-again is safe: entries that are saved give their original receipts.`,
+again is safe: entries that are saved give their original receipts. It then fails if the entries miss
+a shard of their wildcard, or a grant of their key.`,
 		Example: "  chainlog submit rotation.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -31,7 +37,28 @@ again is safe: entries that are saved give their original receipts.`,
 			if entry.GetCode(tally.cause) == entry.CodeSequenceConflict {
 				return tally.getError("Another proposal has taken the stream; prepare the refused entries again.")
 			}
-			return tally.getError("Once the cause is fixed, submit the file again.")
+			if err := tally.getError("Once the cause is fixed, submit the file again."); err != nil {
+				return err
+			}
+			if err := app.checkProposalScope(command.Context(), proposal.Scope); err != nil {
+				return fmt.Errorf("the entries are saved, but may not cover %s: %w", proposal.Scope.Pattern, err)
+			}
+			return nil
 		},
 	}
+}
+
+// checkProposalScope fails if a grant or a shard within scope was added after the proposal was prepared.
+func (app *application) checkProposalScope(ctx context.Context, scope client.ProposalScope) error {
+	if scope.Pattern == "" {
+		return nil
+	}
+	if selector := (grantSelector{publicKey: scope.OldKey}); scope.OldKey != (entry.PublicKey{}) {
+		return errors.Join(selector.checkCoverage(ctx, app, scope.Pattern, shardChange{}, scope.NewKey), selector.checkDerivedGrants(ctx, app, scope.Pattern, scope.NewKey))
+	}
+	shards, err := app.logClient.ResolveShardList(ctx, scope.Pattern)
+	if omitted := slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return slices.Contains(scope.Shards, shard) }); len(omitted) > 0 {
+		return entry.Errorf(entry.CodeUnsafeChange, "%v were created after --prepare; prepare the change again for each", omitted)
+	}
+	return err
 }

@@ -53,11 +53,17 @@ func (f *fixture) runAs(name string, arguments ...string) harness.Result {
 
 func (f *fixture) runAsRoot(arguments ...string) {
 	f.t.Helper()
+	f.MustRun("", "submit", f.signAsRoot(arguments...))
+}
+
+// signAsRoot returns the path of the signed proposal.
+func (f *fixture) signAsRoot(arguments ...string) string {
+	f.t.Helper()
 	path := filepath.Join(f.t.TempDir(), "proposal.json")
 	f.MustRun("", append(arguments, "--prepare", path)...)
 	f.runAs("root-1", "sign", path).RequireExitCode(f.t, 0)
 	f.runAs("root-2", "sign", path).RequireExitCode(f.t, 0)
-	f.MustRun("", "submit", path)
+	return path
 }
 
 // issueGrant returns the position in the last receipt.

@@ -92,3 +92,18 @@ func TestWildcardRotationFinishesAfterACreatedShardWasRotated(t *testing.T) {
 	}
 	f.runAs("third", "append", "nl").RequireExitCode(t, 0)
 }
+
+func TestSubmitNamesAShardThatWasCreatedWhileTheRootKeysSigned(t *testing.T) {
+	f := startFixture(t)
+	f.runAsRoot("grant", "nl/*", "--public-key", f.getKey("auditor"), "--subject", "auditor", "--allow", "read")
+	revocation := f.signAsRoot("revoke", "nl/*", "--public-key", f.getKey("auditor"))
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.requireRefusal("remain live in nl/ams", "admin", "submit", revocation)
+	f.requireGrantCounts("nl", map[string]int{"auditor": 0})
+	f.MustRun("", "revoke", "nl/ams", "--public-key", f.getKey("auditor"))
+	f.MustRun("", "submit", revocation)
+
+	rotation := f.signAsRoot("rotate", "nl/*", "--grant", "1", "--new-public-key", f.getKey("replacement"))
+	f.MustRun("", "shard", "create", "nl/vli")
+	f.requireRefusal("[nl/vli] were created after", "admin", "submit", rotation)
+}
