@@ -1,7 +1,6 @@
 package main
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -9,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 func newHistoryCommand(app *application) *cobra.Command {
@@ -32,13 +32,18 @@ An erased event shows only its type and the position of its tombstone.` + shards
 			if err != nil {
 				return err
 			}
-			queries := map[entry.ShardName]client.Query{}
-			for _, shard := range covered {
-				shardMinPosition := minPosition
-				if !slices.Contains(named, shard) {
-					shardMinPosition = 0
+			minPositions := make([]viewservice.Query, len(covered))
+			for index, shard := range covered {
+				minPositions[index] = viewservice.Query{Shard: shard, MinPosition: minPosition}
+			}
+			if minPosition != 0 {
+				if err := app.assignMinPosition(ctx, minPositions, len(named)); err != nil {
+					return err
 				}
-				head, err := app.getCurrentHead(ctx, shard, shardMinPosition)
+			}
+			queries := map[entry.ShardName]client.Query{}
+			for index, shard := range covered {
+				head, err := app.getCurrentHead(ctx, shard, minPositions[index].MinPosition)
 				if err != nil {
 					return err
 				}

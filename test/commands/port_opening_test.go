@@ -38,6 +38,9 @@ func TestMinPositionOfPortCoversReceiptFromCountryShard(t *testing.T) {
 	if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "NLAMS", "box", "--min-position", fmt.Sprint(position))); !answer.State.CustomsHold {
 		t.Errorf("get returned %+v, expected the hold at position %d", answer, position)
 	}
+	if history := cluster.MustRun("", "history", "NLAMS", "box", "--min-position", fmt.Sprint(position)); !strings.Contains(history.Stdout, "customs_hold") {
+		t.Errorf("expected the hold at position %d: %s", position, history)
+	}
 }
 
 func TestConditionOfPortCoversCountryShard(t *testing.T) {
