@@ -13,3 +13,17 @@ no manifest.
 **Test.** `TestResumedExportFailsIfAnEarlierFileIsMissingOrDamaged` and `TestFailedExportKeepsTheEarlierOneValid`.
 
 **Cost.** Each rerun takes one offline audit of the whole export longer.
+
+## A missing checkpoint state
+
+**Found by** a model that read the code. The test reproduced it.
+
+**Symptom.** After a state file was deleted, a rerun passed, and the export could no longer be audited from that checkpoint.
+
+**Cause.** The rerun's audit needs no state after its first position.
+
+**Fix.** A rerun first copies each missing state, and its audit then verifies them.
+
+**Test.** `TestResumedExportCopiesMissingCheckpointStatesAgain`.
+
+**Cost.** One search for checkpoints in each rerun.

@@ -71,6 +71,19 @@ func TestResumedExportFailsIfAnEarlierFileIsMissingOrDamaged(t *testing.T) {
 	requirePassed(t, report, err)
 }
 
+func TestResumedExportCopiesMissingCheckpointStatesAgain(t *testing.T) {
+	log := buildLog(t)
+	directory := exportLog(t, log, audit.Options{})
+	paths := testutil.Must(filepath.Glob(filepath.Join(directory, "checkpoints", "*.state")))
+	state := testutil.Must(os.ReadFile(paths[0]))
+	testutil.RequireNoError(t, os.Remove(paths[0]))
+	report, err := audit.Export(t.Context(), audittest.NewSource(log), directory, audit.Options{})
+	requirePassed(t, report, err)
+	if copied, err := os.ReadFile(paths[0]); !bytes.Equal(copied, state) {
+		t.Fatalf("%s has %d bytes (%v), expected the original %d", paths[0], len(copied), err, len(state))
+	}
+}
+
 func TestFailedExportKeepsTheEarlierOneValid(t *testing.T) {
 	log := buildLog(t)
 	rewritten := log.Fork(19)

@@ -37,6 +37,9 @@ func Export(ctx context.Context, source OnlineSource, directory string, options 
 		return report, err
 	}
 	if isRerun {
+		if err := writer.copyMissingStates(ctx, source, report); err != nil {
+			return nil, err
+		}
 		if err := writer.checkFiles(ctx, source, report.Head, options); err != nil {
 			return nil, err
 		}
@@ -70,6 +73,27 @@ func (w *exportWriter) lockDirectory() (*os.File, error) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "%s is neither empty nor an export: choose another directory", w.directory)
 	}
 	return fileutil.Lock(lockPath)
+}
+
+// copyMissingStates must precede checkFiles, which verifies the states that exist but needs none after the first position.
+func (w *exportWriter) copyMissingStates(ctx context.Context, source Source, report *Report) error {
+	positions, err := source.ListCheckpoints(ctx, report.FirstPosition, report.Head.Size)
+	if err != nil {
+		return err
+	}
+	for _, position := range positions {
+		if _, err := os.Stat(w.getStatePath(position)); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		state, err := source.GetCheckpointState(ctx, position)
+		if err == nil {
+			err = w.writeState(position, state)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkFiles audits the directory up to head, as if it had that manifest. The log has verified, so a
