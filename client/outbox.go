@@ -52,6 +52,8 @@ type OutboxEntry struct {
 	IfLastPosition *uint64
 	// Digest is the caller's. If it is not zero and the entry is refused or has to wait for a grant, ListRefused returns it.
 	Digest entry.Hash
+	// Fingerprint is the caller's too. If it is not empty, VisitFingerprints returns it until the entry is pruned.
+	Fingerprint []byte
 }
 
 // OutboxResult is the state of an entry in an Outbox.
@@ -306,7 +308,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition, chainHash: queued.Digest}
 			o.enqueuedIDs.Store(string(queued.ID), nil)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))
-			if err := cmp.Or(pushQueuedID(queue, queued.ID), records.Put(queued.ID, record.encode())); err != nil {
+			if err := cmp.Or(pushQueuedID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
 				return err
 			}
 		}

@@ -11,6 +11,39 @@ import (
 // backlogBucket maps the ID of an entry that RecordBacklog found queued to the caller's fingerprint. It is created on first use.
 var backlogBucket = []byte("backlog/1")
 
+// fingerprintBucket maps an ID to OutboxEntry.Fingerprint. It is created on first use.
+var fingerprintBucket = []byte("fingerprints/1")
+
+func putFingerprint(tx *bbolt.Tx, queued OutboxEntry) error {
+	if len(queued.Fingerprint) == 0 {
+		return nil
+	}
+	fingerprints, err := tx.CreateBucketIfNotExists(fingerprintBucket)
+	if err != nil {
+		return err
+	}
+	return fingerprints.Put(queued.ID, queued.Fingerprint)
+}
+
+// VisitFingerprints passes visit the ID and Fingerprint of each entry whose ID starts with prefix, in order of ID, until it
+// returns false. It omits refused entries. visit must not keep its arguments or call the Outbox.
+func (o *Outbox) VisitFingerprints(prefix []byte, visit func(id, fingerprint []byte) bool) error {
+	return o.convertError(o.runReadTransaction(func(tx *bbolt.Tx) error {
+		fingerprints := tx.Bucket(fingerprintBucket)
+		if fingerprints == nil {
+			return nil
+		}
+		cursor, records := fingerprints.Cursor(), tx.Bucket(entriesBucket)
+		for id, fingerprint := cursor.Seek(prefix); id != nil && bytes.HasPrefix(id, prefix); id, fingerprint = cursor.Next() {
+			// A damaged record may be that of a saved entry.
+			if record, _ := decodeOutboxRecord(id, records.Get(id)); record.outcome != Refused && !visit(id, fingerprint) {
+				break
+			}
+		}
+		return nil
+	}))
+}
+
 // RecordBacklog stores a fingerprint of each queued entry, which outlasts the entry's events until the entry is
 // pruned. It returns the fingerprints of this and all earlier calls by ID. If only the write fails, as on a
 // full disk, it returns them together with the error.

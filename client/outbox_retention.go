@@ -59,8 +59,10 @@ func deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	}
 	for _, id := range expired {
 		err = cmp.Or(err, records.Delete(id))
-		if backlog := tx.Bucket(backlogBucket); backlog != nil {
-			err = cmp.Or(err, backlog.Delete(id))
+		for _, name := range [][]byte{backlogBucket, fingerprintBucket} {
+			if bucket := tx.Bucket(name); bucket != nil {
+				err = cmp.Or(err, bucket.Delete(id))
+			}
 		}
 	}
 	return err

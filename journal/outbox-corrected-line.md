@@ -27,3 +27,18 @@ another input, also after that one's upload, and names the ways out. That covers
 **Test.** `test/commands/testdata/script/outbox_correction.txtar`.
 
 **Cost.** About 100 bytes for each entry that a run leaves queued, until it is pruned. A distinct event that equals such an entry's needs distinct content or another outbox.
+
+## Other corrections
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** The later lines were saved twice after a refused line was split in two, or deleted and then added again. The same followed a change of a saved line.
+
+**Cause.** The IDs tolerate only the deletion of a refused line, or its replacement by one line.
+
+**Fix.** Every entry keeps its fingerprints. `append` also stops at a new line that repeats an event of an input with the same first line, or the next event after a refused first line.
+Recognizing such lines instead could lose an equal event of another input.
+
+**Test.** The same script.
+
+**Cost.** About 100 bytes for each entry. Entries that an earlier version saved have no fingerprint.

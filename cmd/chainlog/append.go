@@ -60,7 +60,7 @@ if the key has none. Otherwise it is refused with the code condition_failed and 
 With --outbox-directory, events are stored there first, also without a network, and each is uploaded
 once. An input that begins like one of the last 30 days, apart from refused lines, gets that one's
 receipts for the common lines, so put a time or an ID in each payload. It stops at an invalid line,
-and at one that repeats an event which another input left queued. Without input it uploads the queue.
+and at one that may be a duplicate in a corrected copy of an input. Without input it uploads the queue.
 An earlier run's event that no live grant allows stays queued, with all later ones.
 
 With --receipt-directory, each saved entry is written there with its proof, which 'chainlog verify'

@@ -71,7 +71,7 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 	if err := cmp.Or(err, run.ids.loadRefused()); err != nil {
 		return err
 	}
-	if run.backlog, err = loadBacklog(report.app, run.outbox); err != nil {
+	if run.backlog, err = loadBacklog(report.app, &run.ids); err != nil {
 		return err
 	}
 	run.hasEarlierQueue = queuedCount > 0
@@ -209,15 +209,20 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 			err = flushEntries()
 			r.report.printResult(input.number, client.Result{Outcome: client.Unknown, Err: newQueuedError(match.err)})
 		}
+		if err == nil {
+			err = r.backlog.observeMatch(match)
+		}
 		if err != nil {
 			return err
 		}
-		if err := r.backlog.checkEntry(input, match); err != nil {
+		queued := client.OutboxEntry{ID: match.id, Digest: match.digest, Events: input.events, IfLastPosition: input.ifLastPosition}
+		queued.Fingerprint = computeFingerprints(queued)
+		if err := r.backlog.checkEntry(match, queued.Fingerprint); err != nil {
 			// The exit code of the queued lines would say that an upload finishes the input.
 			return cmp.Or(stopInput(input.number, err), markReported(fmt.Errorf("%w\nThe input from %s %d on was not queued", err, r.report.unit, max(input.number, 1)), exitUsage))
 		}
 		if r.ids.candidates, r.hasInput = match.candidates, true; match.err == nil {
-			entries = append(entries, client.OutboxEntry{ID: match.id, Digest: match.digest, Events: input.events, IfLastPosition: input.ifLastPosition})
+			entries = append(entries, queued)
 			numbers, r.isNew[string(match.id)] = append(numbers, input.number), !match.isKnown
 			// The ID covers the keys as the input spells them.
 			r.report.keys.normalizeKeys(input.events)

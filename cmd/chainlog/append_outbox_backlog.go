@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -15,14 +17,20 @@ import (
 // fingerprintBytes can be small, because a collision causes only a refusal.
 const fingerprintBytes = 8
 
-// outboxBacklog holds the events that earlier runs have left queued, including those uploaded since. An input
-// that repeats one under a new ID may be a corrected copy of the earlier input, or have another event with
-// equal content. Queuing it would double the former, and skipping it would lose the latter.
+// outboxBacklog holds the events of which the input may be a corrected copy: those that earlier runs have left queued,
+// including any uploaded since, those of inputs with the same first line, and the next after a refused first line.
+// A line that repeats one under a new ID may also be another event with equal content. Queuing it would
+// double a copy, and skipping it would lose another event.
 type outboxBacklog struct {
-	outbox           *client.Outbox
+	matcher          *outboxIDMatcher
 	idsByFingerprint map[[fingerprintBytes]byte][]string
-	// unmatched has the IDs that no entry of this run's input has had.
-	unmatched map[string][]byte
+	// isMatched has the hash of each stored ID that an entry of this run's input has had.
+	isMatched map[uint64]bool
+	seed      maphash.Seed
+	// pendingInputs and isInputSeen hold the first hashes of those IDs. Only a new entry needs their events.
+	pendingInputs [][4]byte
+	isInputSeen   map[[4]byte]bool
+	hasNewEntry   bool
 }
 
 // computeFingerprints returns fingerprintBytes for each event of queued.
@@ -39,37 +47,76 @@ func computeFingerprints(queued client.OutboxEntry) (fingerprints []byte) {
 }
 
 // loadBacklog must precede the run's first upload.
-func loadBacklog(app *application, outbox *client.Outbox) (*outboxBacklog, error) {
-	fingerprintsByID, err := outbox.RecordBacklog(computeFingerprints)
+func loadBacklog(app *application, matcher *outboxIDMatcher) (*outboxBacklog, error) {
+	fingerprintsByID, err := matcher.outbox.RecordBacklog(computeFingerprints)
 	if fingerprintsByID == nil {
 		return nil, err
 	} else if err != nil {
 		// On a full disk, only the upload makes room.
 		app.printNotice("warning: a later run will not detect a corrected copy of the queued input: %v", err)
 	}
-	backlog := &outboxBacklog{outbox: outbox, idsByFingerprint: map[[fingerprintBytes]byte][]string{}, unmatched: fingerprintsByID}
+	backlog := &outboxBacklog{
+		matcher: matcher, idsByFingerprint: map[[fingerprintBytes]byte][]string{},
+		isMatched: map[uint64]bool{}, seed: maphash.MakeSeed(), isInputSeen: map[[4]byte]bool{},
+	}
 	for id, fingerprints := range fingerprintsByID {
-		for fingerprint := range slices.Chunk(fingerprints, fingerprintBytes) {
-			var key [fingerprintBytes]byte
-			copy(key[:], fingerprint)
-			backlog.idsByFingerprint[key] = append(backlog.idsByFingerprint[key], id)
-		}
+		backlog.addEntry(id, fingerprints)
 	}
 	return backlog, nil
 }
 
-// checkEntry must get each entry of the input. It fails if input is new and repeats an event of an unmatched entry.
-func (b *outboxBacklog) checkEntry(input inputEntry, match outboxMatch) error {
-	if delete(b.unmatched, string(match.id)); match.hasRecord || len(b.unmatched) == 0 {
+func (b *outboxBacklog) addEntry(id string, fingerprints []byte) {
+	if b.isMatched[maphash.String(b.seed, id)] {
+		return
+	}
+	for fingerprint := range slices.Chunk(fingerprints, fingerprintBytes) {
+		var key [fingerprintBytes]byte
+		copy(key[:], fingerprint)
+		b.idsByFingerprint[key] = append(b.idsByFingerprint[key], id)
+	}
+}
+
+// loadInput adds the entries of the inputs with firstHash, or only the first that is not refused.
+func (b *outboxBacklog) loadInput(firstHash [4]byte, loadsAll bool) error {
+	return b.matcher.outbox.VisitFingerprints(firstHash[:], func(id, fingerprints []byte) bool {
+		b.addEntry(string(id), fingerprints)
+		return loadsAll
+	})
+}
+
+// observeMatch must get the match of each entry of the input, before checkEntry does.
+func (b *outboxBacklog) observeMatch(match outboxMatch) (err error) {
+	if firstHash := parseOffset(match.id).firstHash; !b.isInputSeen[firstHash] {
+		b.pendingInputs, b.isInputSeen[firstHash] = append(b.pendingInputs, firstHash), true
+	}
+	if match.hasRecord {
+		b.isMatched[maphash.Bytes(b.seed, match.id)] = true
 		return nil
 	}
-	for fingerprint := range slices.Chunk(computeFingerprints(client.OutboxEntry{Events: input.events, IfLastPosition: input.ifLastPosition}), fingerprintBytes) {
+	if !b.hasNewEntry {
+		for _, refused := range b.matcher.refused[inputOffset{}] {
+			err = cmp.Or(err, b.loadInput(parseOffset(refused.ID).firstHash, false))
+		}
+	}
+	for _, firstHash := range b.pendingInputs {
+		err = cmp.Or(err, b.loadInput(firstHash, true))
+	}
+	b.pendingInputs, b.hasNewEntry = nil, true
+	return err
+}
+
+// checkEntry fails if the entry is new, and has one of the fingerprints of an unmatched entry.
+func (b *outboxBacklog) checkEntry(match outboxMatch, fingerprints []byte) error {
+	if match.hasRecord {
+		return nil
+	}
+	for fingerprint := range slices.Chunk(fingerprints, fingerprintBytes) {
 		key := [fingerprintBytes]byte(fingerprint)
 		for _, id := range b.idsByFingerprint[key] {
-			if _, isUnmatched := b.unmatched[id]; !isUnmatched {
+			if b.isMatched[maphash.String(b.seed, id)] {
 				continue
 			}
-			if earlier, err := b.outbox.GetResult([]byte(id)); entry.GetCode(err) != entry.CodeNotFound && earlier.Outcome != client.Refused {
+			if earlier, err := b.matcher.outbox.GetResult([]byte(id)); entry.GetCode(err) != entry.CodeNotFound && earlier.Outcome != client.Refused {
 				return newRepeatedEventError(earlier.Result)
 			}
 		}
@@ -83,7 +130,7 @@ func newRepeatedEventError(earlier client.Result) error {
 	if earlier.Outcome == client.Saved {
 		state = fmt.Sprintf("is now saved at position %d of %s", earlier.Receipt.Position, earlier.Receipt.Shard)
 	}
-	return entry.Errorf(entry.CodeInvalidArgument, "an earlier run queued an equal event after other lines, which %s, so this one may be a duplicate. "+
+	return entry.Errorf(entry.CodeInvalidArgument, "an earlier input had an equal event after other lines, which %s, so this one may be a duplicate. "+
 		"If it is, remove the repeated events from the input; if you corrected only types that no grant allows, first upload the queue with an empty input and --refuse-unauthorized. "+
 		"If it is another event, give it distinct content, such as a time in the payload, or use another --outbox-directory", state)
 }
