@@ -87,6 +87,8 @@ type Outbox struct {
 	nextDeferredCheckTime time.Time
 	// closeMutex is held for reading by read transactions, which may use the pages that Close overwrites.
 	closeMutex sync.RWMutex
+	// runStartTime is the result of getFinishTime in OpenOutbox.
+	runStartTime int64
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
 	shardMismatch        atomic.Pointer[entry.Error]
 	areReceiptsConfirmed atomic.Bool
@@ -200,7 +202,14 @@ func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 		return nil, entry.AsError(fmt.Errorf("open outbox %s: %w", path, err))
 	}
 	outbox := &Outbox{shard: shard, database: database}
-	if err := cmp.Or(outbox.convertError(database.Update(createBuckets)), outbox.convertError(fileutil.SyncDirectory(directory))); err != nil {
+	err = database.Update(func(tx *bbolt.Tx) error {
+		if err := createBuckets(tx); err != nil {
+			return err
+		}
+		outbox.runStartTime = getFinishTime(tx)
+		return nil
+	})
+	if err := cmp.Or(outbox.convertError(err), outbox.convertError(fileutil.SyncDirectory(directory))); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
 	return outbox, nil

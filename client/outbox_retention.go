@@ -27,12 +27,64 @@ func putLogTime(tx *bbolt.Tx, timestamp int64) error {
 // getFinishTime returns the present time, which a slow clock cannot put before the latest receipt.
 func getFinishTime(tx *bbolt.Tx) int64 { return max(time.Now().UnixMicro(), getLogTime(tx)) }
 
+// runBucket maps the varint time at which the outbox was opened to that of its last RenewUsed. It is created on first use.
+var runBucket = []byte("runs/1")
+
+// renewalPrecision spares RenewUsed a write for most calls.
+const renewalPrecision = time.Hour
+
+// RenewUsed makes PruneUnused treat every ID that was enqueued since OpenOutbox as if it were enqueued now.
+// Call it regularly if a restart would enqueue all of them again.
+func (o *Outbox) RenewUsed() error {
+	key, renewalTime, now := binary.AppendVarint(nil, o.runStartTime), o.runStartTime, int64(0)
+	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
+		if runs := tx.Bucket(runBucket); runs != nil && runs.Get(key) != nil {
+			renewalTime, _ = binary.Varint(runs.Get(key))
+		}
+		now = getFinishTime(tx)
+		return nil
+	})
+	if err != nil || now-renewalTime < renewalPrecision.Microseconds() {
+		return o.convertError(err)
+	}
+	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
+		runs, err := tx.CreateBucketIfNotExists(runBucket)
+		if err != nil {
+			return err
+		}
+		return runs.Put(key, binary.AppendVarint(nil, now))
+	}))
+}
+
+// pruneRuns forgets the runs that were last renewed before cutoff, and returns a cutoff that keeps the entries of the others.
+func pruneRuns(tx *bbolt.Tx, cutoff int64) (entryCutoff int64, err error) {
+	runs, entryCutoff := tx.Bucket(runBucket), cutoff
+	if runs == nil {
+		return cutoff, nil
+	}
+	var expired [][]byte
+	cursor := runs.Cursor()
+	for key, value := cursor.First(); key != nil; key, value = cursor.Next() {
+		startTime, _ := binary.Varint(key)
+		if renewalTime, _ := binary.Varint(value); renewalTime < cutoff {
+			expired = append(expired, key)
+		} else {
+			entryCutoff = min(entryCutoff, startTime-finishTimePrecision.Microseconds())
+		}
+	}
+	for _, key := range expired {
+		err = cmp.Or(err, runs.Delete(key))
+	}
+	return entryCutoff, err
+}
+
 // PruneUnused forgets the saved and refused entries whose IDs were last enqueued over retention ago, both by
 // this device's clock and by the shard's time at the latest receipt. So a wrong clock forgets nothing early.
 // Enqueue then treats those IDs as new.
 func (o *Outbox) PruneUnused(retention time.Duration) error {
 	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
-		return deleteFinished(tx, min(time.Now().UnixMicro(), getLogTime(tx))-(retention+finishTimePrecision).Microseconds())
+		cutoff, err := pruneRuns(tx, min(time.Now().UnixMicro(), getLogTime(tx))-(retention+finishTimePrecision).Microseconds())
+		return cmp.Or(err, deleteFinished(tx, cutoff))
 	}))
 }
 

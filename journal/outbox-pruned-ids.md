@@ -11,3 +11,17 @@
 **Test.** `client.TestOutboxForgetsOnlyIDsThatAreUnusedByBothClocks`.
 
 **Cost.** IDs stay a day longer, and a repeated input rewrites its records once a day. The file has one more key.
+
+## The start of a long-lived input
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** `append` read a pipe for 35 days. After a run with another input, a restart of the pipe appended its oldest lines again.
+
+**Cause.** A line counted as used only when it was read, not while its input stayed open.
+
+**Fix.** A run records its start and its latest activity, to the hour. Pruning keeps everything since that start for 30 days after the activity.
+
+**Test.** `TestOutboxKeepsTheStartOfARunAsLongAsItsEnd`.
+
+**Cost.** One sync an hour.

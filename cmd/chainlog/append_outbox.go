@@ -80,10 +80,11 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 		if err := run.appendBatch(ctx, batch); err != nil {
 			return err
 		}
-		if report.isInputUnfinished {
+		if run.renewInput(); report.isInputUnfinished {
 			break
 		}
 	}
+	run.renewInput()
 	if run.repeatedCount > 0 {
 		report.app.printNotice("%d entries were saved by an earlier run with this outbox, and have their original receipts", run.repeatedCount)
 	}
@@ -102,6 +103,13 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 		report.app.printNotice("warning: old receipts were not removed: %v", pruneErr)
 	}
 	return err
+}
+
+// renewInput keeps the start of a long-lived input from being pruned before its end.
+func (r *outboxRun) renewInput() {
+	if err := r.outbox.RenewUsed(); err != nil {
+		r.report.app.printNotice("warning: the input's last use was not recorded: %v", err)
+	}
 }
 
 // checkShard returns an error if no shard takes the events. Before an outbox is created, it waits
