@@ -89,3 +89,19 @@ func TestHeadFileIsJudgedByTheCurrentRegistry(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	consumer.Close()
 }
+
+func TestClientWithAStaleRegistryReturnsToASeedThatWasDown(t *testing.T) {
+	f := newFixture(t, 3)
+	current := f.StartUnregisteredNode("nl-4")
+	current.SetBehavior(fakecluster.Behavior{IsDown: true})
+	f.freezeRegistry(f.Nodes[:3]...)
+	f.CreateShard("nl/ams")
+	staleClient := f.newClientWithSeeds(f.Nodes[0], current)
+	testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
+
+	f.SetBehavior(fakecluster.Behavior{IsDown: true})
+	current.SetBehavior(fakecluster.Behavior{})
+	testutil.WaitUntil(t, "the Client has the current registry", func() bool {
+		return testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl")).GetPosition() == f.Country.Registry.GetPosition()
+	})
+}

@@ -75,10 +75,14 @@ func (c *country) keepCurrent(source Endpoint) {
 		if cancel(); err != nil {
 			c.checkRequested.Notify()
 			c.pauseAfter(source, err)
+			c.checkUnlistedSeeds()
 		}
 	}
 	for ; c.cluster.root.ctx.Err() == nil; period = registrySourcePeriod {
-		c.pauseAfter(source, c.pollSource(source, period))
+		err := c.pollSource(source, period)
+		if c.pauseAfter(source, err); err != nil {
+			c.checkUnlistedSeeds()
+		}
 		source.HTTPClient.CloseIdleConnections()
 		source = c.selectOtherSource(source)
 	}
@@ -125,6 +129,16 @@ func (c *country) selectOtherSource(previous Endpoint) Endpoint {
 	sources := c.listSources()
 	index := slices.IndexFunc(sources, func(other node) bool { return other.Address != previous.Node.Address })
 	return c.cluster.root.endpoints.getEndpoint(sources[max(index, 0)])
+}
+
+// checkUnlistedSeeds follows the failure of a registered node, since the copy may list only nodes that were replaced.
+func (c *country) checkUnlistedSeeds() {
+	ctx, cancel := context.WithTimeout(c.cluster.root.ctx, registryCatchUpTimeout)
+	defer cancel()
+	registered := c.current.Load().state.ListNodes()
+	c.checkAllSources(ctx, slices.DeleteFunc(slices.Clone(c.seeds), func(seed node) bool {
+		return slices.ContainsFunc(registered, func(other entry.Node) bool { return other.Address == seed.Address })
+	}))
 }
 
 // checkAnySource is checkSource for the first node that answers. Without an answer the copy stays as it is,
