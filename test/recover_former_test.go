@@ -131,3 +131,38 @@ func TestRecoverDoesNotWaitForARemovedNode(t *testing.T) {
 	f.waitForRecovery(t)
 	requireReceiptsInLog(t, f.Cluster, receipts)
 }
+
+func TestRecoverWaitsForAReplicaThatTheRestoredRegistryDoesNotList(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 4}), filepath.Join(t.TempDir(), "backup")
+	replicas, others := partitionNodes(t, cluster, "nl/rtm")
+	incoming, heads := others[0], filepath.Join(directory, "heads")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun("", "shard", "move", "nl/rtm", "--from", replicas[0].Name, "--to", incoming.Name)
+	receipts := appendForReceipts(t, cluster, 10)
+	cluster.MustRun("", "status", "--wait")
+	incoming.Stop()
+	wipeNodes(t, replicas...)
+	for _, process := range replicas {
+		restoreOnNode(cluster, process, directory)
+	}
+	cluster.MustStart(replicas...)
+	waitForProblem(t, cluster, "needs_recover", "nl/rtm")
+	waitForRecoverRefusal(t, cluster, "--lost-node "+incoming.Name, "nl/rtm", "--head", heads)
+	cluster.MustStart(incoming)
+	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.Run("", "recover", "nl/*", "--head", heads).ExitCode == 0 })
+	cluster.MustRun("", "status", "--wait")
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestFormerReplicaThatIsLongerThanTheRecoveredShardRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	f := startMoveFixture(t)
+	f.loseSuccessors(t)
+	f.outgoing.Stop()
+	wipeNodes(t, f.lagging)
+	f.MustStart(f.current, f.lagging, f.incoming)
+	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
+	f.MustStart(f.outgoing)
+	waitForProblem(t, f.Cluster, "former_replica_fork")
+}

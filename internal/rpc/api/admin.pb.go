@@ -24,9 +24,11 @@ const (
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards to report; empty selects every shard of which the node has a replica.
-	Shards        []string `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []string `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Also return stored_shards, which waits for the node's disk.
+	ListStoredShards bool `protobuf:"varint,2,opt,name=list_stored_shards,json=listStoredShards,proto3" json:"list_stored_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -66,6 +68,13 @@ func (x *GetStatusRequest) GetShards() []string {
 	return nil
 }
 
+func (x *GetStatusRequest) GetListStoredShards() bool {
+	if x != nil {
+		return x.ListStoredShards
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
@@ -78,7 +87,9 @@ type GetStatusResponse struct {
 	// Problems of the whole node, such as a full disk or an expiring certificate.
 	Problems []*Problem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The bytes of tail streams and snapshot chunks sent since the node started.
-	SentBytes     uint64 `protobuf:"varint,7,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	SentBytes uint64 `protobuf:"varint,7,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// With list_stored_shards: the shards that have files on the node's disk, even if they do not open.
+	StoredShards  []string `protobuf:"bytes,8,rep,name=stored_shards,json=storedShards,proto3" json:"stored_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +171,13 @@ func (x *GetStatusResponse) GetSentBytes() uint64 {
 		return x.SentBytes
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetStoredShards() []string {
+	if x != nil {
+		return x.StoredShards
+	}
+	return nil
 }
 
 // ShardStatus is one node's knowledge of one shard.
@@ -982,9 +1000,10 @@ var File_chainlog_v1_admin_proto protoreflect.FileDescriptor
 
 const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"*\n" +
+	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\tR\x06shards\"\x9c\x02\n" +
+	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xc1\x02\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12\x19\n" +
@@ -994,7 +1013,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.chainlog.v1.ShardStatusR\x06shards\x120\n" +
 	"\bproblems\x18\x06 \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\a \x01(\x04R\tsentBytes\"\xa4\x04\n" +
+	"sent_bytes\x18\a \x01(\x04R\tsentBytes\x12#\n" +
+	"\rstored_shards\x18\b \x03(\tR\fstoredShards\"\xa4\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +

@@ -1,23 +1,38 @@
 package node
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
-func TestLostNodeIsResolvedByNameOrNumber(t *testing.T) {
-	state := logtest.NewCountry(t, "nl").GetRegistry()
-	listed := state.ListNodes()[0]
-	for name, expected := range map[string]uint16{listed.Name: listed.Number, "#9": 9} {
-		if number, err := resolveLostNode(state, name); err != nil || number != expected {
-			t.Errorf("resolveLostNode(%q) = %d, %v; expected %d", name, number, err, expected)
-		}
+func TestRecoverWaitsForAFormerReplicaThatIsStoredButNotOpen(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	former, successor := c.nodes[0], c.addNode()
+	c.moveShard(former, successor)
+	c.moveShard(successor)
+	former.waitUntilDeleted(t)
+	// A replica whose store fails to open has files, and is not among the node's running ones.
+	waitUntil(t, "the former node stores the shard", func() error {
+		_, err := former.running.env.Store.OpenShard(testShard, c.writers[testShard].shardID)
+		return err
+	})
+	c.stopNodes(successor)
+	testutil.RequireNoError(t, os.RemoveAll(successor.config.DataDirectory))
+	c.startNodes(successor)
+	successor.waitForStatus(t, "needs a recovery", func(status *api.ShardStatus) bool { return hasProblem(status.GetProblems(), "needs_recover") })
+	recoverShard := func(lostNodes ...string) error {
+		_, err := call(successor, c.admin, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover,
+			&api.RecoverRequest{Shard: string(testShard), AcceptLossAfter: new(uint64(0)), LostNodes: lostNodes})
+		return err
 	}
-	for _, name := range []string{"nl-9", "9", "#", "#65536"} {
-		_, err := resolveLostNode(state, name)
-		testutil.RequireCode(t, err, entry.CodeInvalidArgument)
+	if err := recoverShard(); !strings.Contains(fmt.Sprint(err), "--lost-node "+former.Name) {
+		t.Fatalf("Recover returned %v, expected a refusal that names node %s", err, former.Name)
 	}
+	testutil.RequireNoError(t, recoverShard(former.Name))
 }

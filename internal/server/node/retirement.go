@@ -34,6 +34,9 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 	var divergence error
 	for _, hosted := range retired {
 		applied := hosted.GetApplied()
+		if hosted.HasAbandonedRecords() {
+			divergence = errors.Join(divergence, fmt.Errorf("the former replica of %s ends at position %d, which the recovered shard has not reached", hosted.GetName(), applied.Position))
+		}
 		// A retired replica sees no more tombstones, so the erasure deadline ends its wait for a minority
 		// and for the copies of its snapshots.
 		isOverdue := hosted.GetUnconfirmedDuration() > f.env.ErasureDeadline/2
@@ -117,15 +120,15 @@ func hasIntactHistory(status *api.ShardStatus) bool {
 
 // fetchStatus returns another node's status, or nil if it does not answer.
 func (n *Node) fetchStatus(ctx context.Context, node entry.Node) *api.GetStatusResponse {
-	return n.fetchStatusWithin(ctx, node, recheckInterval)
+	return n.fetchStatusWithin(ctx, node, &api.GetStatusRequest{}, recheckInterval)
 }
 
-func (n *Node) fetchStatusWithin(ctx context.Context, node entry.Node, timeout time.Duration) *api.GetStatusResponse {
+func (n *Node) fetchStatusWithin(ctx context.Context, node entry.Node, request *api.GetStatusRequest, timeout time.Duration) *api.GetStatusResponse {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	target := getTarget(node)
 	client := transport.NewAdminClient(n.credentials.getHTTPClient(target, false), target.GetURL())
-	response, err := client.GetStatus(ctx, connect.NewRequest(&api.GetStatusRequest{}))
+	response, err := client.GetStatus(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil
 	}

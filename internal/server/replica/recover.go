@@ -31,7 +31,7 @@ type RecoveryRequest struct {
 	Heads []proof.Head
 	// LostNodes need not answer, and the log need not include their records.
 	LostNodes []NodeID
-	// FormerNodes are in no open replica set, but may still hold a replica.
+	// FormerNodes may hold a replica, even if the Placement has them in no open set.
 	FormerNodes []NodeID
 	// AcceptsLossAfterHeads accepts the loss of the receipts after Heads that no node holds.
 	AcceptsLossAfterHeads bool

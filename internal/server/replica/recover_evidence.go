@@ -40,10 +40,14 @@ func (c *reportCollector) findQuorumNodes(own *report, isCounted func(NodeID, *r
 
 // findQuorumVoters is findQuorumNodes for the known memberships of this replica's generation.
 func (c *reportCollector) findQuorumVoters(own *report, isCounted func(NodeID, *report) bool) []NodeID {
+	newest := c.findNewestMembership()
 	isCountedVoter := func(id uint64) bool {
 		p := c.getReport(getNode(id), own)
 		if p != nil && p.generation != own.generation && p.getDataThrough(p.last).generation != own.generation {
 			p = &report{} // its data is from another generation, and says nothing about this one
+		}
+		if p != nil && p.hasLog && p.generation == own.generation && p.id != id && p.membership.version < newest.version && !newest.hasMember(p.id) {
+			p = &report{} // its node has run under id, on another disk
 		}
 		return !isPlaceholder(id) && isCounted(getNode(id), p)
 	}

@@ -46,6 +46,8 @@ type Status struct {
 	WaitingFor []NodeID
 	// NeedsRecover is true if the shard cannot resume without [Replica.Recover].
 	NeedsRecover bool
+	// HasAbandonedRecords is true if the shard was recovered at a position below AppliedPosition, and is still below it.
+	HasAbandonedRecords bool
 	// Problem says what is wrong and what to do. It is empty for a healthy replica.
 	Problem string
 }
@@ -97,6 +99,10 @@ func (r *Replica) GetStatus() Status {
 	if status.State == StateUnconfirmed {
 		status.WaitingFor = r.reports.listMissingNodes()
 	}
+	// A leader's applied version has its own generation once it has applied the log that it inherited.
+	status.HasAbandonedRecords = slices.ContainsFunc(r.reports.listReports(), func(p *report) bool {
+		return p.isLeader && p.applied.generation == p.generation && p.generation > r.applied.membership.generation && p.position < r.applied.Position
+	})
 	status.Problem = r.describeProblem(status)
 	return status
 }

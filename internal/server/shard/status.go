@@ -95,13 +95,21 @@ func (s *Runner) IsReady() bool {
 	return current.CanServe && current.Leader != 0 && headSize > 0 && !s.isCatchingUp.Load() && s.compactions.CheckServing() == nil && s.staleness.CheckServing() == nil
 }
 
+// refreshStatus also updates the fields that depend on positions and timers, whose changes are not published.
+func (s *Runner) refreshStatus() replica.Status {
+	refreshed := make(chan replica.Status, 1)
+	if s.raftCalls.post(func() { refreshed <- s.replica.GetStatus() }) {
+		return <-refreshed
+	}
+	return s.status.Load().Status
+}
+
+// HasAbandonedRecords returns replica.Status.HasAbandonedRecords.
+func (s *Runner) HasAbandonedRecords() bool { return s.refreshStatus().HasAbandonedRecords }
+
 // GetStatus describes the replica and what it knows of the others. It never waits for the disk.
 func (s *Runner) GetStatus() *api.ShardStatus {
-	// The replica's description of a problem holds positions and timers, so it is refreshed.
-	current, refreshed := s.status.Load().Status, make(chan replica.Status, 1)
-	if s.raftCalls.post(func() { refreshed <- s.replica.GetStatus() }) {
-		current = <-refreshed
-	}
+	current := s.refreshStatus()
 	headSize, _ := s.GetHead()
 	applied := s.applied.Load()
 	result := &api.ShardStatus{

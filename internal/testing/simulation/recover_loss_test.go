@@ -371,3 +371,22 @@ func TestSupersededDiskStaysSupersededAfterARestart(t *testing.T) {
 		s.requireRecoverRefusal(s.c, nil, entry.CodeUnsafeChange, "nodes nl-1,nl-2 have lost data")
 	})
 }
+
+func TestRecoverDoesNotTrustALogWhoseRaftIDWasReplaced(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.a.cutPower()
+		image := s.a.disk
+		s.a.wipeDisk()
+		s.a.start()
+		s.waitUntilConverged()
+		s.runFor(observationPeriod)
+		s.c.kill()
+		s.appendEntry()
+		s.b.wipeDisk()
+		s.a.rebootFromImage(image)
+		s.b.start()
+		s.c.start()
+		s.runFor(observationPeriod)
+		s.requireRecoverRefusal(s.c, nil, entry.CodeUnsafeChange, "have lost data")
+	})
+}
