@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/peer"
 )
 
@@ -21,6 +24,8 @@ const (
 type peerProcesses struct {
 	mutex  sync.Mutex
 	byNode map[uint16]peerProcess
+	// sharedIncarnations are those in the last frameIncarnations that this node built.
+	sharedIncarnations map[uint16]uint64
 }
 
 type peerProcess struct {
@@ -70,7 +75,10 @@ func (n *Node) checkDuplicatePeers() {
 
 // BuildHello implements peer.Handler.
 func (h *peerHandler) BuildHello(number uint16) peer.Hello {
-	return peer.Hello{ProcessID: h.processID, Incarnation: h.env.Log.GetIdentity().Incarnation, RecipientIncarnation: h.env.Log.GetPeerIncarnation(number)}
+	return peer.Hello{
+		ProcessID: h.processID, Incarnation: h.env.Log.GetIdentity().Incarnation,
+		RecipientIncarnation: h.env.Log.GetPeerIncarnation(number), AcceptsPreface: true,
+	}
 }
 
 // CheckHellos implements peer.Handler. A node's replicas confirm a new disk epoch only with the answers of
@@ -92,7 +100,41 @@ func (h *peerHandler) CheckHellos(ctx context.Context, number uint16, sent, rece
 	case !h.peerProcesses.acceptProcess(number, received.ProcessID, h.env.Monitor.GetPeer(number).IsAlive):
 		return fmt.Errorf("another process is connected as node number %d", number)
 	}
-	return h.env.Log.RecordPeerIncarnation(ctx, number, received.Incarnation)
+	if err := h.env.Log.RecordPeerIncarnation(ctx, number, received.Incarnation); err != nil {
+		return err
+	}
+	h.shareIncarnations(nil)
+	return nil
+}
+
+// shareIncarnations records received, and sends all known incarnations ahead of any later message. So a
+// replica that joins a shard knows those of its leader, even of a node that it has never met.
+func (h *peerHandler) shareIncarnations(received map[uint16]uint64) {
+	p := &h.peerProcesses
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known := h.env.Log.MergePeerIncarnations(received)
+	if maps.Equal(known, p.sharedIncarnations) {
+		return
+	}
+	p.sharedIncarnations = known
+	for number, incarnation := range known {
+		h.env.Network.SetMinIncarnation(number, incarnation)
+	}
+	encoded, _ := json.Marshal(known) // integers always encode
+	h.env.Network.SetPreface(peer.Message{Type: frameIncarnations, Parts: [][]byte{encoded}})
+}
+
+func (h *peerHandler) receiveIncarnations(payload []byte) error {
+	var received map[uint16]uint64
+	if err := json.Unmarshal(payload, &received); err != nil {
+		return entry.Errorf(entry.CodeMalformedFrame, "decode the peer's incarnations: %v", err)
+	}
+	maps.DeleteFunc(received, func(number uint16, incarnation uint64) bool {
+		return number == h.env.Self || incarnation >= maxIncarnation
+	})
+	h.shareIncarnations(received)
+	return nil
 }
 
 // runEpochRenewal makes every replica unconfirmed when a peer knows a later copy of the data directory.

@@ -21,6 +21,8 @@ const (
 	frameResend
 	// framePreferLeader carries the 16-bit number of the node that should lead the frame's group.
 	framePreferLeader
+	// frameIncarnations carries a JSON object with the highest incarnation that the sender knows for each node number.
+	frameIncarnations
 )
 
 // runLiveness pings the peers, and tells the replicas when one fails or returns. Its cost does not
@@ -101,6 +103,8 @@ func (h *peerHandler) HandleMessage(from uint16, frameType transport.FrameType, 
 	switch frameType {
 	case framePing:
 		return h.env.Monitor.ReceivePing(from, payload)
+	case frameIncarnations:
+		return h.receiveIncarnations(payload)
 	case frameResend:
 		h.env.Monitor.ReportLoss(from)
 	case framePreferLeader:

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -17,6 +18,8 @@ type Hello struct {
 	Incarnation uint64
 	// RecipientIncarnation is the highest one that the sender has recorded for the recipient.
 	RecipientIncarnation uint64
+	// AcceptsPreface is true if the sender understands the message of Network.SetPreface. It may be omitted.
+	AcceptsPreface bool
 }
 
 func exchangeHellos(conn *transport.Conn, sent Hello) (received Hello, _ error) {
@@ -30,7 +33,7 @@ func exchangeHellos(conn *transport.Conn, sent Hello) (received Hello, _ error) 
 	if err != nil {
 		return received, err
 	}
-	if _, err := binary.Decode(payload, binary.BigEndian, &received); err != nil {
+	if _, err := binary.Decode(append(slices.Clip(payload), 0), binary.BigEndian, &received); err != nil {
 		return received, entry.Errorf(entry.CodeMalformedFrame, "the first peer frame has %d bytes, expected %d", len(payload), binary.Size(received))
 	}
 	return received, writeErr

@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"log/slog"
 	"maps"
@@ -77,6 +78,7 @@ type Network struct {
 	interrupt      context.CancelFunc
 	connections    sync.WaitGroup
 
+	preface     atomic.Pointer[Message]
 	authorities atomic.Pointer[x509.CertPool]
 	// links is replaced, never changed, so that Send takes no shared lock.
 	links atomic.Pointer[map[uint16]*link]
@@ -94,6 +96,8 @@ type link struct {
 	queue atomic.Pointer[sendQueue]
 	// newest is the most recent connection, which replaces any earlier one.
 	newest atomic.Pointer[transport.Conn]
+	// minIncarnation ends a connection whose Hello has a lower one.
+	minIncarnation atomic.Uint64
 	// connectionMutex is held for the life of a connection.
 	connectionMutex sync.Mutex
 }
@@ -138,6 +142,17 @@ func (n *Network) SetPeers(nodes []Node, authorities *x509.CertPool) {
 		if previous[number] != current && n.self < number {
 			n.dialers.Go(func() { n.maintainConnection(current) })
 		}
+	}
+}
+
+// SetPreface makes message precede all that is sent later, on each present or future connection that
+// accepts it. It replaces an unsent earlier one, and must not be called concurrently with itself.
+func (n *Network) SetPreface(message Message) { n.preface.Store(&message) }
+
+// SetMinIncarnation ends the connection with a peer at its next message, if its Hello has a lower incarnation.
+func (n *Network) SetMinIncarnation(peer uint16, incarnation uint64) {
+	if target := (*n.links.Load())[peer]; target != nil {
+		target.minIncarnation.Store(incarnation)
 	}
 }
 
@@ -244,6 +259,9 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 		return err
 	}
 	queue := newSendQueue(conn, !conn.Peer.Address.IsLoopback())
+	if received.AcceptsPreface {
+		queue.preface = &n.preface
+	}
 	target.queue.Store(queue)
 	n.handler.HandleConnect(target.Number)
 
@@ -252,7 +270,7 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 		defer cancel()
 		queue.runWriter(ctx)
 	})
-	err = n.readMessages(target, conn)
+	err = n.readMessages(target, conn, received.Incarnation)
 	target.queue.Store(nil)
 	cancel()
 	writer.Wait()
@@ -260,7 +278,7 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 	return err
 }
 
-func (n *Network) readMessages(target *link, conn *transport.Conn) error {
+func (n *Network) readMessages(target *link, conn *transport.Conn, incarnation uint64) error {
 	var deadlineSetAt time.Time
 	for {
 		// Moving the deadline costs a timer update, so it is not done for every frame.
@@ -273,6 +291,9 @@ func (n *Network) readMessages(target *link, conn *transport.Conn) error {
 		frameType, payload, err := conn.ReadOwnedFrame()
 		if err != nil {
 			return err
+		}
+		if minIncarnation := target.minIncarnation.Load(); incarnation < minIncarnation {
+			return fmt.Errorf("the peer's data_directory has incarnation %d, but another node has recorded %d", incarnation, minIncarnation)
 		}
 		if len(payload) < groupBytes {
 			return entry.Errorf(entry.CodeMalformedFrame, "peer frame payload has %d bytes, expected at least %d", len(payload), groupBytes)

@@ -57,6 +57,8 @@ type sendQueue struct {
 	conn        *transport.Conn
 	// shouldCompress is false on loopback, where bytes cost less than compressing them.
 	shouldCompress bool
+	// preface is that of the Network, or nil if the peer accepts none.
+	preface *atomic.Pointer[Message]
 	// buffer and scratch belong to runWriter.
 	buffer, scratch []byte
 
@@ -74,6 +76,7 @@ func newSendQueue(conn *transport.Conn, shouldCompress bool) *sendQueue {
 // runWriter sends the queued messages until ctx ends or a write fails.
 func (q *sendQueue) runWriter(ctx context.Context) {
 	var messages []Message
+	var sentPreface *Message
 	for {
 		if messages = q.take(messages[:0]); len(messages) == 0 {
 			select {
@@ -84,6 +87,10 @@ func (q *sendQueue) runWriter(ctx context.Context) {
 			}
 		}
 		q.buffer = q.buffer[:0]
+		if q.preface != nil && q.preface.Load() != sentPreface {
+			sentPreface = q.preface.Load()
+			q.encodeMessage(*sentPreface)
+		}
 		for _, message := range messages {
 			q.encodeMessage(message)
 		}

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -71,6 +72,23 @@ func (l *Log) RecordPeerIncarnation(ctx context.Context, node uint16, incarnatio
 		l.durableIncarnations.Store(node, incarnation)
 	}
 	return err
+}
+
+// MergePeerIncarnations records those of incarnations that are higher than the known ones, and returns all
+// known ones. It does not wait: they are durable once any later record is.
+func (l *Log) MergePeerIncarnations(incarnations map[uint16]uint64) map[uint16]uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	known, hasChanged := l.identity.PeerIncarnations, false
+	for node, incarnation := range incarnations {
+		if incarnation > known[node] {
+			known[node], hasChanged = incarnation, true
+		}
+	}
+	if hasChanged {
+		l.identity.appendTo(l.wal, nil)
+	}
+	return maps.Clone(known)
 }
 
 // RenewEpoch durably starts a disk epoch whose incarnation exceeds minIncarnation.
