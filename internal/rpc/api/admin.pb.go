@@ -89,9 +89,12 @@ type GetStatusResponse struct {
 	// The bytes of tail streams and snapshot chunks sent since the node started.
 	SentBytes uint64 `protobuf:"varint,7,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	// With list_stored_shards: the shards that have files on the node's disk, even if they do not open.
-	StoredShards  []string `protobuf:"bytes,8,rep,name=stored_shards,json=storedShards,proto3" json:"stored_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoredShards []string `protobuf:"bytes,8,rep,name=stored_shards,json=storedShards,proto3" json:"stored_shards,omitempty"`
+	// True from a start on a new or damaged disk until a majority of the registry
+	// has answered. The node cannot found a shard that is created meanwhile.
+	IsAwaitingRegistry bool `protobuf:"varint,9,opt,name=is_awaiting_registry,json=isAwaitingRegistry,proto3" json:"is_awaiting_registry,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -178,6 +181,13 @@ func (x *GetStatusResponse) GetStoredShards() []string {
 		return x.StoredShards
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetIsAwaitingRegistry() bool {
+	if x != nil {
+		return x.IsAwaitingRegistry
+	}
+	return false
 }
 
 // ShardStatus is one node's knowledge of one shard.
@@ -1003,7 +1013,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xc1\x02\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xf3\x02\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12\x19\n" +
@@ -1014,7 +1024,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x06 \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\a \x01(\x04R\tsentBytes\x12#\n" +
-	"\rstored_shards\x18\b \x03(\tR\fstoredShards\"\xa4\x04\n" +
+	"\rstored_shards\x18\b \x03(\tR\fstoredShards\x120\n" +
+	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\"\xa4\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +

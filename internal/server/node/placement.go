@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,11 @@ func (n *Node) newRegistryFollower() *registryFollower {
 }
 
 func (f *registryFollower) run(ctx context.Context) error {
+	var updates sync.WaitGroup
+	defer updates.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	updates.Go(func() { f.runFoundingFloorUpdates(ctx) })
 	for {
 		var err error
 		var recheck <-chan time.Time
@@ -121,12 +127,12 @@ func listPeers(state *registry.State, self uint16) []peer.Node {
 func computePlacements(version *registrycopy.Version) []replica.Placement {
 	placements := make([]replica.Placement, len(version.Creations))
 	candidates := make([][]replica.NodeID, len(version.Creations))
-	for i, creation := range version.Creations {
-		definition, _ := version.GetShard(creation.Name)
+	for i, name := range version.Creations {
+		definition, _ := version.GetShard(name)
 		for _, set := range definition.ReplicaSets {
 			placements[i].Sets = append(placements[i].Sets, replica.ReplicaSet{
 				Number: uint64(set.Index) + 1, Nodes: set.Nodes, StartPosition: set.StartPosition, EndPosition: set.EndPosition, IsRollback: set.IsRollback,
-				IsPending: creation.Name.IsRegistry() && !set.IsRollback && version.NeedsEndorsement(set),
+				IsPending: name.IsRegistry() && !set.IsRollback && version.NeedsEndorsement(set),
 			})
 		}
 		openSets := definition.ListOpenSets()
@@ -153,16 +159,16 @@ func (f *registryFollower) placeShards() error {
 	openGroup.SetLimit(4 * runtime.GOMAXPROCS(0))
 	opened := make([]*hostedShard, len(f.version.Creations))
 	for i, placement := range computePlacements(f.version) {
-		creation := f.version.Creations[i]
-		definition, _ := f.version.GetShard(creation.Name)
-		if hosted := f.shards.Load().byName[creation.Name]; hosted != nil {
+		name := f.version.Creations[i]
+		definition, _ := f.version.GetShard(name)
+		if hosted := f.shards.Load().byName[name]; hosted != nil {
 			f.placementMutex.Lock()
 			hosted.placement = placement
 			hosted.SetPlacement(placement)
 			f.placementMutex.Unlock()
-		} else if definition.HasReplicaOn(f.env.Self) || slices.Contains(stored, creation.Name) || f.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
+		} else if definition.HasReplicaOn(f.env.Self) || slices.Contains(stored, name) || f.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
 			openGroup.Go(func() (err error) {
-				opened[i], err = f.openShard(definition, placement, f.env.Log.GetIdentity().CreatedAt < creation.Timestamp && len(definition.ReplicaSets) == 1)
+				opened[i], err = f.openShard(definition, placement, f.isNewShard(definition))
 				return err
 			})
 		}
@@ -178,6 +184,7 @@ func (f *registryFollower) placeShards() error {
 			f.requestResend(number)
 		}
 	}
+	f.recordFormerShards(f.version.State)
 	// A replica needs the object store to open only if it has lost its index.
 	if f.isIncomplete = errors.Is(err, storage.ErrNoSpace) || errors.Is(err, storage.ErrObjectStore); f.isIncomplete {
 		return nil

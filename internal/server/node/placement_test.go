@@ -17,6 +17,8 @@ func (c *cluster) addNode() *testNode {
 	node := c.createNode()
 	c.changeRegistry(entry.PutNode{Node: node.Node})
 	c.startNodes(node)
+	// `chainlog shard create` waits for the same.
+	testutil.WaitUntil(c.t, "the node may found shards", func() bool { return node.running.env.Log.GetIdentity().HasFoundingFloor() })
 	return node
 }
 

@@ -24,7 +24,13 @@ type Identity struct {
 	// CreatedAt is the time, in Unix microseconds, since which the log has lost nothing. It is 0
 	// for a log that Create made.
 	CreatedAt int64 `json:"created_at"`
+	// FoundingFloor is a position of the registry. The log has neither lost nor removed a record of any
+	// shard that was created after it. A new CreatedAt resets it to 0, for unknown.
+	FoundingFloor uint64 `json:"founding_floor,omitempty"`
 }
+
+// HasFoundingFloor reports whether FoundingFloor is known.
+func (i Identity) HasFoundingFloor() bool { return i.CreatedAt == 0 || i.FoundingFloor > 0 }
 
 // startEpoch draws a DiskEpoch, and an Incarnation above minIncarnation. The clock only saves an empty
 // or old disk the refusal from which it would learn minIncarnation.
@@ -91,11 +97,22 @@ func (l *Log) MergePeerIncarnations(incarnations map[uint16]uint64) map[uint16]u
 	return maps.Clone(known)
 }
 
+// RaiseFoundingFloor raises Identity.FoundingFloor to position, unless the log has left diskEpoch. It does
+// not wait: the change is durable once any later record is.
+func (l *Log) RaiseFoundingFloor(diskEpoch, position uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.identity.DiskEpoch == diskEpoch && position > l.identity.FoundingFloor {
+		l.identity.FoundingFloor = position
+		l.identity.appendTo(l.wal, func(error) {}) // wal.Options.OnFailure reports an error
+	}
+}
+
 // RenewEpoch durably starts a disk epoch whose incarnation exceeds minIncarnation.
 func (l *Log) RenewEpoch(ctx context.Context, minIncarnation uint64) error {
 	return l.updateIdentity(ctx, func(record *identityRecord) {
 		record.startEpoch(minIncarnation)
-		record.CreatedAt = time.Now().UnixMicro()
+		record.CreatedAt, record.FoundingFloor = time.Now().UnixMicro(), 0
 	})
 }
 

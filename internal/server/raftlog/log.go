@@ -139,6 +139,7 @@ func (l *Log) replayRecord(sequence uint64, record wal.Record) error {
 	case record.Group == identityGroup && len(record.Data) == 0:
 		l.markLostWrites(sequence)
 	case record.Group == identityGroup:
+		l.identity.Identity = Identity{} // an omitted member is zero
 		if err := json.Unmarshal(record.Data, &l.identity); err != nil {
 			return fmt.Errorf("decode write-ahead log record %d: %w", sequence, err)
 		}

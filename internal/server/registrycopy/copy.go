@@ -21,18 +21,11 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// Creation tells when a shard was created.
-type Creation struct {
-	Name entry.ShardName
-	// Timestamp is that of the entry that created it, or 1 for the registry's genesis.
-	Timestamp int64
-}
-
 // Version is the registry after some position. It is immutable.
 type Version struct {
 	*registry.State
 	// Creations lists all shards in the order of their creation.
-	Creations []Creation
+	Creations []entry.ShardName
 	// Size is the number of records in the copy, and Note their majority-signed head. Until the
 	// first head arrives they are 0 and nil, and State is that of the genesis file.
 	Size uint64
@@ -87,7 +80,7 @@ func Open(store *storage.Store, initial *registry.State, logger *slog.Logger, tr
 	c := &Copy{name: definition.Name, id: definition.ID, logger: logger, trustedSets: trustedSets}
 	first := &Version{State: initial, Replaced: make(chan struct{})}
 	for _, shard := range initial.ListShards() {
-		first.Creations = append(first.Creations, Creation{shard.Name, 1})
+		first.Creations = append(first.Creations, shard.Name)
 	}
 	err := c.load(store, first)
 	if storage.IsCorruption(err) || entry.GetCode(err).IsIntegrityFailure() {
@@ -206,7 +199,7 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 	for _, verified := range batches {
 		for _, record := range verified.GetRecords() {
 			if record.Rejected == nil && record.Entry.Kind == entry.KindConfigure {
-				version.recordCreations(record.Entry.Configure.Changes, record.Timestamp)
+				version.recordCreations(record.Entry.Configure.Changes)
 			}
 		}
 	}
@@ -214,12 +207,12 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 }
 
 // recordCreations adds the shards that the changes of an accepted entry create.
-func (v *Version) recordCreations(changes []entry.Change, timestamp int64) {
+func (v *Version) recordCreations(changes []entry.Change) {
 	for _, change := range changes {
 		if creation, ok := change.(entry.CreateShard); ok {
 			// The registry has accepted the genesis, so it decodes.
 			genesis, _ := entry.Decode(creation.Genesis)
-			v.Creations = append(v.Creations, Creation{genesis.Genesis.Name, timestamp})
+			v.Creations = append(v.Creations, genesis.Genesis.Name)
 		}
 	}
 }

@@ -81,7 +81,7 @@ func TestCopySurvivesARestartAndIsReadAgainAfterDamage(t *testing.T) {
 			extendToHead(t, c, country.Registry)
 		}
 	})
-	expected := []Creation{{"nl/_registry", 1}, {"nl/rtm", country.Registry.GetRecord(2).Timestamp}, {"nl/ams", country.Registry.GetRecord(3).Timestamp}}
+	expected := []entry.ShardName{"nl/_registry", "nl/rtm", "nl/ams"}
 	checkCreations := func(c *Copy) {
 		if creations := c.GetVersion().Creations; !slices.Equal(creations, expected) {
 			t.Fatalf("the creations are %v, expected %v", creations, expected)

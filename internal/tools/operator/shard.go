@@ -37,6 +37,9 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 		if err != nil {
 			return ShardStatus{}, err
 		}
+		if err := o.waitForFounder(ctx, cluster, members); err != nil {
+			return ShardStatus{}, err
+		}
 		if _, err := o.Client.Configure(ctx, o.Country, entry.CreateShard{Genesis: genesis, Nodes: provision.ListNodeNumbers(members)}); err != nil {
 			return ShardStatus{}, err
 		}
@@ -49,6 +52,21 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 		return "", nil
 	})
 	return status, err
+}
+
+// waitForFounder returns once one of members can tell a new shard from one that it has lost, or none answers.
+func (o *Operator) waitForFounder(ctx context.Context, cluster *clusterState, members []entry.Node) error {
+	return o.waitUntil(ctx, func() (missing string, _ error) {
+		for _, node := range members {
+			if report := cluster.reports[node.Number]; report.GetIsAwaitingRegistry() {
+				missing = fmt.Sprintf("node %s to reach a majority of the registry", node.Name)
+			} else if report != nil {
+				return "", nil
+			}
+		}
+		cluster = fetchNodeStates(ctx, o.Client, cluster.registry, members)
+		return missing, nil
+	})
 }
 
 func (s *clusterState) chooseMembers(options ShardOptions) ([]entry.Node, error) {

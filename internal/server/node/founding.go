@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// foundingFloorInterval separates the attempts to learn an unknown founding floor.
+const foundingFloorInterval = 100 * time.Millisecond
+
+// isNewShard reports whether this node can have lost no record of a shard, so that it may found it.
+func (n *Node) isNewShard(definition registry.ShardDefinition) bool {
+	identity := n.env.Log.GetIdentity()
+	return identity.HasFoundingFloor() && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
+}
+
+// recordFormerShards raises the founding floor over the shards that have left this node. It would
+// otherwise take them for new after the loss of its copy of the registry.
+func (n *Node) recordFormerShards(state *registry.State) {
+	identity := n.env.Log.GetIdentity()
+	for _, definition := range state.ListShards() {
+		if identity.HasFoundingFloor() && definition.HadReplicaOn(n.env.Self) {
+			n.env.Log.RaiseFoundingFloor(identity.DiskEpoch, definition.CreatedAt)
+		}
+	}
+}
+
+// runFoundingFloorUpdates sets an unknown founding floor to a size of the registry that a majority has confirmed since the loss.
+func (n *Node) runFoundingFloorUpdates(ctx context.Context) {
+	for turn := 0; ctx.Err() == nil; turn++ {
+		if identity := n.env.Log.GetIdentity(); !identity.HasFoundingFloor() {
+			n.env.Log.RaiseFoundingFloor(identity.DiskEpoch, n.fetchConfirmedRegistrySize(ctx, turn))
+		}
+		wait.Sleep(ctx, foundingFloorInterval)
+	}
+}
+
+// fetchConfirmedRegistrySize asks the replica of the registry that turn selects. It returns 0 if that confirms no head.
+func (n *Node) fetchConfirmedRegistrySize(ctx context.Context, turn int) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
+	defer cancel()
+	version := n.registry.GetVersion()
+	replicas := version.ListReplicaNodes(version.GetName())
+	target := getTarget(replicas[turn%len(replicas)])
+	client := transport.NewReadClient(n.credentials.getHTTPClient(target, false), target.GetURL())
+	response, err := transport.Call(ctx, client.GetHead, &api.GetHeadRequest{Shard: string(version.GetName()), Confirm: true})
+	if err != nil || !response.Confirmed {
+		return 0
+	}
+	head, err := proof.ParseHead(response.Head)
+	if err != nil {
+		return 0
+	}
+	return max(head.Size, version.Size)
+}
