@@ -1,7 +1,8 @@
 package test
 
 import (
-	"errors"
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,8 +91,7 @@ func TestRecoverDeletesNoRecordsOfDamagedStores(t *testing.T) {
 	}
 	mountVolume := saveImage(t, cluster.Nodes[1].DataDirectory)
 	for _, process := range cluster.Nodes[:2] {
-		paths := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "*", "*rtm*", "state")))
-		testutil.RequireNoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
+		damageStateFiles(t, process)
 	}
 	cluster.MustStart(cluster.Nodes[:2]...)
 	if result := cluster.Run("", "recover", "nl/rtm", "--lost-node", "nl-3"); result.ExitCode == 0 || !strings.Contains(result.String(), "--accept-loss-after nl/rtm=11") {
@@ -113,13 +113,7 @@ func TestRecoverNeedsNoAcceptedLossWhenOnlyStateFilesAreDamaged(t *testing.T) {
 	paths := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "*", "*rtm*", "state")))
 	testutil.RequireNoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
 	cluster.MustStart(process)
-	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(cluster.Run("", "status").Stdout, "needs_recover") })
-	var err error
-	if result := cluster.Run("", "recover", "nl/rtm"); result.ExitCode != 0 {
-		err = errors.New(result.String())
-	}
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=", err)
-	cluster.RecoverWithLoss("nl/rtm").RequireExitCode(t, 0)
+	cluster.MustRun("", "recover", "nl/rtm")
 	cluster.MustRun("", "status", "--wait")
 	requireReceiptsInLog(t, cluster, receipts)
 }
@@ -145,4 +139,35 @@ func TestRecoverFromABackupWaitsForTheSurvivingReplica(t *testing.T) {
 	cluster.MustRun("", arguments...)
 	cluster.MustRun("", "status", "--wait")
 	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func damageStateFiles(t *testing.T, process *devcluster.Process) {
+	t.Helper()
+	for _, name := range []string{"state", "state.copy"} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm", name), []byte("damaged"), 0o600))
+	}
+}
+
+func TestRecoverContinuesFromTheIntactPrefixOfAStoreThatDoesNotOpen(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts, damaged := appendForReceipts(t, cluster, 10), cluster.Nodes[2]
+	cluster.MustRun(`{"key":"damaged-record","type":"gate_in"}`, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	damaged.Stop()
+	wipeNodes(t, cluster.Nodes[:2]...)
+	damageStateFiles(t, damaged)
+	path := testutil.Must(filepath.Glob(filepath.Join(damaged.DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records")))[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte("damaged-record"), []byte("DAMAGED-record")), 0o600))
+	cluster.MustStart(cluster.Nodes...)
+	acceptance := fmt.Sprint("nl/rtm=", receipts[len(receipts)-1].Position)
+	waitForProblem(t, cluster, "needs_recover", "nl/rtm")
+	if result := cluster.Run("", "recover", "nl/rtm").RequireExitCode(t, 3); !strings.Contains(result.Stderr, "--accept-loss-after "+acceptance) {
+		t.Fatalf("the refusal does not offer %s: %s", acceptance, result)
+	}
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,"+acceptance)
+	cluster.MustRun("", "status", "--wait")
+	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+	cluster.MustRun("", "audit", "nl/rtm")
 }

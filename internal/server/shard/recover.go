@@ -13,8 +13,8 @@ import (
 
 // Recover runs [replica.Replica.Recover] to its end. It returns the last review, if there was one.
 func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest) (*replica.RecoveryReview, error) {
-	if err := s.checkSalvagedRecords(s.GetApplied().Position); err != nil {
-		return nil, entry.Errorf(entry.CodeNotLeader, "%v", err)
+	if err := s.resumeSalvagedPrefix(ctx, request.AcceptLossAfter); err != nil {
+		return nil, err
 	}
 	request.Shard, request.GetNodeName = s.name, s.getNodeName
 	for {
@@ -54,10 +54,37 @@ func (s *Runner) RestoreRegistry(ctx context.Context, review *replica.RecoveryRe
 	if err != nil {
 		return fmt.Errorf("continue the replica of %s from the node's copy of size %d: %w", s.name, head.Size, err)
 	}
-	_, err = s.callReplica(ctx, func(tag any) {
+	return s.restoreReplica(ctx, review, state, func(snapshot replica.Snapshot) error { return s.installRecords(snapshot, batches, state) })
+}
+
+// resumeSalvagedPrefix fails while a salvage has set aside later records than the replica's, unless acceptLossAfter
+// is the last position that verifies. The replica then is a restored one at that position.
+func (s *Runner) resumeSalvagedPrefix(ctx context.Context, acceptLossAfter *uint64) error {
+	applied, salvaged := s.GetApplied().Position, s.store.GetSalvagedPosition()
+	if salvaged <= applied {
+		return nil
+	}
+	state, err := s.store.VerifySalvagedPrefix(ctx)
+	if err != nil {
+		return entry.Errorf(entry.CodeNotLeader, "node %s cannot verify its damaged store of shard %s: %v", s.getNodeName(s.env.Self), s.name, err)
+	}
+	position := max(applied, state.GetPosition())
+	if acceptLossAfter == nil || *acceptLossAfter != position {
+		return entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d; "+
+			"if no other node or backup has more, copy that disk and accept the loss with --accept-loss-after %s=%d", s.getNodeName(s.env.Self), salvaged, position, s.name, position)
+	}
+	if position == applied {
+		return nil
+	}
+	return s.restoreReplica(ctx, nil, state, func(snapshot replica.Snapshot) error { return s.skipToSnapshot(snapshot, state) })
+}
+
+// restoreReplica calls [replica.Replica.BeginRestore], and runs install on the apply task.
+func (s *Runner) restoreReplica(ctx context.Context, review *replica.RecoveryReview, state *verifier.Verifier, install func(replica.Snapshot) error) error {
+	_, err := s.callReplica(ctx, func(tag any) {
 		snapshot := s.replica.BeginRestore(review, state)
 		if snapshot == nil || !s.applyCalls.post(func() {
-			err := s.installRecords(*snapshot, batches, state)
+			err := install(*snapshot)
 			s.raftCalls.post(func() { s.replica.ReportSnapshot(err == nil) })
 			answerRequest(tag, answer{err: entry.AsError(err)})
 		}) {

@@ -175,6 +175,13 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 		}
 		problems = append(problems, problem)
 	}
+	if salvaged := s.store.GetSalvagedPosition(); current.Leader == 0 && salvaged > current.AppliedPosition {
+		problems = append(problems, &api.Problem{
+			Code:    "store_damaged",
+			Message: fmt.Sprintf("the replica of %s has set aside its damaged records up to position %d", s.name, salvaged),
+			Remedy:  fmt.Sprintf("start the other replicas, from which it catches up; if they lack those records, run `chainlog recover %s`", s.name),
+		})
+	}
 	if first := s.store.GetFirstPosition(); first > entry.GenesisPosition {
 		problems = append(problems, &api.Problem{
 			Code:    "incomplete_history",

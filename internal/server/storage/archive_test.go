@@ -237,7 +237,9 @@ func TestSalvageKeepsTheWindowOfAShardWithoutAStateFile(t *testing.T) {
 	f := newArchiveFixture(t, newHistory(t, 27).extend(220), 1, 220)
 	f.checkSettled()
 	replica := f.replicas[0]
-	writeFile(replica.fileSystem, testDirectory+"/"+replica.directory+"/"+stateName, []byte("damaged"))
+	for _, name := range []string{stateName, stateCopyName} {
+		writeFile(replica.fileSystem, testDirectory+"/"+replica.directory+"/"+name, []byte("damaged"))
+	}
 	replica.ShardStore = testutil.Must(replica.store.SalvageShard(f.Name, f.ID))
 	testutil.RequireNoError(t, replica.StartAt(f.getStart(220), makeApplyPoint(220)))
 	f.attachArchiver(replica)

@@ -26,7 +26,7 @@ type Report struct {
 	Damage          Damage `json:"damage,omitzero"`
 	// DamagedFiles are the missing or damaged references, and the damaged pinned records, of evicted segments.
 	DamagedFiles []string `json:"damaged_files,omitempty"`
-	// StateError says why the state file is unusable, in which case nothing else was checked.
+	// StateError says why a state file is unusable, in which case nothing else was checked.
 	StateError string `json:"state_error,omitempty"`
 	// HeadError says why the records of a backup do not reach their signed head.
 	HeadError string `json:"head_error,omitempty"`
@@ -101,7 +101,10 @@ func CheckRecords(ctx context.Context, directory string, options Options, onProg
 func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) error) (Report, error) {
 	report, directory := Report{Shard: name}, getShardDirectory(name)
 	state, err := readShardState(files, directory)
-	if IsCorruption(err) || errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		_, err = checkStateFiles(files, directory)
+	}
+	if isStateLost(err) {
 		report.StateError = err.Error()
 		return report, nil
 	}

@@ -195,3 +195,20 @@ func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verif
 	}
 	return s.replayLog(ctx, prefix, prefix.getPosition(), prefix.getPosition())
 }
+
+// VerifySalvagedPrefix is VerifySalvagedRecords for the longest prefix whose state can be computed, which may be empty.
+func (s *ShardStore) VerifySalvagedPrefix(ctx context.Context) (*verifier.Verifier, error) {
+	log, prefix := s.getLogs()
+	if prefix == nil || log.base > 0 {
+		return verifier.New(s.id), nil
+	}
+	for position := prefix.getPosition(); position > 0; {
+		state, err := s.replayLog(ctx, prefix, position, position)
+		damage, isDamaged := errors.AsType[*CorruptionError](err)
+		if !isDamaged || damage.Position == 0 || damage.Position > position {
+			return state, err
+		}
+		position = damage.Position - 1
+	}
+	return verifier.New(s.id), nil
+}

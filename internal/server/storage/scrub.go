@@ -280,7 +280,7 @@ func (s *ShardStore) Scrub(ctx context.Context, positions Range) (Damage, error)
 	if log.lifetime.Err() != nil {
 		return damage, ErrClosed
 	}
-	if _, err = readShardState(s.store.files, s.directory); isDamage(err) || errors.Is(err, fs.ErrNotExist) {
+	if _, err = checkStateFiles(s.store.files, s.directory); isDamage(err) || errors.Is(err, fs.ErrNotExist) {
 		err = s.writeState(*s.state.Load())
 	}
 	return damage, err

@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,8 +14,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
-
-const stateName = "state"
 
 // Record is a stored record. No Find method returns one that is rejected.
 type Record = batch.Record
@@ -38,6 +35,8 @@ type shardState struct {
 	// RetainedIDs are the logs that SalvageShard could not reuse, whose records end at RetainedPosition.
 	RetainedIDs      []uint64 `json:"retained_ids,omitempty"`
 	RetainedPosition uint64   `json:"retained_position,omitempty"`
+	// HasCopy is false in a file that was written without stateCopyName.
+	HasCopy bool `json:"has_copy,omitempty"`
 }
 
 // findLog returns Log or Prefix if it has id, or nil.
@@ -63,14 +62,6 @@ func (s *shardState) getFormatVersion() byte {
 		return evictedStateVersion
 	}
 	return formatVersion
-}
-
-func readShardState(files FileStore, directory string) (state shardState, err error) {
-	payload, err := readEnvelope(files, directory+"/"+stateName, magicState)
-	if err == nil {
-		err = json.Unmarshal(payload, &state)
-	}
-	return state, err
 }
 
 // ShardStore is the storage of one replica. One goroutine at a time may call Append
@@ -130,6 +121,9 @@ func openShard(store *Store, name entry.ShardName, shardID entry.Hash) (*ShardSt
 	if state.ShardID != shardID {
 		return nil, s.newWrongShardError(state.ShardID)
 	}
+	if err := repairStateFiles(store.files, s.directory); err != nil {
+		return nil, err
+	}
 	return s, s.openLogs(state)
 }
 
@@ -169,11 +163,7 @@ func (s *ShardStore) copyState() shardState {
 
 // writeState replaces the state file. The caller holds s.syncMutex.
 func (s *ShardStore) writeState(state shardState) error {
-	payload, err := json.Marshal(state)
-	if err != nil {
-		return err
-	}
-	if err := replaceFile(s.store.files, s.directory+"/"+stateName, encodeVersionedEnvelope(magicState, state.getFormatVersion(), payload)); err != nil {
+	if err := writeStateFiles(s.store.files, s.directory, state); err != nil {
 		return s.setSpaceError(err)
 	}
 	s.state.Store(&state)

@@ -162,7 +162,7 @@ func (s *Store) withReservedName(name entry.ShardName, operation func() (*ShardS
 }
 
 // OpenShard opens a shard as of its last Sync, or creates it empty. Its time does
-// not grow with the history. A *CorruptionError means that the state file or the last row is damaged: use SalvageShard.
+// not grow with the history. A *CorruptionError means that both state files, or the last row, are damaged: use SalvageShard.
 func (s *Store) OpenShard(name entry.ShardName, shardID entry.Hash) (*ShardStore, error) {
 	return s.withReservedName(name, func() (*ShardStore, error) { return openShard(s, name, shardID) })
 }
@@ -178,8 +178,10 @@ func (s *Store) RemoveShard(name entry.ShardName) error {
 			return nil, err
 		}
 		// The state goes first: without it, OpenShard reports what remains as corrupt.
-		if err := removeDurably(s.files, directory+"/"+stateName); err != nil {
-			return nil, err
+		for _, name := range []string{stateCopyName, stateName} {
+			if err := removeDurably(s.files, directory+"/"+name); err != nil {
+				return nil, err
+			}
 		}
 		if err := s.removeLogs(directory); err != nil {
 			return nil, err

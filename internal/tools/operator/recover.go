@@ -2,8 +2,10 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -49,6 +51,17 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		return "", err
 	}
 	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
+	// The other replicas take one with a damaged store for empty, so it is asked first, and its refusal is kept.
+	var damage error
+	for _, replica := range candidates {
+		if slices.ContainsFunc(replica.report.GetProblems(), func(problem *api.Problem) bool { return problem.Code == "store_damaged" }) {
+			refusal := o.recoverReplica(ctx, name, replica.Name, options)
+			if refusal == nil {
+				return replica.Name, nil
+			}
+			damage = errors.Join(damage, refusal)
+		}
+	}
 	// A restored replica defers to a log with unapplied entries until that log's node has been asked.
 	for _, replica := range slices.Repeat(candidates, 2) {
 		if replica.report == nil {
@@ -59,6 +72,9 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 			nodeName = replica.Name
 			break
 		}
+	}
+	if err != nil && damage != nil && !strings.Contains(err.Error(), damage.Error()) {
+		err = errors.Join(err, errors.New(damage.Error())) // err alone decides the exit code
 	}
 	if err != nil {
 		return "", fmt.Errorf("recover %s: %w", name, err)
