@@ -187,8 +187,10 @@ func (p membershipPlanner) planChange(target ReplicaSet) *raftpb.ConfChangeV2 {
 // outgoing voter in one joint change: as two ordinary voters they could give one failure domain half the votes.
 func (p membershipPlanner) planPromotion(target ReplicaSet, learner uint64) *raftpb.ConfChangeV2 {
 	m, placement := p.membership, p.config.Placement
+	// A recovery may have reached a majority only of the set that the shard is leaving.
+	needsOutgoingNodes := m.isProvisional && !p.hasLiveMajority(target)
 	// A learner from an earlier set may have deleted its replica since, so it must first apply a change for target.
-	if m.targetSet < target.Number || !target.hasNodeOf(learner) || !p.canPromote(learner) {
+	if m.targetSet < target.Number || !target.hasNodeOf(learner) && !needsOutgoingNodes || !p.canPromote(learner) {
 		return nil
 	}
 	if placement.hasEnoughVoters(m) {
@@ -201,6 +203,11 @@ func (p membershipPlanner) planPromotion(target ReplicaSet, learner uint64) *raf
 		}
 	}
 	return newSingleChange(raftpb.ConfChangeAddNode, learner)
+}
+
+func (p membershipPlanner) hasLiveMajority(set ReplicaSet) bool {
+	liveNodes := slices.DeleteFunc(slices.Clone(set.Nodes), func(node NodeID) bool { return !p.getPeer(node).IsAlive })
+	return len(liveNodes) >= computeMajority(len(set.Nodes))
 }
 
 // findOutgoingVoter returns a voter outside target, once every node that target adds has a voter in members.

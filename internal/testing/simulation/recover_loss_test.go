@@ -390,3 +390,21 @@ func TestRecoverDoesNotTrustALogWhoseRaftIDWasReplaced(t *testing.T) {
 		s.requireRecoverRefusal(s.c, nil, entry.CodeUnsafeChange, "have lost data")
 	})
 }
+
+func TestRecoverDuringAMoveResumesOnAMajorityOfTheOldSet(t *testing.T) {
+	runWithLeader(t, options{replicaCount: 3, spareCount: 1, preferredLeader: 1}, func(s *transcript) {
+		incoming := s.getNode(4)
+		incoming.kill()
+		s.addReplicaSet(1, 2, 4)
+		s.runFor(observationPeriod)
+		s.b.kill()
+		s.appendEntry()
+		s.a.cutPower()
+		s.a.start()
+		s.runFor(observationPeriod)
+		s.requireRecoverSuccess([]*node{s.a, s.c}[s.options.seed%2], acceptLossOfNodes(s.b, incoming))
+		s.appendEntry()
+		s.requireHead(s.a)
+		s.requireRecovery()
+	})
+}
