@@ -63,6 +63,15 @@ func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api
 		NodeName: n.config.Name, RegistryPosition: version.Size, IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
 		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
 	}
+	if request.Msg.ListStoredShards {
+		stored, err := n.env.Store.ListShards()
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range stored {
+			response.StoredShards = append(response.StoredShards, string(name))
+		}
+	}
 	for _, hosted := range shards {
 		response.Shards = append(response.Shards, hosted.GetStatus())
 	}
