@@ -61,7 +61,7 @@ func TestMajorityThatNeedsAFollowerBelowItsReserveRefusesEventsAndSavesRevocatio
 
 // startClusterWithFullFollower returns a cluster whose third node has no space for its lag, and the path
 // of the file that fills its disk. The cluster is nil if the test has run in a child process.
-func startClusterWithFullFollower(t *testing.T) (*cluster, string) {
+func startClusterWithFullFollower(t *testing.T, quietShards ...entry.ShardName) (*cluster, string) {
 	testutil.SkipIfShort(t)
 	disk := testutil.MountSmallDisk(t, 8*diskBytes)
 	if disk == "" {
@@ -72,6 +72,10 @@ func startClusterWithFullFollower(t *testing.T) (*cluster, string) {
 			config.DataDirectory, config.ReserveBytes = filepath.Join(disk, "data"), diskBytes
 		}
 	})
+	for _, name := range quietShards {
+		c.changeRegistry(entry.CreateShard{Genesis: c.buildGenesis(name, nil), Nodes: []uint16{1, 2, 3}})
+		c.waitUntilReady()
+	}
 	writer, full, filler := c.writers[testShard], c.nodes[2], filepath.Join(disk, "filler")
 	testutil.RequireNoError(t, full.running.createBallast())
 	testutil.RequireNoError(t, os.WriteFile(filler, make([]byte, requireValue(fileutil.GetFreeBytes(disk))(t)-46<<20), 0o600))
@@ -111,4 +115,15 @@ func TestRevocationCommitsWithAFollowerThatHasNoSpaceForItsLag(t *testing.T) {
 		err = errors.Join(fmt.Errorf("the revocation was not saved: results are %v", results), err)
 	}
 	testutil.ExpectFailure(t, "the revocation was not saved", err)
+}
+
+func TestLagOfAnotherShardOnAFullFollowerBlocksNoRevocation(t *testing.T) {
+	c, _ := startClusterWithFullFollower(t, "nl/ams")
+	if c == nil {
+		return
+	}
+	admin := c.writers["nl/ams"]
+	revoked := admin.delegate(entry.PermissionAppend)
+	c.stopNodes(c.nodes[1])
+	admin.appendEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}})
 }

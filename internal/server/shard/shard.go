@@ -85,9 +85,7 @@ type Environment struct {
 	// Fail stops the node, after an error that leaves the state of its disk unknown.
 	Fail func(error)
 
-	// These belong to SetFreeBytes, whose calls must not overlap.
-	remainingEntryBytes atomic.Int64
-	hasMeasuredSpace    bool
+	followerSpace spaceBudget
 }
 
 // Runner is a running replica. Its methods are safe for concurrent use.

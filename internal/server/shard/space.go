@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -20,14 +22,39 @@ const (
 	diskBytesPerEntryByte = 3
 )
 
-// SetFreeBytes sets how many more bytes of entries the node's followers store while it is below its reserve.
-func (e *Environment) SetFreeBytes(freeBytes int64, isBelowReserve bool) {
-	if freeBytes > minFreeBytes || !isBelowReserve || !e.hasMeasuredSpace {
-		e.remainingEntryBytes.Store(max(freeBytes-minFreeBytes, 0)/diskBytesPerEntryByte + finalEntryBytes)
-	} else if e.remainingEntryBytes.Load() > finalEntryBytes {
-		e.remainingEntryBytes.Store(finalEntryBytes)
+// spaceBudget divides the bytes of entries that a node's followers store while it is below its reserve.
+type spaceBudget struct {
+	mutex          sync.Mutex
+	remainingBytes int64
+	// usedBytes holds what each shard has taken since the budget was last renewed. It is nil before the first time.
+	usedBytes map[entry.ShardName]int64
+}
+
+// takeBytes admits byteCount bytes if the shard then has used no more than remains, so that a busy
+// shard leaves room for the others. After a refusal, the shard gets nothing until the budget is renewed.
+func (b *spaceBudget) takeBytes(name entry.ShardName, byteCount int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.usedBytes[name] > b.remainingBytes-2*byteCount {
+		b.usedBytes[name] = math.MaxInt64
+		return false
 	}
-	e.hasMeasuredSpace = true
+	b.usedBytes[name] += byteCount
+	b.remainingBytes -= byteCount
+	return true
+}
+
+// SetFreeBytes sets how many more bytes of entries the node's followers store while it is below its reserve.
+// The first call must precede Open.
+func (e *Environment) SetFreeBytes(freeBytes int64, isBelowReserve bool) {
+	b := &e.followerSpace
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if freeBytes > minFreeBytes || !isBelowReserve || b.usedBytes == nil {
+		b.remainingBytes, b.usedBytes = max(freeBytes-minFreeBytes, 0)/diskBytesPerEntryByte+finalEntryBytes, map[entry.ShardName]int64{}
+	} else {
+		b.remainingBytes = min(b.remainingBytes, finalEntryBytes)
+	}
 }
 
 func (s *Runner) isBelowReserve() bool {
@@ -36,7 +63,7 @@ func (s *Runner) isBelowReserve() bool {
 
 // admitIntoReserve reports whether a replica below the reserve has room for byteCount bytes of the leader's entries.
 func (s *Runner) admitIntoReserve(byteCount int) bool {
-	return s.name.IsRegistry() || s.status.Load().IsLeader || s.env.remainingEntryBytes.Add(-int64(byteCount)) >= 0
+	return s.name.IsRegistry() || s.status.Load().IsLeader || s.env.followerSpace.takeBytes(s.name, int64(byteCount))
 }
 
 // checkSpace fails if this node is at level, or if a voter is and the live others are no majority.
