@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -53,4 +55,20 @@ func TestNodeThatLostItsRegistryCopyDoesNotFoundAFormerShardAgain(t *testing.T) 
 	}
 	c.startNodes(former)
 	former.requireNoFounding(t, testShard)
+}
+
+func TestEmptiedNodeReportsThatItAwaitsTheRegistry(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	emptied := c.nodes[0]
+	c.stopNodes(c.nodes...)
+	testutil.RequireNoError(t, os.RemoveAll(emptied.config.DataDirectory))
+	c.startNodes(emptied)
+	isAwaitingRegistry := func() bool {
+		return requireValue(call(emptied, c.admin, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.GetStatus, &api.GetStatusRequest{}))(t).IsAwaitingRegistry
+	}
+	if !isAwaitingRegistry() {
+		t.Fatal("is_awaiting_registry is false without a majority of the registry")
+	}
+	c.startNodes(c.nodes[1:]...)
+	testutil.WaitUntil(t, "the node may found shards", func() bool { return !isAwaitingRegistry() })
 }
