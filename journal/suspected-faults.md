@@ -4,12 +4,10 @@ Models found these by reading the code, unless a row says otherwise. None has be
 
 | Area | Suspicion |
 |---|---|
-| Refusals | The bound on timestamps after `grant_expired` is in the Raft log and in memory. A restarted leader with a slow clock may lack it, and save a delayed attempt. |
 | Outbox | It signs again after `wrong_key`, so a copy that is delayed across a rotation away and back may be a duplicate. |
 | Grants | Before a key's first entry, some clients download every grant that others have given it. |
 | Registry | Admission misses the removal of a node key that is still being committed. A node judges `configure` by its own clock until a majority has answered once. |
 | Witnesses | Replicas that roll back and replay an old cosigned head pass `audit --witness`; only `--head` exposes them. |
 | Object store | Nobody lists the objects of a lost shard that is not created again. A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
-| Former replicas | Erasures do not reach one that reports `former_replica_fork`, and `compact` waits for it. In one run, one that was longer than the new history reported nothing. `recover` may count one that cannot open as lost. |
 | Fan-out | A stripe's children are authorized by key alone, so a shared key may outlast a change of the allowlist. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |

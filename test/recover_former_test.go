@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
@@ -165,4 +167,23 @@ func TestFormerReplicaThatIsLongerThanTheRecoveredShardRaisesAnAlarm(t *testing.
 	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
 	f.MustStart(f.outgoing)
 	waitForProblem(t, f.Cluster, "former_replica_fork")
+	t.Run("an erasure reaches it", func(t *testing.T) {
+		endpoint := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
+		_, err := transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
+		testutil.ExpectFailure(t, "keeps its former replica", err)
+	})
+}
+
+func TestNodeRemoveKeepsAFormerReplicaWhoseSuccessorsReportNothing(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 5})
+	_, others := partitionNodes(t, cluster, "nl/_registry")
+	former, successor := others[0], others[1]
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", former.Name)
+	cluster.MustRun("", "shard", "move", "nl/ams", "--from", former.Name, "--to", successor.Name)
+	cluster.MustRun("", "node", "drain", "nl", former.Name)
+	successor.Stop()
+	if result := cluster.Run("", "node", "remove", "nl", former.Name); result.ExitCode != 3 || !strings.Contains(result.Stderr, "last copies of nl/ams") {
+		t.Fatalf("expected a refusal that names nl/ams: %s", result)
+	}
 }

@@ -98,7 +98,12 @@ func (s *clusterState) checkHistoryOutlives(node entry.Node) error {
 			}
 		}
 		expectedCount := len(listMembers(s.registry, shard))
-		for _, copies := range s.getShardStatus(shard).UnderReplicated {
+		status := s.getShardStatus(shard)
+		// With a leader, the shard ends earlier only after an accepted loss.
+		if status.Leader == "" && status.Position < lastHeldPosition {
+			status.UnderReplicated = append(status.UnderReplicated, RangeCopies{From: status.Position + 1, To: lastHeldPosition})
+		}
+		for _, copies := range status.UnderReplicated {
 			if copies.From <= lastHeldPosition && len(copies.Nodes) <= expectedCount/2 {
 				return newUnsafeChangeError("node %s may hold one of the last copies of %s: %s; run 'chainlog status --wait' first",
 					node.Name, shard.Name, copies.describeProblem(shard.Name, expectedCount).Message)
