@@ -260,13 +260,7 @@ func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, log 
 		// Connections are pooled by target, so an unchanged pool keeps them open.
 		snapshot.authorities = base.authorities
 	} else if len(state.ListCAs()) > 0 {
-		snapshot.authorities = x509.NewCertPool()
-		for _, encoded := range state.ListCAs() {
-			// A certificate that does not parse authorizes no node.
-			if certificate, err := x509.ParseCertificate(encoded); err == nil {
-				snapshot.authorities.AddCert(certificate)
-			}
-		}
+		snapshot.authorities = transport.NewAuthorityPool(state.ListCAs())
 	}
 	return snapshot
 }

@@ -6,10 +6,12 @@
 
 **Cause.** The restored registry lists only the old CA, so nodes and clients refused the present certificates, and nothing said so.
 
-**Fix.** `restore` and `status` name the certificate and the remedy: `certificate renew` under the old CA, which needs no majority. Trusting a CA
-that the registry does not list was rejected, so the restore needs the old CA's key or unexpired certificates from it.
+**Fix.** `certificate add-ca` has the present CA cross-sign the new one, and each node's certificate file carries that chain. A restored registry
+therefore accepts the present certificates. Released CA certificates forbid intermediates, so nodes and Go clients use a listed CA as a trust anchor
+without its path length. A CA without a cross-certificate, such as one that e21c547 created, still needs certificates from the old CA, because nothing
+in the backup vouches for it. `restore` and `status` name that case.
 
-**Tests.** `TestCountryResumesFromABackupThatPredatesItsCA`. Its subtest with the present certificates is an expected failure: nothing in such a backup
-vouches for the new CA, and accepting a registered key alone would drop the certificate check from nodes and clients.
+**Tests.** `TestCountryResumesFromABackupWithCertificatesOfALaterCA`, `TestCountryResumesFromABackupThatPredatesItsCA` and `TestCAIsNotRemovedWhileAPredecessorVouchesForIt`.
 
-**Cost.** None.
+**Cost.** One more certificate in each handshake for each replacement. `remove-ca` refuses a CA while its predecessor is listed, since the removal would have no effect.
+After such a restore, TypeScript clients connect only once the CA is added again.

@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -51,9 +53,53 @@ func TestExpiredCACanBeReplaced(t *testing.T) {
 	template.NotAfter = time.Now().Add(-time.Minute)
 	expired := testutil.Must(x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, pair.PrivateKey))
 	testutil.Must(cluster.Client.Configure(harness.NewContext(t), "nl", entry.AddCA{Certificate: expired}, entry.RemoveCA{Certificate: pair.Leaf.Raw}))
-	var err error
-	if result := cluster.Run("", "certificate", "add-ca", "nl", filepath.Join(t.TempDir(), "ca"), "--timeout", "5s"); result.ExitCode != 0 {
-		err = errors.New(result.String())
+	expiredPath, newDirectory := filepath.Join(directory, "ca.crt"), filepath.Join(t.TempDir(), "ca")
+	testutil.RequireNoError(t, os.WriteFile(expiredPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: expired}), 0o600))
+	// A node's certificate expires with its CA.
+	process, certificatePath := cluster.Nodes[0], filepath.Join(directory, cluster.Nodes[0].Name, "node.crt")
+	registered, _ := testutil.Must(cluster.Client.GetCachedRegistry(harness.NewContext(t), "nl")).FindNodeByName(process.Name)
+	process.Stop()
+	testutil.Must(testutil.Must(provision.LoadCA(directory)).IssueCertificate(certificatePath, registered, -time.Minute))
+	cluster.MustStart(process)
+	waitForProblem(t, cluster, "certificate_expired")
+
+	cluster.MustRun("", "certificate", "renew", "nl", process.Name, "--output", certificatePath)
+	cluster.MustRun("", "certificate", "add-ca", "nl", newDirectory)
+	cluster.MustRun("", "certificate", "renew", "nl", process.Name, "--ca-directory", newDirectory, "--output", certificatePath)
+	harness.WaitUntil(t, "the expired CA is removed", func() bool { return cluster.Run("", "certificate", "remove-ca", "nl", expiredPath).ExitCode == 0 })
+	appendForReceipts(t, cluster, 1)
+}
+
+func TestCAIsNotRemovedWhileAPredecessorVouchesForIt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	second, third := filepath.Join(t.TempDir(), "second"), filepath.Join(t.TempDir(), "third")
+	cluster.MustRun("", "certificate", "add-ca", "nl", second)
+	cluster.MustRun("", "certificate", "add-ca", "nl", third, "--ca-directory", second)
+	for _, directory := range []string{second, third} {
+		requireError(t, cluster.Run("", "certificate", "remove-ca", "nl", filepath.Join(directory, "ca.crt")), entry.CodeUnsafeChange)
 	}
-	testutil.ExpectFailure(t, `"code":"timeout"`, err)
+}
+
+func TestCountryResumesFromABackupWithCertificatesOfALaterCA(t *testing.T) {
+	t.Parallel()
+	cluster, backup := harness.StartCluster(t, devcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	receipts, first := appendForReceipts(t, cluster, 10), provision.GetCADirectory(cluster.Directory, "nl")
+	cluster.MustRun("", "backup", "nl/*", backup)
+	second, third := filepath.Join(t.TempDir(), "second"), filepath.Join(t.TempDir(), "third")
+	cluster.MustRun("", "certificate", "add-ca", "nl", second)
+	cluster.MustRun("", "certificate", "add-ca", "nl", third, "--ca-directory", second)
+	for _, process := range cluster.Nodes {
+		cluster.MustRun("", "certificate", "renew", "nl", process.Name, "--ca-directory", third, "--output", filepath.Join(first, process.Name, "node.crt"))
+	}
+	testutil.RequireNoError(t, errors.Join(os.Remove(filepath.Join(first, "ca.key")), os.RemoveAll(second)))
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.Nodes[0], backup)
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(backup, "heads")).ExitCode == 0
+	})
+	cluster.MustRun("", "certificate", "add-ca", "nl", third)
+	cluster.MustRun("", "certificate", "remove-ca", "nl", filepath.Join(first, "ca.crt"))
+	requireReceiptsInLog(t, cluster, receipts)
 }

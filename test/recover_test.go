@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -125,6 +125,8 @@ func TestCountryResumesFromABackupThatPredatesItsCA(t *testing.T) {
 			cluster.MustRun("", "certificate", "renew", "nl", process.Name, "--ca-directory", caDirectory, "--output", filepath.Join(cluster.Directory, "nl", process.Name, "node.crt"))
 		}
 	}
+	// No predecessor certifies this CA.
+	testutil.Must(provision.LoadOrCreateCA(newCA, "nl", nil))
 	cluster.MustRun("", "certificate", "add-ca", "nl", newCA)
 	renewCertificates(newCA)
 	wipeNodes(t, cluster.Nodes...)
@@ -133,13 +135,6 @@ func TestCountryResumesFromABackupThatPredatesItsCA(t *testing.T) {
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForProblem(t, cluster, "certificate_untrusted")
-	t.Run("with the present certificates", func(t *testing.T) {
-		var err error
-		if result := cluster.Run("", "recover", "nl/_registry", "--head", filepath.Join(directory, "heads")); result.ExitCode != 0 {
-			err = errors.New(result.Stderr)
-		}
-		testutil.ExpectFailure(t, "no replica of nl/_registry answers", err)
-	})
 	renewCertificates(filepath.Join(cluster.Directory, "nl"))
 	harness.WaitUntil(t, "the country resumes", func() bool {
 		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(directory, "heads")).ExitCode == 0

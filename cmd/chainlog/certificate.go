@@ -62,13 +62,22 @@ machine. Put the file in place of the node's node.crt; the node loads it without
 }
 
 func newAddCACommand(app *application) *cobra.Command {
-	return &cobra.Command{
-		Use:     "add-ca COUNTRY DIRECTORY",
-		Short:   "Create a CA in a directory, unless it has one, and add it to the registry",
+	var predecessorDirectory string
+	command := &cobra.Command{
+		Use:   "add-ca COUNTRY DIRECTORY",
+		Short: "Create a CA in a directory, unless it has one, and add it to the registry",
+		Long: `The present CA, in --ca-directory, certifies the created one, so that the country can resume from an
+earlier backup with the new certificates.`,
 		Example: "  chainlog certificate add-ca nl ca-2036",
 		Args:    cobra.ExactArgs(2),
 		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, arguments []string) error {
-			ca, err := provision.LoadOrCreateCA(arguments[0], countryOperator.Country)
+			predecessor, err := app.loadCA(predecessorDirectory, countryOperator.Country)
+			if err != nil && predecessorDirectory != "" {
+				return err
+			} else if err != nil { // A lost key is a reason to replace a CA.
+				app.printNotice("warning: %v; earlier backups will not accept the new CA's certificates, so run 'chainlog backup'", err)
+			}
+			ca, err := provision.LoadOrCreateCA(arguments[0], countryOperator.Country, predecessor)
 			if err != nil {
 				return err
 			}
@@ -79,6 +88,8 @@ func newAddCACommand(app *application) *cobra.Command {
 			return nil
 		}),
 	}
+	addCADirectoryFlag(command, &predecessorDirectory)
+	return command
 }
 
 func newRemoveCACommand(app *application) *cobra.Command {

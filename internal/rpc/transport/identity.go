@@ -41,6 +41,24 @@ func newPeer(state *tls.ConnectionState, remoteAddress string) Peer {
 	return peer
 }
 
+// NewAuthorityPool returns the trust anchors for a registry's CA certificates, in DER. One that does not parse is ignored.
+//
+// An anchor is a name and a key, trusted for as long as it is listed. So an expired CA can issue the
+// certificates with which it is replaced, and any CA can certify its successor.
+func NewAuthorityPool(certificates [][]byte) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, encoded := range certificates {
+		if certificate, err := x509.ParseCertificate(encoded); err == nil {
+			certificate.NotAfter, certificate.MaxPathLen = GetMaxExpiry(), -1
+			pool.AddCert(certificate)
+		}
+	}
+	return pool
+}
+
+// GetMaxExpiry returns the date that RFC 5280 section 4.1.2.5 reserves for a certificate without an expiry.
+func GetMaxExpiry() time.Time { return time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC) }
+
 // VerifyChain checks that the peer's certificate is valid now and chains to one of authorities.
 func (p Peer) VerifyChain(authorities *x509.CertPool) error {
 	if len(p.Certificates) == 0 {
@@ -86,8 +104,7 @@ func newCertificateTemplate() *x509.Certificate {
 	return &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "chainlog"},
 		NotBefore: time.Unix(0, 0),
-		// RFC 5280 section 4.1.2.5 reserves this date for "no expiry".
-		NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
-		KeyUsage: x509.KeyUsageDigitalSignature,
+		NotAfter:  GetMaxExpiry(),
+		KeyUsage:  x509.KeyUsageDigitalSignature,
 	}
 }

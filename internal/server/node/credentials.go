@@ -87,14 +87,7 @@ func (c *credentials) verifyCertificate(certificate *tls.Certificate) error {
 
 // setAuthorities trusts the CA certificates of state.
 func (c *credentials) setAuthorities(state *registry.State) {
-	pool := x509.NewCertPool()
-	for _, encoded := range state.ListCAs() {
-		// A registry does not parse its CA certificates, and one that does not parse issues nothing.
-		if certificate, err := x509.ParseCertificate(encoded); err == nil {
-			pool.AddCert(certificate)
-		}
-	}
-	c.authorities.Store(pool)
+	c.authorities.Store(transport.NewAuthorityPool(state.ListCAs()))
 }
 
 // getHTTPClient returns the client for target, which presents the current certificate.

@@ -60,7 +60,7 @@ func diagnoseConnection(ctx context.Context, state *registry.State, node entry.N
 			problems = append(problems, Problem{
 				"certificate_expired", fmt.Sprintf("node %s runs, but its certificate expired at %s", node.Name, certificate.NotAfter.UTC().Format(time.RFC3339)), remedy,
 			})
-		} else if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](connection.Peer.VerifyChain(buildAuthorityPool(state, nil))); isUntrusted && len(state.ListCAs()) > 0 {
+		} else if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](connection.Peer.VerifyChain(transport.NewAuthorityPool(state.ListCAs()))); isUntrusted && len(state.ListCAs()) > 0 {
 			problems = append(problems, Problem{
 				"certificate_untrusted", fmt.Sprintf("node %s runs, but the registry does not list its certificate's CA %q", node.Name, certificate.Issuer.CommonName),
 				"with the --ca-directory of a CA that the registry lists, " + remedy,

@@ -49,13 +49,19 @@ func (o *Operator) AddCA(ctx context.Context, certificate *x509.Certificate) err
 }
 
 // RemoveCA removes a certificate authority from the registry, if it is there. It refuses unless
-// every node presents a certificate from another one.
+// every node presents a certificate from another one, and no listed CA is its predecessor.
 func (o *Operator) RemoveCA(ctx context.Context, certificate *x509.Certificate) error {
 	state, err := o.Client.GetRegistry(ctx, o.Country)
 	if err != nil || !hasCA(state, certificate) {
 		return err
 	}
-	remaining := buildAuthorityPool(state, certificate)
+	others := slices.DeleteFunc(slices.Clone(state.ListCAs()), func(listed []byte) bool { return bytes.Equal(listed, certificate.Raw) })
+	for _, encoded := range others {
+		if other, err := x509.ParseCertificate(encoded); err == nil && provision.IsPredecessor(other, certificate) {
+			return newUnsafeChangeError("%q has certified %q, whose certificates would therefore stay valid; remove it first", other.Subject.CommonName, certificate.Subject.CommonName)
+		}
+	}
+	remaining := transport.NewAuthorityPool(others)
 	for _, node := range state.ListNodes() {
 		if err := checkNodeCertificate(ctx, node, remaining); err != nil {
 			return newUnsafeChangeError("node %s would be cut off; start it with a certificate from another CA first (%v)", node.Name, err)
@@ -63,18 +69,6 @@ func (o *Operator) RemoveCA(ctx context.Context, certificate *x509.Certificate) 
 	}
 	_, err = o.Client.Configure(ctx, o.Country, entry.RemoveCA{Certificate: certificate.Raw})
 	return err
-}
-
-// buildAuthorityPool returns the CAs of state other than excluded, which may be nil.
-func buildAuthorityPool(state *registry.State, excluded *x509.Certificate) *x509.CertPool {
-	pool := x509.NewCertPool()
-	for _, encoded := range state.ListCAs() {
-		// A certificate that does not parse vouches for no node.
-		if certificate, err := x509.ParseCertificate(encoded); err == nil && !certificate.Equal(excluded) {
-			pool.AddCert(certificate)
-		}
-	}
-	return pool
 }
 
 func checkNodeCertificate(ctx context.Context, node entry.Node, authorities *x509.CertPool) error {

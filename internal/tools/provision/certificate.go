@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 const (
@@ -21,10 +23,13 @@ const (
 	DefaultCertificateLifetime = 365 * 24 * time.Hour
 
 	caLifetime = 10 * 365 * 24 * time.Hour
+	// maxLifetimeAfterCAExpiry bounds a certificate from an expired CA, which only serves to replace that CA.
+	maxLifetimeAfterCAExpiry = 7 * 24 * time.Hour
 	// clockSkewAllowance backdates certificates, so that a machine with a slow clock accepts them.
 	clockSkewAllowance = 24 * time.Hour
 
-	caKeyFileName = "ca.key"
+	caKeyFileName   = "ca.key"
+	caChainFileName = "chain.crt"
 	// CACertificateFileName is the CA's certificate in a CA directory.
 	CACertificateFileName = "ca.crt"
 )
@@ -33,10 +38,16 @@ const (
 type CA struct {
 	Certificate *x509.Certificate
 	signer      *entry.Signer
+	// chain has, in PEM, the certificate of the CA's key from its predecessor, and then the predecessor's chain. Nodes
+	// present it, so that a registry from an older backup accepts them.
+	chain []byte
 }
 
 // NewCA returns a CA with a new key and a self-signed certificate.
-func NewCA(country string) (*CA, error) {
+func NewCA(country string) (*CA, error) { return newSuccessorCA(country, nil) }
+
+// newSuccessorCA is NewCA for a CA that predecessor, if not nil, certifies.
+func newSuccessorCA(country string, predecessor *CA) (*CA, error) {
 	signer := entry.GenerateSigner()
 	key := signer.GetPrivateKey()
 	template := &x509.Certificate{
@@ -49,12 +60,29 @@ func NewCA(country string) (*CA, error) {
 		IsCA:                  true,
 		MaxPathLenZero:        true,
 	}
+	var chain []byte
+	if predecessor != nil {
+		issuer := predecessor.Certificate
+		template.Subject.OrganizationalUnit = append(slices.Clone(issuer.Subject.OrganizationalUnit), issuer.Subject.CommonName)
+		crossTemplate := *template
+		crossTemplate.NotAfter, crossTemplate.MaxPathLenZero = transport.GetMaxExpiry(), false
+		encoded, err := x509.CreateCertificate(rand.Reader, &crossTemplate, issuer, key.Public(), predecessor.signer.GetPrivateKey())
+		if err != nil {
+			return nil, fmt.Errorf("certify the CA with its predecessor: %w", err)
+		}
+		chain = append(encodeCertificate(encoded), predecessor.chain...)
+	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("create the CA certificate: %w", err)
 	}
 	certificate, err := x509.ParseCertificate(encoded)
-	return &CA{certificate, signer}, err
+	return &CA{certificate, signer, chain}, err
+}
+
+// IsPredecessor reports whether the CA of earlier has certified that of later, directly or through others.
+func IsPredecessor(earlier, later *x509.Certificate) bool {
+	return slices.Contains(later.Subject.OrganizationalUnit, earlier.Subject.CommonName)
 }
 
 // LoadCA reads the CA that Save wrote to directory.
@@ -67,15 +95,22 @@ func LoadCA(directory string) (*CA, error) {
 	if !isEd25519 {
 		return nil, newConfigurationError("the CA key in %s is a %T; expected Ed25519", directory, pair.PrivateKey)
 	}
-	return &CA{pair.Leaf, entry.NewSigner(key)}, nil
+	var chain []byte
+	if path := filepath.Join(directory, caChainFileName); !isMissing(path) {
+		if chain, err = fileutil.ReadText(path); err != nil {
+			return nil, newConfigurationError("read the CA in %s: %v", directory, err)
+		}
+	}
+	return &CA{pair.Leaf, entry.NewSigner(key), chain}, nil
 }
 
 // LoadOrCreateCA reads the CA in directory, after it has created one if there is no key.
-func LoadOrCreateCA(directory, country string) (*CA, error) {
+// predecessor, if not nil, certifies a created one.
+func LoadOrCreateCA(directory, country string, predecessor *CA) (*CA, error) {
 	if !isMissing(filepath.Join(directory, caKeyFileName)) {
 		return LoadCA(directory)
 	}
-	ca, err := NewCA(country)
+	ca, err := newSuccessorCA(country, predecessor)
 	if err != nil {
 		return nil, err
 	}
@@ -104,23 +139,29 @@ func (ca *CA) Save(directory string) error {
 	if err := client.SaveKey(filepath.Join(directory, caKeyFileName), ca.signer); err != nil {
 		return err
 	}
-	return writeCertificate(filepath.Join(directory, CACertificateFileName), ca.Certificate.Raw)
+	if ca.chain != nil {
+		if err := writeCertificate(filepath.Join(directory, caChainFileName), ca.chain); err != nil {
+			return err
+		}
+	}
+	return writeCertificate(filepath.Join(directory, CACertificateFileName), encodeCertificate(ca.Certificate.Raw))
 }
 
 // IssueCertificate writes a certificate for node's key and host to path, and returns its expiry,
-// which is never later than the CA's.
+// which is later than the CA's only if that has passed.
 func (ca *CA) IssueCertificate(path string, node entry.Node, lifetime time.Duration) (time.Time, error) {
 	if existing, err := LoadCertificate(path); err == nil && existing.Subject.CommonName != node.Name {
 		return time.Time{}, entry.Errorf(entry.CodeAlreadyExists, "%s holds the certificate of %q, not of node %s, and was not replaced; choose another path",
 			path, existing.Subject.CommonName, node.Name)
 	}
-	if expiry := ca.Certificate.NotAfter; time.Now().After(expiry) {
-		return time.Time{}, newConfigurationError("the CA expired at %s, so no node would accept its certificates", expiry.UTC().Format(time.RFC3339))
+	maxLifetime := time.Until(ca.Certificate.NotAfter)
+	if maxLifetime <= 0 {
+		maxLifetime = maxLifetimeAfterCAExpiry
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node.Name},
 		NotBefore:   time.Now().Add(-clockSkewAllowance),
-		NotAfter:    time.Now().Add(min(lifetime, time.Until(ca.Certificate.NotAfter))).Truncate(time.Second),
+		NotAfter:    time.Now().Add(min(lifetime, maxLifetime)).Truncate(time.Second),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
@@ -138,16 +179,20 @@ func (ca *CA) IssueCertificate(path string, node entry.Node, lifetime time.Durat
 	if err != nil {
 		return time.Time{}, fmt.Errorf("create the certificate of node %s: %w", node.Name, err)
 	}
-	return template.NotAfter, writeCertificate(path, encoded)
+	return template.NotAfter, writeCertificate(path, append(encodeCertificate(encoded), ca.chain...))
+}
+
+func encodeCertificate(encoded []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
 }
 
 // writeCertificate refuses to replace a private key or a CA's certificate, which may be the only copy.
-func writeCertificate(path string, encoded []byte) error {
+func writeCertificate(path string, pemText []byte) error {
 	existing, _ := fileutil.ReadText(path) // A missing file holds neither.
 	if block, _ := pem.Decode(existing); block != nil {
 		if certificate, err := x509.ParseCertificate(block.Bytes); block.Type != "CERTIFICATE" || err == nil && certificate.IsCA {
 			return entry.Errorf(entry.CodeAlreadyExists, "%s holds a key or a CA's certificate and was not replaced; choose another path", path)
 		}
 	}
-	return fileutil.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)
+	return fileutil.WriteFile(path, pemText, 0o644)
 }
