@@ -12,14 +12,14 @@ const MaxWitnesses = 32
 // CheckAdmission refuses changes that register a removed node's key, or more than MaxWitnesses witnesses.
 // These are not rules of the log, which may already hold such entries.
 func (s *State) CheckAdmission(changes []entry.Change) *entry.Error {
-	witnesses, newlyRemoved := maps.Clone(s.witnesses), map[entry.PublicKey]bool{}
+	witnesses := maps.Clone(s.witnesses)
 	for _, change := range changes {
 		switch change := change.(type) {
-		case entry.RemoveNode:
-			newlyRemoved[s.nodes[change.Number].PublicKey] = true
 		case entry.PutNode:
-			if _, isListed := s.nodes[change.Number]; !isListed && (newlyRemoved[change.PublicKey] || s.IsRemovedKey(change.PublicKey)) {
-				return entry.Errorf(entry.CodeInvalidConfiguration, "node %s has the key of a removed node: generate a new key", change.Name)
+			// A current node's key is valid for a new number only after a removal, in this entry or an unapplied one.
+			_, isCurrentKey := s.FindNodeByKey(change.PublicKey)
+			if _, isListed := s.nodes[change.Number]; !isListed && (isCurrentKey || s.IsRemovedKey(change.PublicKey)) {
+				return entry.Errorf(entry.CodeInvalidConfiguration, "node %s has the key of a current or removed node: generate a new key", change.Name)
 			}
 		case entry.PutWitness:
 			witnesses[change.Name] = change.Witness

@@ -127,3 +127,18 @@ func TestChangesLeaveEarlierStatesIntact(t *testing.T) {
 		t.Error("the allowlist does not admit exactly its network")
 	}
 }
+
+func TestAdmissionRefusesAKeyWhoseRemovalIsStillBeingCommitted(t *testing.T) {
+	country := logtest.NewCountry(t, "nl")
+	node, _ := logtest.NewNode("nl", 4, "node4.invalid:7400")
+	country.Configure(entry.PutNode{Node: node})
+	if err := country.GetRegistry().CheckAdmission([]entry.Change{entry.PutNode{Node: node}}); err != nil {
+		t.Fatalf("a change of a current node is refused: %v", err)
+	}
+	node.Number++
+	admissionErr := country.GetRegistry().CheckAdmission([]entry.Change{entry.PutNode{Node: node}})
+	country.Configure(entry.RemoveNode{Number: 4})
+	if admissionErr == nil && appendChanges(country.Registry.Admin, entry.PutNode{Node: node}) == "" {
+		t.Fatal("the removed node's key is registered again")
+	}
+}
