@@ -97,6 +97,15 @@ func (c *readerCheck) checkStream(ctx context.Context, peer transport.Peer) erro
 	return nil
 }
 
+// checkAddress is checkStream for the allowlist alone.
+func (c *readerCheck) checkAddress(ctx context.Context, peer transport.Peer) error {
+	registry, err := c.client.GetCachedRegistry(ctx, c.shard.GetCountry())
+	if err != nil || registry.AllowsAddress(peer.Address) {
+		return err
+	}
+	return c.checkApproval(ctx, peer, 0)
+}
+
 // authorizeCall judges a new call.
 func (c *readerCheck) authorizeCall(ctx context.Context, peer transport.Peer) error {
 	position, _ := c.getLocalState(peer.PublicKey)

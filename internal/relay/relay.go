@@ -144,7 +144,9 @@ func (r *Relay) AddShard(name entry.ShardName, readCachedChunk func(hash entry.H
 	}
 	shard := &RelayedShard{relay: r, name: name, readers: newReaderCheck(r.client, name), chunks: newRecentChunks(recentChunkBytes), readCachedChunk: readCachedChunk}
 	shard.readers.trackStaleness(r.staleness)
-	shard.feed = r.tails.AddFeed(name, feed.Options{Admit: shard.readers.authorizeCall, Authorize: shard.readers.checkStream, RetentionBytes: r.options.RetentionBytes})
+	shard.feed = r.tails.AddFeed(name, feed.Options{
+		Admit: shard.readers.authorizeCall, Authorize: shard.readers.checkStream, AuthorizeChild: shard.readers.checkAddress, RetentionBytes: r.options.RetentionBytes,
+	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.shards[name] = shard

@@ -30,6 +30,9 @@ type Options struct {
 	Admit func(ctx context.Context, peer transport.Peer) error
 	// Authorize is the cheap form of Admit. It is called before every page, so that a revocation ends the stream.
 	Authorize func(ctx context.Context, peer transport.Peer) error
+	// AuthorizeChild, by default Authorize, is called before every write of a stripe. It must check at least the
+	// peer's address, because a tree names its children only by key, and members can share a key.
+	AuthorizeChild func(ctx context.Context, peer transport.Peer) error
 	// RetentionBytes limits the recent pages that the feed keeps.
 	RetentionBytes int
 	// Replica is nil on a relay, which serves only the pages that it keeps.

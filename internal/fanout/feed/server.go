@@ -49,6 +49,9 @@ func NewServer(egressBytesPerSecond int64) *Server {
 
 // AddFeed returns a new, empty feed for shard.
 func (s *Server) AddFeed(shard entry.ShardName, options Options) *Feed {
+	if options.AuthorizeChild == nil {
+		options.AuthorizeChild = options.Authorize
+	}
 	feed := &Feed{shard: shard, options: options, server: s}
 	feed.ctx, feed.cancel = context.WithCancelCause(context.Background())
 	feed.broadcaster.initialize(feed)
@@ -110,7 +113,7 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	case request.JoinsTrees:
 		err = feed.broadcaster.serveMember(ctx, conn, request.RelayOffer)
 	case request.TreeId != 0:
-		err = s.Stripes.ServeChild(ctx, conn, stripe.Key{Shard: feed.shard, TreeID: request.TreeId}, request.FromPosition, &s.sentBytes)
+		err = s.Stripes.ServeChild(ctx, conn, stripe.Key{Shard: feed.shard, TreeID: request.TreeId}, request.FromPosition, feed.options.AuthorizeChild, &s.sentBytes)
 	default:
 		err = feed.servePages(ctx, conn, &request)
 	}

@@ -151,8 +151,8 @@ func (t *Table) DropOldFragments() {
 	}
 }
 
-// ServeChild sends a stripe from position from on, for as long as conn's peer is a child.
-func (t *Table) ServeChild(ctx context.Context, conn *transport.Conn, key Key, from uint64, sentBytes *atomic.Uint64) error {
+// ServeChild sends a stripe from position from on, for as long as conn's peer is a child and authorize succeeds.
+func (t *Table) ServeChild(ctx context.Context, conn *transport.Conn, key Key, from uint64, authorize func(context.Context, transport.Peer) error, sentBytes *atomic.Uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	buffer, isChild := t.waitForAssignment(ctx, key, conn.Peer.PublicKey)
@@ -172,6 +172,9 @@ func (t *Table) ServeChild(ctx context.Context, conn *transport.Conn, key Key, f
 			}
 			return len(frames) > 0 || !isChild
 		})
+		if err := authorize(ctx, conn.Peer); err != nil {
+			return err
+		}
 		byteCount, err := conn.WriteFrames(frames)
 		if sentBytes.Add(uint64(byteCount)); err != nil || !isLive {
 			return err
