@@ -8,7 +8,7 @@ lacked that shard's events.
 **Cause.** Cosignatures were required of each listed shard, but not of the registry that lists them.
 
 **Fix.** A wildcard audit first requires a cosigned head that covers the registry, and resolves the wildcard from a copy that extends
-it. As for any shard, replicas that replay an old cosigned head are exposed only by a later head given as `--head`.
+it.
 
 **Test.** `TestWitnessedWildcardAuditFailsAfterAShardWasRemoved`.
 

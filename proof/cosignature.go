@@ -45,6 +45,8 @@ func (h *Head) FindCosignature(witness entry.Witness) (unixSeconds uint64, found
 type WitnessPolicy struct {
 	Witnesses []entry.Witness
 	MinCount  int
+	// MinUnixSeconds is the time of the oldest cosignature that counts.
+	MinUnixSeconds uint64
 }
 
 // VerifyCosignatures returns the names of the policy's witnesses that cosigned head, counting each
@@ -53,7 +55,7 @@ func VerifyCosignatures(head Head, policy WitnessPolicy) ([]string, error) {
 	var names []string
 	var keys []entry.PublicKey
 	for _, witness := range policy.Witnesses {
-		if _, found := head.FindCosignature(witness); found && !slices.Contains(keys, witness.PublicKey) {
+		if unixSeconds, found := head.FindCosignature(witness); found && unixSeconds >= policy.MinUnixSeconds && !slices.Contains(keys, witness.PublicKey) {
 			names, keys = append(names, witness.Name), append(keys, witness.PublicKey)
 		}
 	}

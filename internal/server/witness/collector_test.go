@@ -125,6 +125,20 @@ func TestEveryReplicaCollectsFromEveryWitnessWhileTheLogGrows(t *testing.T) {
 	}
 }
 
+func TestCosignatureOfAnIdleShardIsRenewed(t *testing.T) {
+	testutil.SkipIfShort(t)
+	log := newTestLog(t, 3)
+	witness := startWitness(t, "witness", log)
+	replica := startReplica(t, log, 0, witness)
+	getCosignatureTime := func() uint64 {
+		head := replica.waitForCosignatures(t, 3, witness)
+		unixSeconds, _ := head.FindCosignature(witness)
+		return unixSeconds
+	}
+	firstTime := getCosignatureTime()
+	testutil.WaitUntil(t, "the head has a later cosignature", func() bool { return getCosignatureTime() > firstTime })
+}
+
 func TestLaggingReplicaRaisesNoAlarmAndCatchesUp(t *testing.T) {
 	log := newTestLog(t, 9)
 	witness := startWitness(t, "witness", log)

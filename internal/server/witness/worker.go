@@ -21,6 +21,9 @@ const (
 	maxAttempts = 4
 	// maxBackoffIntervals is the longest pause after a failure, before jitter, as a multiple of the interval.
 	maxBackoffIntervals = 10
+	// renewalIntervals is the time after which an unchanged head is submitted again, as a multiple of the
+	// interval. An online audit accepts only a recent cosignature.
+	renewalIntervals = 60
 )
 
 // errPostponed ends a submission for a reason that is no fault of the witness or the history.
@@ -47,6 +50,7 @@ type submitter struct {
 	knownSize uint64
 	// hasCosigned is set if worker.cosignedHead has this witness's cosignature.
 	hasCosigned bool
+	cosignedAt  time.Time
 	backoff     retry.Backoff
 	retryAt     time.Time
 }
@@ -78,6 +82,7 @@ func (w *worker) runRound(ctx context.Context) {
 				return
 			}
 			if target.hasCosigned = err == nil; target.hasCosigned {
+				target.cosignedAt = time.Now()
 				w.publishCosignature(cosignature)
 			}
 			w.recordResult(target, head.Size, err)
@@ -103,7 +108,7 @@ func (w *worker) prepareRound() []*submitter {
 			w.submitters[current] = &submitter{remote: current, status: Status{Shard: w.shard.GetName(), Witness: current.Name}}
 		}
 		target := w.submitters[current]
-		target.hasCosigned = target.hasCosigned && !isNewHead
+		target.hasCosigned = target.hasCosigned && !isNewHead && time.Since(target.cosignedAt) < renewalIntervals*w.options.Interval
 		if w.cosignedHead.Size > 0 && !target.hasCosigned && !time.Now().Before(target.retryAt) {
 			due = append(due, target)
 		}

@@ -50,6 +50,9 @@ func callReplicas[T any](ctx context.Context, s *ClusterSource, call func(contex
 	})
 }
 
+// maxCosignatureAge bounds the suffix that all replicas together can hide by replaying an old head with its cosignatures.
+const maxCosignatureAge = 10 * time.Minute
+
 // GetHead implements Source. The head covers every entry that was acknowledged before the call,
 // unless no majority answers. Required cosignatures must be on a head at least that large, or an
 // operator could hide a rewritten suffix behind an old cosigned head.
@@ -64,8 +67,8 @@ func (s *ClusterSource) GetHead(ctx context.Context) (proof.Head, error) {
 		if s.lacksMajority.Load() { // Witnesses do not cosign the old head of a lagging replica.
 			code = entry.CodeNoQuorum
 		}
-		return proof.Head{}, entry.Errorf(code, "%s has no head of size %d or more with %d cosignatures: %s",
-			s.Shard, head.Size, s.Trust.WitnessPolicy.MinCount, entry.AsError(err).Message)
+		return proof.Head{}, entry.Errorf(code, "%s has no head of size %d or more with %d cosignatures of the last %s: %s",
+			s.Shard, head.Size, s.Trust.WitnessPolicy.MinCount, maxCosignatureAge, entry.AsError(err).Message)
 	}
 	return cosigned, err
 }
@@ -96,8 +99,10 @@ func (s *ClusterSource) waitForCosignedHead(ctx context.Context, minSize uint64)
 		if err != nil {
 			return proof.Head{}, err
 		}
+		trust := s.Trust
+		trust.WitnessPolicy.MinUnixSeconds = uint64(max(time.Now().Add(-maxCosignatureAge).Unix(), 0))
 		// CodeNotReady makes the call try again until its deadline.
-		if _, err := s.Trust.VerifyCosignatures(head, state); err != nil {
+		if _, err := trust.VerifyCosignatures(head, state); err != nil {
 			return proof.Head{}, entry.Errorf(entry.CodeNotReady, "%s", entry.AsError(err).Message)
 		}
 		if head.Size < minSize {

@@ -71,6 +71,28 @@ func TestAuditFailsWithoutRequiredCosignatures(t *testing.T) {
 	}
 }
 
+func TestAuditRefusesAReplayedCosignature(t *testing.T) {
+	testutil.SkipIfShort(t)
+	for _, test := range []struct {
+		age, timeout time.Duration
+		expected     entry.Code
+	}{{time.Minute, time.Minute, ""}, {time.Hour, 2 * time.Second, entry.CodeMissingCosignatures}} {
+		cluster, source, _ := startCluster(t, test.timeout)
+		signer := entry.GenerateSigner()
+		source.Trust.WitnessPolicy = proof.WitnessPolicy{Witnesses: []entry.Witness{{Name: "witness", PublicKey: signer.GetPublicKey()}}, MinCount: 1}
+		cluster.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			response, _ := message.(*api.GetHeadResponse)
+			if head, err := proof.ParseHead(response.GetHead()); err == nil {
+				head.Signatures = append(head.Signatures, proof.CosignHead(head, "witness", signer, uint64(time.Now().Add(-test.age).Unix())))
+				response.Head = head.Encode()
+			}
+		}})
+		if _, err := audit.Run(t.Context(), source, audit.Options{}); entry.GetCode(err) != test.expected {
+			t.Errorf("with a cosignature of age %s, the error is %v, expected code %q", test.age, err, test.expected)
+		}
+	}
+}
+
 func TestOnlyAConfirmedHeadShowsThatTheLogEndsBeforeAKeptOne(t *testing.T) {
 	testutil.SkipIfShort(t)
 	cluster, source, _ := startCluster(t, time.Minute)
