@@ -1,8 +1,8 @@
-# One slow clock of two delays expiry
+# One slow clock of two delayed expiry
 
 Found by an independent model-run review of the changes to grants. With one of three nodes stopped and another an hour slow, a key appended 7 s after its grant had expired.
 
-- **Cause.** The log's time is the latest that a majority of the clocks has reached, which is the lower of two.
-- **Fix.** None; the bug is open. Two nodes that start with clocks T and T + 1 h see the same whether the first is slow or the second is fast. A grant that expires between the two must be refused in one case and served in the other, so no rule is right in both. Taking the higher clock would let one fast clock expire grants for good, since timestamps never decrease. Refusing while the two disagree would stop valid writers although a majority is up. Advancing the last agreed time on the monotonic clock would cover only a step while the processes run, not a restart or a drift, and was not implemented.
-- **Test.** `TestTimeIgnoresOneSlowClockOfTwo` is the expected failure. `TestOneWrongClockOfTwoMovesNoLogTime` requires the opposite case.
-- **Cost.** None.
+- **Cause.** A grant counted as live until a majority of the clocks had reached its expiry, which is the lower of two. Two nodes with clocks T and T + 1 h cannot tell whether the first is slow or the second is fast, so no single time is right in both cases.
+- **Fix.** A grant is used only while a majority of the clocks has not reached its expiry, and has expired only once a majority has. In between, replicas, relays and views answer `not_ready`. Replicas check an append at admission, by the clocks in their pings. Timestamps and verdicts are unchanged, so one fast clock still expires nothing permanently.
+- **Test.** `TestOneSlowClockOfTwoProlongsNoGrant`, `TestTimeIgnoresOneSlowClockOfTwo` and `TestFastClockRaisesTheLatestTimeOnlyWhileNoMajorityContradictsIt`.
+- **Cost.** With a bare majority, a wrong clock in either direction suspends each grant that expires within its error. A writer waits then, even if it holds a renewal.

@@ -293,7 +293,11 @@ func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardNam
 				return err
 			}
 			stream.InspectVerifier(func(state *verifier.Verifier) {
-				if !state.HasPermission(key, entry.PermissionRead, shard.staleness.GetTime()) {
+				canReadAt := func(timestamp int64) bool { return state.HasPermission(key, entry.PermissionRead, timestamp) }
+				if canReadAt(shard.staleness.GetLatestTime()) {
+					return
+				}
+				if err = shard.staleness.CheckExpired(canReadAt); err == nil {
 					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s at position %d; ask for a grant", key, shardName, state.GetPosition())
 				}
 			})

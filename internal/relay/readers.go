@@ -66,7 +66,7 @@ func (c *readerCheck) getLocalState(key entry.PublicKey) (position uint64, canRe
 		return 0, false
 	}
 	consumer := *loaded
-	if consumer.CanReadAt(key, c.staleness.GetTime()) {
+	if consumer.CanReadAt(key, c.staleness.GetLatestTime()) {
 		return 0, true
 	}
 	consumer.InspectVerifier(func(state *verifier.Verifier) { position = state.GetPosition() })

@@ -45,7 +45,19 @@ func (p *shardPoll) addClock(nodeNumber uint16, received offsetRange) {
 		if previous := p.tracker.clockOffset.Load(); previous != nil {
 			offset = min(max(offset, *previous), uppers[len(set.Nodes)-majority])
 		}
+		// A further answer can only lower this bound, so a higher one waits for publishLatestClock.
+		p.latestClockOffset = &lowers[majority-1]
+		if previous := p.tracker.latestClockOffset.Load(); previous == nil || *p.latestClockOffset < *previous {
+			p.tracker.latestClockOffset.Store(p.latestClockOffset)
+		}
 		p.tracker.clockOffset.Store(&offset)
+	}
+}
+
+// publishLatestClock follows the last addClock of a round.
+func (p *shardPoll) publishLatestClock() {
+	if p.latestClockOffset != nil {
+		p.tracker.latestClockOffset.Store(p.latestClockOffset)
 	}
 }
 
@@ -58,6 +70,30 @@ func (t *Tracker) GetTime() int64 {
 		}
 	}
 	return time.Now().UnixMicro()
+}
+
+// GetLatestTime returns the earliest time that the clocks of a majority have not passed, and at least GetTime.
+// No majority agrees on the liveness of a grant that expires between the two.
+func (t *Tracker) GetLatestTime() int64 {
+	if t != nil {
+		if offset := t.clockOffset.Load(); offset != nil {
+			return time.Since(monotonicOrigin).Microseconds() + max(*offset, *t.latestClockOffset.Load())
+		}
+	}
+	return time.Now().UnixMicro()
+}
+
+// CheckExpired fails with entry.CodeNotReady if a grant that has expired by GetLatestTime is live by GetTime.
+func (t *Tracker) CheckExpired(isLiveAt func(timestamp int64) bool) error {
+	if t == nil || !isLiveAt(t.GetTime()) {
+		return nil
+	}
+	return NewDisputedExpiryError(t.shard)
+}
+
+// NewDisputedExpiryError returns the retryable error for a grant on whose liveness no majority of the clocks agrees.
+func NewDisputedExpiryError(shard entry.ShardName) *entry.Error {
+	return entry.Errorf(entry.CodeNotReady, "the clocks of the reachable replicas of shard %s disagree on whether the key's grant has expired; correct them, or start the other replicas", shard)
 }
 
 // CheckTime fails with entry.CodeNotReady until a majority has reported its clocks.

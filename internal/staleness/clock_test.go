@@ -1,11 +1,11 @@
 package staleness
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -50,10 +50,31 @@ func TestTimeIgnoresOneSlowClockOfTwo(t *testing.T) {
 		f := startFixture(t, 1)
 		f.setFaults(shiftClock(-time.Hour), shiftClock(0), dropResponse)
 		time.Sleep(DefaultLimit)
-		var err error
-		if lag := time.Since(time.UnixMicro(f.trackers[0].GetTime())).Round(time.Second); lag != 0 {
-			err = fmt.Errorf("GetTime lags by %s", lag)
+		tracker := f.trackers[0]
+		if lag := time.Since(time.UnixMicro(tracker.GetLatestTime())).Round(time.Second); lag != 0 {
+			t.Fatalf("GetLatestTime lags by %s", lag)
 		}
-		testutil.ExpectFailure(t, "GetTime lags by 1h0m0s", err)
+		expiry := time.Now().Add(-time.Minute).UnixMicro()
+		isLiveAt := func(timestamp int64) bool { return timestamp < expiry }
+		testutil.RequireCode(t, tracker.CheckExpired(isLiveAt), entry.CodeNotReady)
+		f.setFaults(shiftClock(-time.Hour), shiftClock(0), shiftClock(0))
+		time.Sleep(DefaultLimit)
+		testutil.RequireNoError(t, tracker.CheckExpired(isLiveAt))
+	})
+}
+
+func TestFastClockRaisesTheLatestTimeOnlyWhileNoMajorityContradictsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, 1)
+		for _, step := range []struct {
+			third        fault
+			expectedLead time.Duration
+		}{{shiftClock(0), 0}, {dropResponse, time.Hour}, {shiftClock(0), 0}} {
+			f.setFaults(shiftClock(time.Hour), shiftClock(0), step.third)
+			time.Sleep(DefaultLimit)
+			if lead := time.Until(time.UnixMicro(f.trackers[0].GetLatestTime())).Round(time.Second); lead != step.expectedLead {
+				t.Fatalf("GetLatestTime leads by %s, expected %s", lead, step.expectedLead)
+			}
+		}
 	})
 }

@@ -36,6 +36,8 @@ type shardPoll struct {
 	// reports and clocks are keyed by node number.
 	reports map[uint16]report
 	clocks  map[uint16]offsetRange
+	// latestClockOffset is the Tracker's by these clocks, or nil before a majority has answered.
+	latestClockOffset *int64
 }
 
 // runRound sends one request to each node that replicates a shard of trackers.
@@ -54,6 +56,7 @@ func runRound(ctx context.Context, cluster Cluster, trackers []*Tracker) {
 			continue
 		}
 		poll := &shardPoll{tracker: tracker, startedAt: startedAt, reports: map[uint16]report{}, clocks: map[uint16]offsetRange{}}
+		defer poll.publishLatestClock()
 		poll.definition, _ = state.GetShard(tracker.shard)
 		for _, node := range state.ListReplicaNodes(tracker.shard) {
 			key := destination{country, node}

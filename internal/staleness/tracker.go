@@ -49,6 +49,8 @@ type Tracker struct {
 	needsOnlyRestrictions atomic.Bool
 	// clockOffset is GetTime minus the time since monotonicOrigin, or nil before a majority has answered.
 	clockOffset atomic.Pointer[int64]
+	// latestClockOffset is the same for GetLatestTime.
+	latestClockOffset atomic.Pointer[int64]
 
 	mutex   sync.Mutex
 	pending []confirmation

@@ -3,10 +3,10 @@ package commit
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -19,7 +19,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 	}
 	prepared := verifier.Prepare(q.shardID, data)
 	var failed []*attempt
-	valid, timestamp := attempts[:0], time.Now().UnixMicro()+q.clockOffset.Load()
+	valid, timestamp := attempts[:0], q.shard.GetLatestTime()
 	q.shard.UseVerifier(func(state *verifier.Verifier) {
 		for i, pending := range attempts {
 			result := &pending.result
@@ -42,7 +42,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 }
 
 // confirmRejections judges the attempts with outcomeUnconfirmed again, by a state and a time that a
-// majority has confirmed. This replica may have lagged, or its clock may be wrong.
+// majority has confirmed. This replica may have lagged, or the clocks may disagree.
 func (q *Queue) confirmRejections(attempts []*attempt) {
 	var unconfirmed []*attempt
 	for _, finished := range attempts {
@@ -59,8 +59,8 @@ func (q *Queue) confirmRejections(attempts []*attempt) {
 	var err error
 	if !slices.ContainsFunc(unconfirmed, func(rejected *attempt) bool { return rejected.result.Err.Code == entry.CodeGrantExpired }) {
 		_, err = q.shard.ConfirmPosition(ctx)
-	} else if timestamp, err = q.shard.ConfirmTimestamp(ctx); err == nil {
-		q.clockOffset.Store(timestamp - time.Now().UnixMicro())
+	} else {
+		timestamp, err = q.shard.ConfirmTimestamp(ctx)
 	}
 	if err != nil {
 		markFailed(unconfirmed, api.Outcome_OUTCOME_REFUSED, entry.Errorf(entry.CodeNoQuorum, "this replica of shard %s cannot confirm the signer's authority: %v", q.name, err))
@@ -68,8 +68,11 @@ func (q *Queue) confirmRejections(attempts []*attempt) {
 	}
 	q.shard.UseVerifier(func(state *verifier.Verifier) {
 		for i, rejected := range unconfirmed {
+			wasExpired := rejected.result.Err.Code == entry.CodeGrantExpired
 			rejected.outcome, rejected.result.Err = outcomeRejected, state.CheckAuthority(rejected.result.Prepared, max(timestamp, state.GetTimestamp()))
-			if rejected.result.Err == nil {
+			if rejected.result.Err == nil && wasExpired {
+				markFailed(unconfirmed[i:i+1], api.Outcome_OUTCOME_REFUSED, staleness.NewDisputedExpiryError(q.name))
+			} else if rejected.result.Err == nil {
 				markFailed(unconfirmed[i:i+1], api.Outcome_OUTCOME_REFUSED,
 					entry.Errorf(entry.CodeNotReady, "this replica of shard %s has only now learned of the signer's authority; send the same entry again", q.name))
 			}

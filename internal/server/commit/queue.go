@@ -46,8 +46,6 @@ type Queue struct {
 	budget  *Budget
 	// observeStages receives the times of the oldest entry of each batch.
 	observeStages func(*StageTimes)
-	// clockOffset is the log's time minus this node's, in microseconds, as last confirmed.
-	clockOffset atomic.Int64
 	// pendingBytes is the shard's part of the budget.
 	pendingBytes      atomic.Int64
 	requestSubmission func()

@@ -160,11 +160,15 @@ func (*registryReplica) CheckServing() error { return nil }
 
 // Authorize implements readservice.Replica.
 func (r *registryReplica) Authorize(caller transport.Peer, permission entry.Permissions) error {
-	if !r.registry.HasPermission(caller.PublicKey, permission, r.env.RegistryClock.GetTime()) {
-		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in %s; issue one with `chainlog grant`",
-			caller.PublicKey, permission, r.registry.GetVersion().GetName())
+	isPermittedAt := func(timestamp int64) bool { return r.registry.HasPermission(caller.PublicKey, permission, timestamp) }
+	if isPermittedAt(r.env.RegistryClock.GetLatestTime()) {
+		return nil
 	}
-	return nil
+	if err := r.env.RegistryClock.CheckExpired(isPermittedAt); err != nil {
+		return err
+	}
+	return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in %s; issue one with `chainlog grant`",
+		caller.PublicKey, permission, r.registry.GetVersion().GetName())
 }
 
 // ConfirmPosition implements readservice.Replica. Only a replica of the registry can confirm.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -121,6 +122,31 @@ func (m *Monitor) GetPeer(node NodeID) Peer {
 		return peer.Peer
 	}
 	return Peer{}
+}
+
+// GetLatestTime returns the earliest time, in Unix microseconds, that the clocks of a majority of nodes have not
+// passed. If fewer are alive, it is the latest of their clocks, and without any, the local clock.
+func (m *Monitor) GetLatestTime(nodes []NodeID) int64 {
+	now := m.clock()
+	clocks := m.listClocks(nodes, now)
+	if len(clocks) == 0 {
+		return now.Wall
+	}
+	return clocks[min(computeMajority(len(nodes)), len(clocks))-1]
+}
+
+// listClocks returns the wall clocks at now of those of nodes that are alive, in ascending order.
+func (m *Monitor) listClocks(nodes []NodeID, now Time) []int64 {
+	clocks := make([]int64, 0, len(nodes))
+	for _, node := range nodes {
+		if node == m.self {
+			clocks = append(clocks, now.Wall)
+		} else if peer := m.GetPeer(node); peer.IsAlive {
+			clocks = append(clocks, now.Monotonic.Microseconds()+peer.clockOffset)
+		}
+	}
+	slices.Sort(clocks)
+	return clocks
 }
 
 // EncodePing returns the ping to send to a node each PingInterval and first on a new connection.

@@ -232,20 +232,12 @@ func (r *Replica) propose(bundles []*bundle, checkpointTags []any) bool {
 // wrong clocks cannot move log time forward. A node counts once, even under two Raft IDs, and only
 // while it is alive: the last reading of a dead node may be of a clock that has been corrected since.
 func (r *Replica) computeTimestamp() (timestamp int64, isKnown bool) {
-	nodes, clocks := listNodesOf(r.membership.voters), make([]int64, 0, 8)
-	for _, node := range nodes {
-		if node == r.config.Node {
-			clocks = append(clocks, r.now.Wall)
-		} else if peer := r.config.Monitor.GetPeer(node); peer.IsAlive {
-			clocks = append(clocks, r.now.Monotonic.Microseconds()+peer.clockOffset)
-		}
-	}
+	clocks := r.config.Monitor.listClocks(listNodesOf(r.membership.voters), r.now)
 	_, duplicateCount := r.membership.countVoterNodes()
 	majority := computeMajority(len(r.membership.voters) - duplicateCount) // a placeholder is an unknown clock
 	if len(clocks) < majority {
 		return 0, false
 	}
-	slices.Sort(clocks)
 	// A majority of all nodes has reached this time, whatever the unknown clocks show.
 	return max(clocks[len(clocks)-majority], 0), true
 }

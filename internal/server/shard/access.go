@@ -40,7 +40,11 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 		if permission == entry.PermissionRead && s.env.AuthenticateNode(caller) == nil {
 			return s.CheckNetwork(caller)
 		}
-		if err := s.getClock().CheckTime(); err != nil && s.hasPermissionAtLogTime(caller.PublicKey, permission) {
+		isPermittedAt := func(timestamp int64) bool { return s.hasPermissionAt(caller.PublicKey, permission, timestamp) }
+		if err := s.getClock().CheckTime(); err != nil && isPermittedAt(0) {
+			return err
+		}
+		if err := s.getClock().CheckExpired(isPermittedAt); err != nil {
 			return err
 		}
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in shard %s; issue one with `chainlog grant`",
@@ -69,16 +73,17 @@ func (s *Runner) CheckNetwork(caller transport.Peer) error {
 // getClock returns the source of the time by which the shard's grants expire.
 func (s *Runner) getClock() *staleness.Tracker { return cmp.Or(s.staleness, s.env.RegistryClock) }
 
-func (s *Runner) hasPermissionAtLogTime(key entry.PublicKey, permission entry.Permissions) bool {
+// hasPermissionAt judges expiry by the later of timestamp and the log's time.
+func (s *Runner) hasPermissionAt(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
-	return s.applier.GetVerifier().HasPermission(key, permission, 0)
+	return s.applier.GetVerifier().HasPermission(key, permission, timestamp)
 }
 
 // HasPermission reports whether key holds a live grant with permission. It takes no lock while the
 // answer is cached, because every write to a subscriber asks.
 func (s *Runner) HasPermission(key entry.PublicKey, permission entry.Permissions) bool {
-	now, cacheKey := s.getClock().GetTime(), permissionKey{key, permission}
+	now, cacheKey := s.getClock().GetLatestTime(), permissionKey{key, permission}
 	if validUntil, found := s.permissions.Load().Load(cacheKey); found && now < validUntil.(int64) {
 		return true
 	}

@@ -37,6 +37,11 @@ func (t *commitTarget) ConfirmTimestamp(ctx context.Context) (int64, error) {
 	return 0, err
 }
 
+// GetLatestTime implements commit.Target.
+func (t *commitTarget) GetLatestTime() int64 {
+	return t.env.Monitor.GetLatestTime(t.status.Load().Voters)
+}
+
 // Submit implements commit.Target.
 func (t *commitTarget) Submit(submissions []replica.Submission) {
 	if submissions = (*Runner)(t).refuseWithoutSpace(submissions); len(submissions) == 0 || t.raftCalls.post(func() { t.replica.Submit(submissions...) }) {

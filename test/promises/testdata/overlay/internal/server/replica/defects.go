@@ -25,9 +25,6 @@ func hideIfDefective(position uint64) uint64 {
 
 // getClockOffset returns the microseconds by which every proposal's timestamp is ahead.
 func getClockOffset() int64 {
-	if os.Getenv("DEFECT") == "machine-clock-ahead" {
-		return -86400 * 1_000_000
-	}
 	if os.Getenv("DEFECT") == "clocks-ahead" {
 		return 60 * 86400 * 1_000_000
 	}
