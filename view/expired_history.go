@@ -189,6 +189,8 @@ type historyVisitor struct {
 
 func (s *shardView) visitHistories(ctx context.Context, keys keysByHash, position uint64, visitor historyVisitor) error {
 	erased := map[eventAddress]bool{}
+	// laterTombstones has the positions after position that stubs cite.
+	laterTombstones := map[uint64]bool{}
 	// A tombstone follows its targets, so a second pass omits those that the first has found.
 	for erasedCount := -1; erasedCount != len(erased); {
 		erasedCount = len(erased)
@@ -204,11 +206,26 @@ func (s *shardView) visitHistories(ctx context.Context, keys keysByHash, positio
 			for index := range record.Entry.Events {
 				if event := &record.Entry.Events[index]; part[event.KeyHash] != "" {
 					visitor.addEvent(event.KeyHash, record, index, event.ErasedBy == 0 && !erased[eventAddress{event.KeyHash, record.Position, index}])
+					if event.ErasedBy > position {
+						laterTombstones[event.ErasedBy] = true
+					}
 				}
 			}
 		})
 		if err != nil {
 			return err
+		}
+	}
+	// The erasure of a whole key applies as such, since erasing its events one by one gives another state.
+	for _, tombstonePosition := range slices.Sorted(maps.Keys(laterTombstones)) {
+		tombstone, err := s.table.getCitedTombstone(ctx, tombstonePosition, position)
+		if err != nil {
+			return err
+		}
+		for _, target := range tombstone.Targets {
+			if keys[target.KeyHash] != "" && target.Position == 0 {
+				visitor.eraseKey(target.KeyHash, tombstonePosition)
+			}
 		}
 	}
 	return nil
