@@ -15,7 +15,8 @@ import (
 const (
 	// objectsHashName is the extension member that stands for the objects which narrowing removed.
 	// Without it, an event that corrects only its list of objects would equal the withdrawn one.
-	objectsHashName = "urn:chainlog:objectsHash"
+	objectsHashName     = "urn:chainlog:objectsHash"
+	transactionListName = "bizTransactionList"
 	// maxHashDepth bounds the recursion of hashValue. Deeper values are hashed as they are spelled.
 	maxHashDepth = 8
 )
@@ -47,13 +48,36 @@ func isObjectList(name string) bool {
 	return false
 }
 
-// buildIdentityMembers returns the members that a narrowed copy of event needs to keep its fingerprint.
-func buildIdentityMembers(event []byte) []member {
+// eventIdentity has the hashes of the lists that narrowing shortens.
+type eventIdentity struct {
+	// isNeeded is false for an event whose fingerprint does not depend on them.
+	isNeeded                      bool
+	objectsHash, transactionsHash uint64
+}
+
+func computeIdentity(event []byte) eventIdentity {
 	object := gjson.ParseBytes(event)
 	if jsonscan.GetMemberString(object, "eventID") != "" || jsonscan.GetMemberString(object, objectsHashName) != "" {
+		return eventIdentity{}
+	}
+	return eventIdentity{true, hashObjects(object), hashTransactions(object)}
+}
+
+// buildMembers returns the members that narrowed, the copy for subject, needs to keep the event's fingerprint.
+func (i eventIdentity) buildMembers(narrowed []member, subject subject) []member {
+	if !i.isNeeded {
 		return nil
 	}
-	return []member{newMember(objectsHashName, encodeString(strconv.FormatUint(hashObjects(object), 16)))}
+	sum := i.objectsHash
+	if subject.listName == transactionListName {
+		// computeFingerprint adds the hash of the copy's own list.
+		sum += i.transactionsHash - hashTransactions(gjson.ParseBytes(encodeMembers(narrowed)))
+	}
+	return []member{newMember(objectsHashName, encodeString(strconv.FormatUint(sum, 16)))}
+}
+
+func hashTransactions(event gjson.Result) uint64 {
+	return hashTexts(hashValue(event.Get(transactionListName), maxHashDepth), transactionListName)
 }
 
 // hashObjects returns the hash of the object lists that event had before any narrowing.

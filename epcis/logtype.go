@@ -3,10 +3,14 @@ package epcis
 import (
 	"cmp"
 	"regexp"
+	"slices"
 )
 
 // holdTypePattern matches the log types that open or release a customs hold, whatever their payload.
 var holdTypePattern = regexp.MustCompile(`^(customs_hold|customs_release|hold$|released?$)`)
+
+// finalSteps are the log types after which the custody view keeps a row for only a day.
+var finalSteps = []string{"delivered", "decommissioning", "destroying"}
 
 // getLogTypes returns LogEvent's Type and SourceType. The error declaration of a hold or a release gets
 // the EPCIS type, since under its business step it would repeat the effect that it disowns.
@@ -14,6 +18,10 @@ func (fields *eventFields) getLogTypes() (logType, sourceType string) {
 	sourceType = cmp.Or(normalizeTerm(fields.BizStep), fields.Type)
 	if fields.ErrorDeclaration != nil && holdTypePattern.MatchString(sourceType) {
 		return fields.Type, sourceType
+	}
+	// The suffix keeps the type within a grant for the step, since a grant's types are prefixes.
+	if fields.ErrorDeclaration != nil && slices.Contains(finalSteps, sourceType) {
+		return sourceType + ".errorDeclaration", sourceType
 	}
 	return sourceType, sourceType
 }

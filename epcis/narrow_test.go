@@ -48,3 +48,28 @@ func TestNarrowedEventWithoutObjectsKeepsItsEmptyList(t *testing.T) {
 		t.Errorf("payload %s has no epcList", events[1].Payload)
 	}
 }
+
+func TestCopiesForBusinessTransactionsHaveTheFingerprintOfTheWholeEvent(t *testing.T) {
+	getFingerprint := func(names ...string) uint64 {
+		list := `{"bizTransaction":"` + strings.Join(names, `"},{"bizTransaction":"`) + `"}`
+		var fingerprints []uint64
+		for _, event := range mapEventMembers(t, `"type":"ObjectEvent","action":"OBSERVE","epcList":[],"bizTransactionList":[`+list+`]`) {
+			facts, _ := ParseFacts([]byte(event.Key), event.Payload)
+			fingerprints = append(fingerprints, facts.Fingerprint)
+		}
+		if distinct := slices.Compact(fingerprints); len(distinct) != 1 {
+			t.Errorf("the copies for %v have the fingerprints %v, expected one", names, distinct)
+		}
+		return fingerprints[0]
+	}
+	if original := getFingerprint("urn:a", "urn:b", "urn:c"); original != getFingerprint("urn:c", "urn:b", "urn:a") || original == getFingerprint("urn:a", "urn:b") {
+		t.Error("the fingerprint must depend on the set of business transactions, and not on their order")
+	}
+}
+
+func TestErrorDeclarationHasNoTypeThatEndsAShipment(t *testing.T) {
+	event := mapEventMembers(t, `"type":"ObjectEvent","action":"DELETE","bizStep":"destroying","epcList":["urn:a"],"errorDeclaration":{}`)[0]
+	if event.Type != "destroying.errorDeclaration" || event.SourceType != "destroying" {
+		t.Errorf("Type = %q and SourceType = %q, expected destroying.errorDeclaration and destroying", event.Type, event.SourceType)
+	}
+}
