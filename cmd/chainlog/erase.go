@@ -36,7 +36,7 @@ func newEraseCommand(app *application) *cobra.Command {
 nodes delete it within their erasure deadline, or when you run 'chainlog compact'. The chain still
 verifies. Erasure cannot be undone.
 
---key erases every earlier event of the key, in every spelling of a GS1 identifier, and for a port
+--key erases every earlier event of the key, in each spelling that 'chainlog get' merges, and for a port
 also in its country's shard if that is older. --from-file reads one key a line, as text, as a JSON
 string or as a JSON object with a "key", and prints a receipt for each 1,000 keys.
 
@@ -86,7 +86,11 @@ func (app *application) runErase(command *cobra.Command, pattern string, options
 		return err
 	}
 	options.pattern = pattern
-	spellings := erasure.ListSpellings(keys)
+	links, err := app.findOtherHostLinks(ctx, shards, keys)
+	if err != nil {
+		return err
+	}
+	spellings := erasure.ListSpellings(append(slices.Clip(keys), links...))
 	planErrors := make([]error, len(shards))
 	plans := client.MapShards(shards, func(shard entry.ShardName) erasure.Plan {
 		plan, err := erasure.PlanKeys(ctx, app.logClient, shard, spellings)

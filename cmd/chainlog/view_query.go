@@ -16,7 +16,7 @@ import (
 const shardsHelp = `
 
 SHARDS is a shard, 'nl/*', or a comma-separated list of those. A port includes its country's shard if
-that took its earlier events. Every spelling of a GS1 identifier is covered.`
+that took its earlier events. A GS1 identifier includes its URNs and its link on id.gs1.org.`
 
 const viewQueryHelp = `
 

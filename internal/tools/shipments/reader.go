@@ -22,7 +22,7 @@ import (
 
 const (
 	maxConcurrentShards = 16
-	// maxHistoriesPerCall keeps a call of loadKeyErasures within a view's deadline.
+	// maxHistoriesPerCall keeps a request that reads histories within a view's deadline.
 	maxHistoriesPerCall = 256
 )
 

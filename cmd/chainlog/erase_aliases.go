@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+)
+
+// findOtherHostLinks returns the results of shipments.FindOtherHostLinks in those of shards that have
+// a view in the configuration. It warns of each failure, which must not prevent an erasure.
+func (app *application) findOtherHostLinks(ctx context.Context, shards []entry.ShardName, keys []string) ([]string, error) {
+	config, err := app.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	views, errs := app.newViewClient(), make([]error, len(shards))
+	links := client.MapShards(shards, func(shard entry.ShardName) (links []string) {
+		if addresses := config.Countries[shard.GetCountry()].Views; len(addresses) != 0 {
+			links, errs[slices.Index(shards, shard)] = shipments.FindOtherHostLinks(ctx, views, viewservice.Query{Shard: shard, Addresses: addresses}, keys)
+		}
+		return links
+	})
+	for index, err := range errs {
+		if err != nil {
+			app.printNotice("warning: no view of %s answered, so events under another host's Digital Link stay: %s", shards[index], describeError(err))
+		}
+	}
+	return slices.Concat(links...), nil
+}

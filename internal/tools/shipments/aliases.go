@@ -1,0 +1,45 @@
+package shipments
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+)
+
+// FindOtherHostLinks returns the spellings of keys that have a row in a view, and that epcis.ListSpellings omits.
+// Replicas index only the hashes of keys, so they cannot find these.
+func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query viewservice.Query, keys []string) (links []string, _ error) {
+	if !slices.ContainsFunc(keys, func(key string) bool { return len(epcis.ListSpellings(key)) > 1 }) {
+		return nil, nil
+	}
+	head, _, err := views.Log.GetHead(ctx, query.Shard, 0)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSearches)
+	for part := range slices.Chunk(keys, maxHistoriesPerCall) {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			stored, err := views.GetRows(ctx, &viewservice.Query{Shard: query.Shard, Addresses: query.Addresses, MinPosition: head.Size}, part, false, false)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, row := range stored.Rows {
+				if link := epcis.NormalizeIdentifier(row.Key); link != row.Key && !slices.Contains(epcis.ListSpellings(link), row.Key) {
+					links = append(links, row.Key)
+				}
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return links, err
+}

@@ -1,0 +1,45 @@
+package commands
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
+	t.Parallel()
+	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "https://id.ridgeway.example/00/195212340000000010"
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1, ViewCount: 1})
+	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
+	defer writer.Close()
+	appendEvent := func(eventType string) uint64 {
+		return testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent(eventType, []byte(storedKey), []byte(`{}`)))).Position
+	}
+	getShipment := func() custodyAnswer {
+		return harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", link))
+	}
+
+	appendEvent("inspected")
+	var historyErr, holdErr error
+	if !strings.Contains(cluster.MustRun("", "history", "nl/rtm", link).Stdout, "inspected") {
+		historyErr = errors.New("history omits the event")
+	}
+	cluster.MustRun("", "erase", "nl/rtm", "--key", link)
+	if getShipment().Found {
+		t.Error("get finds the shipment after the erasure of its key")
+	}
+
+	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(appendEvent("customs_hold")))
+	if !getShipment().State.CustomsHold {
+		holdErr = errors.New("get omits the hold")
+	}
+	t.Run("history", func(t *testing.T) { testutil.ExpectFailure(t, "history omits the event", historyErr) })
+	t.Run("hold", func(t *testing.T) { testutil.ExpectFailure(t, "get omits the hold", holdErr) })
+}
