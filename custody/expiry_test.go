@@ -280,6 +280,7 @@ func TestRowsOfOneRefreshMayBeCreatedDaysApart(t *testing.T) {
 func TestHistoryOfUnchangedContainerIsReadOnce(t *testing.T) {
 	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t)), onSearch: func() {}}
 	writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+	appendEarlyHandOvers(writer)
 	packing := `{"eventTime":"2020-01-01T00:00:00Z",` + formatPacking("ADD", "tote", "box") + `}`
 	writer.AppendEvents(writer.NewEvent("packing", "tote", packing), writer.NewEvent("packing", "box", packing))
 	for number := range MaxFactCount + 1 {
@@ -374,10 +375,18 @@ func TestRowAtPositionOfRecentPageNeedsNoHistory(t *testing.T) {
 	})
 }
 
+// appendEarlyHandOvers makes carrier a former holder of the key tote, so that its holdings visit the tote's contents.
+func appendEarlyHandOvers(writer *logtest.Writer) {
+	for _, party := range []string{"carrier", "pool"} {
+		writer.AppendEvent("loaded", "tote", `{"eventTime":"2019-01-01T00:00:00Z","holder":"`+party+`"}`)
+	}
+}
+
 // openViewOfReusedTote returns a view in which the holders of itemCount items depend on the history of the key tote.
 func openViewOfReusedTote(t *testing.T, itemCount int) (*view.View, *countingSource, *logtest.Writer) {
 	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t)), onSearch: func() {}}
 	writer := source.Log.AddWriter("writer", entry.PermissionAppend)
+	appendEarlyHandOvers(writer)
 	for number := range itemCount {
 		item := fmt.Sprint("item", number)
 		packing := `{"eventTime":"2020-01-01T00:00:00Z",` + formatPacking("ADD", "tote", item) + `}`

@@ -39,6 +39,8 @@ const (
 	erasedEvent
 	// lastRepeatedPacking has the address of the latest delivery of a packing that the row had already.
 	lastRepeatedPacking
+	// evictedHolders has the distinct results of computeHolderBucket for the evicted hand-overs.
+	evictedHolders
 	factKindCount
 
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the
@@ -192,6 +194,8 @@ type factLimiter struct {
 	counts   [factKindCount]int
 	// valueOffsets locates the value of each kind's fact with evictedFlag, or is 0.
 	valueOffsets [factKindCount]int
+	// holderBucket is that of the evicted hand-over. One event evicts at most one.
+	holderBucket []byte
 }
 
 // limitLastFact evicts the fact that ends buffer and begins at start, if it is past maxCount.
@@ -201,6 +205,9 @@ func (l *factLimiter) limitLastFact(buffer []byte, start int) []byte {
 	if kind == last.getKind() && l.counts[kind] < l.maxCount {
 		l.counts[kind]++
 		return buffer
+	}
+	if last.getKind() == handOver {
+		l.holderBucket = computeHolderBucket(last.getValue())
 	}
 	if offset := l.valueOffsets[kind]; offset != 0 {
 		binary.BigEndian.PutUint64(buffer[offset:], uint64(max(statedTime, int64(binary.BigEndian.Uint64(buffer[offset:])))))
@@ -228,16 +235,19 @@ func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCoun
 		}
 		pending = nil
 	}
+	var holderBuckets []byte
 	for f := range facts.visitFacts {
 		if pending != nil && f.getOrder().isBefore(s.order) {
 			appendPending()
 		}
-		if !s.removesFact(f) {
+		if f.getKind() == evictedHolders {
+			holderBuckets = f.getValue()
+		} else if !s.removesFact(f) {
 			buffer = limiter.limitLastFact(append(buffer, f...), len(buffer))
 		}
 	}
 	appendPending()
-	return buffer
+	return appendEvictedHolders(buffer, holderBuckets, limiter.holderBucket)
 }
 
 // removesFact reports whether s withdraws or supersedes f.

@@ -175,14 +175,19 @@ func (h *historyIndex) removeShipment(shipment *completeShipment) {
 }
 
 func (s *completeShipment) visitTerms(visit func(term []byte, keyHash entry.KeyHash)) {
-	if s.facts.getEvictedKinds() != 0 {
+	if s.facts.hasEvictedLink() {
 		visit([]byte(anyHolderTerm), s.keyHashes[0])
 	}
 	for f := range s.facts.visitFacts {
-		if f.startsLink() {
+		switch {
+		case f.startsLink():
 			visit(slices.Concat([]byte(parentPrefix), f.getValue()), s.keyHashes[0])
-		} else if f.getKind() == handOver {
+		case f.getKind() == handOver:
 			visit(slices.Concat([]byte(holderPrefix), f.getValue()), s.keyHashes[0])
+		case f.getKind() == evictedHolders:
+			for bucket := range f.listHolderBuckets() {
+				visit(slices.Concat([]byte(evictedHolderPrefix), bucket), s.keyHashes[0])
+			}
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (s *holdingsScan) needsConfirmation(key string) bool {
 	return isChanged
 }
 
-// ListCandidatesAfter is [ListHoldingsAfter] for the keys that have any hand-over to party, or evicted facts. What party
+// ListCandidatesAfter is [ListHoldingsAfter] for the keys that may have a hand-over to party, or evicted links. What party
 // holds according to a [Merger] of several shards is among their candidates and the contents of those,
 // unless it depends on an expired row that is not among its shard's [ListIndexedKeys].
 func ListCandidatesAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
@@ -208,9 +208,9 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 func (s *holdingsScan) startPage() {
 	s.pending = s.index.appendListed(nil, s.history, holderPrefix+s.party)
 	s.pending = s.index.appendListed(s.pending, s.history, anyHolderTerm)
+	s.pending = s.index.appendListed(s.pending, s.history, evictedHolderPrefix+string(computeHolderBucket([]byte(s.party))))
 	if s.listsCandidates || s.index.aliasCount != 0 {
 		s.pending = s.index.appendListed(s.pending, nil, formerHolderPrefix+s.party)
-		s.pending = s.index.appendListed(s.pending, nil, anyFormerHolderTerm)
 	}
 	s.expandedParents, s.holderTimes, s.endKey = map[string]bool{}, map[string]int64{}, ""
 }

@@ -19,10 +19,10 @@ const (
 	formerHolderPrefix = "f"
 	// An alias is a row whose key is not normalized. Its term is the normalized key.
 	aliasPrefix = "a"
-	// anyHolderTerm lists the rows whose evicted facts may give them or their children to any party.
+	// The term of an evicted hand-over is the result of computeHolderBucket.
+	evictedHolderPrefix = "b"
+	// anyHolderTerm lists the rows whose evicted links may give them or their children to any party.
 	anyHolderTerm = "e"
-	// anyFormerHolderTerm lists the other rows with evicted facts, like formerHolderPrefix.
-	anyFormerHolderTerm = "g"
 )
 
 // index lists each row under its own holder and under its past and present parents. A parent is
@@ -89,7 +89,7 @@ func (l *termList) hasTerm(term []byte, expectedIndex int) bool {
 
 func (l *termList) loadTerms(row *state) {
 	l.terms, l.buffer = l.terms[:0], l.buffer[:0]
-	needsHolder := true
+	needsHolder, hasEvicted := true, row.facts.getEvictedKinds() != 0
 	for f := range row.facts.visitFacts {
 		switch {
 		// A read at an earlier position needs the children whose packing was withdrawn since.
@@ -97,17 +97,17 @@ func (l *termList) loadTerms(row *state) {
 			l.addTerm(parentPrefix, f.getValue())
 		case f.getKind() == handOver && needsHolder:
 			l.addTerm(holderPrefix, f.getValue())
-			needsHolder = row.mayBeParent
+			needsHolder = row.mayBeParent || hasEvicted
 		case f.getKind() == handOver:
 			l.addTerm(formerHolderPrefix, f.getValue())
+		case f.getKind() == evictedHolders:
+			for bucket := range f.listHolderBuckets() {
+				l.addTerm(evictedHolderPrefix, bucket)
+			}
 		}
 	}
-	switch evictedKinds := row.facts.getEvictedKinds(); {
-	case evictedKinds == 0:
-	case row.mayBeParent, evictedKinds != 1<<handOver, !row.facts.findEvictionOrder(handOver).isBefore(row.findOwnPossession(maxOrder).order):
+	if hasEvicted && row.facts.hasEvictedLink() {
 		l.addTerm("", []byte(anyHolderTerm))
-	default:
-		l.addTerm("", []byte(anyFormerHolderTerm))
 	}
 }
 

@@ -10,4 +10,14 @@
 
 **Tests.** `TestHoldingsReadHistoryOfChangedContainerOnce` counts the reads. No test covers the scans.
 
-**Cost.** A query keeps those containers' histories until it ends. Its time still grows with their former children, whatever the party.
+**Cost.** A query keeps those containers' histories until it ends.
+
+## Many reused containers
+
+An independent model-run test with 1,000 containers of 100 trips made `holdings` of a party with one key time out again. A row that had dropped facts was listed for every party.
+
+**Fix.** A row keeps a 12-bit hash of each party of its dropped hand-overs, and is listed under those. The call now takes 0.1 s (`TestHoldingsReadNoHistoryOfReusedContainerThatPartyNeverHeld`).
+
+**Cost.** 35 bytes in such a row and 2 for each party, in version 3 of the view.
+
+**Still open.** A party that has held all of those containers visits their 300,000 former children, and times out (`TestRetriedHoldingsFinishDespiteSlowHistoryOfReusedContainer`). A row that has dropped a packing is still listed for every party.
