@@ -57,15 +57,22 @@ func (c *Copies) ReplayFromCheckpoint(ctx context.Context, state *verifier.Verif
 		return entry.Errorf(entry.CodeInvalidState, "received a state of shard %s at position %d, expected one of shard %s before position %d",
 			state.GetShardID(), state.GetPosition(), c.ShardID, position)
 	}
+	return c.ReplayIgnoringStubs(ctx, state, position, func(verified Verified) error {
+		if first := &verified.GetRecords()[0]; first.Position == checkpointPosition && first.State == nil && first.Position > entry.GenesisPosition {
+			return entry.Errorf(entry.CodeInvalidState, "received a state for position %d, which is not a checkpoint", checkpointPosition)
+		}
+		return check(verified)
+	})
+}
+
+// ReplayIgnoringStubs advances state to position. check receives each batch, whose stubs are not checked.
+func (c *Copies) ReplayIgnoringStubs(ctx context.Context, state *verifier.Verifier, position uint64, check func(Verified) error) error {
 	reader := c.NewReader()
 	// No verdict depends on a body, and these records are discarded.
 	reader.CheckStubs = func(context.Context, []Record) error { return nil }
 	for verified, err := range reader.Advance(ctx, state, position) {
 		if err != nil {
 			return err
-		}
-		if first := &verified.GetRecords()[0]; first.Position == checkpointPosition && first.State == nil && first.Position > entry.GenesisPosition {
-			return entry.Errorf(entry.CodeInvalidState, "received a state for position %d, which is not a checkpoint", checkpointPosition)
 		}
 		if err := check(verified); err != nil {
 			return err

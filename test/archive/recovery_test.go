@@ -15,8 +15,28 @@ import (
 
 func TestStatusNamesTheErasureThatARecoveryHasLost(t *testing.T) {
 	t.Parallel()
+	appendWithoutCheckpoint := func(_ *testing.T, cluster *harness.Cluster) {
+		cluster.MustRun(oldEvents, "append", shard)
+		cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", shard)
+		cluster.MustRun("", "compact", shard)
+	}
+	for name, appendEvents := range map[string]func(*testing.T, *harness.Cluster){
+		"checkpoint after the event": func(t *testing.T, cluster *harness.Cluster) { appendSegment(t, cluster) },
+		"checkpoint before the event": func(t *testing.T, cluster *harness.Cluster) {
+			cluster.MustRun(harness.FormatEvents("first", 1), "append", shard)
+			cluster.MustRun("", "checkpoint", shard)
+			appendWithoutCheckpoint(t, cluster)
+		},
+		"no checkpoint": appendWithoutCheckpoint,
+	} {
+		t.Run(name, func(t *testing.T) { checkRecoveryThatLosesAnErasure(t, appendEvents) })
+	}
+}
+
+func checkRecoveryThatLosesAnErasure(t *testing.T, appendEvents func(*testing.T, *harness.Cluster)) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
-	appendSegment(t, cluster)
+	appendEvents(t, cluster)
 	waitUntilEvicted(t, cluster.Nodes...)
 	survivor, image := cluster.Nodes[0], t.TempDir()
 	survivor.Stop()

@@ -53,8 +53,8 @@ type CatchUp struct {
 	Logger     *slog.Logger
 }
 
-// Run advances state over the records that it replays, and returns the verifier at the target. If hasSkipped, it started from
-// a checkpoint, and the caller must backfill.
+// Run advances state over the records that it replays, and returns the verifier at the target. If hasSkipped, it left out
+// records, and the caller must backfill.
 //
 // A stub is accepted only if its tombstone is at or below the target. If every peer has compacted a
 // later one, Run fails, and succeeds with the leader's next target.
@@ -70,7 +70,21 @@ func (c CatchUp) Run(ctx context.Context, state *verifier.Verifier) (_ *verifier
 			return state, false, err
 		}
 	}
-	return state, false, c.replayRecords(ctx, state, c.Target.Size)
+	err := c.replayRecords(ctx, state, c.Target.Size)
+	if entry.GetCode(err) == entry.CodeInvalidStub && c.MaxReplayedRecords != math.MaxUint64 && c.isNextRecordEvicted(ctx, state.GetPosition()) {
+		return c.skipWithoutCheckpoint(ctx, state)
+	}
+	return state, false, err
+}
+
+// skipWithoutCheckpoint leaves the records after current, and their stubs, to the backfill. An object can have applied a
+// tombstone that a recovery has lost, and repeating that erasure may need this replica's vote.
+func (c CatchUp) skipWithoutCheckpoint(ctx context.Context, current *verifier.Verifier) (_ *verifier.Verifier, hasSkipped bool, _ error) {
+	state, err := verifier.Restore(current.EncodeState())
+	if err == nil {
+		err = c.newCopies(current).ReplayIgnoringStubs(ctx, state, c.Target.Size, checkVerdicts)
+	}
+	return state, true, err
 }
 
 // hasCompletePeers reports whether MinCompletePeers peers prove their first record into Target, which

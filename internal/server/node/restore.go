@@ -163,6 +163,9 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 	if storage.IsCorruption(err) {
 		return result, entry.Errorf(entry.CodeAlreadyExists, "the node has damaged records that may be newer than the backup (%v); move its data_directory aside and restore again", err)
 	}
+	if err == nil && shard.IsRestoreInterrupted(target) {
+		target, err = r.discardLongerRestore(name, target)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -180,6 +183,23 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 	result.Shard, result.Position = name, target.GetPosition()
 	result.ChainHash, err = target.GetChainHash(result.Position)
 	return result, err
+}
+
+// discardLongerRestore empties target if its interrupted restore was from a longer backup, whose stubs may cite
+// tombstones that this one lacks.
+func (r *Restorer) discardLongerRestore(name entry.ShardName, target *storage.ShardStore) (*storage.ShardStore, error) {
+	shardID, isLonger := target.GetShardID(), false
+	err := r.backup.ReadShard(name, shardID, func(_ *storage.ShardStore, head proof.Head) error {
+		isLonger = target.GetPosition() > head.Size
+		return r.Registry.VerifyHead(name, head)
+	})
+	if err != nil || !isLonger {
+		return target, err
+	}
+	if err := r.store.RemoveShard(name); err != nil {
+		return nil, err
+	}
+	return r.store.OpenShard(name, shardID)
 }
 
 // Close releases the backup and the data directory.

@@ -293,6 +293,9 @@ func (l *recordLog) readEvictedBatch(batch *readBatch, from, to uint64) error {
 		clear(batch.files.files)
 	}
 	records, err := l.readEvicted(from, to, !batch.ignoresBodies)
+	if _, isStub := errors.AsType[*uncoveredStubError](err); isStub && batch.allowsUncoveredStubs {
+		err = nil
+	}
 	batch.records, batch.slots = batch.records[:0], batch.slots[:0]
 	for _, record := range records {
 		// Callers measure a batch by its slots.

@@ -18,18 +18,18 @@ import (
 func (s *ShardStore) ReadRecords(from, to uint64, maxBytes int) (page []byte, count int, err error) {
 	page, err = useLog(s, func(log *recordLog) ([]byte, error) {
 		return readWithBacklog(log, from, func() (page []byte, err error) {
-			page, count, err = log.readPage(anyTombstone, from, to, maxBytes)
+			page, count, err = log.readPage(anyTombstone, from, to, maxBytes, false)
 			return page, err
 		})
 	})
 	return page, count, err
 }
 
-// ReadRecordsAsOf is ReadRecords for another replica, which applies the tombstones itself. It ignores
+// ReadRecordsAsOf is ReadRecords for another replica, which checks the stubs and applies the tombstones itself. It ignores
 // those that are not loaded, and the uncompacted ones above lastTombstone.
 func (s *ShardStore) ReadRecordsAsOf(lastTombstone, from, to uint64, maxBytes int) (page []byte, count int, err error) {
 	page, err = useLog(s, func(log *recordLog) (page []byte, err error) {
-		page, count, err = log.readPage(lastTombstone, from, to, maxBytes)
+		page, count, err = log.readPage(lastTombstone, from, to, maxBytes, true)
 		return page, err
 	})
 	return page, count, err

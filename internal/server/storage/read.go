@@ -28,6 +28,8 @@ type readBatch struct {
 	files *openFileCache
 	// ignoresBodies permits evicted records with bodies that compacted tombstones cover.
 	ignoresBodies bool
+	// allowsUncoveredStubs permits evicted records with stubs that no tombstone covers.
+	allowsUncoveredStubs bool
 }
 
 var readBatchPool = sync.Pool{New: func() any { return new(readBatch) }}
@@ -274,7 +276,7 @@ func decodeRecord(shardID entry.Hash, stored entry.Record, isRejected bool, deco
 }
 
 // readPage implements ShardStore.ReadRecordsAsOf.
-func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page []byte, count int, err error) {
+func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int, allowsUncoveredStubs bool) (page []byte, count int, err error) {
 	to = min(to, max(from, l.getPosition()))
 	// Each object costs requests in sequence, and a consumer leaves a source that is silent during them.
 	if l.isEvicted(from) {
@@ -282,6 +284,8 @@ func (l *recordLog) readPage(lastTombstone, from, to uint64, maxBytes int) (page
 	}
 	batch := readBatchPool.Get().(*readBatch)
 	defer readBatchPool.Put(batch)
+	batch.allowsUncoveredStubs = allowsUncoveredStubs
+	defer func() { batch.allowsUncoveredStubs = false }()
 	for next := from; next <= to && (count == 0 || len(page) < maxBytes); next = from + uint64(count) {
 		if err := l.readVisible(batch, lastTombstone, next, to, min(max(maxBytes-len(page), 1), maxBatchBytes)); err != nil {
 			return nil, 0, err
