@@ -55,6 +55,10 @@ export const responseSchemas = {
     nextGrant: uint64,
     unacceptedGrants: listOf(z.object({ position: uint64, subject: z.string(), parent: uint64 })),
   }),
+  "ConditionService/ResolveCondition": z.object({
+    ifLastPosition: uint64,
+    error: z.object({ message: text, lastPosition: uint64 }).optional(),
+  }),
   "ReadService/GetHead": z.object({ head: note, confirmed: z.boolean().default(false), registryPosition: uint64 }),
   "ReadService/FindPositions": z.object({
     positions: listOf(uint64),

@@ -86,6 +86,14 @@ export class Registry {
     return shard;
   }
 
+  /** Returns whether the country's shard took the events of `port` before that had its own. */
+  hasPredecessor(port: string): boolean {
+    // The map is in order of creation.
+    const names = [...this.shards.keys()];
+    const countryIndex = names.indexOf(getCountry(port));
+    return countryIndex >= 0 && countryIndex < names.indexOf(port);
+  }
+
   /** Returns the nodes of a shard's open replica sets. */
   getReplicas(name: string): RegisteredNode[] {
     const numbers = getOpenSets(this.getShard(name)).flatMap((set) => set.nodes.map((node) => node.number));

@@ -73,6 +73,10 @@ export class Endpoint {
     const body = JSON.stringify(request, (_key, value: unknown) => (typeof value === "bigint" ? `${value}` : value));
     const { status, text } = await this.postJson(`/chainlog.v1.${method}`, body, signal);
     if (status === 200) return parseJson(text, responseSchemas[method] as z.ZodType, "unavailable") as Response<M>;
+    // A Connect error is JSON, and the answer for an unknown service is not.
+    if (status === 404 && !text.startsWith("{")) {
+      throw new ChainlogError("unsupported_version", `${this.address} does not serve ${method}; upgrade it`);
+    }
     const { message } = parseJson(text, errorSchema, "unavailable");
     const [, code = "unavailable", detail = message] = /^([a-z_]+): (.*)$/s.exec(message) ?? [];
     throw new ChainlogError(code, detail);

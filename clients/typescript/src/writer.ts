@@ -175,6 +175,14 @@ export class Writer {
     try {
       const registry = await this.country.getRegistry(this.shard, signal);
       const grant = await this.selectGrant(events, signal);
+      if (lastPosition !== undefined && registry.hasPredecessor(this.shard)) {
+        const { ifLastPosition, error } = await this.resolveCondition(events, lastPosition, signal);
+        if (error) {
+          const failure = new ChainlogError("condition_failed", error.message);
+          return { outcome: "refused", error: failure, lastPosition: error.lastPosition };
+        }
+        lastPosition = ifLastPosition;
+      }
       this.previousGrant = grant.position;
       const header = { grant: grant.position, stream: this.stream, sequence: grant.nextSequence };
       const shardId = registry.getShard(this.shard).id;
@@ -191,6 +199,14 @@ export class Writer {
       if (!(error instanceof ChainlogError)) throw error;
       return { outcome: "refused", error };
     }
+  }
+
+  /** Converts a condition on a port and its country's shard into one on the port alone. */
+  private async resolveCondition(events: EventBody[], ifLastPosition: bigint, signal: AbortSignal) {
+    const request = { shard: this.shard, key: events[0]?.key.toString("base64"), ifLastPosition };
+    return this.country.callReplicas(this.shard, signal, async (endpoint) =>
+      endpoint.callMethod("ConditionService/ResolveCondition", request, signal),
+    );
   }
 
   private async selectGrant(events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -80,13 +81,29 @@ type lastEvent struct {
 }
 
 func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, conditionPosition uint64) (last lastEvent, _ error) {
-	for record, err := range logClient.FindRecords(ctx, shard, query) {
+	var positions []uint64
+	for list, err := range logClient.FindPositions(ctx, shard, query) {
 		if err != nil {
 			return lastEvent{}, err
 		}
-		if record.Entry.Kind == entry.KindEvents {
-			last = lastEvent{shard, record.Position, record.Timestamp, last.hasEventAtCondition || record.Position == conditionPosition}
+		positions = append(positions, list.Positions...)
+	}
+	// The list includes tombstones.
+	for _, position := range slices.Backward(positions) {
+		if last.position != 0 && position != conditionPosition {
+			continue
 		}
+		record, err := logClient.GetRecord(ctx, shard, position)
+		if err != nil {
+			return lastEvent{}, err
+		}
+		if record.Entry.Kind != entry.KindEvents {
+			continue
+		}
+		if last.position == 0 {
+			last = lastEvent{shard: shard, position: position, timestamp: record.Timestamp}
+		}
+		last.hasEventAtCondition = position == conditionPosition
 	}
 	return last, nil
 }
