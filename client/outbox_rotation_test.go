@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"bytes"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -51,4 +54,35 @@ func TestOutboxUsesNoOtherGrantWhileARotationBackCouldSaveACopy(t *testing.T) {
 			testutil.RequireCode(t, firstErr, entry.CodeWrongKey)
 		})
 	}
+}
+
+func TestEntryDelayedAcrossARaisedRootThresholdIsNotReportedAsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	setThreshold := func(threshold int) {
+		roots := f.Country.Roots
+		roots.Threshold = threshold
+		for _, log := range []*logtest.Log{f.Country.Registry, f.Log} {
+			log.Root.Append(entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: entry.RootGrant, Roots: roots}})
+		}
+	}
+	setThreshold(1)
+	writer := f.NewClient(f.Country.RootSigners[0]).NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	receipt := testutil.Must(writer.Append(t.Context(), newEvent("first")))
+	f.Log.Root.Stream = testutil.Must(entry.Decode(f.Log.GetRecord(receipt.Position).Data)).Stream + 1
+	delayed := make(chan []byte, 1)
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		select {
+		case delayed <- bytes.Clone(data):
+			return newUnknownResult()
+		default:
+			return handle(data)
+		}
+	})
+	setThreshold(2)
+	result := appendAll(t, writer, "delayed")[0]
+	setThreshold(1)
+	f.Commit(f.Log, <-delayed)
+	f.requirePayloads("first", "delayed")
+	requireEqual(t, "outcome", result.Outcome, client.Unknown)
 }

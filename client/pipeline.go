@@ -299,9 +299,9 @@ func (p *pipeline) recoverFromFailure() *entry.Error {
 
 // endSession returns the numbered entries to the waiting queue, to be signed again. The first of
 // them can never be saved, so neither can the others, which continue its session.
-// The exception is entry.CodeWrongKey: a rotation back to the key would validate a delayed copy.
+// The exception is a delayed copy of an entry whose refusal isReversedByRotation.
 func (p *pipeline) endSession(cause *entry.Error) {
-	mayBeSaved := cause.Code == entry.CodeWrongKey
+	mayBeSaved := isReversedByRotation(cause.Code)
 	for _, pending := range p.numbered {
 		if mayBeSaved && pending.hasDelayedCopy && !pending.hasResult() {
 			pending.result = newFailedResult(cause, true)

@@ -135,11 +135,11 @@ func (s *sender) confirmFirstFailure() {
 	// The copy for the slowest replica outlives the confirmation, so it must not have content that is,
 	// or will be, reported as refused while the shard can still save it.
 	var result Result
-	if isRefused || failure.Code == entry.CodeWrongKey {
+	if isRefused || isReversedByRotation(failure.Code) {
 		filler.Sign(session.shardID, s.client.signer)
 		result = s.client.confirmRefusal(s.ctx, s.shard, signedEntry{data: filler.Encode()}, false)
 	}
-	sendsContent := !isRefused && entry.GetCode(result.Err) != entry.CodeWrongKey && result.Outcome != Unknown
+	sendsContent := !isRefused && !isReversedByRotation(entry.GetCode(result.Err)) && result.Outcome != Unknown
 	if sendsContent {
 		result = s.client.confirmRefusal(s.ctx, s.shard, signedEntry{first.Encode(), condition}, s.options.KeepProofs)
 	}

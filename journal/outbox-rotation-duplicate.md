@@ -11,3 +11,6 @@
 **Tests.** `client/outbox_rotation_test.go`.
 
 **Cost.** One entry for each such rotation. With any other key, the queue waits although that key may have a usable grant.
+
+A rotation of the root keys reverses `threshold_not_met` in the same way. The Writer reported such an entry as refused, and now reports it as unknown
+(`TestEntryDelayedAcrossARaisedRootThresholdIsNotReportedAsRefused`).
