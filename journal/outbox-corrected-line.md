@@ -41,4 +41,4 @@ Recognizing such lines instead could lose an equal event of another input.
 
 **Test.** The same script.
 
-**Cost.** About 100 bytes for each entry. Entries that an earlier version saved have no fingerprint.
+**Cost.** About 200 bytes for each entry: the file of 100,000 lines grew from 34 to 55 MB. Entries that an earlier version saved have no fingerprint.

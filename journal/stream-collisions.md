@@ -11,3 +11,8 @@
 **Test.** `client/streams_test.go`.
 
 **Cost.** None.
+
+**Open.** Every node and consumer keeps each stream's last sequence number for the life of its grant, since that is what makes a resend safe. So any format must bound the streams, and with
+them the sessions in flight. In this format, two of 257 open proposals always share a stream and sequence number. Signing a proposal for several streams would let anyone submit it several times.
+Two narrower fixes are possible and untried: Writers of one process could take turns on a stream, and a new entry version could give the root keys more streams.
+Both collisions end in a refusal that names the remedy, and lose nothing.

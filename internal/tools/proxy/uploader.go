@@ -47,9 +47,10 @@ func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, conten
 		hash.Write(binary.BigEndian.AppendUint64(nil, *content.IfLastPosition))
 	}
 	pending := &request{client.OutboxEntry{ID: hash.Sum(codec.AppendBytes(nil, idempotencyKey)), Events: content.Events, IfLastPosition: content.IfLastPosition}, make(chan client.Result, 1)}
-	// While the country's shard is unavailable, a queued condition of a port would delay all later requests.
+	// A queued condition that cannot be resolved now would delay all later requests.
 	if _, err := u.outbox.GetResult(pending.ID); content.IfLastPosition != nil && len(content.Events) > 0 && entry.GetCode(err) == entry.CodeNotFound {
-		if _, err := u.client.ResolveCondition(ctx, u.shard, content.Events[0].Key, *content.IfLastPosition); retry.IsRetriable(entry.GetCode(err)) {
+		_, err := u.client.ResolveCondition(ctx, u.shard, content.Events[0].Key, *content.IfLastPosition)
+		if code := entry.GetCode(err); retry.IsRetriable(code) || code == entry.CodeUnsupportedVersion {
 			return newUnknownResult(err)
 		}
 	}
