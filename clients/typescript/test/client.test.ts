@@ -75,7 +75,7 @@ test("a writer finds its grant beyond the first page", async () => {
 
 test("a writer signs under the first grant that allows the entry, and under none from an unrelated issuer", async () => {
   const { key } = await cluster.createGrantedKey("first", "append", "--types", "gate_");
-  await cluster.createGrantedKey("unrelated", "append,grant");
+  await cluster.createGrantedKey("stranger", "append,grant");
   const grantFlags = ["--public-key", key.publicKey.toString("hex"), "--allow", "append"];
   await cluster.appendByCommand("grant", ...grantFlags, "--subject", "second", "--types", "gate_,loaded");
   const writer = cluster.createClient({ key }).createWriter(SHARD);
