@@ -112,6 +112,12 @@ func LoadProposal(path string) (*Proposal, error) {
 			return nil, entry.Errorf(entry.CodeInvalidProof, "entry %d of proposal file %s names shard %.80q, which is not the name of shard ID %s; the file was altered", i, path, saved.Shard, saved.ShardID)
 		}
 		decoded.Signatures = slices.DeleteFunc(decoded.Signatures, func(signature entry.Signature) bool { return signature == entry.Signature{} })
+		digest := decoded.ComputeDigest(saved.ShardID)
+		for _, signature := range decoded.Signatures {
+			if !signature.PublicKey.Verify(digest[:], signature.Value) {
+				return nil, entry.Errorf(entry.CodeInvalidProof, "entry %d of proposal file %s has an invalid signature for key %s; the file was altered", i, path, signature.PublicKey)
+			}
+		}
 		proposal.Entries = append(proposal.Entries, ProposedEntry{Shard: saved.Shard, ShardID: saved.ShardID, Entry: *decoded, Genesis: genesis})
 	}
 	return &proposal, nil
