@@ -21,9 +21,9 @@ func loadKnownHeads(paths []string) (map[entry.ShardName][]proof.Head, error) {
 		if children, err := os.ReadDir(path); err == nil {
 			files = nil
 			for _, child := range children {
-				// Temporary files start with a dot, and a consumer's evidence of a conflict with "chainlog-".
-				if !strings.HasPrefix(child.Name(), ".") && !strings.HasPrefix(child.Name(), "chainlog-") {
-					files = append(files, filepath.Join(path, child.Name()))
+				// Temporary files start with a dot.
+				if file := filepath.Join(path, child.Name()); !strings.HasPrefix(child.Name(), ".") && !isConflictEvidence(file) {
+					files = append(files, file)
 				}
 			}
 		}
@@ -39,6 +39,16 @@ func loadKnownHeads(paths []string) (map[entry.ShardName][]proof.Head, error) {
 		}
 	}
 	return heads, nil
+}
+
+// isConflictEvidence reports whether path is a file that a consumer wrote beside its heads after a fork or a rollback.
+func isConflictEvidence(path string) bool {
+	if !strings.HasPrefix(filepath.Base(path), "chainlog-") {
+		return false
+	}
+	var members map[string]json.RawMessage
+	data, err := readEvidenceFile(path)
+	return err == nil && json.Unmarshal(data, &members) == nil && members["head"] == nil
 }
 
 func loadHead(path string) (shard entry.ShardName, _ proof.Head, _ error) {

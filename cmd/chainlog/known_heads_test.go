@@ -17,3 +17,13 @@ func TestKnownHeadsSkipAConsumersEvidence(t *testing.T) {
 		t.Errorf("the heads are %v, expected one of nl/rtm", heads)
 	}
 }
+
+func TestKnownHeadsIncludeAHeadThatIsNamedLikeEvidence(t *testing.T) {
+	directory, head := t.TempDir(), logtest.NewCountry(t, "nl").CreateShard("nl/rtm").GetHead()
+	for _, name := range []string{"rtm.head", "chainlog-rtm.head"} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), head.Encode(), 0o600))
+	}
+	if heads := testutil.Must(loadKnownHeads([]string{directory})); len(heads["nl/rtm"]) != 2 {
+		t.Errorf("%d heads of nl/rtm were loaded, expected 2", len(heads["nl/rtm"]))
+	}
+}
