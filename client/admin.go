@@ -105,6 +105,22 @@ func (c *Client) FindRevocation(ctx context.Context, shard entry.ShardName, key 
 // If the Client may read the shard, a key that already holds the same grant from the Client's key gets
 // no second one: the result is the original receipt. A repeated call therefore finishes an interrupted one.
 func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...entry.Grant) []Result {
+	requests := make([]GrantRequest, len(grants))
+	for i := range grants {
+		requests[i].Grant = grants[i]
+	}
+	return c.IssueGrants(ctx, shard, requests...)
+}
+
+// GrantRequest is an argument of IssueGrants.
+type GrantRequest struct {
+	entry.Grant
+	// ExpiryTolerance is how much earlier an otherwise equal grant may expire and still count as the same.
+	ExpiryTolerance time.Duration
+}
+
+// IssueGrants is Grant for expiries that are computed from the present time, and so differ in a repeated call.
+func (c *Client) IssueGrants(ctx context.Context, shard entry.ShardName, grants ...GrantRequest) []Result {
 	results, err := c.findEqualGrants(ctx, shard, grants)
 	if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
 		return slices.Repeat([]Result{newFailedResult(entry.AsError(err), false)}, len(grants))
@@ -112,7 +128,7 @@ func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...ent
 	var entries []entry.Entry
 	for i := range grants {
 		if results[i].Outcome == "" {
-			entries = append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: &grants[i]})
+			entries = append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: &grants[i].Grant})
 		}
 	}
 	appended := c.AppendEntries(ctx, shard, entries...)
@@ -126,7 +142,7 @@ func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...ent
 
 // findEqualGrants returns the receipt of each grant that its key already holds from a grant of the
 // Client's key, and a zero Result for the others.
-func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, grants []entry.Grant) ([]Result, error) {
+func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, grants []GrantRequest) ([]Result, error) {
 	results := make([]Result, len(grants))
 	own, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: c.signer.GetPublicKey()})
 	if err != nil {
@@ -141,15 +157,10 @@ func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, gra
 	for i := range grants {
 		lookups.Go(func() error {
 			held, err := c.listGrants(lookupCtx, shard, newHeldGrantsQuery(grants[i].PublicKey))
-			index := slices.IndexFunc(held, func(grant HeldGrant) bool {
-				return isIssuer[grant.Parent] && isSameGrant(&grant.Grant, &grants[i], time.Now())
-			})
-			if index < 0 {
-				return err
-			}
-			record, err := c.GetRecord(lookupCtx, shard, held[index].Position)
-			if err == nil {
-				results[i] = Result{Outcome: Saved, Receipt: Receipt{Shard: shard, Position: record.Position, ChainHash: record.ChainHash}}
+			for _, grant := range held {
+				if err == nil && results[i].Outcome == "" && isIssuer[grant.Parent] && isSameGrant(&grant.Grant, &grants[i]) {
+					results[i], err = c.getGrantReceipt(lookupCtx, shard, grant)
+				}
 			}
 			return err
 		})
@@ -157,13 +168,26 @@ func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, gra
 	return results, lookups.Wait()
 }
 
-// isSameGrant reports whether held makes requested redundant. An expiry is usually computed from
-// the present time, so one that is earlier by up to a hundredth of the lifetime counts as equal.
-func isSameGrant(held, requested *entry.Grant, now time.Time) bool {
-	tolerance := max(requested.ExpiresAt-now.UnixMicro(), 0) / 100
+// getGrantReceipt returns a zero Result if held was rotated to its key, which has not accepted it.
+func (c *Client) getGrantReceipt(ctx context.Context, shard entry.ShardName, held HeldGrant) (Result, error) {
+	record, err := c.GetRecord(ctx, shard, held.Position)
+	if err != nil {
+		return Result{}, err
+	}
+	if issued := record.Entry.NewGrant; issued == nil || issued.PublicKey != held.PublicKey {
+		accepted, err := c.ListAcceptedGrants(ctx, shard, held.PublicKey)
+		if !slices.ContainsFunc(accepted, func(grant HeldGrant) bool { return grant.Position == held.Position }) {
+			return Result{}, err
+		}
+	}
+	return Result{Outcome: Saved, Receipt: Receipt{Shard: shard, Position: record.Position, ChainHash: record.ChainHash}}, nil
+}
+
+// isSameGrant reports whether held makes requested redundant.
+func isSameGrant(held *entry.Grant, requested *GrantRequest) bool {
 	return held.Subject == requested.Subject && held.Permissions == requested.Permissions && held.Depth == requested.Depth &&
 		slices.Equal(held.TypePrefixes, requested.TypePrefixes) &&
-		held.ExpiresAt <= requested.ExpiresAt && held.ExpiresAt >= requested.ExpiresAt-tolerance
+		held.ExpiresAt <= requested.ExpiresAt && held.ExpiresAt >= requested.ExpiresAt-requested.ExpiryTolerance.Microseconds()
 }
 
 // PlanRevocation returns the entries that revoke every live grant of key, for AppendEntries or

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -57,7 +58,7 @@ func newGrantCommand(app *application) *cobra.Command {
 		Long: `Grants a key part of the signing key's authority, and prints a receipt for each shard. Its position
 identifies the grant. Without --expires or --types, the grant has the issuer's. If the key already
 holds the same grant from the signing key, its receipt is printed, so a command that failed in some
-shards can be run again.
+shards can be run again. For a duration, a grant that expires up to 1% of it earlier is the same.
 
 --from-file reads JSON lines with public_key, subject, allow, types, expires and depth. The flags
 give the values that a line omits.`,
@@ -93,13 +94,13 @@ give the values that a line omits.`,
 }
 
 // readGrants returns the grant that defaults describes, or one for each line of the file at path.
-func (app *application) readGrants(defaults grantSpec, path string) ([]entry.Grant, error) {
+func (app *application) readGrants(defaults grantSpec, path string) ([]client.GrantRequest, error) {
 	now := time.Now()
 	if path == "" {
 		grant, err := defaults.parse(now)
-		return []entry.Grant{grant}, asUsageError(err)
+		return []client.GrantRequest{grant}, asUsageError(err)
 	}
-	var grants []entry.Grant
+	var grants []client.GrantRequest
 	err := app.forEachLine(path, func(line []byte) error {
 		line = bytes.Trim(line, " \t\r")
 		spec := defaults
@@ -114,6 +115,12 @@ func (app *application) readGrants(defaults grantSpec, path string) ([]entry.Gra
 		if len(spec.Types) == 0 && len(defaults.Types) > 0 {
 			return errors.New("types is empty, which would allow every type despite --types; omit it, or list prefixes")
 		}
+		if spec.Expires == "" && defaults.Expires != "" {
+			return errors.New("expires is empty, which would discard --expires; omit it, or give a time")
+		}
+		if spec.Depth < 0 && defaults.Depth >= 0 {
+			return errors.New("depth is negative, which would discard --depth; omit it, or give a number from 0")
+		}
 		grant, err := spec.parse(now)
 		grants = append(grants, grant)
 		return err
@@ -121,7 +128,7 @@ func (app *application) readGrants(defaults grantSpec, path string) ([]entry.Gra
 	return grants, err
 }
 
-func (spec grantSpec) parse(now time.Time) (grant entry.Grant, err error) {
+func (spec grantSpec) parse(now time.Time) (grant client.GrantRequest, err error) {
 	if spec.PublicKey == "" || spec.Subject == "" || len(spec.Allow) == 0 {
 		return grant, newUsageError("a grant needs --public-key, --subject and --allow")
 	}
@@ -131,7 +138,7 @@ func (spec grantSpec) parse(now time.Time) (grant entry.Grant, err error) {
 	if grant.Permissions, err = entry.ParsePermissions(strings.Join(spec.Allow, ",")); err != nil {
 		return grant, err
 	}
-	if grant.ExpiresAt, err = parseExpiry(spec.Expires, now); err != nil {
+	if grant.ExpiresAt, grant.ExpiryTolerance, err = parseExpiry(spec.Expires, now); err != nil {
 		return grant, err
 	}
 	switch {
@@ -146,32 +153,35 @@ func (spec grantSpec) parse(now time.Time) (grant entry.Grant, err error) {
 	for _, prefix := range spec.Types {
 		grant.TypePrefixes = append(grant.TypePrefixes, strings.TrimSpace(prefix))
 	}
-	return grant, (&entry.Entry{Kind: entry.KindGrant, NewGrant: &grant}).ValidateFields()
+	return grant, (&entry.Entry{Kind: entry.KindGrant, NewGrant: &grant.Grant}).ValidateFields()
 }
 
 // parseExpiry returns Unix microseconds, or 0 for an empty text. A date means its start in UTC.
-func parseExpiry(text string, now time.Time) (int64, error) {
+// Only a duration has a tolerance, because a repeated command adds it to a later time.
+func parseExpiry(text string, now time.Time) (_ int64, tolerance time.Duration, _ error) {
+	const toleranceDivisor = 100
 	if text == "" {
-		return 0, nil
+		return 0, 0, nil
 	}
 	var expiry time.Time
 	if dayCount, err := strconv.Atoi(strings.TrimSuffix(text, "d")); err == nil && strings.HasSuffix(text, "d") && dayCount >= 0 && dayCount <= maxDayCount {
-		expiry = now.Add(time.Duration(dayCount) * day)
+		duration := time.Duration(dayCount) * day
+		expiry, tolerance = now.Add(duration), duration/toleranceDivisor
 	} else if duration, err := time.ParseDuration(text); err == nil {
-		expiry = now.Add(duration)
+		expiry, tolerance = now.Add(duration), duration/toleranceDivisor
 	} else if expiry, err = time.Parse(time.RFC3339, text); err != nil {
 		if expiry, err = time.Parse(time.DateOnly, text); err != nil {
-			return 0, newUsageError("expiry %q is not a duration such as 30d or 12h, a date such as 2031-01-31, or an RFC 3339 time", text)
+			return 0, 0, newUsageError("expiry %q is not a duration such as 30d or 12h, a date such as 2031-01-31, or an RFC 3339 time", text)
 		}
 	}
 	if !expiry.After(now) {
-		return 0, newUsageError("expiry %q is not in the future", text)
+		return 0, 0, newUsageError("expiry %q is not in the future", text)
 	}
-	return expiry.UnixMicro(), nil
+	return expiry.UnixMicro(), tolerance, nil
 }
 
 // newGrantChange returns the change that issues grants in each shard, unless their keys hold them.
-func newGrantChange(shards []entry.ShardName, grants []entry.Grant, preparePath string) shardChange {
+func newGrantChange(shards []entry.ShardName, grants []client.GrantRequest, preparePath string) shardChange {
 	return shardChange{
 		shards: shards, preparePath: preparePath,
 		planEntries: func(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entries []entry.Entry, err error) {
@@ -180,16 +190,16 @@ func newGrantChange(shards []entry.ShardName, grants []entry.Grant, preparePath 
 				issuers, err = logClient.ListAcceptedGrants(ctx, shard, logClient.GetSigner().GetPublicKey())
 			}
 			for _, grant := range grants {
-				entries = append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: new(inheritLimits(grant, issuers))})
+				entries = append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: new(inheritLimits(grant.Grant, issuers))})
 			}
 			return entries, err
 		},
 		appendEntries: func(ctx context.Context, logClient *client.Client, shard entry.ShardName, entries []entry.Entry) []client.Result {
-			narrowed := make([]entry.Grant, len(entries))
+			narrowed := slices.Clone(grants)
 			for index := range entries {
-				narrowed[index] = *entries[index].NewGrant
+				narrowed[index].Grant = *entries[index].NewGrant
 			}
-			return logClient.Grant(ctx, shard, narrowed...)
+			return logClient.IssueGrants(ctx, shard, narrowed...)
 		},
 	}
 }

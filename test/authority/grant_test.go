@@ -3,6 +3,7 @@ package authority
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -170,4 +171,52 @@ func TestNewKeyIgnoresAnUnsolicitedGrantThatIsItsOnlyOne(t *testing.T) {
 		err = fmt.Errorf("append exited with %d", result.ExitCode)
 	}
 	testutil.ExpectFailure(t, "append exited with 0", err)
+}
+
+func TestNewKeyIsNotSentTheGrantsOfAnUnrelatedIssuer(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "stranger", "append,read,grant")
+	own := f.issueGrant("admin", "nl", "scanner", "append")
+	f.issueGrant("stranger", "nl", "scanner", "append")
+	f.issueGrant("stranger", "nl", "scanner", "read")
+	if grants := testutil.Must(f.Client.ListAcceptedGrants(harness.NewContext(t), "nl", f.getSigner("scanner").GetPublicKey())); len(grants) != 1 || grants[0].Position != own {
+		t.Fatalf("%d grants are listed, expected only grant %d", len(grants), own)
+	}
+}
+
+func TestOnlyARelativeExpiryIsRepeatedApproximately(t *testing.T) {
+	f := startFixture(t)
+	issueUntil := func(expiry string) uint64 {
+		return f.issueGrant("admin", "nl", "scanner", "append", "--expires", expiry)
+	}
+	if first, repeated := issueUntil("30d"), issueUntil("30d"); repeated != first {
+		t.Errorf("a repeated duration gave grants %d and %d", first, repeated)
+	}
+	date := time.Now().AddDate(3, 0, 0)
+	first, later := issueUntil(date.Format(time.DateOnly)), issueUntil(date.AddDate(0, 0, 1).Format(time.DateOnly))
+	if repeated := issueUntil(date.Format(time.DateOnly)); later == first || repeated != first {
+		t.Errorf("the dates gave grants %d, %d and %d, expected only the second to differ", first, later, repeated)
+	}
+}
+
+func TestUnacceptedRotatedGrantIsNoRepeat(t *testing.T) {
+	f := startFixture(t)
+	own := f.issueGrant("admin", "nl", "inspector", "append")
+	f.requireGrantUsed("inspector", own)
+	f.issueGrant("admin", "nl", "scanner", "append")
+	f.runAs("scanner", "rotate", "nl", "--new-public-key", f.getKey("inspector")).RequireExitCode(t, 0)
+	issued := f.issueGrant("admin", "nl", "inspector", "append", "--subject", "scanner")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
+	f.requireGrantUsed("inspector", issued)
+	if repeated := f.issueGrant("admin", "nl", "inspector", "append", "--subject", "scanner"); repeated != issued {
+		t.Errorf("the repeated grant has position %d, expected %d", repeated, issued)
+	}
+}
+
+func TestLineOfAGrantFileCannotClearTheExpiresOrDepthFlag(t *testing.T) {
+	f := startFixture(t)
+	for member, exitCode := range map[string]int{`"expires":null`: 0, `"expires":""`: 2, `"depth":-1`: 2} {
+		line := fmt.Sprintf(`{"public_key":%q,"subject":"broker",%s}`, f.getKey("broker"), member)
+		f.Run(line, "grant", "nl", "--from-file", "-", "--allow", "append,grant", "--expires", "30d", "--depth", "0").RequireExitCode(t, exitCode)
+	}
 }
