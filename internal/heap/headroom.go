@@ -15,6 +15,8 @@ const (
 	collectionInterval = 5 * time.Second
 	// maxGrowth bounds the headroom's growth at a collection, so that a burst takes little memory.
 	maxGrowth = 1.25
+	// maxHeadroomRatio bounds the headroom by the live heap, so that a lasting burst of garbage does not multiply a small process.
+	maxHeadroomRatio = 3
 	// minBaseBytes is the runtime's minimum heap, which it scales by GOGC.
 	minBaseBytes = 4 << 20
 )
@@ -49,6 +51,6 @@ func (t *tuner) adjustPercent() {
 
 // updateHeadroom returns the GOGC for a heap whose live objects and stacks take baseBytes.
 func (t *tuner) updateHeadroom(bytesPerSecond float64, baseBytes uint64) int {
-	t.headroomBytes = max(float64(t.minBytes), min(bytesPerSecond*collectionInterval.Seconds(), maxGrowth*t.headroomBytes, float64(t.maxBytes)))
+	t.headroomBytes = max(float64(t.minBytes), min(bytesPerSecond*collectionInterval.Seconds(), maxGrowth*t.headroomBytes, maxHeadroomRatio*float64(baseBytes), float64(t.maxBytes)))
 	return 100 + int(100*t.headroomBytes/float64(max(baseBytes, minBaseBytes)))
 }

@@ -11,15 +11,18 @@ import (
 const headroomBytes = 64 << 20
 
 func TestPercentFollowsTheAllocationRateWithinItsBounds(t *testing.T) {
-	const baseBytes = 64 << 20
 	tested := tuner{minBytes: headroomBytes, maxBytes: 1 << 30}
 	for _, step := range []struct {
 		bytesPerSecond            float64
+		baseBytes                 uint64
 		collectionCount, expected int
-	}{{0, 1, 200}, {1 << 30, 1, 225}, {64 << 20, 20, 600}, {1 << 30, 20, 1700}, {0, 1, 200}} {
+	}{
+		{0, 64 << 20, 1, 200}, {1 << 30, 64 << 20, 1, 225}, {64 << 20, 128 << 20, 20, 350},
+		{1 << 30, 64 << 20, 20, 400}, {1 << 30, 512 << 20, 20, 300}, {0, 64 << 20, 1, 200},
+	} {
 		var actual int
 		for range step.collectionCount {
-			actual = tested.updateHeadroom(step.bytesPerSecond, baseBytes)
+			actual = tested.updateHeadroom(step.bytesPerSecond, step.baseBytes)
 		}
 		if actual != step.expected {
 			t.Errorf("GOGC is %d after %d collections at %g bytes/s, expected %d", actual, step.collectionCount, step.bytesPerSecond, step.expected)
