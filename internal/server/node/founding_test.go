@@ -72,3 +72,16 @@ func TestEmptiedNodeReportsThatItAwaitsTheRegistry(t *testing.T) {
 	c.startNodes(c.nodes[1:]...)
 	testutil.WaitUntil(t, "the node may found shards", func() bool { return !isAwaitingRegistry() })
 }
+
+func TestShardWithoutItsStorageDirectoryIsNotFoundedAtALaterStart(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	node := c.nodes[0]
+	c.wipeWriteAheadLogs()
+	c.stopNodes(node)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, storageDirectory, "shards", "nl.rtm")))
+	for range 2 {
+		c.startNodes(node)
+		node.requireNoFounding(t, testShard)
+		c.stopNodes(node)
+	}
+}

@@ -35,7 +35,8 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 		members = newFounderMembership(r.state)
 	}
 	if !isComplete || members.generation != r.state.generation || getNode(r.state.id) != r.config.Node {
-		r.state.isNew = recovered.lastIndex == 0 && (r.state.isNew || r.config.IsNew)
+		// A record of an earlier start may know of a loss that Config.IsNew does not.
+		r.state.isNew = recovered.lastIndex == 0 && (r.state.isNew || r.config.IsNew && r.state.id == 0 && !r.state.hasLostWrites)
 		if recovered.lastIndex > 0 || getNode(r.state.id) != r.config.Node {
 			r.state.origin = logVersion{}
 		}
