@@ -7,4 +7,6 @@
 - **Test:** `TestBatchesCountTheBytesOfCheckpointStates`, `TestConsumerBatchesCountTheBytesOfCheckpointStates` and `TestUnsyncedCheckpointStatesTakeBoundedMemory`.
 - **Cost:** An append above that limit waits for the disk.
 
-The same log then took 228 MiB in a reader, 167 in a view and 271 in a backup. The node took 810 MiB, and 204 with `GOGC=100`: the rest is its [headroom for garbage](garbage-collection.md), of at most 1 GiB.
+The same log then took 228 MiB in a reader, 167 in a view and 271 in a backup. The node took 810 MiB, and 204 with `GOGC=100`: the rest was its [headroom for garbage](garbage-collection.md), which grew towards 1 GiB
+with the allocation rate alone. It is now also at most three times the live heap, and the node takes 441 MiB (`TestPercentFollowsTheAllocationRateWithinItsBounds`).
+By calculation, a busy node with a live heap of 200 MB then collects about 1.6 times as often; the effect on latency was not measured.
