@@ -128,7 +128,7 @@ func (c *Client) ListEndpoints(ctx context.Context, shard entry.ShardName) ([]En
 // error with an integrity code or entry.CodeRangeUnavailable excludes that replica; any other
 // permanent error is returned once a majority has given one.
 func CallReplicas[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (T, error) {
-	ctx, cancel := c.withTimeout(ctx)
+	ctx, cancel := c.withResponseTimeout(ctx)
 	defer cancel()
 	route, err := c.cluster.resolveShard(ctx, shard)
 	if err != nil {
@@ -136,6 +136,19 @@ func CallReplicas[T any](ctx context.Context, c *Client, shard entry.ShardName, 
 		return zero, err
 	}
 	return callNodes(ctx, c, shard, shuffleNodes(route.listReplicas()), call)
+}
+
+// withResponseTimeout is withTimeout, except that the default timeout spares a response that is still arriving.
+func (c *Client) withResponseTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return c.withTimeout(ctx)
+	}
+	ctx, cancel := transport.WithResponseTimeout(ctx, c.cluster.timeout)
+	stop := context.AfterFunc(c.ctx, func() { cancel(context.Cause(c.ctx)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
 func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, call func(context.Context, Endpoint) (T, error)) (result T, err error) {
@@ -177,6 +190,9 @@ func collectAnswers[T any](ctx context.Context, c *Client, shard entry.ShardName
 			continue
 		}
 		latest := retry.ConvertError(answer.Err)
+		if latest.Code == entry.CodeCanceled && ctx.Err() != nil {
+			break
+		}
 		failure = retry.SelectFailure(failure, latest)
 		if latest.Code.IsIntegrityFailure() {
 			c.cluster.logger.Warn("a node's answer does not verify", "shard", shard, "node", nodeName, "error", latest)

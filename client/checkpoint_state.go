@@ -58,7 +58,7 @@ func (c *Client) fetchCheckpoint(ctx context.Context, shard entry.ShardName, min
 // differs. Options.Timeout applies to each part.
 func (c *Client) downloadState(ctx context.Context, route route, replica node, checkpoint *Checkpoint) error {
 	fetchPart := func(offset uint64) (transport.StatePart, error) {
-		ctx, cancel := c.withTimeout(ctx)
+		ctx, cancel := c.withResponseTimeout(ctx)
 		defer cancel()
 		return callNodes(ctx, c, route.shard, []node{replica}, func(ctx context.Context, endpoint Endpoint) (*api.GetCheckpointResponse, error) {
 			return fetchStatePart(ctx, endpoint, route.shard, checkpoint.Position, offset)

@@ -38,7 +38,7 @@ type Options struct {
 	Signer *entry.Signer
 	// Certificate replaces the self-signed TLS certificate of Signer. Nodes set it.
 	Certificate *tls.Certificate
-	// Timeout bounds one append, and one call whose context has no deadline.
+	// Timeout bounds one append, and one call whose context has no deadline, unless its records are still arriving.
 	Timeout time.Duration
 	// Logger receives alarms and changes of source. The default is slog.Default().
 	Logger *slog.Logger

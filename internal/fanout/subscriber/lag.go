@@ -16,6 +16,10 @@ const (
 	lagWindowPerRecord = 50 * time.Microsecond
 )
 
+// maxWindowShift bounds the doubling of that window, which follows each stream that it cut off inside a page.
+// The slow link may be the Subscriber's own, and the next source sends the same page.
+const maxWindowShift = 9
+
 // lagDetector holds the largest head that the caller has verified.
 type lagDetector struct {
 	mutex    sync.Mutex
@@ -53,10 +57,11 @@ func (s *Subscriber) hasObservedNewHead() bool {
 // replaceLaggingSources ends a stream that neither reaches a known head nor gains on the shard,
 // unless the caller is too slow for it. It also returns a redirected Subscriber that has caught up to a replica.
 func (s *Subscriber) replaceLaggingSources() {
-	for s.ctx.Err() == nil {
+	for windowShift := 0; s.ctx.Err() == nil; {
 		changed, stream := s.lag.changed.GetChannel(), s.stream.Load()
 		backlog, start := s.getBacklog()
 		window := min(minLagWindow+time.Duration(min(backlog, 1<<32))*lagWindowPerRecord, maxLagWindow)
+		window = max(window, minLagWindow<<windowShift)
 		if !wait.Sleep(s.ctx, window) {
 			return
 		}
@@ -64,11 +69,17 @@ func (s *Subscriber) replaceLaggingSources() {
 		hasReachedHead, isCallerSlow := end.position >= start.position+backlog, start.isFull || end.fullCount != start.fullCount
 		// A window that starts without a backlog has no head to reach, so only its end shows whether the source keeps up.
 		isCaughtUp := backlog > 0 && hasReachedHead || laterBacklog == 0 && s.hasObservedNewHead()
+		if isCaughtUp {
+			windowShift = 0
+		}
 		switch {
 		case stream == nil || s.options.IsPinned:
 		case isCaughtUp && stream.kind == redirectedRelay:
 			stream.fail(errRestart)
 		case !hasReachedHead && laterBacklog >= backlog && !isCallerSlow:
+			if end.position == start.position && stream.isReceivingFrame.Load() {
+				windowShift = min(windowShift+1, maxWindowShift)
+			}
 			s.stripes.startRepair()
 			stream.fail(entry.Errorf(entry.CodeUnavailable, "source %s is at position %d, %s after a head had size %d", stream.name, end.position, window, start.position+backlog))
 		}

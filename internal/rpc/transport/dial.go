@@ -23,6 +23,8 @@ const (
 	pingDelay = 12 * time.Second
 	// pingTimeout bounds the wait for the answer.
 	pingTimeout = 5 * time.Second
+	// maxResponseFrameBytes lets a slow link show progress, since HTTP/2 delivers only whole frames.
+	maxResponseFrameBytes = 64 << 10
 )
 
 var (
@@ -142,15 +144,15 @@ func NewHTTPClient(certificate *tls.Certificate, target Target) *http.Client {
 	config.ServerName, _, _ = net.SplitHostPort(target.Address) // The dial reports an invalid address.
 	newClient := func(conn net.Conn) *tls.Conn { return tls.Client(conn, config) }
 	return &http.Client{
-		Transport: &http.Transport{
+		Transport: &observedTransport{Transport: &http.Transport{
 			Protocols: &protocols,
-			HTTP2:     &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout, MaxReadFrameSize: 1 << 20},
+			HTTP2:     &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout, MaxReadFrameSize: maxResponseFrameBytes},
 			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				return connector{certificate, newClient}.connectToTarget(ctx, target)
 			},
 			IdleConnTimeout:    idleTimeout,
 			DisableCompression: true,
-		},
+		}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
