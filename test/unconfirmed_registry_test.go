@@ -63,3 +63,19 @@ func TestShardCreationFailsWithoutAMajorityOfTheRegistry(t *testing.T) {
 		t.Fatalf("expected an error: %s", result)
 	}
 }
+
+func TestShardMoveReportsNoSuccessFromAnUnconfirmedRegistry(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1})
+	spare := findSpareNode(t, cluster, "nl/rtm")
+	cluster.MustFindLeader("nl/_registry").Kill()
+	var group sync.WaitGroup
+	for _, flags := range [][]string{nil, {"--cancel"}, {"--from", spare.Name}} {
+		group.Go(func() {
+			if result := cluster.Run("", append([]string{"shard", "move", "nl/rtm", "--timeout", "10s"}, flags...)...); result.ExitCode == 0 {
+				t.Errorf("expected a failure: %s", result)
+			}
+		})
+	}
+	group.Wait()
+}

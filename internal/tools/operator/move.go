@@ -55,6 +55,9 @@ func findOpenMove(state *registry.State, shard registry.ShardDefinition) (Move, 
 // From is empty too, it only calls CoverPosition and finishes the open move.
 func (o *Operator) MoveReplica(ctx context.Context, move Move) error {
 	if move.From == "" {
+		if _, err := o.Client.GetConfirmedRegistry(ctx, o.Country); err != nil {
+			return err
+		}
 		if err := o.CoverPosition(ctx, move.Shard); err != nil {
 			return err
 		}
@@ -73,8 +76,14 @@ func (o *Operator) MoveReplica(ctx context.Context, move Move) error {
 			continue
 		}
 		members, isDone, err := cluster.planMembers(shard, move)
-		if err != nil || isDone {
+		if err != nil {
 			return err
+		}
+		if isDone {
+			if isCurrent, err := o.isCurrentRegistry(ctx, cluster.registry); err != nil || isCurrent {
+				return err
+			}
+			continue
 		}
 		position := cluster.getShardStatus(shard).Position
 		// The first change makes the entry invalid once another move has ended the set that members derive from.
@@ -92,6 +101,12 @@ func (o *Operator) MoveReplica(ctx context.Context, move Move) error {
 		err = newUnsafeChangeError("another command cancelled the move of %s from %s; run this command again to repeat it", move.Shard, move.From)
 	}
 	return err
+}
+
+// isCurrentRegistry reports whether a majority confirms state. Only then does it show that nothing is left to do.
+func (o *Operator) isCurrentRegistry(ctx context.Context, state *registry.State) (bool, error) {
+	confirmed, err := o.Client.GetConfirmedRegistry(ctx, o.Country)
+	return err == nil && confirmed.GetPosition() == state.GetPosition(), err
 }
 
 // extendSet returns the change that makes set cover position, as far as the registry allows.
@@ -294,8 +309,14 @@ func (s *ShardStatus) findMissingStep(move Move, newSet registry.ReplicaSet) str
 // CancelMove returns the shard to the nodes that it had before its open move, if it has one.
 func (o *Operator) CancelMove(ctx context.Context, name entry.ShardName) error {
 	cluster, shard, err := o.fetchShardStateAfterElections(ctx, name)
-	if err != nil || len(shard.ListOpenSets()) == 1 {
+	if err != nil {
 		return err
+	}
+	if len(shard.ListOpenSets()) == 1 {
+		if isCurrent, err := o.isCurrentRegistry(ctx, cluster.registry); err != nil || isCurrent {
+			return err
+		}
+		return o.CancelMove(ctx, name)
 	}
 	if !isRollingBack(shard) {
 		if err := o.startRollback(ctx, cluster, shard); err != nil {
