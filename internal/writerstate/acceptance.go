@@ -8,6 +8,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
+// maxSearchedTenures bounds the ended tenures of a key that are searched for its entries. Each takes up to
+// 256 lookups, and anyone who may delegate can add any number.
+const maxSearchedTenures = 128
+
 // trustedAssigners are those who already control a grant that the key has used, and so gain nothing
 // by assigning it another.
 type trustedAssigners struct {
@@ -97,6 +101,10 @@ func (q *Query) findAcceptedByHistory(history History, assignments []assignment)
 		return isUnambiguous, err
 	}
 	trusted := q.newTrustedAssigners()
+	if len(past) > maxSearchedTenures {
+		// The issuer of an omitted tenure may have renewed it, so no other issuer may continue a subject.
+		past, trusted.hasLiveGrant = slices.Delete(past, maxSearchedTenures/2, len(past)-maxSearchedTenures/2), true
+	}
 	for _, ended := range past {
 		wasUsed, err := history.wasUsed(ended)
 		if wasUsed {
