@@ -46,7 +46,7 @@ func TestViewsInTheTreesOfTwoReplicasDoNotWaitForEachOther(t *testing.T) {
 				shards = append(shards, &RelayedShard{relay: &Relay{}, chunks: newRecentChunks(recentChunkBytes)})
 				sources = append(sources, &chunkSource{service: localChunkService{shard: shards[index]}, timeout: relayChunkTimeout})
 			}
-			shards[2].chunks.addChunk(chunk.Hash, &api.GetChunkResponse{Chunk: chunk.Encode()})
+			shards[2].chunks.chunks.Add(chunk.Hash, &api.GetChunkResponse{Chunk: chunk.Encode()})
 			for index, shard := range shards[:2] {
 				shard.download = &Download{relayed: shard, isAssigned: true, treeIndex: uint32(index), stripes: [][]*chunkSource{{sources[1-index], sources[2]}}}
 			}
