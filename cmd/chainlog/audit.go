@@ -163,6 +163,9 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 			return err
 		}
 	}
+	if worstErr != nil {
+		flags.saveHeadPath = ""
+	}
 	options.MinRangeEntries = minOnlineRangeEntries
 	for _, source := range sources {
 		options.KeptHeads = heads[source.Shard]

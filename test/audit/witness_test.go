@@ -132,6 +132,12 @@ func TestWitnessedWildcardAuditFailsAfterAShardWasRemoved(t *testing.T) {
 	c.MustRun("", "audit", "nl/*")
 	c.RequireFailureAtTimeout(5*time.Second, harness.Failure{ExitCode: 5, Texts: []string{string(entry.CodeMissingCosignatures), "nl/_registry"}},
 		"", arguments...)
+	headPath := filepath.Join(t.TempDir(), "saved.head")
+	c.RequireFailureAtTimeout(5*time.Second, harness.Failure{ExitCode: 5, Texts: []string{string(entry.CodeMissingCosignatures), "nl/_registry"}},
+		"", append(arguments, "--save-head", headPath)...)
+	if _, err := os.Stat(headPath); err == nil {
+		t.Error("the failed audit wrote --save-head")
+	}
 }
 
 func TestHistoryRewrittenByAllReplicasIsRefusedByWitnessesAndFailsAudit(t *testing.T) {
