@@ -34,3 +34,16 @@ func TestSignShowsOnlyAShardNameThatTheSignatureBinds(t *testing.T) {
 		t.Errorf("expected no name for a file without the genesis: %s", result)
 	}
 }
+
+func TestKeyWithoutAGrantCannotVoidAPreparedEndorsement(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
+	keyPath, _ := generateKey(t)
+	path := filepath.Join(t.TempDir(), "proposal.json")
+	cluster.MustRun("", "shard", "endorse", "nl/_registry", "--prepare", path)
+	cluster.MustRun("", "checkpoint", "nl/_registry", "--key-file", keyPath)
+	for _, rootKeyPath := range cluster.RootKeyPaths[:2] {
+		cluster.MustRun("", "sign", path, "--key-file", rootKeyPath)
+	}
+	cluster.MustRun("", "submit", path)
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +43,10 @@ the digest, in the trust file or in the configuration of the node that restores 
 }
 
 func planEndorsement(ctx context.Context, logClient *client.Client, shard entry.ShardName) ([]entry.Entry, error) {
+	// Any key can have a checkpoint appended to a registry that does not end with one, which would void the endorsement.
+	if _, err := logClient.EnsureCheckpoint(ctx, shard, math.MaxUint64); err != nil {
+		return nil, err
+	}
 	head, err := logClient.GetConfirmedHead(ctx, shard, 0)
 	return []entry.Entry{{Kind: entry.KindConfigure, Configure: &entry.Configure{Changes: []entry.Change{entry.EndorseRegistry{Root: head.Root}}}}}, err
 }
