@@ -78,6 +78,8 @@ type sharedShard struct {
 	verifiedHeads headCache
 	// hasNoPredecessor is set once ResolveCondition has found that no country's shard took the shard's earlier events.
 	hasNoPredecessor atomic.Bool
+	// streamPools maps a grant's position to its *streamPool.
+	streamPools sync.Map
 	// rejectedTombstones holds the positions of the tombstones that a Consumer found invalid.
 	rejectedTombstones sync.Map
 }

@@ -59,6 +59,8 @@ func (e *pendingEntry) hasResult() bool { return e.result.Outcome != "" }
 type pipeline struct {
 	// session is nil until a grant and stream are chosen, and after they become unusable.
 	session *session
+	// pool is nil unless the Writer holds one of its streams.
+	pool *streamPool
 	// undelivered holds the entries whose callbacks have not run, in call order.
 	undelivered []*pendingEntry
 	// waiting holds the entries without a sequence number.
@@ -90,6 +92,7 @@ const (
 	actionRecover
 	actionOpenSession
 	actionSend
+	actionYield
 )
 
 func (p *pipeline) push(pending *pendingEntry) {
@@ -102,6 +105,8 @@ func (p *pipeline) push(pending *pendingEntry) {
 func (p *pipeline) getNextAction() action {
 	p.waiting = dropWhile(p.waiting, (*pendingEntry).hasResult)
 	switch {
+	case p.mustYield():
+		return actionYield
 	case p.isStalled && len(p.undelivered) > 0:
 		return actionReplaceConnection
 	case len(p.undelivered) == 0 || ((p.hasFailed || p.isDraining) && p.inFlightCount > 0):
@@ -112,7 +117,7 @@ func (p *pipeline) getNextAction() action {
 		return actionWait
 	case p.sendIndex < len(p.numbered):
 		return actionSend
-	case len(p.waiting) == 0:
+	case len(p.waiting) == 0 || len(p.numbered) > 0 && p.isTurnOver():
 		return actionWait
 	case p.inFlightCount > 0 && len(p.waiting) < congestedBatchEntries && p.window.isCongested():
 		return actionWait

@@ -42,6 +42,10 @@ type sender struct {
 	// idleSessions holds, by grant, the sessions that ended only because an entry needed another grant.
 	idleSessions map[uint64]idleSession
 	batch        []outgoingEntry
+	// heldStream is the stream that the Writer holds in pipeline.pool.
+	heldStream uint8
+	// hasYielded reports that the latest session ended only to free its stream.
+	hasYielded bool
 }
 
 // idleSession is a session whose entries before nextSequence are all saved.
@@ -77,6 +81,8 @@ func (s *sender) run() {
 			err = s.openSession()
 		case actionSend:
 			err = s.sendBatch()
+		case actionYield:
+			s.yieldStream()
 		}
 		if err != nil {
 			s.handleSetupError(retry.ConvertError(err))
@@ -88,6 +94,7 @@ func (s *sender) run() {
 	if s.connection != nil {
 		s.connection.Close()
 	}
+	s.endTurn()
 	s.abandonAllAndUnlock(getContextError(s.ctx))
 }
 
@@ -176,6 +183,7 @@ func (s *sender) openSession() error {
 		return nil
 	}
 	pending, targets := s.pipeline.waiting[0], s.pipeline.listWaitingTargets()
+	s.endTurn()
 	if current := s.pipeline.session; current != nil {
 		if s.idleSessions == nil {
 			s.idleSessions = map[uint64]idleSession{}
@@ -190,36 +198,44 @@ func (s *sender) openSession() error {
 		}
 	}
 	grant, refusal := s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
+	var next *session
+	if refusal == nil && s.idleSessions[grant.Position].session == nil {
+		if next = s.startTurn(s.shared.getStreamPool(grant.Position), grant); next == nil {
+			return getContextError(s.ctx)
+		}
+		s.hasYielded = false
+	}
 	s.mutex.Lock()
 	if refusal != nil {
 		s.pipeline.abandon(pending, refusal)
 	} else {
-		s.switchSession(grant)
+		s.switchSession(grant, next)
 	}
 	s.deliverAndUnlock()
 	return nil
 }
 
-// isStateSufficient reports whether the known state refuses content, or selects an idle session for it.
+// isStateSufficient reports whether the known state refuses content, or selects the grant of an idle or yielded session for it.
 func (s *sender) isStateSufficient(content *entry.Entry) bool {
 	if s.state == nil {
 		return false
 	}
 	grant, refusal := s.state.selectGrant(content, s.options.Grant, s.endedGrants)
 	if refusal == nil {
-		return s.idleSessions[grant.Position].session != nil
+		return s.idleSessions[grant.Position].session != nil || s.hasYielded && grant.Position == s.previousGrant
 	}
 	_, hasTarget := getTarget(content)
 	return !hasTarget && !s.state.isPartial && time.Since(s.state.fetchTime) < writerStateMaxAge
 }
 
-// switchSession resumes the idle session of grant, or starts one. The caller holds the mutex.
-func (s *sender) switchSession(grant HeldGrant) {
+// switchSession starts next, or resumes the idle session of grant. The caller holds the mutex.
+func (s *sender) switchSession(grant HeldGrant, next *session) {
 	if idle, found := s.idleSessions[grant.Position]; found {
 		delete(s.idleSessions, grant.Position)
 		idle.grant, s.pipeline.session, s.pipeline.firstSequence = grant, idle.session, idle.nextSequence
 	} else {
-		s.pipeline.startSession(newSession(s.state.shardID, grant))
+		s.pipeline.startSession(next)
+		s.pipeline.pool, s.heldStream = s.shared.getStreamPool(grant.Position), next.stream
 	}
 	s.pipeline.session.preferredGrants = s.state.listPreferredGrants(grant, s.options.Grant, s.endedGrants)
 	if !grant.IsUnaccepted {

@@ -90,13 +90,19 @@ func newSession(shardID entry.Hash, grant HeldGrant) *session {
 	initial := new(atomic.Uint32)
 	initial.Store(rand.Uint32())
 	counter, _ := streamCounters.LoadOrStore(grantKey{shardID, grant.Position}, initial)
-	s := &session{shardID: shardID, grant: grant, stream: uint8(counter.(*atomic.Uint32).Add(1)), id: rand.Uint32(), firstSequence: 1}
-	for _, stream := range grant.streams {
-		if stream.GetStream() == uint32(s.stream) {
+	s := &session{shardID: shardID, grant: grant, id: rand.Uint32()}
+	s.setStream(uint8(counter.(*atomic.Uint32).Add(1)))
+	return s
+}
+
+// setStream starts the session after the stream's last entry in the state of its grant.
+func (s *session) setStream(number uint8) {
+	s.stream, s.firstSequence = number, 1
+	for _, stream := range s.grant.streams {
+		if stream.GetStream() == uint32(number) {
 			s.firstSequence = stream.GetNextSequence()
 		}
 	}
-	return s
 }
 
 func (s *session) addHeader(content entry.Entry, sequence uint64) entry.Entry {

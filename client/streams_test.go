@@ -3,6 +3,8 @@ package client_test
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -25,6 +27,41 @@ func TestWritersOfOneClientTakeDistinctStreams(t *testing.T) {
 		streams[testutil.Must(entry.Decode(f.Log.GetRecord(receipt.Position).Data)).Stream] = true
 	}
 	requireEqual(t, "number of streams", len(streams), writerCount)
+}
+
+func TestMoreWritersThanStreamsTakeTurnsWithoutConflicts(t *testing.T) {
+	f := newFixture(t, 1)
+	var refusalCount, savedCount atomic.Int64
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		result := handle(data)
+		if code := entry.Code(result.GetError().GetCode()); code == entry.CodeSequenceConflict || code == entry.CodeSessionMismatch {
+			refusalCount.Add(1)
+		}
+		return result
+	})
+	const writerCount, roundCount = 300, 3
+	writers := make([]*client.Writer, writerCount)
+	for index := range writers {
+		writers[index] = f.newWriter(client.WriterOptions{})
+		testutil.RequireNoError(t, writers[index].Connect(t.Context()))
+	}
+	var group sync.WaitGroup
+	for _, writer := range writers {
+		group.Go(func() {
+			var lastPosition uint64
+			for range roundCount {
+				for _, result := range appendAll(t, writer, "first", "second") {
+					if result.Receipt.Position > lastPosition {
+						lastPosition = result.Receipt.Position
+						savedCount.Add(1)
+					}
+				}
+			}
+		})
+	}
+	group.Wait()
+	requireEqual(t, "entries saved in order", savedCount.Load(), 2*writerCount*roundCount)
+	requireEqual(t, "conflicts", refusalCount.Load(), 0)
 }
 
 func TestWriterThatKeepsLosingItsStreamNamesTheLimit(t *testing.T) {
