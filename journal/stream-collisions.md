@@ -6,13 +6,14 @@
 
 **Cause.** A grant has 256 streams, and each session took a random one.
 
-**Fix.** A process takes a grant's streams in turn. Past 256 Writers, the error names that limit, and `submit` advises preparing again. More streams would need a new entry format, and proposals of separate processes cannot see each other, so both still collide.
+**Fix.** A process takes a grant's streams in turn. Past 256 Writers, those of one Client queue for a stream, and its holder passes it on with the next sequence number once its
+entries in flight are settled. Each turn is a new session. All 60,000 appends are now saved. Separate Clients and their proposals cannot see each other, so there the error names the limit, and `submit` advises preparing again.
 
 **Test.** `client/streams_test.go`.
 
-**Cost.** None.
+**Cost.** None up to 256 Writers. Beyond that, an entry that waits for a stream throughout an outage is refused with `overloaded`, not `no_quorum`.
 
 **Open.** Every node and consumer keeps each stream's last sequence number for the life of its grant, since that is what makes a resend safe. So any format must bound the streams, and with
 them the sessions in flight. In this format, two of 257 open proposals always share a stream and sequence number. Signing a proposal for several streams would let anyone submit it several times.
-Two narrower fixes are possible and untried: Writers of one process could take turns on a stream, and a new entry version could give the root keys more streams.
+A new entry version could give the root keys more streams. That is untried.
 Both collisions end in a refusal that names the remedy, and lose nothing.
