@@ -197,7 +197,7 @@ func (n *Node) checkDataDirectory(context.Context) error {
 }
 
 // openFiles opens the credentials, the storage and the copy of the registry.
-func (n *Node) openFiles(context.Context) error {
+func (n *Node) openFiles(ctx context.Context) error {
 	initial, err := loadGenesis(n.config)
 	if err != nil {
 		return err
@@ -223,6 +223,11 @@ func (n *Node) openFiles(context.Context) error {
 	}
 	n.addCleanup(n.env.Store.Close)
 	n.registry, err = registrycopy.Open(n.env.Store, initial, n.logger, n.config.TrustedReplicaSets...)
+	if err == nil && n.registry.GetVersion().Size == 0 {
+		if err := n.copyStoredRegistry(ctx); err != nil {
+			n.logger.Warn("the node's own replica cannot supply the registry", "error", err)
+		}
+	}
 	return err
 }
 

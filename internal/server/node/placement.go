@@ -185,6 +185,7 @@ func (f *registryFollower) placeShards() error {
 		}
 	}
 	f.recordFormerShards(f.version.State)
+	f.health.recordProblem(f.logger, problemReplicaNotOpen, err)
 	// A replica needs the object store to open only if it has lost its index.
 	if f.isIncomplete = errors.Is(err, storage.ErrNoSpace) || errors.Is(err, storage.ErrObjectStore); f.isIncomplete {
 		return nil
@@ -211,6 +212,24 @@ func (n *Node) preferLeader(hosted *hostedShard, leader replica.NodeID) {
 	defer n.placementMutex.Unlock()
 	hosted.placement.PreferredLeader = leader
 	hosted.SetPlacement(hosted.placement)
+}
+
+// copyStoredRegistry is runRegistryCopying before the replicas open, which waits until the copy lists this node.
+func (n *Node) copyStoredRegistry(ctx context.Context) error {
+	version := n.registry.GetVersion()
+	definition, _ := version.GetShard(version.GetName())
+	if stored, err := n.env.Store.ListShards(); !slices.Contains(stored, definition.Name) {
+		return err
+	}
+	records, err := n.env.Store.OpenShard(definition.Name, definition.ID)
+	if err != nil {
+		return err
+	}
+	note, err := shard.GetStoredHead(records)
+	if len(note) > 0 {
+		err = n.registry.ExtendFrom(ctx, storage.Copy{Records: records}, note)
+	}
+	return errors.Join(err, records.Close())
 }
 
 // runRegistryCopying extends the copy of the registry from the node's own replica, which is faster

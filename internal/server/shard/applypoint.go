@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -44,6 +45,12 @@ func decodeApplyPoint(data []byte) (applyPoint, error) {
 		head: reader.ReadBytes(), applierState: reader.ReadBytes(),
 	}
 	return point, reader.Finish()
+}
+
+// GetStoredHead returns the note of the majority-signed head that store was last synced with, if any.
+func GetStoredHead(store *storage.ShardStore) ([]byte, error) {
+	point, err := decodeApplyPoint(store.GetApplyPoint())
+	return point.head, err
 }
 
 func (s *Runner) encodeApplyPoint(applier *replica.Applier, head []byte) []byte {

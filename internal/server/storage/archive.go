@@ -372,7 +372,7 @@ func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting
 	request := l.objects.pending[source.first]
 	l.objects.mutex.Unlock()
 
-	listing, err := a.listSegmentObjects(ctx, source)
+	listing, err := l.listSegmentObjects(ctx, source)
 	if err != nil {
 		return false, err
 	}

@@ -48,3 +48,29 @@ func (l *recordLog) findObject(ctx context.Context, first uint64, lastChainHash 
 	}
 	return Object{}, cmp.Or(err, fmt.Errorf("%w: the segment from position %d with chain hash %s: %w", ErrObjectStore, first, lastChainHash, fs.ErrNotExist))
 }
+
+// restoreReference gives an evicted segment that has lost its reference an unverified one. The Archiver cannot
+// do that for an index rebuild, since its verification needs the index.
+func (l *recordLog) restoreReference(source segment) error {
+	if !l.isEvicted(source.first) {
+		return nil
+	}
+	if stored, err := l.getReference(source); stored != nil || err != nil {
+		return err
+	}
+	// The next record identifies the object.
+	if err := l.restoreReference(l.getSegment(source.last + 1)); err != nil {
+		return err
+	}
+	listing, err := l.listSegmentObjects(l.lifetime, source)
+	if err != nil {
+		return err
+	}
+	for _, object := range listing.objects {
+		if _, err = l.fetchDirectory(l.lifetime, &object); err == nil {
+			_, err = l.setReference(Reference{Object: object})
+			break
+		}
+	}
+	return err
+}

@@ -134,3 +134,18 @@ func TestCheckCoversTheRecordsBeforeAGap(t *testing.T) {
 		t.Fatalf("Check reported %+v, expected damage at position %d", report, position)
 	}
 }
+
+func TestLostIndexIsRebuiltDespiteDamagedReferences(t *testing.T) {
+	f := newArchiveFixture(t, newHistory(t, 38).extend(300), 1, 300)
+	f.checkSettled()
+	fileSystem := f.replicas[0].fileSystem
+	testutil.RequireNoError(t, errors.Join(f.replicas[0].store.Close(), fileSystem.RemoveAll(testDirectory+"/index")))
+	for name := range readAllFiles(fileSystem, testDirectory) {
+		if strings.HasSuffix(name, referenceSuffix) {
+			writeFile(fileSystem, name, []byte("damaged"))
+		}
+	}
+	f.restartReplica(0)
+	testutil.RequireNoError(t, f.replicas[0].log.catchUpIndex())
+	f.checkSettled()
+}

@@ -13,12 +13,12 @@ import (
 )
 
 // listSegmentObjects lists only the objects of source that claim to be of this log's history.
-func (a *Archiver) listSegmentObjects(ctx context.Context, source segment) (objectListing, error) {
-	listing, err := a.log.listObjects(ctx, sealed.Name{First: source.first}.GetSegmentPrefix())
+func (l *recordLog) listSegmentObjects(ctx context.Context, source segment) (objectListing, error) {
+	listing, err := l.listObjects(ctx, sealed.Name{First: source.first}.GetSegmentPrefix())
 	if err != nil {
 		return listing, err
 	}
-	isLastChainHash, err := a.log.newChainHashCheck(source)
+	isLastChainHash, err := l.newChainHashCheck(source)
 	if err != nil {
 		return listing, err
 	}
@@ -35,10 +35,13 @@ func (l *recordLog) newChainHashCheck(source segment) (func(entry.Hash) bool, er
 	if !errors.Is(err, ErrObjectStore) {
 		return func(chainHash entry.Hash) bool { return chainHash == expected }, err
 	}
-	next, err := l.getRecord(source.last + 1)
-	if err == nil {
-		expected, err = l.getChainHash(next.Position)
-	}
+	// Unlike getRecord, a scan needs no index.
+	var next entry.Record
+	err = l.scanRecords(source.last+1, source.last+1, func(records []Record) error {
+		next, expected = records[0].Record, records[0].ChainHash
+		next.Data = slices.Clone(next.Data)
+		return nil
+	})
 	return func(chainHash entry.Hash) bool {
 		actual, _ := (&chainHasher{shardID: l.codec.shardID}).hashRecord(chainHash, &next)
 		return actual == expected

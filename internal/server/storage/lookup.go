@@ -128,6 +128,9 @@ func (l *recordLog) startIndexRebuild() {
 func (l *recordLog) indexRecords(from, to uint64) error {
 	var postings index.Postings
 	for ; from <= to; from = l.getSegment(from).last + 1 {
+		if err := l.restoreReference(l.getSegment(from)); err != nil {
+			return err
+		}
 		isIndexed, err := l.indexEvictedSegment(from)
 		if err == nil && !isIndexed {
 			err = l.scanRecords(from, min(to, l.getSegment(from).last), func(records []Record) error {
