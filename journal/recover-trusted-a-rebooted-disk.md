@@ -17,4 +17,5 @@ that its node ran on a later disk stores that fact, which a restart used to eras
 **Cost.** After a reboot with a node gone, `recover` needs `--lost-node`. Write-ahead log records have one more flag, which e21c547 ignores.
 
 **Limit.** If every node answers, but old images and lost disks form a majority, no disk holds the receipt or any trace of it. The disks
-equal those of a run in which it was never issued. Only a consumer's head, given with `--head`, shows the difference.
+equal those of a run in which it was never issued. Only a consumer's head, given with `--head`, shows the difference
+(`TestRecoverRefusesWhenAnOldImageAndALostDiskFormAMajority`). Refusing would make every power loss with one damaged disk need an accepted loss, and save no receipt.
