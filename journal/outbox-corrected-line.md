@@ -32,7 +32,7 @@ another input, also after that one's upload, and names the ways out. That covers
 
 **Found by** an independent model-run test of the clients.
 
-**Symptom.** The later lines were saved twice after a refused line was split in two, or deleted and then added again. The same followed a change of a saved line.
+**Symptom.** The later lines were saved twice after a refused line was split in two, or deleted and then added again. The same followed a change of a saved line, and the growth of an input with `--atomic`.
 
 **Cause.** The IDs tolerate only the deletion of a refused line, or its replacement by one line.
 

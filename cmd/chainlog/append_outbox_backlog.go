@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -107,8 +108,19 @@ func (b *outboxBacklog) observeMatch(match outboxMatch) (err error) {
 
 // checkEntry fails if the entry is new, and has one of the fingerprints of an unmatched entry.
 func (b *outboxBacklog) checkEntry(match outboxMatch, fingerprints []byte) error {
-	if match.hasRecord {
+	if match.hasRecord || len(fingerprints) == 0 {
 		return nil
+	}
+	if parseOffset(match.id).count == 1 {
+		// With --atomic, inputs with the same first line can have different first entries.
+		if err := b.matcher.outbox.VisitFingerprints(nil, func(id, earlier []byte) bool {
+			if parseOffset(id).count == 1 && bytes.HasPrefix(earlier, fingerprints[:fingerprintBytes]) {
+				b.addEntry(string(id), earlier)
+			}
+			return true
+		}); err != nil {
+			return err
+		}
 	}
 	for fingerprint := range slices.Chunk(fingerprints, fingerprintBytes) {
 		key := [fingerprintBytes]byte(fingerprint)
