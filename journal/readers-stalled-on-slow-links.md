@@ -2,12 +2,12 @@
 
 **Found by** an independent model-run test of the clients and views.
 
-**Symptom.** At 8 Mbit/s, a view never got past one entry of 1 MB. At 10 Mbit/s, a view never restored a snapshot of 32 MB. At 4 Mbit/s, `history` of 3 MB timed out.
+**Symptom.** At 8 Mbit/s, a view never got past one entry of 1 MB. At 10 Mbit/s, a view never restored a snapshot of 32 MB. At 4 Mbit/s, `history` of 3 MB timed out. At a round-trip time of 350 ms, many views never got a first page.
 
 **Cause.** Two deadlines ignored moving bytes. A subscriber left a source that completed no page within 500 ms, and the next sent the same page. A call to the replicas ended after 10 s, while three copies of its response shared the link.
 
-**Fix.** The window of a subscriber doubles each time that it cuts off a page, until it has caught up. The default timeout of a call to the replicas spares a response that was requested in time, for as long as its connection delivers bytes. HTTP/2 frames are at most 64 KiB, so that this shows.
+**Fix.** The window of a subscriber doubles each time that it cuts off a handshake or a page, until it has caught up. The default timeout of a call to the replicas spares a response that was requested in time, for as long as its connection delivers bytes. HTTP/2 frames are at most 64 KiB, so that this shows.
 
-**Test.** `TestConsumerGetsAPageThatTakesSecondsToArrive`, `TestRecordsArriveOverALinkThatNeedsLongerThanTheTimeout`.
+**Test.** `TestConsumerGetsAPageThatTakesSecondsToArrive`, `TestStreamThatWasCutOffWhileItConnectedGivesTheNextMoreTime`, `TestRecordsArriveOverALinkThatNeedsLongerThanTheTimeout`.
 
 **Cost.** A slow link still carries a page up to three times, and a response from each replica. If no other replica answers, one that trickles its response prolongs the call; a deadline of the caller still ends it.

@@ -16,7 +16,7 @@ const (
 	lagWindowPerRecord = 50 * time.Microsecond
 )
 
-// maxWindowShift bounds the doubling of that window, which follows each stream that it cut off inside a page.
+// maxWindowShift bounds the doubling of that window, which follows each stream that it cut off inside a handshake or a page.
 // The slow link may be the Subscriber's own, and the next source sends the same page.
 const maxWindowShift = 9
 
@@ -77,7 +77,7 @@ func (s *Subscriber) replaceLaggingSources() {
 		case isCaughtUp && stream.kind == redirectedRelay:
 			stream.fail(errRestart)
 		case !hasReachedHead && laterBacklog >= backlog && !isCallerSlow:
-			if end.position == start.position && stream.isReceivingFrame.Load() {
+			if end.position == start.position && !stream.isBetweenFrames.Load() {
 				windowShift = min(windowShift+1, maxWindowShift)
 			}
 			s.stripes.startRepair()

@@ -46,3 +46,20 @@ func TestRedirectedRelayIsJudgedByAHeadThatArrivesAfterItsStreamStarts(t *testin
 		})
 	}
 }
+
+func TestStreamThatWasCutOffWhileItConnectedGivesTheNextMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeTime = 3 * minLagWindow
+		s := &Subscriber{ctx: t.Context()}
+		s.ObserveHead(100)
+		go s.replaceLaggingSources()
+		for range 3 {
+			streamContext, cancel := context.WithCancelCause(s.ctx)
+			s.stream.Store(&pageStream{Subscriber: s, sender: sender{"replica", cancel}})
+			if wait.Sleep(streamContext, handshakeTime) {
+				return
+			}
+		}
+		t.Fatalf("no stream lasted for its handshake of %s", handshakeTime)
+	})
+}

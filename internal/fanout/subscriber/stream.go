@@ -34,8 +34,8 @@ type pageStream struct {
 	kind         sourceKind
 	timeoutShift int
 	isConnected  atomic.Bool
-	// isReceivingFrame is set from the arrival of a frame's first bytes until its last.
-	isReceivingFrame atomic.Bool
+	// isBetweenFrames is set from the end of a frame until further bytes arrive.
+	isBetweenFrames atomic.Bool
 
 	conn *transport.Conn
 	idle *idleTimeoutConn
@@ -56,7 +56,7 @@ func (s *pageStream) readFrames(ctx context.Context, source Source, request *api
 	if s.conn, err = s.openStream(ctx, source, 2*s.getSilenceTimeout(0), request); err != nil {
 		return err
 	}
-	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(s.getSilenceTimeout(0), admissionTimeout), hasRead: &s.isReceivingFrame}
+	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(s.getSilenceTimeout(0), admissionTimeout), isIdle: &s.isBetweenFrames}
 	s.conn.Conn = s.idle
 	s.isConnected.Store(true)
 	s.options.Logger.Debug("connected to a source", "shard", s.options.Shard, "source", source.Name, "position", request.FromPosition-1)
@@ -84,7 +84,7 @@ func (s *pageStream) sendModes(ctx context.Context, receivesStripes bool) error 
 
 func (s *pageStream) readFrame() error {
 	frameType, payload, err := s.conn.ReadFrame()
-	if s.isReceivingFrame.Store(false); err != nil {
+	if s.isBetweenFrames.Store(true); err != nil {
 		return err
 	}
 	switch frameType {
@@ -146,8 +146,8 @@ func (s *pageStream) handleRedirect(payload []byte) error {
 type idleTimeoutConn struct {
 	net.Conn
 	timeout time.Duration
-	// hasRead is set by each Read that returns bytes.
-	hasRead *atomic.Bool
+	// isIdle is cleared by each Read that returns bytes.
+	isIdle *atomic.Bool
 }
 
 // Read implements io.Reader.
@@ -159,7 +159,7 @@ func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
 		}
 		count, err := c.Conn.Read(buffer)
 		if count > 0 {
-			c.hasRead.Store(true)
+			c.isIdle.Store(false)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
