@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -48,8 +49,8 @@ func callMajority[T any](ctx context.Context, c *Client, shard entry.ShardName, 
 		err = collectAnswers(ctx, c, shard, nodes, len(nodes), callAndCount, func(_ string, answers []T) bool {
 			agreed = answers
 			return true
-		})
-		if err != nil || agreed != nil {
+		}, asked.registrySnapshot)
+		if err != nil && !errors.Is(err, errRegistryChanged) || agreed != nil {
 			return agreed, err
 		}
 	}

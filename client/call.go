@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -127,15 +128,22 @@ func (c *Client) ListEndpoints(ctx context.Context, shard entry.ShardName) ([]En
 // replica when one fails or is slow, so calls can overlap, and it retries transient errors. An
 // error with an integrity code or entry.CodeRangeUnavailable excludes that replica; any other
 // permanent error is returned once a majority has given one.
-func CallReplicas[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (T, error) {
+func CallReplicas[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (result T, _ error) {
 	ctx, cancel := c.withResponseTimeout(ctx)
 	defer cancel()
-	route, err := c.cluster.resolveShard(ctx, shard)
-	if err != nil {
-		var zero T
-		return zero, err
+	for {
+		route, err := c.cluster.resolveShard(ctx, shard)
+		if err != nil {
+			return result, err
+		}
+		err = collectAnswers(ctx, c, shard, shuffleNodes(route.listReplicas()), 1, call, func(_ string, value T) bool {
+			result = value
+			return true
+		}, route.registrySnapshot)
+		if !errors.Is(err, errRegistryChanged) {
+			return result, err
+		}
 	}
-	return callNodes(ctx, c, shard, shuffleNodes(route.listReplicas()), call)
 }
 
 // withResponseTimeout is withTimeout, except that the default timeout spares a response that is still arriving.
@@ -155,14 +163,17 @@ func callNodes[T any](ctx context.Context, c *Client, shard entry.ShardName, nod
 	err = collectAnswers(ctx, c, shard, nodes, 1, call, func(_ string, value T) bool {
 		result = value
 		return true
-	})
+	}, nil)
 	return result, err
 }
 
+var errRegistryChanged = errors.New("the registry lists other replicas")
+
 // collectAnswers starts call on initialCount nodes, and on one more after each failure or retry.HedgeDelay.
 // It passes each node's successful result to accept, until that returns true.
+// If nodes are the replicas in listedBy, a failure after they have changed gives errRegistryChanged.
 func collectAnswers[T any](ctx context.Context, c *Client, shard entry.ShardName, nodes []node, initialCount int,
-	call func(context.Context, Endpoint) (T, error), accept func(nodeName string, value T) (isDone bool),
+	call func(context.Context, Endpoint) (T, error), accept func(nodeName string, value T) (isDone bool), listedBy *registrySnapshot,
 ) error {
 	// The calls may outlast this function, and the caller may then reorder its slice.
 	nodes = slices.Clone(c.endpoints.sortByPreference(shard, nodes))
@@ -192,6 +203,9 @@ func collectAnswers[T any](ctx context.Context, c *Client, shard entry.ShardName
 		latest := retry.ConvertError(answer.Err)
 		if latest.Code == entry.CodeCanceled && ctx.Err() != nil {
 			break
+		}
+		if listedBy != nil && !slices.Equal(listedBy.state.ListReplicaNodes(shard), c.cluster.countries[shard.GetCountry()].current.Load().state.ListReplicaNodes(shard)) {
+			return errRegistryChanged
 		}
 		failure = retry.SelectFailure(failure, latest)
 		if latest.Code.IsIntegrityFailure() {

@@ -90,7 +90,10 @@ func (c *Client) confirmHead(ctx context.Context, shard entry.ShardName) (larges
 				current = updated
 			}
 			return current.hasMajority(confirmers) || current.registrySnapshot != asked.registrySnapshot
-		})
+		}, asked.registrySnapshot)
+		if errors.Is(err, errRegistryChanged) {
+			current, err = c.cluster.resolveShard(ctx, shard)
+		}
 	}
 	mutex.Lock()
 	defer mutex.Unlock()

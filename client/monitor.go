@@ -256,7 +256,7 @@ func (c *Consumer) waitForOtherHead(replicas []node, known proof.Head, turn int)
 			time.AfterFunc(forkCheckInterval, cancel)
 		}
 		return len(answers) == len(replicas)
-	})
+	}, nil)
 	if len(answers) == 0 {
 		return proof.Head{}, err
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -104,4 +105,24 @@ func TestClientWithAStaleRegistryReturnsToASeedThatWasDown(t *testing.T) {
 	testutil.WaitUntil(t, "the Client has the current registry", func() bool {
 		return testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl")).GetPosition() == f.Country.Registry.GetPosition()
 	})
+}
+
+func TestPendingReadsTurnToTheReplicasOfANewerRegistry(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Log.Admin.AppendEvent("scan", "key", "")
+	successor := f.StartUnregisteredNode(f.Nodes[0].Name)
+	staleClient := f.newClientWithSeeds(f.Nodes[0], f.StartUnregisteredNode("seed"))
+	testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
+	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
+	moved := f.Country.GetRegistry().ListNodes()[0]
+	moved.Address = successor.Target.Address
+	f.Country.Configure(entry.PutNode{Node: moved})
+
+	ctx, failures := withTimeout(t, time.Minute), make(chan error, 1)
+	go func() {
+		_, err := staleClient.GetRecord(ctx, shard, entry.GenesisPosition)
+		failures <- err
+	}()
+	_, err := staleClient.ListGrants(ctx, shard, f.scanner.Signers[0].GetPublicKey())
+	testutil.RequireNoError(t, errors.Join(err, <-failures))
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Only `network set` compared the nodes' addresses with the list.
 
-**Fix.** `init`, `node add` and `node set-address` make the same comparison.
+**Fix.** `init`, `node add` and `node set-address` make the same comparison. Each command repeats it after its change, because a second review let two of them overlap; only that review's script shows the race.
 
 **Test.** `TestNoCommandRegistersANodeOutsideTheAllowlist`.
 

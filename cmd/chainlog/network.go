@@ -58,7 +58,8 @@ func (app *application) setNetworks(ctx context.Context, countryOperator *operat
 		return err
 	}
 	app.printNetworks(networks)
-	return nil
+	// A node may have been registered meanwhile.
+	return checkNodesAreAllowed(ctx, countryOperator, networks)
 }
 
 func checkNodesAreAllowed(ctx context.Context, countryOperator *operator.Operator, networks []netip.Prefix) error {

@@ -62,6 +62,9 @@ func findAwaitedProblem(statuses []operator.ShardStatus) string {
 				return fmt.Sprintf("%s (%s)", status.Shard, problem.Code)
 			}
 		}
+		if status.IsCopyingSnapshots() {
+			return fmt.Sprintf("%s (copying snapshots)", status.Shard)
+		}
 	}
 	return ""
 }

@@ -44,7 +44,7 @@ func (n *Node) runSnapshotCopying(ctx context.Context) error {
 			}
 			if name := hosted.GetName(); time.Since(scannedAt[name]) >= snapshotScanInterval {
 				scannedAt[name] = time.Now()
-				if count, err := n.snapshots.RemoveDamagedChunks(ctx, name); count != 0 || err != nil && ctx.Err() == nil {
+				if count, err := n.snapshots.RemoveDamagedChunks(ctx, name, hosted.GetStore()); count != 0 || err != nil && ctx.Err() == nil {
 					n.logger.Warn("snapshot chunks failed verification; damaged ones are copied again", "shard", name, "damaged_count", count, "error", err)
 				}
 			}
@@ -55,6 +55,7 @@ func (n *Node) runSnapshotCopying(ctx context.Context) error {
 				}
 			}
 			if err != nil && ctx.Err() == nil {
+				hosted.ReportError(err)
 				n.logger.Warn("some snapshots were not copied", "shard", hosted.GetName(), "error", err)
 			}
 			hosted.snapshotCopyAt = time.Now().Add(snapshotCopyInterval)

@@ -73,11 +73,12 @@ func (t compactionTarget) CompactStore(ctx context.Context) error {
 	if err := t.SyncTombstones(); err != nil {
 		return err
 	}
-	if _, err := t.store.Compact(ctx); err != nil {
-		t.ReportError(err)
-		return err
+	_, err := t.store.Compact(ctx)
+	if err == nil {
+		err = t.env.CompactCopies(ctx, t.name, t.store)
 	}
-	return t.env.CompactCopies(ctx, t.name, t.store)
+	t.ReportError(err)
+	return err
 }
 
 func (t compactionTarget) EraseLog(ctx context.Context) error { return t.env.Log.Erase(ctx) }

@@ -3,11 +3,13 @@ package snapshotstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -29,7 +31,7 @@ func Check(ctx context.Context, directory string) (damagedPaths []string, _ erro
 
 // RemoveDamagedChunks verifies a shard's chunk files, and returns the number of damaged ones, which
 // the next CopyFrom or upload stores again.
-func (s *Store) RemoveDamagedChunks(ctx context.Context, name entry.ShardName) (damagedCount int, _ error) {
+func (s *Store) RemoveDamagedChunks(ctx context.Context, name entry.ShardName, log *storage.ShardStore) (damagedCount int, _ error) {
 	shard, err := s.openShard(name)
 	if err != nil {
 		return 0, err
@@ -37,14 +39,45 @@ func (s *Store) RemoveDamagedChunks(ctx context.Context, name entry.ShardName) (
 	shard.mutex.Lock()
 	hashes := shard.listChunkHashes()
 	shard.mutex.Unlock()
+	cited := map[uint64]*snapshot.Erasures{}
 	for hash := range hashes {
-		if _, _, err := shard.readChunkFile(hash); isDamage(err) {
+		chunk, _, err := shard.readChunkFile(hash)
+		if err == nil {
+			if err = checkCitations(log, chunk, cited); errors.Is(err, snapshot.ErrMalformed) {
+				err = errors.Join(err, removeDurably(shard.getChunkPath(hash)))
+			}
+		}
+		if isDamage(err) {
 			damagedCount++
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) || ctx.Err() != nil {
 			return damagedCount, errors.Join(err, ctx.Err())
 		}
 	}
 	return damagedCount, nil
+}
+
+// checkCitations fails with snapshot.ErrMalformed unless each stub cites a tombstone that matches its row, which
+// no hash shows. cited holds the positions that were read.
+func checkCitations(log *storage.ShardStore, chunk *snapshot.Chunk, cited map[uint64]*snapshot.Erasures) error {
+	for index := range chunk.Rows {
+		row := &chunk.Rows[index]
+		if !row.IsStub() {
+			continue
+		}
+		if cited[row.ErasedBy] == nil {
+			tombstone := erasureSet{through: row.ErasedBy - 1}
+			if row.ErasedBy <= log.GetPosition() {
+				if err := tombstone.extend(log, row.ErasedBy); err != nil {
+					return err
+				}
+			}
+			cited[row.ErasedBy] = &tombstone.Erasures
+		}
+		if cited[row.ErasedBy].FindTombstone(row) != row.ErasedBy {
+			return fmt.Errorf("%w: row %d of chunk %s cites position %d, which does not erase it", snapshot.ErrMalformed, index, chunk.Hash, row.ErasedBy)
+		}
+	}
+	return nil
 }
 
 func checkFile(path string) error {

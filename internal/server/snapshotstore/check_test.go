@@ -35,12 +35,29 @@ func TestDamagedChunkIsCopiedAgainAfterAReadOrAScan(t *testing.T) {
 		if isRead {
 			_, err := target.ReadChunk(t.Context(), f.Log.Name, uploaded.chunk.Hash)
 			testutil.RequireCode(t, err, entry.CodeNotFound)
-		} else if count, err := target.RemoveDamagedChunks(t.Context(), f.Log.Name); count != 1 || err != nil {
+		} else if count, err := target.RemoveDamagedChunks(t.Context(), f.Log.Name, f.Store); count != 1 || err != nil {
 			t.Fatalf("RemoveDamagedChunks returned %d and error %v, expected 1", count, err)
 		}
 		testutil.RequireNoError(t, target.CopyFrom(t.Context(), f.store, f.Log.Name, f.Store))
 		if data, err := target.ReadChunk(t.Context(), f.Log.Name, uploaded.chunk.Hash); !bytes.Equal(data, uploaded.chunk.Encode()) {
 			t.Fatalf("the chunk is not repaired; error: %v", err)
+		}
+	}
+}
+
+func TestScanRemovesAChunkWhoseStubCitesAnotherPosition(t *testing.T) {
+	for _, mask := range []byte{1, 64} {
+		f := newFixture(t)
+		f.upload(f.buildSnapshot("key"), f.attesters[:]...)
+		f.attesters[0].EraseKey("key")
+		f.compact(f.store)
+		for expected := range 2 {
+			if count, err := f.store.RemoveDamagedChunks(t.Context(), f.Log.Name, f.Store); count != expected || err != nil {
+				t.Fatalf("RemoveDamagedChunks returned %d and error %v, expected %d", count, err, expected)
+			}
+			if expected == 0 {
+				f.flipBits("chunks/*", func(content []byte) int { return len(content) - 1 }, mask)
+			}
 		}
 	}
 }

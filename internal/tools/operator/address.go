@@ -31,9 +31,21 @@ func (o *Operator) SetAddress(ctx context.Context, name, address string) (entry.
 	// The change replaces the node's other fields too, so they must be current.
 	if _, node, err = o.findNode(ctx, name); err == nil {
 		node.Address = address
-		_, err = o.Client.Configure(ctx, o.Country, entry.PutNode{Node: node})
+		err = o.registerNode(ctx, node)
 	}
 	return node, err
+}
+
+// registerNode records node, and then fails if an allowlist that was set meanwhile omits it.
+func (o *Operator) registerNode(ctx context.Context, node entry.Node) error {
+	if _, err := o.Client.Configure(ctx, o.Country, entry.PutNode{Node: node}); err != nil {
+		return err
+	}
+	state, err := o.Client.GetConfirmedRegistry(ctx, o.Country)
+	if err != nil {
+		return err
+	}
+	return provision.NodeSpec{Name: node.Name, Address: node.Address}.CheckNetworks(state.ListNetworks())
 }
 
 // findNodeWithoutMajority is findNode for a repair, which must not wait for the health that it restores.

@@ -60,8 +60,7 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 		return entry.Node{}, err
 	}
 	node := files.Describe(state.GetNextNodeNumber())
-	_, err = o.Client.Configure(ctx, o.Country, entry.PutNode{Node: node})
-	return node, err
+	return node, o.registerNode(ctx, node)
 }
 
 // DrainNode marks a node as draining and moves each of its replicas to the node named successor,

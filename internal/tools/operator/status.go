@@ -77,6 +77,11 @@ func (s *ShardStatus) IsFullyReplicated() bool {
 	})
 }
 
+// IsCopyingSnapshots reports whether a replica has yet to fetch its peers' snapshots since it started.
+func (s *ShardStatus) IsCopyingSnapshots() bool {
+	return slices.ContainsFunc(s.Replicas, func(replica ReplicaStatus) bool { return replica.report.GetIsCopyingSnapshots() })
+}
+
 // clusterState is a country's registry, and the answers of some of its nodes.
 type clusterState struct {
 	registry *registry.State
