@@ -9,3 +9,5 @@ reconnected and resumed with node 3. Node 1 had applied another record at positi
 
 **Not fixed.** It needs a node that was named as lost to keep running, which the runbook forbids. Waiting for every node would close it,
 but a shard with a node gone for good would then stop at any reconnect during its recovery.
+
+**Test.** `TestOppositeRecoveriesLeaveNoDivergedFounder`, which is expected to fail.

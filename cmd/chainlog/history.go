@@ -49,8 +49,12 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				}
 				queries[shard] = client.Query{To: head.Size, AllowIncomplete: allowIncomplete}
 			}
+			links, err := app.findOtherHostLinks(ctx, covered, []string{key})
+			if err != nil {
+				return err
+			}
 			eventCount := 0
-			for event, err := range shipments.ReadHistory(ctx, app.logClient, queries, key) {
+			for event, err := range shipments.ReadHistory(ctx, app.logClient, queries, append(links, key)...) {
 				if err != nil {
 					return err
 				}

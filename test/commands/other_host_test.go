@@ -27,9 +27,9 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	}
 
 	appendEvent("inspected")
-	var historyErr, holdErr error
+	var holdErr error
 	if !strings.Contains(cluster.MustRun("", "history", "nl/rtm", link).Stdout, "inspected") {
-		historyErr = errors.New("history omits the event")
+		t.Error("history omits the event")
 	}
 	cluster.MustRun("", "erase", "nl/rtm", "--key", link)
 	if getShipment().Found {
@@ -40,6 +40,5 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	if !getShipment().State.CustomsHold {
 		holdErr = errors.New("get omits the hold")
 	}
-	t.Run("history", func(t *testing.T) { testutil.ExpectFailure(t, "history omits the event", historyErr) })
-	t.Run("hold", func(t *testing.T) { testutil.ExpectFailure(t, "get omits the hold", holdErr) })
+	testutil.ExpectFailure(t, "get omits the hold", holdErr)
 }

@@ -101,6 +101,12 @@ func (c *Copy) load(store *storage.Store, first *Version) (err error) {
 	if c.store, err = store.OpenShard(getStorageName(c.name), c.id); err != nil || c.store.GetPosition() == 0 {
 		return err
 	}
+	// Nothing else scrubs the copy.
+	if damage, err := c.store.Scrub(context.Background(), storage.Range{From: entry.GenesisPosition, To: c.store.GetPosition()}); err != nil {
+		return err
+	} else if len(damage.Ranges) > 0 {
+		return entry.Errorf(entry.CodeChainMismatch, "positions %v are damaged", damage.Ranges)
+	}
 	// The node accepted the stored sets earlier, perhaps under a release without endorsements.
 	stored, err := c.store.RestoreVerifier(context.Background(), c.store.GetPosition())
 	if err != nil {

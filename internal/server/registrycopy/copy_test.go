@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -131,4 +132,19 @@ func TestCopyReportsAMajoritySignedHeadOfAnotherHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCopyWithADamagedSegmentHeaderIsReadAgain(t *testing.T) {
+	country, directory := logtest.NewCountry(t, "nl"), t.TempDir()
+	useCopy(t, directory, country, func(c *Copy) { extendToHead(t, c, country.Registry) })
+	path := testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "*", "*", "*.records")))[0]
+	content := testutil.Must(os.ReadFile(path))
+	content[0] ^= 1
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+	useCopy(t, directory, country, func(c *Copy) {
+		extendToHead(t, c, country.Registry)
+		if damage := testutil.Must(c.GetStore().Scrub(t.Context(), storage.Range{From: 1, To: c.GetVersion().Size})); !damage.IsEmpty() {
+			t.Fatalf("the copy keeps the damage %+v", damage)
+		}
+	})
 }

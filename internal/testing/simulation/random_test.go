@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -118,6 +119,14 @@ func runSeeds(first, count uint64, configure func(*options), visit func(seed uin
 }
 
 func TestRandomFaults(t *testing.T) { requireNoViolation(t, nil) }
+
+func TestOppositeRecoveriesLeaveNoDivergedFounder(t *testing.T) {
+	var err error
+	if _, failure := runSeed(1988, nil); failure != "" {
+		err = errors.New(failure)
+	}
+	testutil.ExpectFailure(t, "at position 90, another replica", err)
+}
 
 func TestRandomFaultsWhileReplicasJoin(t *testing.T) {
 	requireNoViolation(t, func(o *options) {

@@ -33,7 +33,10 @@ func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query vi
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, row := range stored.Rows {
-				if link := epcis.NormalizeIdentifier(row.Key); link != row.Key && !slices.Contains(epcis.ListSpellings(link), row.Key) {
+				link := epcis.NormalizeIdentifier(row.Key)
+				// A view's answer has no proof, so it must not add another shipment.
+				isSpelling := func(key string) bool { return epcis.NormalizeIdentifier(key) == link }
+				if link != row.Key && !slices.Contains(epcis.ListSpellings(link), row.Key) && slices.ContainsFunc(part, isSpelling) {
 					links = append(links, row.Key)
 				}
 			}

@@ -24,9 +24,15 @@ type cursor struct {
 	getNext func() (Event, error, bool)
 }
 
-// ReadHistory yields the events of every spelling of key by log time, within the bounds of each
+// ReadHistory yields the events of every spelling of keys by log time, within the bounds of each
 // shard's query. An error ends the sequence.
-func ReadHistory(ctx context.Context, logClient *client.Client, queries map[entry.ShardName]client.Query, key string) iter.Seq2[Event, error] {
+func ReadHistory(ctx context.Context, logClient *client.Client, queries map[entry.ShardName]client.Query, keys ...string) iter.Seq2[Event, error] {
+	var spellings []string
+	for _, key := range keys {
+		spellings = append(spellings, epcis.ListSpellings(key)...)
+	}
+	slices.Sort(spellings)
+	spellings = slices.Compact(spellings)
 	return func(yield func(Event, error) bool) {
 		// cursors is sorted, with the earliest last.
 		var cursors []cursor
@@ -43,7 +49,7 @@ func ReadHistory(ctx context.Context, logClient *client.Client, queries map[entr
 			return err == nil
 		}
 		for shard, query := range queries {
-			for _, spelling := range epcis.ListSpellings(key) {
+			for _, spelling := range spellings {
 				query.Key = []byte(spelling)
 				getNext, stop := iter.Pull2(readEvents(ctx, logClient, shard, query))
 				defer stop()

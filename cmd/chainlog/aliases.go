@@ -26,7 +26,7 @@ func (app *application) findOtherHostLinks(ctx context.Context, shards []entry.S
 	})
 	for index, err := range errs {
 		if err != nil {
-			app.printNotice("warning: no view of %s answered, so events under another host's Digital Link stay: %s", shards[index], describeError(err))
+			app.printNotice("warning: no view of %s answered, so events under another host's Digital Link are left out: %s", shards[index], describeError(err))
 		}
 	}
 	return slices.Concat(links...), nil

@@ -1,0 +1,13 @@
+# A damaged header in a node's copy of the registry stayed
+
+**Found by** an independent model-run test of the core.
+
+**Symptom.** `fsck` exited with 5 after every restart.
+
+**Cause.** A start verified the records of the copy, but not its headers, and no scrub covers it.
+
+**Fix.** A start scrubs the copy, and reads a damaged one again.
+
+**Test.** `TestCopyWithADamagedSegmentHeaderIsReadAgain`.
+
+**Cost.** A start reads the registry once more.
