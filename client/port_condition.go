@@ -17,13 +17,11 @@ import (
 //
 // A Writer and an Outbox call it themselves, so give them the original condition.
 func (c *Client) ResolveCondition(ctx context.Context, shard entry.ShardName, key []byte, lastPosition uint64) (uint64, error) {
-	route, err := c.cluster.resolveForAppends(ctx, shard)
+	predecessor, err := c.findPredecessor(ctx, shard)
 	if err != nil {
 		return 0, err
 	}
-	predecessor, found := route.state.FindPredecessor(shard)
-	if !found {
-		c.cluster.getShard(shard).hasNoPredecessor.Store(true)
+	if predecessor == "" {
 		return lastPosition, nil
 	}
 	response, err := CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*connect.Response[api.ResolveConditionResponse], error) {
@@ -41,4 +39,17 @@ func (c *Client) ResolveCondition(ctx context.Context, shard entry.ShardName, ke
 		return 0, transport.DecodeError(failure)
 	}
 	return response.Msg.GetIfLastPosition(), nil
+}
+
+// findPredecessor returns the country's shard that took the earlier events of shard, or an empty name.
+func (c *Client) findPredecessor(ctx context.Context, shard entry.ShardName) (entry.ShardName, error) {
+	route, err := c.cluster.resolveForAppends(ctx, shard)
+	if err != nil {
+		return "", err
+	}
+	if predecessor, found := route.state.FindPredecessor(shard); found {
+		return predecessor, nil
+	}
+	c.cluster.getShard(shard).hasNoPredecessor.Store(true)
+	return "", nil
 }

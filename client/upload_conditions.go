@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -10,6 +11,34 @@ import (
 
 // impossiblePosition is a condition that always fails.
 const impossiblePosition = math.MaxInt64
+
+// maxResolutionsPerSubmission bounds the concurrent calls of ResolveCondition, whose results an interrupted upload loses.
+const maxResolutionsPerSubmission = 32
+
+// conditionResolution is the result of one ResolveCondition.
+type conditionResolution struct {
+	lastPosition uint64
+	err          error
+}
+
+// resolvePortConditions returns an element for each leading entry of batch, up to maxResolutionsPerSubmission conditions.
+func (u *upload) resolvePortConditions(ctx context.Context, batch []queuedEntry) []conditionResolution {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	resolutions, requestCount := make([]conditionResolution, len(batch)), 0
+	for index, queued := range batch {
+		if queued.record.condition == nil {
+			continue
+		}
+		if requestCount++; requestCount > maxResolutionsPerSubmission {
+			return resolutions[:index]
+		}
+		requests.Go(func() {
+			resolutions[index].lastPosition, resolutions[index].err = u.client.ResolveCondition(ctx, u.shard, queued.content.Events[0].Key, queued.record.condition.lastPosition)
+		})
+	}
+	return resolutions
+}
 
 // resolvedBatch is the leading entries of a signed batch, with the conditions that their shard must check.
 type resolvedBatch struct {
@@ -25,17 +54,28 @@ type resolvedBatch struct {
 func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, batch []queuedEntry) resolvedBatch {
 	resolved := resolvedBatch{failures: map[int]error{}}
 	getWriteShard := sync.OnceValues(func() (entry.ShardName, error) { return u.client.ResolveWriteShard(ctx, u.shard) })
+	var resolutions []conditionResolution
+	if shard == u.shard && slices.ContainsFunc(batch, func(queued queuedEntry) bool { return queued.record.condition != nil }) {
+		predecessor, err := u.client.findPredecessor(ctx, shard)
+		if err != nil {
+			return resolvedBatch{err: err}
+		}
+		if predecessor != "" {
+			resolutions = u.resolvePortConditions(ctx, batch)
+			batch = batch[:len(resolutions)]
+		}
+	}
 	for index, queued := range batch {
 		signed := signedEntry{data: queued.record.data}
 		if queued.record.condition != nil {
 			condition := *queued.record.condition
 			var failure, err error
-			if shard == u.shard {
-				condition.lastPosition, err = u.client.ResolveCondition(ctx, shard, queued.content.Events[0].Key, condition.lastPosition)
+			if resolutions != nil {
+				condition.lastPosition, err = resolutions[index].lastPosition, resolutions[index].err
 				if entry.GetCode(err) == entry.CodeConditionFailed {
 					failure, err = err, nil
 				}
-			} else {
+			} else if shard != u.shard {
 				var writeShard entry.ShardName
 				if writeShard, err = getWriteShard(); writeShard != shard {
 					failure = entry.Errorf(entry.CodeUnavailable, "%s now has its own shard, which a condition in %s does not cover; queue the entry again", u.shard, shard)

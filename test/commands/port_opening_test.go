@@ -169,3 +169,42 @@ func TestConditionOfPortCoversConcurrentEventInCountryShard(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "saved = true", failure)
 }
+
+func TestConditionAtCountryPositionIsRefusedOncePortHasEvent(t *testing.T) {
+	t.Parallel()
+	cluster, _ := openPortAfterHold(t)
+	const scan = `{"key":"box","type":"gate_in"}`
+	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "NLAMS")
+	position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(scan, "append", "nl")).Position
+	if result := cluster.Run(formatRelease(position), "append", "NLAMS"); harness.DecodeLine[harness.ResultLine](t, result).Code != entry.CodeConditionFailed {
+		t.Fatalf("append returned %v, expected condition_failed", result)
+	}
+	position = harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(scan, "append", "NLAMS")).Position
+	cluster.MustRun(formatRelease(position), "append", "NLAMS")
+}
+
+func TestOutboxSavesEntriesBeforeItResolvesAllConditions(t *testing.T) {
+	t.Parallel()
+	cluster, _ := openPortAfterHold(t)
+	outbox := testutil.Must(client.OpenOutbox(t.TempDir(), "nl/ams"))
+	defer outbox.Close()
+	entries := make([]client.OutboxEntry, 100)
+	for index := range entries {
+		key := fmt.Appendf(nil, "drum%d", index)
+		entries[index] = client.OutboxEntry{ID: key, Events: []entry.Event{entry.NewEvent("claimed", key, nil)}, IfLastPosition: new(uint64)}
+	}
+	testutil.RequireNoError(t, outbox.Enqueue(entries...))
+	savedCount := 0
+	testutil.RequireNoError(t, outbox.Upload(harness.NewContext(t), cluster.Client, func(result client.OutboxResult) {
+		if string(result.ID) == "drum0" {
+			cluster.MustRun(`{"key":"drum99","type":"claimed"}`, "append", "nl")
+		}
+		if result.Outcome == client.Saved {
+			savedCount++
+		}
+	}))
+	testutil.RequireCode(t, testutil.Must(outbox.GetResult([]byte("drum99"))).Err, entry.CodeConditionFailed)
+	if savedCount != len(entries)-1 {
+		t.Errorf("%d entries are saved, expected %d", savedCount, len(entries)-1)
+	}
+}

@@ -64,6 +64,8 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 		failure = entry.Errorf(entry.CodeConditionFailed, "the key's latest event is at position %d of %s; if_last_position is %d", latest.position, latest.shard, lastPosition)
 	case other.hasEventAtCondition:
 		failure = entry.Errorf(entry.CodeConditionFailed, "if_last_position %d is ambiguous, because both %s and %s have an event of the key there; append any event of the key without a condition, and read it again", lastPosition, port, shards[1])
+	case latest.shard != port && inPort.position != 0:
+		failure = entry.Errorf(entry.CodeConditionFailed, "if_last_position %d is in %s, and does not show whether the key's event at position %d of %s was read; append any event of the key without a condition, and read it again", lastPosition, shards[1], inPort.position, port)
 	default:
 		return inPort.position, nil
 	}
