@@ -298,6 +298,9 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 					record.finishTime = now
 					err = records.Put(queued.ID, record.encode())
 				}
+				if err == nil && record.outcome == Saved {
+					err = putFingerprint(tx, queued)
+				}
 				if err != nil {
 					return err
 				} else if record.outcome != Refused {

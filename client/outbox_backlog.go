@@ -19,10 +19,35 @@ func putFingerprint(tx *bbolt.Tx, queued OutboxEntry) error {
 		return nil
 	}
 	fingerprints, err := tx.CreateBucketIfNotExists(fingerprintBucket)
-	if err != nil {
+	if err != nil || bytes.Equal(fingerprints.Get(queued.ID), queued.Fingerprint) {
 		return err
 	}
 	return fingerprints.Put(queued.ID, queued.Fingerprint)
+}
+
+// annotationBucket maps an ID to the value of SetAnnotation. It is created on first use.
+var annotationBucket = []byte("annotations/1")
+
+// SetAnnotation durably stores a value of the caller for id, until that entry is pruned.
+func (o *Outbox) SetAnnotation(id, annotation []byte) error {
+	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
+		annotations, err := tx.CreateBucketIfNotExists(annotationBucket)
+		if err != nil {
+			return err
+		}
+		return annotations.Put(id, annotation)
+	}))
+}
+
+// GetAnnotation returns the value of the latest SetAnnotation for id, or nil.
+func (o *Outbox) GetAnnotation(id []byte) (annotation []byte, _ error) {
+	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
+		if annotations := tx.Bucket(annotationBucket); annotations != nil {
+			annotation = bytes.Clone(annotations.Get(id))
+		}
+		return nil
+	})
+	return annotation, o.convertError(err)
 }
 
 // VisitFingerprints passes visit the ID and Fingerprint of each entry whose ID starts with prefix, in order of ID, until it

@@ -111,7 +111,7 @@ func deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	}
 	for _, id := range expired {
 		err = cmp.Or(err, records.Delete(id))
-		for _, name := range [][]byte{backlogBucket, fingerprintBucket} {
+		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket} {
 			if bucket := tx.Bucket(name); bucket != nil {
 				err = cmp.Or(err, bucket.Delete(id))
 			}

@@ -42,3 +42,18 @@ Recognizing such lines instead could lose an equal event of another input.
 **Test.** The same script.
 
 **Cost.** About 200 bytes for each entry: the file of 100,000 lines grew from 34 to 55 MB. Entries that an earlier version saved have no fingerprint.
+
+## A second correction after that of a first line
+
+**Found by** an independent model-run review of the fix above.
+
+**Symptom.** `x b c d` was corrected to `a b c d`, and then to `a e c d`. `c` and `d` were saved twice.
+
+**Cause.** The later lines kept their IDs under the first line `x`, and nothing connected those with `a`.
+
+**Fix.** An input's first entry records the other inputs with which it has shared an event, and later runs check new lines against those too.
+Repeating an input also stores the fingerprints that an earlier version did not.
+
+**Tests.** The same script, and `TestEnqueueAddsMissingFingerprintOfSavedEntry`.
+
+**Cost.** One sync for each such pair of inputs.

@@ -23,6 +23,7 @@ const fingerprintBytes = 8
 // A line that repeats one under a new ID may also be another event with equal content. Queuing it would
 // double a copy, and skipping it would lose another event.
 type outboxBacklog struct {
+	app              *application
 	matcher          *outboxIDMatcher
 	idsByFingerprint map[[fingerprintBytes]byte][]string
 	// isMatched has the hash of each stored ID that an entry of this run's input has had.
@@ -32,6 +33,9 @@ type outboxBacklog struct {
 	pendingInputs [][4]byte
 	isInputSeen   map[[4]byte]bool
 	hasNewEntry   bool
+	// firstID names the input's first entry. Its annotation is relatedHashes: the concatenated first hashes
+	// of the other inputs with which one that begins so has shared an event.
+	firstID, relatedHashes []byte
 }
 
 // computeFingerprints returns fingerprintBytes for each event of queued.
@@ -57,7 +61,7 @@ func loadBacklog(app *application, matcher *outboxIDMatcher) (*outboxBacklog, er
 		app.printNotice("warning: a later run will not detect a corrected copy of the queued input: %v", err)
 	}
 	backlog := &outboxBacklog{
-		matcher: matcher, idsByFingerprint: map[[fingerprintBytes]byte][]string{},
+		app: app, matcher: matcher, idsByFingerprint: map[[fingerprintBytes]byte][]string{},
 		isMatched: map[uint64]bool{}, seed: maphash.MakeSeed(), isInputSeen: map[[4]byte]bool{},
 	}
 	for id, fingerprints := range fingerprintsByID {
@@ -85,11 +89,38 @@ func (b *outboxBacklog) loadInput(firstHash [4]byte, loadsAll bool) error {
 	})
 }
 
+// addInput reports whether firstHash is new to this run.
+func (b *outboxBacklog) addInput(firstHash [4]byte) bool {
+	if b.isInputSeen[firstHash] {
+		return false
+	}
+	b.pendingInputs, b.isInputSeen[firstHash] = append(b.pendingInputs, firstHash), true
+	return true
+}
+
+// linkInput makes this and later runs with the same first entry check their lines against the input that has id.
+func (b *outboxBacklog) linkInput(id []byte) {
+	if firstHash := parseOffset(id).firstHash; b.addInput(firstHash) {
+		b.relatedHashes = append(b.relatedHashes, firstHash[:]...)
+		if err := b.matcher.outbox.SetAnnotation(b.firstID, b.relatedHashes); err != nil {
+			b.app.printNotice("warning: a later run may not detect a corrected copy of this input: %v", err)
+		}
+	}
+}
+
 // observeMatch must get the match of each entry of the input, before checkEntry does.
 func (b *outboxBacklog) observeMatch(match outboxMatch) (err error) {
-	if firstHash := parseOffset(match.id).firstHash; !b.isInputSeen[firstHash] {
-		b.pendingInputs, b.isInputSeen[firstHash] = append(b.pendingInputs, firstHash), true
+	if b.firstID == nil {
+		b.firstID = match.id
+		b.addInput(parseOffset(match.id).firstHash)
+		if b.relatedHashes, err = b.matcher.outbox.GetAnnotation(match.id); err != nil {
+			return err
+		}
+		for hashes := b.relatedHashes; len(hashes) >= 4; hashes = hashes[4:] {
+			b.addInput([4]byte(hashes))
+		}
 	}
+	b.linkInput(match.id)
 	if match.hasRecord {
 		b.isMatched[maphash.Bytes(b.seed, match.id)] = true
 		return nil
@@ -129,6 +160,7 @@ func (b *outboxBacklog) checkEntry(match outboxMatch, fingerprints []byte) error
 				continue
 			}
 			if earlier, err := b.matcher.outbox.GetResult([]byte(id)); entry.GetCode(err) != entry.CodeNotFound && earlier.Outcome != client.Refused {
+				b.linkInput([]byte(id))
 				return newRepeatedEventError(earlier.Result)
 			}
 		}

@@ -187,7 +187,7 @@ func TestOutboxSavesEntriesBeforeItResolvesAllConditions(t *testing.T) {
 	t.Parallel()
 	cluster, _ := openPortAfterHold(t)
 	outbox := testutil.Must(client.OpenOutbox(t.TempDir(), "nl/ams"))
-	defer outbox.Close()
+	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
 	entries := make([]client.OutboxEntry, 100)
 	for index := range entries {
 		key := fmt.Appendf(nil, "drum%d", index)

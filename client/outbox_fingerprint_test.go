@@ -1,0 +1,26 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestEnqueueAddsMissingFingerprintOfSavedEntry(t *testing.T) {
+	f := newFixture(t, 1)
+	outbox := testutil.Must(client.OpenOutbox(t.TempDir(), shard))
+	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
+	queued := client.OutboxEntry{ID: []byte("id"), Events: []entry.Event{newEvent("first")}}
+	testutil.RequireNoError(t, outbox.Enqueue(queued))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	queued.Fingerprint = []byte("fingerprint")
+	testutil.RequireNoError(t, outbox.Enqueue(queued))
+	var stored string
+	testutil.RequireNoError(t, outbox.VisitFingerprints(queued.ID, func(_, fingerprint []byte) bool {
+		stored = string(fingerprint)
+		return true
+	}))
+	requireEqual(t, "fingerprint", stored, "fingerprint")
+}
