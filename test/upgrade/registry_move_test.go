@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -41,6 +42,19 @@ func TestReleasedFilesOfAMovedRegistryNeedATrustedSet(t *testing.T) {
 		setTrustedSets(t, r.TrustPath)
 		setTrustedSets(t, r.TrustPath, requireUnendorsed(t, r.Run("", arguments...)))
 		r.MustRun("", arguments...)
+	}
+}
+
+func TestFsckReportsNoDamageInAnIntactBackupOfAMovedRegistry(t *testing.T) {
+	r := extractArchive(t, movedRegistryArchive)
+	result := r.Run("", "fsck", "--backup", r.getPath("backup"))
+	requireUnendorsed(t, result)
+	if output := result.Stdout + result.Stderr; strings.Contains(output, "damaged") || !strings.Contains(output, "--trust") {
+		t.Fatalf("expected a refusal that names --trust and no damage: %s", result)
+	}
+	testutil.RequireNoError(t, os.Remove(r.getPath("backup", "heads", "nl.rtm.head")))
+	if result := r.Run("", "fsck", "--backup", r.getPath("backup")).RequireExitCode(t, 5); !strings.Contains(result.Stderr, "damaged") {
+		t.Fatalf("expected a report of damage: %s", result)
 	}
 }
 

@@ -32,7 +32,7 @@ type checker struct {
 
 // Check verifies the backup in directory without changing it: its checksums and hash chains, and that
 // every shard which a run has copied is present and reaches a majority-signed head. It also returns
-// the registry's shards that no run has copied.
+// the registry's shards that no run has copied. An otherwise intact backup whose registry lacks an endorsement is an error.
 func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onProgress func(recordCount int)) (reports []storage.Report, omitted []entry.ShardName, _ error) {
 	found, err := readManifest(directory)
 	if err != nil {
@@ -58,7 +58,8 @@ func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onPr
 	}
 	log := verifier.RegistryLog{Records: c.registryRecords, Head: c.heads[registryName]}
 	state, registryErr := log.Verify(found.Country, verifier.Trust{RegistryIDs: map[string]entry.Hash{found.Country: found.RegistryID}, ReplicaSets: trustedSets})
-	if registryErr != nil {
+	isUnendorsed := registryErr != nil && state != nil && state.VerifyHead(registryName, log.Head) == nil
+	if registryErr != nil && !isUnendorsed {
 		state = nil
 		c.headErrors[registryName] = cmp.Or(c.headErrors[registryName], registryErr)
 	}
@@ -68,6 +69,9 @@ func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onPr
 		if err := c.checkHead(reports[i].Shard, state); err != nil && reports[i].IsIntact() {
 			reports[i].HeadError = err.Error()
 		}
+	}
+	if isUnendorsed && !slices.ContainsFunc(reports, func(report storage.Report) bool { return !report.IsIntact() }) {
+		return nil, nil, fmt.Errorf("the files in %s match their heads, but the heads verify only with a trust file, given with --trust: %w", directory, registryErr)
 	}
 	if state != nil {
 		for _, definition := range state.ListShards() {
