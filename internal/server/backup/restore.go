@@ -70,7 +70,18 @@ func (b *Backup) RestoreShard(ctx context.Context, state *registry.State, name e
 		if err := target.StartAt(start, nil); err != nil {
 			return err
 		}
-		restored, err = target.BackfillAndRestoreVerifier(ctx, head.Size, observedCopy{storage.Copy{Records: source}, onProgress})
+		copies := []batch.Copy{observedCopy{storage.Copy{Records: source}, onProgress}}
+		// If the records that target had reach the head, no backfill checks them.
+		if target.GetFirstPosition() == entry.GenesisPosition {
+			damage, err := target.Scrub(ctx, storage.Range{From: entry.GenesisPosition, To: head.Size})
+			if err == nil {
+				err = target.Repair(ctx, damage, batch.ListRotations(copies)...)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		restored, err = target.BackfillAndRestoreVerifier(ctx, head.Size, copies...)
 		return err
 	})
 	return restored, err

@@ -15,8 +15,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -28,6 +30,8 @@ type Restorer struct {
 	self     entry.Node
 	backup   *backup.Backup
 	store    *storage.Store
+	// hasLoggedEntries holds the groups that have entries in the write-ahead log.
+	hasLoggedEntries map[uint64]bool
 }
 
 // RestoreResult describes a replica after Restorer.RestoreShard.
@@ -82,6 +86,9 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, lo
 	if err := createMissingLog(config.fillDefaults(), r.Registry, logger); err != nil {
 		return nil, err
 	}
+	if r.hasLoggedEntries, err = findGroupsWithEntries(config); err != nil {
+		return nil, err
+	}
 	registryCopy, err := registrycopy.Open(r.store, initial, logger, config.TrustedReplicaSets...)
 	if err != nil {
 		return nil, err
@@ -119,6 +126,19 @@ func createMissingLog(config Config, state *registry.State, logger *slog.Logger)
 		return err
 	}
 	return log.Close()
+}
+
+// findGroupsWithEntries returns the groups that have entries in the intact records of the write-ahead log.
+func findGroupsWithEntries(config Config) (map[uint64]bool, error) {
+	groups := map[uint64]bool{}
+	_, err := wal.Check(filepath.Join(config.DataDirectory, walDirectory), "", func(_ uint64, record wal.Record) error {
+		groups[record.Group] = groups[record.Group] || replica.HasRecordProposals(record.Data)
+		return nil
+	})
+	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); err != nil && !isCorrupt {
+		return nil, fmt.Errorf("read the write-ahead log: %w", err)
+	}
+	return groups, nil
 }
 
 // ListShards returns the shards, the registry included, of which the node has a replica in Registry.
@@ -170,6 +190,11 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 		return result, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
+	if target.GetPosition() == 0 {
+		if err := r.checkEmptyStore(name, target); err != nil {
+			return result, err
+		}
+	}
 	if target.GetPosition() == 0 || shard.IsRestoreInterrupted(target) {
 		var restored *verifier.Verifier
 		if restored, err = r.backup.RestoreShard(ctx, r.Registry, name, target, onProgress); err != nil {
@@ -183,6 +208,28 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 	result.Shard, result.Position = name, target.GetPosition()
 	result.ChainHash, err = target.GetChainHash(result.Position)
 	return result, err
+}
+
+// checkEmptyStore fails if the write-ahead log, or what a salvage of target has set aside, may hold records that the backup lacks.
+func (r *Restorer) checkEmptyStore(name entry.ShardName, target *storage.ShardStore) error {
+	const remedy = "start the node to keep them, or move its data_directory aside and restore again"
+	if r.hasLoggedEntries[shard.ComputeGroup(target.GetShardID())] {
+		return entry.Errorf(entry.CodeAlreadyExists, "the node's write-ahead log has entries that may be newer than the backup; %s", remedy)
+	}
+	salvagedPosition := target.GetSalvagedPosition()
+	if salvagedPosition == 0 {
+		return nil
+	}
+	actual, prefixErr := target.GetPrefixChainHash()
+	return r.backup.ReadShard(name, target.GetShardID(), func(records *storage.ShardStore, head proof.Head) error {
+		if salvagedPosition <= head.Size && prefixErr == nil {
+			if expected, err := records.GetChainHash(target.GetPrefixPosition()); err != nil || actual == expected {
+				return err
+			}
+		}
+		return entry.Errorf(entry.CodeAlreadyExists, "the node has set aside records up to position %d that the backup, which ends at position %d, is not known to include; %s",
+			salvagedPosition, head.Size, remedy)
+	})
 }
 
 // discardLongerRestore empties target if its interrupted restore was from a longer backup, whose stubs may cite

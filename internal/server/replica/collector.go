@@ -62,7 +62,7 @@ func (r *Replica) queryReports() {
 		}
 		for _, node := range r.reports.listQueriedNodes() {
 			if r.getPeer(node).IsAlive {
-				r.reports.sendReport(node, purpose, s.nonce, logFragment{})
+				r.reports.sendReport(node, purpose, s.nonce, logFragment{}, 0)
 			}
 		}
 	}
@@ -136,12 +136,17 @@ func (r *Replica) sendAnswer(query *report) {
 		}
 		continuation = sources.findContinuation(query.generation, query.last)
 	}
-	r.reports.sendReport(getNode(query.id), purposeAnswer, query.nonce, continuation)
+	var salvagedPosition uint64
+	if query.acceptsSalvagedPosition && r.config.GetSalvagedPosition != nil {
+		salvagedPosition = r.config.GetSalvagedPosition()
+	}
+	r.reports.sendReport(getNode(query.id), purposeAnswer, query.nonce, continuation, salvagedPosition)
 }
 
-func (c *reportCollector) sendReport(to NodeID, purpose reportPurpose, nonce uint64, continuation logFragment) {
+func (c *reportCollector) sendReport(to NodeID, purpose reportPurpose, nonce uint64, continuation logFragment, salvagedPosition uint64) {
 	own := c.buildReport()
 	own.purpose, own.nonce, own.continuation = purpose, nonce, continuation
+	own.acceptsSalvagedPosition, own.hasSalvagedPosition, own.salvagedPosition = true, salvagedPosition > 0, salvagedPosition
 	own.isResigning = own.isUnconfirmed && c.now.Monotonic-c.startedAt > confirmationTimeout
 	c.effects.Messages = append(c.effects.Messages, Message{To: to, Parts: encodeReport(own)})
 }

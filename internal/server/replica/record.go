@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -100,6 +101,12 @@ func GetRecordNode(data []byte) NodeID {
 	d := newDecoder(data)
 	d.readFlags()
 	return getNode(d.ReadUvarint())
+}
+
+// HasRecordProposals reports whether a WAL record holds entries of the shard's log.
+func HasRecordProposals(data []byte) bool {
+	record, err := decodeRecord(data)
+	return err == nil && slices.ContainsFunc(record.entries, isProposal)
 }
 
 // replay is the state that a sequence of WAL records describes, relative to a stored apply point.

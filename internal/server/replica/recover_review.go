@@ -34,6 +34,8 @@ type peerRecords struct {
 	// generation is that of its logVersion.
 	generation          uint64
 	hasUnappliedEntries bool
+	// salvagedPosition ends the records that its store has set aside, whose root is unknown.
+	salvagedPosition uint64
 }
 
 func (p *RecoveryPlan) isEqual(other *RecoveryPlan) bool {
@@ -51,7 +53,7 @@ func (c *reportCollector) buildRecoveryPlan() *RecoveryPlan {
 	for _, p := range c.listReports() {
 		plan.peers = append(plan.peers, peerRecords{
 			node: getNode(p.id), position: p.position, root: p.root, generation: p.getDataThrough(p.last).generation,
-			hasUnappliedEntries: !p.hasEndPosition || p.endPosition > p.position,
+			hasUnappliedEntries: !p.hasEndPosition || p.endPosition > p.position, salvagedPosition: p.salvagedPosition,
 		})
 	}
 	for _, p := range append(c.listReports(), own) {
@@ -145,6 +147,8 @@ func (p *RecoveryPlan) describeConflict(log *replayedLog, peer peerRecords) stri
 	switch {
 	case !isIncluded:
 		return fmt.Sprintf("records up to position %d", peer.position)
+	case peer.salvagedPosition > log.getEndPosition():
+		return fmt.Sprintf("records of a damaged store up to position %d", peer.salvagedPosition)
 	case peer.generation != 0 && !isSameGeneration && peer.hasUnappliedEntries && p.version.generation != 0 && p.mayBeSuperseded:
 		return fmt.Sprintf("entries of another recovery after position %d", peer.position)
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	Records [][]byte
 	// Point is the [Applier.GetPoint] of the stored state.
 	Point ApplyPoint
+	// GetSalvagedPosition, if not nil, returns the last record that the store has set aside after damage, or 0.
+	GetSalvagedPosition func() uint64
 	// IsNew is true if the data directory has been intact since before the shard was created, so
 	// that holding nothing does not mean having lost something. A shard is founded when every node
 	// of its only replica set holds nothing and at least one of them has IsNew.

@@ -42,6 +42,8 @@ type report struct {
 	fragmentEnd logVersion
 	// continuation extends the log of a recipient whose query acceptsFragments.
 	continuation logFragment
+	// salvagedPosition is the sender's Config.GetSalvagedPosition. It is encoded only if hasSalvagedPosition.
+	salvagedPosition uint64
 
 	hasLog, isNew, isUnconfirmed, isRecovering, isLeader bool
 	// isResigning asks the leader to remove the sender, which cannot confirm its disk.
@@ -51,10 +53,15 @@ type report struct {
 	// hasAcknowledgedEntries says that the sender knows of no loss of an entry that it has acknowledged.
 	hasAcknowledgedEntries bool
 	hasEndPosition         bool
+	// acceptsSalvagedPosition says that the sender can decode an answer with hasSalvagedPosition.
+	acceptsSalvagedPosition, hasSalvagedPosition bool
 }
 
 func (p *report) listFlags() []*bool {
-	return []*bool{&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning, &p.hasLostWrites, &p.hasAcknowledgedEntries, &p.hasEndPosition}
+	return []*bool{
+		&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning, &p.hasLostWrites, &p.hasAcknowledgedEntries, &p.hasEndPosition,
+		&p.acceptsSalvagedPosition, &p.hasSalvagedPosition,
+	}
 }
 
 func encodeReport(p *report) [][]byte {
@@ -67,6 +74,9 @@ func encodeReport(p *report) [][]byte {
 	buffer = appendLogVersion(appendNumbers(buffer, p.last.term, p.last.index, p.position), p.applied)
 	buffer = appendLogVersion(append(appendNumbers(buffer, p.endPosition), p.root[:]...), p.fragmentEnd)
 	buffer = codec.AppendList(appendMembership(buffer, p.membership), p.pending, appendMembership)
+	if p.hasSalvagedPosition {
+		buffer = appendNumbers(buffer, p.salvagedPosition)
+	}
 	log := &p.continuation.log
 	return appendEntryParts(appendLogVersion(buffer, logVersion{p.continuation.generation, log.base}), log.entries)
 }
@@ -80,6 +90,9 @@ func (d *decoder) readReport() *report {
 	p.endPosition, p.root, p.fragmentEnd = d.ReadUvarint(), d.readHash(), d.readLogVersion()
 	p.membership = d.readMembership()
 	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })
+	if p.hasSalvagedPosition {
+		p.salvagedPosition = d.ReadUvarint()
+	}
 	previous := d.readLogVersion()
 	if entries := d.readEntries(previous.last.index); previous.last.index <= maxCounter {
 		p.continuation = newLogFragment(previous.generation, previous.last, entries)

@@ -40,13 +40,11 @@ func (s *Runner) restoreApplier() (point applyPoint, err error) {
 func (s *Runner) restoreSalvagedRecords() (applyPoint, error) {
 	state, err := s.store.VerifySalvagedRecords(s.ctx)
 	if err != nil {
-		s.logger.Warn("the salvaged records do not verify, and stay set aside until a peer repairs them", "error", err)
+		s.logger.Warn("the salvaged records do not verify, and stay set aside until a peer repairs them or a recovery verifies them", "error", err)
 		return s.restoreApplier()
 	}
-	if err = s.store.StartAt(getStart(state), nil); err == nil {
-		err = FinishRestore(s.store, state)
-	}
-	if err != nil {
+	// Without an apply point in the same write, a crash would leave what a later restore may discard as its own.
+	if err := s.store.StartAt(getStart(state), encodeRestoredPoint(state)); err != nil {
 		return applyPoint{}, err
 	}
 	return s.restoreApplier()

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -13,7 +14,7 @@ import (
 
 // Recover runs [replica.Replica.Recover] to its end. It returns the last review, if there was one.
 func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest) (*replica.RecoveryReview, error) {
-	if err := s.resumeSalvagedPrefix(ctx, request.AcceptLossAfter); err != nil {
+	if err := s.resumeSalvagedPrefix(ctx, request); err != nil {
 		return nil, err
 	}
 	request.Shard, request.GetNodeName = s.name, s.getNodeName
@@ -57,9 +58,9 @@ func (s *Runner) RestoreRegistry(ctx context.Context, review *replica.RecoveryRe
 	return s.restoreReplica(ctx, review, state, func(snapshot replica.Snapshot) error { return s.installRecords(snapshot, batches, state) })
 }
 
-// resumeSalvagedPrefix fails while a salvage has set aside later records than the replica's, unless acceptLossAfter
-// is the last position that verifies. The replica then is a restored one at that position.
-func (s *Runner) resumeSalvagedPrefix(ctx context.Context, acceptLossAfter *uint64) error {
+// resumeSalvagedPrefix fails while a salvage has set aside later records than the replica's, unless request accepts the loss
+// after the last position that verifies, or all verify and reach its heads. The replica then is a restored one at that position.
+func (s *Runner) resumeSalvagedPrefix(ctx context.Context, request replica.RecoveryRequest) error {
 	applied, salvaged := s.GetApplied().Position, s.store.GetSalvagedPosition()
 	if salvaged <= applied {
 		return nil
@@ -69,7 +70,9 @@ func (s *Runner) resumeSalvagedPrefix(ctx context.Context, acceptLossAfter *uint
 		return entry.Errorf(entry.CodeNotLeader, "node %s cannot verify its damaged store of shard %s: %v", s.getNodeName(s.env.Self), s.name, err)
 	}
 	position := max(applied, state.GetPosition())
-	if acceptLossAfter == nil || *acceptLossAfter != position {
+	isComplete := position == salvaged && request.AcceptsLossAfterHeads &&
+		!slices.ContainsFunc(request.Heads, func(head proof.Head) bool { return head.Size > position })
+	if !isComplete && (request.AcceptLossAfter == nil || *request.AcceptLossAfter != position) {
 		return entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d; "+
 			"if no other node or backup has more, copy that disk and accept the loss with --accept-loss-after %s=%d", s.getNodeName(s.env.Self), salvaged, position, s.name, position)
 	}
@@ -86,6 +89,9 @@ func (s *Runner) restoreReplica(ctx context.Context, review *replica.RecoveryRev
 		if snapshot == nil || !s.applyCalls.post(func() {
 			err := install(*snapshot)
 			s.raftCalls.post(func() { s.replica.ReportSnapshot(err == nil) })
+			if err == nil {
+				s.signHead(snapshot.Point.Position, snapshot.Point.Root)
+			}
 			answerRequest(tag, answer{err: entry.AsError(err)})
 		}) {
 			answerRequest(tag, answer{err: entry.Errorf(entry.CodeNotReady, "the replica of %s changed during the recovery; run recover again", s.name)})

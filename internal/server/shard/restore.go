@@ -18,8 +18,12 @@ func IsRestoreInterrupted(store *storage.ShardStore) bool {
 // FinishRestore makes the records in store, which state has verified, those of a restored replica.
 // It has never reached a majority, so it also compacts before it serves any record.
 func FinishRestore(store *storage.ShardStore, state *verifier.Verifier) error {
+	return store.Sync(state.GetPosition(), encodeRestoredPoint(state))
+}
+
+func encodeRestoredPoint(state *verifier.Verifier) []byte {
 	point := applyPoint{scrub: history.ScrubProgress{CompletedAt: time.Now().UnixMicro()}, applierState: replica.EncodeRestoredState(state)}
-	return store.Sync(state.GetPosition(), point.encode())
+	return point.encode()
 }
 
 // ListLiveGrants returns the root keys and the grants that are valid at the last applied position.

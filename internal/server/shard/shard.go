@@ -180,7 +180,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	}
 	config := replica.Config{
 		Node: env.Self, ShardID: s.id, Genesis: definition.Genesis, Placement: placement,
-		Monitor: env.Monitor, Clock: env.Clock, Logger: s.logger, Point: s.applier.GetPoint(),
+		Monitor: env.Monitor, Clock: env.Clock, Logger: s.logger, Point: s.applier.GetPoint(), GetSalvagedPosition: s.store.GetSalvagedPosition,
 		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: isNew && s.store.GetSalvagedPosition() == 0,
 	}
 	rand.Read(config.Seed[:])

@@ -176,6 +176,14 @@ func (s *ShardStore) GetPrefixPosition() uint64 {
 	return 0
 }
 
+// GetPrefixChainHash returns the chain hash at GetPrefixPosition.
+func (s *ShardStore) GetPrefixChainHash() (entry.Hash, error) {
+	if _, prefix := s.getLogs(); prefix != nil && prefix.base == 0 {
+		return prefix.getChainHash(prefix.getPosition())
+	}
+	return s.id, nil
+}
+
 // GetSalvagedPosition returns the last of the records that SalvageShard has set aside and StartAt has not reused, or 0.
 func (s *ShardStore) GetSalvagedPosition() uint64 { return s.state.Load().getSalvagedPosition() }
 

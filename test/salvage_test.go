@@ -1,0 +1,122 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+const (
+	damagedKey   = "damaged-record"
+	damagedEvent = `{"key":"` + damagedKey + `","type":"gate_in"}`
+)
+
+// salvageLastReplica stops all nodes, and wipes all but the first. It leaves that one's store of nl/rtm as a start
+// does that is killed after the salvage. With damagesRecord, the record of damagedEvent fails its checksum.
+func salvageLastReplica(t *testing.T, cluster *harness.Cluster, damagesRecord bool) {
+	t.Helper()
+	shardID, directory := testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm")), filepath.Join(cluster.Nodes[0].DataDirectory, "storage")
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	cluster.Nodes[0].Stop()
+	wipeNodes(t, cluster.Nodes[1:]...)
+	if damagesRecord {
+		path := testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "nl.rtm", "*", "*.records")))[0]
+		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(damagedKey), bytes.ToUpper([]byte(damagedKey))), 0o600))
+	}
+	store := testutil.Must(storage.Open(directory, storage.Options{Logger: slog.New(slog.DiscardHandler)}))
+	_, err := store.SalvageShard("nl/rtm", shardID)
+	testutil.RequireNoError(t, errors.Join(err, store.Close()))
+}
+
+func runShardRestore(cluster *harness.Cluster, process *devcluster.Process, directory string) harness.Result {
+	return cluster.Run("", "restore", "nl/rtm", directory, "--config", process.Command[slices.Index(process.Command, "--config")+1])
+}
+
+func requireRestoreRefusal(t *testing.T, cluster *harness.Cluster, directory, reason string) {
+	t.Helper()
+	if result := runShardRestore(cluster, cluster.Nodes[0], directory).RequireExitCode(t, 3); !strings.Contains(result.Stderr, reason) {
+		t.Fatalf("expected a refusal with %q: %s", reason, result)
+	}
+}
+
+func TestRestoreKeepsSalvagedRecordsBeyondTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", directory)
+	receipts := appendForReceipts(t, cluster, 10)
+	salvageLastReplica(t, cluster, false)
+	requireRestoreRefusal(t, cluster, directory, "up to position 11")
+	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", "nl/rtm=11")
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRestoreKeepsEntriesOfTheWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.TempDir()
+	process := cluster.Nodes[0]
+	cluster.MustRun("", "backup", "nl/*", directory)
+	process.Stop()
+	// The periodic wipe of the write-ahead log may precede the kill.
+	harness.WaitUntil(t, "the write-ahead log holds the event", func() bool {
+		cluster.MustStart(process)
+		cluster.MustRun(`{"key":"logged-event","type":"gate_in"}`, "append", "nl/rtm")
+		process.Kill()
+		return slices.ContainsFunc(testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*"))), func(path string) bool {
+			return bytes.Contains(testutil.Must(os.ReadFile(path)), []byte("logged-event"))
+		})
+	})
+	// A store is empty until its first sync.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm")))
+	requireRestoreRefusal(t, cluster, directory, "write-ahead log")
+}
+
+func TestRestoreRepairsSalvagedRecordsThatEndWithTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.TempDir()
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	receipts := appendForReceipts(t, cluster, 10)
+	cluster.MustRun("", "backup", "nl/*", directory)
+	salvageLastReplica(t, cluster, true)
+	runShardRestore(cluster, cluster.Nodes[0], directory).RequireExitCode(t, 0)
+	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun("", "recover", "nl/*", "--head", filepath.Join(directory, "heads"))
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRecoverVerifiesTheRecordsOfAnInterruptedSalvage(t *testing.T) {
+	t.Parallel()
+	cluster, headPath := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), filepath.Join(t.TempDir(), "known.head")
+	cluster.MustRun("", "audit", "nl/rtm", "--save-head", headPath)
+	receipts := appendForReceipts(t, cluster, 10)
+	salvageLastReplica(t, cluster, false)
+	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath)
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRecoverNamesAPeerWithLaterSalvagedRecords(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", directory)
+	appendForReceipts(t, cluster, 10)
+	salvageLastReplica(t, cluster, true)
+	restoreOnNode(cluster, cluster.Nodes[1], directory)
+	cluster.MustStart(cluster.Nodes...)
+	headPath := filepath.Join(directory, "heads", "nl.rtm.head")
+	waitForRecoverRefusal(t, cluster, "node nl-1 holds records of a damaged store up to position 15", "nl/rtm", "--head", headPath)
+	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
+	requireReceiptsInLog(t, cluster, receipts)
+}
