@@ -30,6 +30,7 @@ func TestCompactNamesTheObjectsOfALostShardWithItsName(t *testing.T) {
 	cluster.MustRun("", "compact", shard)
 	path := createObject("nl.rtm-0123456789abcdef")
 	requireOutput(t, cluster.Run("", "compact", shard).RequireExitCode(t, 3), "nl.rtm-0123456789abcdef")
+	waitForProblem(t, cluster, "nl.rtm-0123456789abcdef")
 	waitForProblem(t, cluster, "object_unknown")
 	testutil.RequireNoError(t, os.Remove(path))
 	cluster.MustRun("", "compact", shard)

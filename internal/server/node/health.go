@@ -37,6 +37,7 @@ const (
 	problemDuplicateNode       = "duplicate_node"
 	problemFormerReplicaFork   = "former_replica_fork"
 	problemNodeRemoved         = "node_removed"
+	problemObjectUnknown       = "object_unknown"
 	problemLogErasureOverdue   = "log_erasure_overdue"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
 	problemRegistryFork        = "registry_fork"
@@ -52,6 +53,7 @@ var remedies = map[string]string{
 	problemDuplicateNode:       "stop the process that does not run at that node's address in the registry",
 	problemFormerReplicaFork:   "the shard was recovered without records that this node keeps, and erasures do not reach them; save this disk and replace it",
 	problemNodeRemoved:         "stop this node and delete its data_directory",
+	problemObjectUnknown:       "no erasure reaches them; if a restore lost that shard, move or delete them",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
 	problemRegistryFork:        "this node applies no change of the registry; if the registry was recovered without this node, save this disk and replace it",

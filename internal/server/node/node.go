@@ -318,7 +318,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
