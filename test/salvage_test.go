@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -33,7 +34,12 @@ func salvageLastReplica(t *testing.T, cluster *harness.Cluster, damagesRecord bo
 		path := testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "nl.rtm", "*", "*.records")))[0]
 		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(damagedKey), bytes.ToUpper([]byte(damagedKey))), 0o600))
 	}
-	store := testutil.Must(storage.Open(directory, storage.Options{Logger: slog.New(slog.DiscardHandler)}))
+	salvageStore(t, cluster.Nodes[0], shardID)
+}
+
+func salvageStore(t *testing.T, process *devcluster.Process, shardID entry.Hash) {
+	t.Helper()
+	store := testutil.Must(storage.Open(filepath.Join(process.DataDirectory, "storage"), storage.Options{Logger: slog.New(slog.DiscardHandler)}))
 	_, err := store.SalvageShard("nl/rtm", shardID)
 	testutil.RequireNoError(t, errors.Join(err, store.Close()))
 }
@@ -79,6 +85,22 @@ func TestRestoreKeepsEntriesOfTheWriteAheadLog(t *testing.T) {
 	// A store is empty until its first sync.
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm")))
 	requireRestoreRefusal(t, cluster, directory, "write-ahead log")
+}
+
+func TestRestoreRefusesSalvagedStubsWhoseTombstoneTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.TempDir()
+	cluster.MustRun(`{"key":"erased","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	cluster.MustRun("", "compact", "nl/rtm")
+	shardID := testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
+	cluster.Nodes[0].Stop()
+	const headerBytes, rowBytes = 57, 40
+	path := testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.table")))[0]
+	testutil.RequireNoError(t, os.Truncate(path, headerBytes+2*rowBytes))
+	salvageStore(t, cluster.Nodes[0], shardID)
+	requireRestoreRefusal(t, cluster, directory, "tombstone at position 3")
 }
 
 func TestRestoreRepairsSalvagedRecordsThatEndWithTheBackup(t *testing.T) {

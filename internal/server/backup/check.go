@@ -104,6 +104,9 @@ func (c *checker) addRecord(name entry.ShardName, record entry.Record, chainHash
 	if record.Position > c.heads[name].Size {
 		return
 	}
+	if cited := storage.FindCitedPosition(record.Data); cited > c.heads[name].Size && c.headErrors[name] == nil {
+		c.headErrors[name] = fmt.Errorf("it ends before position %d, which the stub at position %d cites", cited, record.Position)
+	}
 	if c.frontiers[name].Append(chainHash); name.IsRegistry() {
 		record.Data = bytes.Clone(record.Data)
 		c.registryRecords = append(c.registryRecords, record)

@@ -3,7 +3,9 @@ package backup
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -32,5 +34,20 @@ func TestCheckReportsAStubThatCitesAPositionBeyondTheBackup(t *testing.T) {
 		return slices.Equal(report.Damage.Ranges, []storage.Range{{From: position, To: position}})
 	}) {
 		t.Fatalf("Check returned %+v, %v; expected damage at position %d", reports, err, position)
+	}
+}
+
+func TestCheckReportsAStubWhoseTombstoneFollowsTheHead(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	position := log.Admin.AppendEvent("scan", "erased", "payload")
+	head := log.GetHead()
+	tombstone := log.Admin.EraseKey("erased")
+	records := slices.Clone(log.ListRecords(1, tombstone))
+	records[position-1].Data, _ = entry.EraseEvents(log.ID, records[position-1].Data, func(int, entry.KeyHash) uint64 { return tombstone })
+	writeBackup(t, directory, log, records)
+	testutil.RequireNoError(t, os.WriteFile(getHeadPath(directory, log.Name), head.Encode(), 0o600))
+	reports, _, err := Check(t.Context(), directory, nil, func(int) {})
+	if err != nil || !slices.ContainsFunc(reports, func(report storage.Report) bool { return strings.Contains(report.HeadError, "stub") }) {
+		t.Fatalf("Check returned %+v, %v; expected a HeadError for the stub at position %d", reports, err, position)
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -54,11 +55,18 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 		return nil, err
 	}
 	report := &CheckReport{}
+	// A tombstone that the store holds has its position, and so justifies no stub that cites a later one.
+	isStoredTombstone := map[entry.Hash]bool{}
+	addTombstone := func(_ entry.ShardName, record entry.Record, _ entry.Hash) {
+		if decoded, err := entry.Decode(record.Data); err == nil && decoded.Tombstone != nil {
+			isStoredTombstone[sha256.Sum256(record.Data)] = true
+		}
+	}
 	// The storage comes first, because its lock shows whether the node is running. A node that has
 	// never started has none.
 	directory := filepath.Join(config.DataDirectory, storageDirectory)
 	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) {
-		if report.Shards, err = storage.Check(ctx, directory, storage.Options{}, onProgress); err != nil {
+		if report.Shards, err = storage.CheckRecords(ctx, directory, storage.Options{}, onProgress, addTombstone); err != nil {
 			return nil, err
 		}
 	}
@@ -75,7 +83,7 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 	log, err := wal.Check(filepath.Join(config.DataDirectory, walDirectory), markerPath, func(_ uint64, record wal.Record) error {
 		report.LogRecordCount++
 		if targets := targetsByGroup[record.Group]; targets != nil {
-			for _, tombstone := range replica.ListRecordTombstones(record.Data) {
+			for _, tombstone := range replica.ListRecordTombstones(record.Data, func(encoded []byte) bool { return isStoredTombstone[sha256.Sum256(encoded)] }) {
 				for _, target := range tombstone.Targets {
 					targets[target] = true
 				}

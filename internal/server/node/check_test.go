@@ -22,17 +22,34 @@ func TestCheckAcceptsAnUnsyncedStubOnlyWithItsTombstoneInTheLog(t *testing.T) {
 			tombstone := writer.appendEntry(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}}).Position
 			c.stopNodes(node)
 
-			store := requireValue(storage.Open(filepath.Join(node.config.DataDirectory, storageDirectory), storage.Options{}))(t)
-			page, _, err := requireValue(store.OpenShard(testShard, writer.shardID))(t).ReadRecords(1, position, 1<<20)
-			testutil.RequireNoError(t, errors.Join(err, store.RemoveShard(testShard)))
-			records := requireValue(entry.DecodeRecords(1, page))(t)
-			records[position-1].Data, _ = entry.EraseEvents(writer.shardID, records[position-1].Data, func(int, entry.KeyHash) uint64 { return tombstone })
-			shortened := requireValue(store.OpenShard(testShard, writer.shardID))(t)
-			testutil.RequireNoError(t, shortened.Append(logtest.VerifyRecords(verifier.New(writer.shardID), records)))
-			testutil.RequireNoError(t, errors.Join(shortened.Sync(position, nil), store.Close()))
+			endStoreWithStub(t, node.config, writer.shardID, position, tombstone)
 			if report := requireValue(Check(t.Context(), node.config, func(int) {}))(t); report.IsIntact() != isExpectedIntact {
 				t.Fatalf("the report is %+v, expected IsIntact to be %t", report, isExpectedIntact)
 			}
 		})
 	}
+}
+
+func TestCheckAcceptsNoStoredTombstoneForAnUnsyncedStub(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	node, writer := c.nodes[0], c.writers[testShard]
+	writer.appendEntry(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.HashKey(writer.shardID, []byte("stubbed"))}}}})
+	position := writer.appendEntry(newEventEntry("stubbed", "payload")).Position
+	c.stopNodes(node)
+	endStoreWithStub(t, node.config, writer.shardID, position, position+100)
+	if report := requireValue(Check(t.Context(), node.config, func(int) {}))(t); report.IsIntact() {
+		t.Fatalf("the report is %+v, expected damage at position %d", report, position)
+	}
+}
+
+// endStoreWithStub truncates the store of testShard after position, whose events become stubs that cite tombstone.
+func endStoreWithStub(t *testing.T, config Config, shardID entry.Hash, position, tombstone uint64) {
+	store := requireValue(storage.Open(filepath.Join(config.DataDirectory, storageDirectory), storage.Options{}))(t)
+	page, _, err := requireValue(store.OpenShard(testShard, shardID))(t).ReadRecords(1, position, 1<<20)
+	testutil.RequireNoError(t, errors.Join(err, store.RemoveShard(testShard)))
+	records := requireValue(entry.DecodeRecords(1, page))(t)
+	records[position-1].Data, _ = entry.EraseEvents(shardID, records[position-1].Data, func(int, entry.KeyHash) uint64 { return tombstone })
+	shortened := requireValue(store.OpenShard(testShard, shardID))(t)
+	testutil.RequireNoError(t, shortened.Append(logtest.VerifyRecords(verifier.New(shardID), records)))
+	testutil.RequireNoError(t, errors.Join(shortened.Sync(position, nil), store.Close()))
 }

@@ -191,7 +191,7 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	if target.GetPosition() == 0 {
-		if err := r.checkEmptyStore(name, target); err != nil {
+		if err := r.checkEmptyStore(ctx, name, target); err != nil {
 			return result, err
 		}
 	}
@@ -211,7 +211,7 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 }
 
 // checkEmptyStore fails if the write-ahead log, or what a salvage of target has set aside, may hold records that the backup lacks.
-func (r *Restorer) checkEmptyStore(name entry.ShardName, target *storage.ShardStore) error {
+func (r *Restorer) checkEmptyStore(ctx context.Context, name entry.ShardName, target *storage.ShardStore) error {
 	const remedy = "start the node to keep them, or move its data_directory aside and restore again"
 	if r.hasLoggedEntries[shard.ComputeGroup(target.GetShardID())] {
 		return entry.Errorf(entry.CodeAlreadyExists, "the node's write-ahead log has entries that may be newer than the backup; %s", remedy)
@@ -220,15 +220,21 @@ func (r *Restorer) checkEmptyStore(name entry.ShardName, target *storage.ShardSt
 	if salvagedPosition == 0 {
 		return nil
 	}
-	actual, prefixErr := target.GetPrefixChainHash()
+	actual, hashErr := target.GetPrefixChainHash()
+	citedPosition, scanErr := target.FindPrefixCitedPosition(ctx)
 	return r.backup.ReadShard(name, target.GetShardID(), func(records *storage.ShardStore, head proof.Head) error {
-		if salvagedPosition <= head.Size && prefixErr == nil {
-			if expected, err := records.GetChainHash(target.GetPrefixPosition()); err != nil || actual == expected {
-				return err
-			}
+		expected, err := records.GetChainHash(min(target.GetPrefixPosition(), head.Size))
+		if err != nil {
+			return err
 		}
-		return entry.Errorf(entry.CodeAlreadyExists, "the node has set aside records up to position %d that the backup, which ends at position %d, is not known to include; %s",
-			salvagedPosition, head.Size, remedy)
+		if salvagedPosition > head.Size || actual != expected || hashErr != nil || scanErr != nil {
+			return entry.Errorf(entry.CodeAlreadyExists, "the node has set aside records up to position %d that the backup, which ends at position %d, is not known to include; %s",
+				salvagedPosition, head.Size, remedy)
+		}
+		if citedPosition > head.Size {
+			return entry.Errorf(entry.CodeAlreadyExists, "the node has set aside stubs of a tombstone at position %d, but the backup ends at position %d; %s", citedPosition, head.Size, remedy)
+		}
+		return nil
 	})
 }
 

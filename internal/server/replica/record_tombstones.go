@@ -7,7 +7,8 @@ import (
 )
 
 // ListRecordTombstones returns the tombstones that the Raft entries of a WAL record propose, without their verdicts.
-func ListRecordTombstones(data []byte) (tombstones []*entry.Tombstone) {
+// It omits those whose encoded entry satisfies isExcluded.
+func ListRecordTombstones(data []byte, isExcluded func([]byte) bool) (tombstones []*entry.Tombstone) {
 	record, err := decodeRecord(data)
 	if err != nil {
 		return nil
@@ -15,7 +16,8 @@ func ListRecordTombstones(data []byte) (tombstones []*entry.Tombstone) {
 	for _, proposal := range record.entries {
 		d := newDecoder(proposal.GetData())
 		for _, _, count := d.readProposalHeader(); count > 0 && proposal.GetType() == raftpb.EntryNormal; count-- {
-			if decoded, err := entry.Decode(d.ReadBytes()); err == nil && decoded.Tombstone != nil {
+			encoded := d.ReadBytes()
+			if decoded, err := entry.Decode(encoded); err == nil && decoded.Tombstone != nil && !isExcluded(encoded) {
 				tombstones = append(tombstones, decoded.Tombstone)
 			}
 		}

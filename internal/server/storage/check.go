@@ -45,6 +45,15 @@ type Stub struct {
 	ErasedBy uint64
 }
 
+// FindCitedPosition returns the last tombstone that a stub in the encoded entry cites, or 0.
+func FindCitedPosition(data []byte) (position uint64) {
+	// An entry that does not decode has no stubs.
+	if entry.ScanEvents(data, func(_ int, event entry.Event, _, _ int) { position = max(position, event.ErasedBy) }) != nil {
+		return 0
+	}
+	return position
+}
+
 // CheckUnsyncedStubs adds the records of those UnsyncedStubs to Damage for which isJustified is false.
 func (r *Report) CheckUnsyncedStubs(isJustified func(Stub) bool) {
 	var found Damage

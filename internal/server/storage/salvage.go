@@ -184,6 +184,23 @@ func (s *ShardStore) GetPrefixChainHash() (entry.Hash, error) {
 	return s.id, nil
 }
 
+// FindPrefixCitedPosition returns the largest FindCitedPosition of the intact local records up to GetPrefixPosition.
+func (s *ShardStore) FindPrefixCitedPosition(ctx context.Context) (position uint64, err error) {
+	_, prefix := s.getLogs()
+	if prefix == nil || prefix.base > 0 {
+		return 0, nil
+	}
+	err = prefix.scanBatches(prefix.evictedPosition.Load()+1, prefix.getPosition(), func(batch *readBatch) error {
+		for i := range batch.records {
+			if stored := &batch.records[i]; stored.isIntact() {
+				position = max(position, FindCitedPosition(stored.Data))
+			}
+		}
+		return ctx.Err()
+	})
+	return position, err
+}
+
 // GetSalvagedPosition returns the last of the records that SalvageShard has set aside and StartAt has not reused, or 0.
 func (s *ShardStore) GetSalvagedPosition() uint64 { return s.state.Load().getSalvagedPosition() }
 
