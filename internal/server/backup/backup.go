@@ -72,6 +72,9 @@ func readManifest(directory string) (found manifest, err error) {
 	if err := json.Unmarshal(data, &found); err != nil {
 		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s does not decode: %v", manifestName, directory, err)
 	}
+	if found.Version == 0 {
+		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s has no version", manifestName, directory)
+	}
 	if found.Version != formatVersion {
 		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads version %d", directory, found.Version, formatVersion)
 	}
@@ -99,21 +102,49 @@ func Create(directory, country string, registryID entry.Hash, logger *slog.Logge
 	return Open(directory, country, registryID, logger)
 }
 
-// Open opens and locks the backup of the country whose registry has registryID.
+// Open opens and locks the backup of the country whose registry has registryID. It repairs a damaged manifest.
 func Open(directory, country string, registryID entry.Hash, logger *slog.Logger) (*Backup, error) {
-	found, err := readManifest(directory)
-	if err != nil {
-		return nil, err
+	found, manifestErr := readManifest(directory)
+	if manifestErr != nil && entry.GetCode(manifestErr) != entry.CodeCorruptData {
+		return nil, manifestErr
 	}
-	if found.RegistryID != registryID {
-		return nil, entry.Errorf(entry.CodeWrongCountry, "%s is the backup of country %s with registry %s, not of country %s with registry %s; use one directory for each country",
+	if manifestErr == nil && (found.RegistryID != registryID || found.Country != country) {
+		manifestErr = entry.Errorf(entry.CodeWrongCountry, "%s is the backup of country %s with registry %s, not of country %s with registry %s; use one directory for each country",
 			directory, found.Country, found.RegistryID, country, registryID)
+	}
+	if manifestErr != nil && !hasHeadFile(directory, entry.GetRegistryName(country)) {
+		return nil, manifestErr
 	}
 	store, err := storage.Open(filepath.Join(directory, storageDirectory), storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt})
 	if err != nil {
 		return nil, err
 	}
-	return &Backup{directory: directory, store: store, logger: logger}, nil
+	b := &Backup{directory: directory, store: store, logger: logger}
+	if manifestErr != nil {
+		if err := b.repairManifest(country, registryID); err != nil {
+			return nil, errors.Join(manifestErr, err, b.Close())
+		}
+		logger.Warn("rewrote a damaged manifest", "path", filepath.Join(directory, manifestName))
+	}
+	return b, nil
+}
+
+// repairManifest writes the manifest again. It fails unless the stored registry has registryID.
+func (b *Backup) repairManifest(country string, registryID entry.Hash) error {
+	if err := b.ReadShard(entry.GetRegistryName(country), registryID, func(*storage.ShardStore, proof.Head) error { return nil }); err != nil {
+		return err
+	}
+	names, err := b.store.ListShards()
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name entry.ShardName) bool { return !hasHeadFile(b.directory, name) })
+	return fileutil.WriteJSON(filepath.Join(b.directory, manifestName), manifest{Version: formatVersion, Country: country, RegistryID: registryID, Shards: names}, 0o600)
+}
+
+func hasHeadFile(directory string, name entry.ShardName) bool {
+	_, err := os.Stat(getHeadPath(directory, name))
+	return err == nil
 }
 
 // Close releases the directory.

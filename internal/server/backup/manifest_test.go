@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestOpenRepairsADamagedManifestOnlyForTheStoredRegistry(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
+	path, registryID, otherID := filepath.Join(directory, manifestName), log.Country.Registry.ID, entry.Hash{1}
+	expected := testutil.Must(os.ReadFile(path))
+	for original, damaged := range map[string]string{"{": "z", "version": "wersion", `"nl"`: `"nm"`, registryID.String(): entry.Hash{2}.String()} {
+		testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(expected, []byte(original), []byte(damaged), 1), 0o600))
+		if _, err := Open(directory, "nl", otherID, slog.Default()); err == nil {
+			t.Fatalf("with %q for %q, Open accepted registry ID %s", damaged, original, otherID)
+		}
+		b, err := Open(directory, "nl", registryID, slog.Default())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, b.Close())
+		if actual := testutil.Must(os.ReadFile(path)); !bytes.Equal(actual, expected) {
+			t.Fatalf("with %q for %q, the manifest is %s, expected %s", damaged, original, actual, expected)
+		}
+	}
+}
