@@ -11,3 +11,10 @@
 **Test.** `TestCheckAcceptsAnUnsyncedStubOnlyWithItsTombstoneInTheLog`, `TestCheckReportsAStubThatCitesAPositionBeyondTheBackup`.
 
 **Cost.** None.
+
+Model-run tests of the fix found two more stubs that passed. `fsck` now decodes each record once more.
+
+| Stub | Fix | Test |
+|---|---|---|
+| Its key had an earlier tombstone, which the write-ahead log still held. | A tombstone that the store holds does not count. | `TestCheckAcceptsNoStoredTombstoneForAnUnsyncedStub` |
+| An interrupted `backup --scrub` had put it before the head, and its tombstone after. `restore` refused the backup. | Stubs are compared with the head, not with the last sync. | `TestCheckReportsAStubWhoseTombstoneFollowsTheHead` |

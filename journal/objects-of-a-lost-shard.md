@@ -10,4 +10,8 @@
 
 **Test.** `TestCompactNamesTheObjectsOfALostShardWithItsName`.
 
-**Cost.** None. No node lists the objects of a lost shard that is not created again.
+**Cost.** None.
+
+A model's reading of the code found that no node listed the objects of a lost shard that was not created again, so `status` was clean.
+The registry's nodes now list the whole store, and report `object_unknown` for a name that the registry lacks (`TestStatusNamesTheObjectsOfAShardThatTheRegistryLacks`).
+That costs each of them one listing per quarter of the erasure deadline. They delete nothing: the objects may be the last copy, and no log can hold a tombstone for them.

@@ -11,3 +11,6 @@
 **Test.** `TestRestoreOfAnOlderBackupKeepsNoStubOfAnInterruptedRestore`.
 
 **Cost.** Such a restore reads the whole backup.
+
+A model-run review found the same symptom if the node started between the two restores, which sets the records aside. They then look like the node's own,
+so `restore` refuses if they, or the tombstones that their stubs cite, go beyond the backup (`TestRestoreRefusesSalvagedStubsWhoseTombstoneTheBackupLacks`).

@@ -5,6 +5,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Area | Suspicion |
 |---|---|
 | Registry | A node judges `configure` by its own clock until a majority has answered once. It has no better clock then, and a refusal would prevent `recover`. |
-| Object store | Nobody lists the objects of a lost shard that is not created again. A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
+| Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Attesters | Two grants that only a third one's rotation links may count as two attesters, as when a rotated key gets a renewal. |
