@@ -58,7 +58,7 @@ type Call[Response any] func(context.Context, apiconnect.ViewServiceClient, *api
 // slow. Answers carry no proof, so a view is asked only if its TLS key has the read permission in the shard.
 func CallViews[Response any](ctx context.Context, c *Client, query Query, call Call[Response]) (*Response, error) {
 	addresses, deadline := query.Addresses, time.Now().Add(c.Timeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline.Add(refusalTimeout))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ask := func(_ context.Context, index int, send func(*Response, error)) {
 		send(callView(ctx, c, addresses[index], query, deadline, call))
@@ -107,7 +107,11 @@ func (c *Client) getService(ctx context.Context, address string, shard entry.Sha
 }
 
 func callView[Response any](ctx context.Context, c *Client, address string, query Query, deadline time.Time, call Call[Response]) (*Response, error) {
-	service, err := c.getService(ctx, address, query.Shard)
+	connectCtx, cancelConnect := context.WithDeadline(ctx, deadline.Add(refusalTimeout))
+	defer cancelConnect()
+	ctx, cancel := transport.WithResponseTimeout(ctx, time.Until(deadline)+refusalTimeout)
+	defer cancel(nil)
+	service, err := c.getService(connectCtx, address, query.Shard)
 	if err != nil {
 		return nil, err
 	}
