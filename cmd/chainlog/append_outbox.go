@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -203,7 +204,10 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 		return r.report.app.flushOutput()
 	}
 	for _, input := range batch {
-		if invalidErr := cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields()); invalidErr != nil {
+		// Normalization can take a key or the entry past its limit.
+		normalized := slices.Clone(input.events)
+		new(keyNormalizer).normalizeKeys(normalized)
+		if invalidErr := cmp.Or(input.err, (&entry.Entry{Kind: entry.KindEvents, Events: normalized}).ValidateFields()); invalidErr != nil {
 			return stopInput(input.number, invalidErr)
 		}
 		match, err := r.ids.findMatch(input)

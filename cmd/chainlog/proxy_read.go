@@ -71,6 +71,9 @@ func (h *proxyHandler) serveRead(writer http.ResponseWriter, request *http.Reque
 		stdout: bufio.NewWriter(body), stderr: noticeWriter(writer.Header()),
 	}
 	err := route.runCommand(app, request, body)
+	if err == nil && route.isSubscription {
+		err = entry.Errorf(entry.CodeUnavailable, "the proxy is stopping; subscribe again from the next position")
+	}
 	if err == nil {
 		_ = app.flushOutput() // It fails only if the caller has left.
 		return

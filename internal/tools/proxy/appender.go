@@ -71,6 +71,10 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 	if len(idempotencyKey) > maxIdempotencyKeyBytes {
 		return newRefusal(entry.Errorf(entry.CodeInvalidArgument, "the idempotency key has %d bytes, and the limit is %d", len(idempotencyKey), maxIdempotencyKeyBytes))
 	}
+	// One invalid entry would make Enqueue fail for all requests of its batch.
+	if err := (&entry.Entry{Kind: entry.KindEvents, Events: content.Events}).ValidateFields(); err != nil {
+		return newRefusal(err)
+	}
 	if _, err := a.client.GetShardID(ctx, shard); err != nil {
 		if code := entry.GetCode(err); idempotencyKey == "" || code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
 			return newRefusal(err)

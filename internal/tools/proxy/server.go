@@ -56,13 +56,22 @@ func Listen(address, stateDirectory string) (*Server, error) {
 	}
 	server.URL = "http://" + server.listener.Addr().String()
 	if err := cmp.Or(
-		fileutil.WriteFile(filepath.Join(stateDirectory, "token"), []byte(token), 0o600),
-		fileutil.WriteFile(filepath.Join(stateDirectory, "url"), []byte(server.URL), 0o600),
+		replaceStateFile(filepath.Join(stateDirectory, "token"), token),
+		replaceStateFile(filepath.Join(stateDirectory, "url"), server.URL),
 	); err != nil {
 		server.Close()
 		return nil, err
 	}
 	return server, nil
+}
+
+// replaceStateFile replaces a file of the previous start atomically, or on a full disk after freeing its space.
+func replaceStateFile(path, content string) error {
+	err := fileutil.WriteFile(path, []byte(content), 0o600)
+	if err != nil && os.Remove(path) == nil {
+		err = fileutil.WriteFile(path, []byte(content), 0o600)
+	}
+	return err
 }
 
 // Close releases the port and the state directory.
