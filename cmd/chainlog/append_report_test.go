@@ -29,7 +29,7 @@ func TestFailedConditionCountsAsProgress(t *testing.T) {
 		if report.shouldStopAfter(failed) || report.shouldStopAfter(client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeOverloaded, "queued too long")}) {
 			t.Error("append stops while the shard is deciding conditions")
 		}
-		if window.admitEntry(make([]entry.Event, 1), func(client.Result) {})(failed); window.sizeBytes == minWindowBytes {
+		if window.admitEntry([]entry.Event{{Payload: make([]byte, minWindowBytes)}}, func(client.Result) {})(failed); window.sizeBytes == minWindowBytes {
 			t.Error("the window did not grow after a prompt result")
 		}
 	})

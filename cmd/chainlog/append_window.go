@@ -23,6 +23,8 @@ type sendWindow struct {
 	hasSpace                sync.Cond
 	sizeBytes, pendingBytes int
 	minLatency              time.Duration
+	// peakPendingBytes bounds the growth, because prompt results say nothing about a size that was never used.
+	peakPendingBytes int
 }
 
 func newSendWindow(timeout time.Duration) *sendWindow {
@@ -43,6 +45,7 @@ func (w *sendWindow) admitEntry(events []entry.Event, callback func(client.Resul
 		w.hasSpace.Wait()
 	}
 	w.pendingBytes += entryBytes
+	w.peakPendingBytes = max(w.peakPendingBytes, w.pendingBytes)
 	startTime := time.Now()
 	return func(result client.Result) {
 		w.releaseEntry(entryBytes, time.Since(startTime), isProgress(result))
@@ -62,6 +65,6 @@ func (w *sendWindow) releaseEntry(entryBytes int, latency time.Duration, isSaved
 	if w.minLatency = min(w.minLatency, latency); latency-w.minLatency > w.maxDelay {
 		w.sizeBytes = max(w.sizeBytes-entryBytes/2, minWindowBytes)
 	} else {
-		w.sizeBytes = min(w.sizeBytes+entryBytes, client.DefaultMaxPendingBytes)
+		w.sizeBytes = min(w.sizeBytes+entryBytes, max(2*w.peakPendingBytes, minWindowBytes), client.DefaultMaxPendingBytes)
 	}
 }

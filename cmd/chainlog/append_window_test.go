@@ -27,3 +27,15 @@ func TestSendWindowFillsASlowLinkWithinTheTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestSendWindowDoesNotGrowWhileItIsUnused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := newSendWindow(defaultTimeout)
+		for range 600 {
+			window.admitEntry([]entry.Event{{Payload: make([]byte, 2000)}}, func(client.Result) {})(client.Result{Outcome: client.Saved})
+		}
+		if window.sizeBytes != minWindowBytes {
+			t.Errorf("sizeBytes is %d, expected %d", window.sizeBytes, minWindowBytes)
+		}
+	})
+}
