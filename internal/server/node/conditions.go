@@ -42,8 +42,8 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	if err != nil || len(shards) == 1 {
 		return lastPosition, err
 	}
-	inCountry, err := findLastEvent(ctx, logClient, shards[1], client.Query{Key: key}, lastPosition)
-	if err != nil || inCountry.position == 0 {
+	countryPositions, err := listPositions(ctx, logClient, shards[1], client.Query{Key: key})
+	if err != nil || len(countryPositions) == 0 {
 		return lastPosition, err
 	}
 	inPort, err := findLastEvent(ctx, logClient, port, client.Query{Key: key, From: lastPosition}, lastPosition)
@@ -52,6 +52,17 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	}
 	if err != nil {
 		return 0, err
+	}
+	if inPort.position != 0 && !slices.Contains(countryPositions, lastPosition) {
+		// The country's events may be in an unreachable object store, and do not matter if the port's is later.
+		isOlder, err := hasCheckpointBetween(ctx, logClient, shards[1], slices.Max(countryPositions), inPort.timestamp)
+		if err != nil || isOlder {
+			return lastPosition, err
+		}
+	}
+	inCountry, err := readLastEvent(ctx, logClient, shards[1], countryPositions, lastPosition)
+	if err != nil || inCountry.position == 0 {
+		return lastPosition, err
 	}
 	// This is the order in which custody.Merger selects a shipment's last event.
 	latest, other := inPort, inCountry
@@ -82,14 +93,39 @@ type lastEvent struct {
 	hasEventAtCondition bool
 }
 
-func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, conditionPosition uint64) (last lastEvent, _ error) {
-	var positions []uint64
+// hasCheckpointBetween reports whether shard has a checkpoint after position and before timestamp.
+func hasCheckpointBetween(ctx context.Context, logClient *client.Client, shard entry.ShardName, position uint64, timestamp int64) (bool, error) {
+	for list, err := range logClient.FindPositions(ctx, shard, client.Query{Kind: entry.KindCheckpoint, From: position}) {
+		if err != nil {
+			return false, err
+		}
+		if len(list.Positions) > 0 {
+			checkpoint, err := logClient.GetRecord(ctx, shard, list.Positions[0])
+			return err == nil && checkpoint.Timestamp < timestamp, err
+		}
+	}
+	return false, nil
+}
+
+func listPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (positions []uint64, _ error) {
 	for list, err := range logClient.FindPositions(ctx, shard, query) {
 		if err != nil {
-			return lastEvent{}, err
+			return nil, err
 		}
 		positions = append(positions, list.Positions...)
 	}
+	return positions, nil
+}
+
+func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, conditionPosition uint64) (lastEvent, error) {
+	positions, err := listPositions(ctx, logClient, shard, query)
+	if err != nil {
+		return lastEvent{}, err
+	}
+	return readLastEvent(ctx, logClient, shard, positions, conditionPosition)
+}
+
+func readLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, positions []uint64, conditionPosition uint64) (last lastEvent, _ error) {
 	// The list includes tombstones.
 	for _, position := range slices.Backward(positions) {
 		if last.position != 0 && position != conditionPosition {
