@@ -80,3 +80,9 @@ func FuzzNormalizeIdentifierIsIdempotent(f *testing.F) {
 		}
 	})
 }
+
+func TestSpellingsIncludeTheLinkInCapitals(t *testing.T) {
+	if listed := ListSpellings("https://id.gs1.org/00/195212340000000010"); !slices.Contains(listed, "HTTPS://ID.GS1.ORG/00/195212340000000010") {
+		t.Errorf("ListSpellings returned %q", listed)
+	}
+}

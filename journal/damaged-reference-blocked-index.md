@@ -11,3 +11,5 @@
 **Test.** `TestLostIndexIsRebuiltDespiteDamagedReferences`.
 
 **Cost.** None.
+
+**Open.** If the record after the segment is damaged too, each repair waits for the other. No fix was tried. `TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord` is expected to fail.

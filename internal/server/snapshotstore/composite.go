@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
@@ -68,7 +69,8 @@ func (s *shardStore) addFileHashes(hashes map[entry.Hash]struct{}, manifest *sto
 
 func (s *shardStore) hasChunkFile(hash entry.Hash) bool {
 	_, err := os.Stat(s.getChunkPath(hash))
-	return err == nil
+	_, isUnreadable := s.unreadableChunks.Load(hash)
+	return err == nil && !isUnreadable
 }
 
 func (s *shardStore) hasChunk(hash entry.Hash) bool {
@@ -107,7 +109,11 @@ func (s *shardStore) readChunk(hash entry.Hash) ([]byte, error) {
 // readChunkFile removes a damaged file, so that the chunks that need it count as missing and are stored again.
 func (s *shardStore) readChunkFile(hash entry.Hash) (*snapshot.Chunk, []byte, error) {
 	chunk, data, err := readVerifiedChunk(s.getChunkPath(hash), hash)
-	if isDamage(err) {
+	if errors.Is(err, syscall.EIO) {
+		s.unreadableChunks.Store(hash, nil)
+		return nil, nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	}
+	if s.unreadableChunks.Delete(hash); isDamage(err) {
 		return nil, nil, errors.Join(fmt.Errorf("%w: %w", fs.ErrNotExist, err), removeDurably(s.getChunkPath(hash)))
 	}
 	return chunk, data, err

@@ -91,6 +91,7 @@ func (s *shardStore) writeChunkFile(log *storage.ShardStore, manifest *storedMan
 		return err
 	}
 	s.usage.addFile(manifest.getOwner(), len(data))
+	defer s.unreadableChunks.Delete(chunk.Hash)
 	return fileutil.WriteFile(s.getChunkPath(chunk.Hash), data, 0o600)
 }
 

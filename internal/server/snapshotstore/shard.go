@@ -55,6 +55,8 @@ type shardStore struct {
 	usage     usage
 	// composites maps the hash of each chunk that is stored in layers to its compositeChunk.
 	composites sync.Map
+	// unreadableChunks has the hash of each file whose last read failed. It counts as missing, but stays until it is replaced.
+	unreadableChunks sync.Map
 	// chunkMutexes serialize the uploads of one chunk, which can choose different layers.
 	chunkMutexes [16]sync.Mutex
 

@@ -149,3 +149,19 @@ func TestLostIndexIsRebuiltDespiteDamagedReferences(t *testing.T) {
 	testutil.RequireNoError(t, f.replicas[0].log.catchUpIndex())
 	f.checkSettled()
 }
+
+func TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord(t *testing.T) {
+	f := newArchiveFixture(t, newHistory(t, 39).extend(100), 2, 100)
+	f.checkSettled()
+	fileSystem := f.replicas[0].fileSystem
+	for name, content := range readAllFiles(fileSystem, testDirectory) {
+		if strings.HasSuffix(name, referenceSuffix) {
+			writeFile(fileSystem, name, []byte("damaged"))
+		} else if strings.HasSuffix(name, recordsSuffix) {
+			content[headerBytes+timestampBytes] ^= 1
+			writeFile(fileSystem, name, content)
+		}
+	}
+	f.restartReplica(0)
+	testutil.ExpectFailure(t, "is corrupt at position 65", f.runArchivers())
+}
