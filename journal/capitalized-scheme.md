@@ -10,4 +10,4 @@
 
 **Test.** The spellings in `epcis/limits_test.go`.
 
-**Cost.** It is part of custody version 3. Events that are already stored in capitals keep that key, so each search and erasure of a GS1 identifier has one more spelling; a review showed wrong holders without it. A condition sees only events under the canonical link.
+**Cost.** It is part of custody version 3. Events that are already stored in capitals keep that key, so each search and erasure of a GS1 identifier has one more spelling; a review showed wrong holders without it. A condition sees only events under the canonical link; `TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling` is expected to fail, and no fix was tried.

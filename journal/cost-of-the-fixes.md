@@ -13,3 +13,14 @@ alternated, three times each. A figure is the median, with the range in parenthe
 
 With three replicas, no cost shows. With four, the latency rises by about 60%, which fits [the second sync](replica-forgets-a-signed-head.md).
 The fixes were not measured one by one.
+
+## The later fixes
+
+The same method, with five runs each. No cost shows, and no run had an error or a violation.
+
+| Load | Measure | Before, `e21c547` | After, `697d009` |
+|---|---|---|---|
+| `--rate 0 --shared-client --connections 12 --views 0 --duration 4s` | Events/s | 249,067 (186,159 to 253,646) | 251,291 (222,891 to 282,371) |
+| `--rate 40000 --writers 2000 --duration 8s` | Ack p50, ms | 6.7 (5.6 to 8.4) | 5.9 (4.7 to 6.6) |
+| | Ack p99, ms | 19.3 (12.9 to 31.7) | 14.2 (11.2 to 21.2) |
+| `--rate 10000 --writers 500 --views 24 --duration 8s` | Visible p99, ms | 16.9 (14.7 to 20.6) | 16.9 (16.2 to 20.8) |

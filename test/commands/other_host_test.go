@@ -42,3 +42,17 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "get omits the hold", holdErr)
 }
+
+func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
+	t.Parallel()
+	const storedKey = "HTTPS://ID.GS1.ORG/00/195212340000000010"
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
+	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
+	defer writer.Close()
+	testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`))))
+	var err error
+	if cluster.Run(`{"key":"`+storedKey+`","type":"customs_release","if_last_position":0}`, "append", "nl/rtm").ExitCode == 0 {
+		err = errors.New("the release was saved")
+	}
+	testutil.ExpectFailure(t, "the release was saved", err)
+}

@@ -151,8 +151,15 @@ func TestLostIndexIsRebuiltDespiteDamagedReferences(t *testing.T) {
 }
 
 func TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord(t *testing.T) {
-	f := newArchiveFixture(t, newHistory(t, 39).extend(100), 2, 100)
-	f.checkSettled()
+	const segmentHeight, size = 9, 1<<9 + 10
+	h := newHistory(t, 39)
+	for h.GetPosition() < size {
+		h.Admin.AppendEvent("scan", "key", "")
+	}
+	f := &archiveFixture{history: h, t: t, bucket: newMarkedBucket(), segmentHeight: segmentHeight}
+	f.replicas = append(f.replicas, f.openReplica(vfs.NewMem(), f.bucket))
+	f.compactAt(size)
+	testutil.RequireNoError(t, f.runArchivers())
 	fileSystem := f.replicas[0].fileSystem
 	for name, content := range readAllFiles(fileSystem, testDirectory) {
 		if strings.HasSuffix(name, referenceSuffix) {
@@ -163,5 +170,5 @@ func TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord(t *testing.T) {
 		}
 	}
 	f.restartReplica(0)
-	testutil.ExpectFailure(t, "is corrupt at position 65", f.runArchivers())
+	testutil.ExpectFailure(t, "is corrupt at position 513", f.runArchivers())
 }
