@@ -183,8 +183,7 @@ func (s *State) ListNetworks() []netip.Prefix { return s.networks }
 
 // AllowsAddress reports whether records may be served to address.
 func (s *State) AllowsAddress(address netip.Addr) bool {
-	address = address.Unmap().WithZone("")
-	return len(s.networks) == 0 || slices.ContainsFunc(s.networks, func(network netip.Prefix) bool { return network.Contains(address) })
+	return Restrictions{Networks: s.networks}.AllowsAddress(address)
 }
 
 // VerifyHead checks that head belongs to the named shard, and that a majority of a replica set

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -116,12 +117,17 @@ func getTarget(node entry.Node) transport.Target {
 	return transport.Target{Address: node.Address, PublicKey: node.PublicKey}
 }
 
+// isRemovedAfter reports whether this node has applied a removal of the node with number that state lacks.
+func (n *Node) isRemovedAfter(state *registry.State, number uint16) bool {
+	return slices.Contains(n.env.Log.GetRestrictionsAfter(state.GetPosition()).RemovedNodes, number)
+}
+
 // authenticateNode fails unless caller has the key of a node of the registry, and a valid
 // certificate from the country's CA.
 func (n *Node) authenticateNode(caller transport.Peer) error {
 	state := n.registry.GetVersion()
 	node, found := state.FindNodeByKey(caller.PublicKey)
-	if !found {
+	if !found || n.isRemovedAfter(state.State, node.Number) {
 		return entry.Errorf(entry.CodePermissionDenied, "key %s is not that of a node of country %s", caller.PublicKey, state.GetCountry())
 	}
 	if err := caller.VerifyChain(n.credentials.authorities.Load()); err != nil {

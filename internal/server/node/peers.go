@@ -70,12 +70,7 @@ func (n *Node) requestResend(from replica.NodeID) {
 // allowsGroup applies the allowlist to the messages of data shards. Pings and the registry's messages
 // always pass, so that a mistaken allowlist can be corrected.
 func (n *Node) allowsGroup(group uint64, address netip.Addr) bool {
-	state := n.env.GetRegistry()
-	if group == 0 || state.AllowsAddress(address) {
-		return true
-	}
-	definition, _ := state.GetShard(state.GetName())
-	return group == shard.ComputeGroup(definition.ID)
+	return group == 0 || n.env.AllowsAddress(address) || group == shard.ComputeGroup(getRegistryID(n.env.GetRegistry()))
 }
 
 // peerHandler is a Node as a peer.Handler.

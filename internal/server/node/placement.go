@@ -76,12 +76,15 @@ func (f *registryFollower) applyVersion() error {
 	previous := f.version
 	f.version = f.registry.GetVersion()
 	hasChanged := previous == nil || previous.GetPosition() != f.version.GetPosition()
+	hadRecordedAllowlist := previous != nil && len(f.env.Log.GetRestrictionsAfter(previous.GetPosition()).Networks) > 0
 	if hasChanged {
 		f.credentials.setAuthorities(f.version.State)
-		f.env.Network.SetPeers(listPeers(f.version.State, f.env.Self), f.credentials.authorities.Load())
+		f.env.Log.RecordRestrictions(f.version.GetRestrictions())
+		peers := slices.DeleteFunc(listPeers(f.version.State, f.env.Self), func(node peer.Node) bool { return f.isRemovedAfter(f.version.State, node.Number) })
+		f.env.Network.SetPeers(peers, f.credentials.authorities.Load())
 		f.updateLeadershipPreference()
 	}
-	if previous != nil && !slices.Equal(previous.ListNetworks(), f.version.ListNetworks()) {
+	if previous != nil && (!slices.Equal(previous.ListNetworks(), f.version.ListNetworks()) || hasChanged && hadRecordedAllowlist) {
 		// The previous allowlist may have dropped messages in both directions.
 		for number := range f.env.Network.ListPeers() {
 			f.env.Monitor.ReportLoss(number)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 )
 
@@ -44,11 +45,13 @@ type identityRecord struct {
 	Identity
 	// PeerIncarnations maps a node's number to the highest incarnation under which it has connected.
 	PeerIncarnations map[uint16]uint64 `json:"peer_incarnations,omitempty"`
+	// Restrictions are the latest that RecordRestrictions has received.
+	Restrictions *registry.Restrictions `json:"restrictions,omitempty"`
 }
 
 // appendTo calls onDurable, unless it is nil, after a sync.
 func (r *identityRecord) appendTo(log *wal.Log, onDurable func(error)) {
-	encoded, _ := json.Marshal(r) // integers always encode
+	encoded, _ := json.Marshal(r) // integers and prefixes always encode
 	log.Append([]wal.Record{{Group: identityGroup, Data: encoded}}, onDurable != nil, onDurable)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 )
 
@@ -47,6 +48,8 @@ type Log struct {
 	identity identityRecord
 	// durableIncarnations holds those identity.PeerIncarnations that are known to be synced.
 	durableIncarnations sync.Map
+	// restrictions is identity.Restrictions, for readers that take no lock.
+	restrictions atomic.Pointer[registry.Restrictions]
 }
 
 // Create makes the log of a node that has never run. Its replicas may found their shards.
@@ -131,6 +134,7 @@ func replayDirectory(directory string, options Options) (*Log, wal.Report, error
 	for node, incarnation := range log.identity.PeerIncarnations {
 		log.durableIncarnations.Store(node, incarnation)
 	}
+	log.restrictions.Store(log.identity.Restrictions)
 	return log, report, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -64,10 +65,16 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 
 // CheckNetwork fails if the allowlist keeps the shard's records from caller's address. A registry's are public.
 func (s *Runner) CheckNetwork(caller transport.Peer) error {
-	if !s.name.IsRegistry() && !s.env.GetRegistry().AllowsAddress(caller.Address) {
+	if !s.name.IsRegistry() && !s.env.AllowsAddress(caller.Address) {
 		return entry.Errorf(entry.CodeNetworkNotAllowed, "address %s is outside the networks to which the records of shard %s are served", caller.Address, s.name)
 	}
 	return nil
+}
+
+// AllowsAddress applies the registry's allowlist, and any later one that the node's copy has lost.
+func (e *Environment) AllowsAddress(address netip.Addr) bool {
+	state := e.GetRegistry()
+	return state.AllowsAddress(address) && e.Log.GetRestrictionsAfter(state.GetPosition()).AllowsAddress(address)
 }
 
 // getClock returns the source of the time by which the shard's grants expire.
