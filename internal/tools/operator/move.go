@@ -213,6 +213,8 @@ func (s *clusterState) findAvailableNode(name string, members []entry.Node) (ent
 		err = newUnsafeChangeError("node %s is draining; choose another, or run 'chainlog node drain %s %s --cancel'", name, s.registry.GetCountry(), name)
 	case s.reports[node.Number] == nil:
 		err = newUnsafeChangeError("node %s does not answer, so it cannot count towards a majority; start it first", name)
+	case s.hasFullDisk(node):
+		err = newUnsafeChangeError("node %s reports disk_full, so it cannot copy a shard; free space on it, or choose another", name)
 	}
 	return node, err
 }

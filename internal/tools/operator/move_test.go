@@ -3,7 +3,9 @@ package operator
 import (
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestPositionIgnoresAnAbandonedHistory(t *testing.T) {
@@ -21,4 +23,15 @@ func TestStatusReportsTheProblemsOfANodeWithoutReplicas(t *testing.T) {
 	if problems := cluster.getShardStatus(cluster.registry.ListShards()[0]).Problems; len(problems) != 1 || problems[0].Code != "certificate" {
 		t.Errorf("the problems are %+v, expected that of the certificate of n4", problems)
 	}
+}
+
+func TestMoveChoosesNoNodeWithAFullDisk(t *testing.T) {
+	cluster := newClusterState(t, 0, "a", "b", "c", "d", "e")
+	cluster.reports[4].Problems = []*api.Problem{{Code: "disk_full"}}
+	shard := cluster.registry.ListShards()[0]
+	if members, _, err := cluster.planMembers(shard, Move{Shard: shard.Name, From: "n3"}); err != nil || members[2].Name != "n5" {
+		t.Errorf("the members are %v with error %v, expected n5 in place of n3", listNames(members), err)
+	}
+	_, _, err := cluster.planMembers(shard, Move{Shard: shard.Name, From: "n3", To: "n4"})
+	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
 }

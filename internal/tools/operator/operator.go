@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -130,11 +131,15 @@ func newPlacer(state *registry.State) *provision.Placer {
 	return placer
 }
 
-// newPlacer returns a placer over the nodes that answered.
+// newPlacer returns a placer over the nodes that answered and have free space.
 func (s *clusterState) newPlacer() *provision.Placer {
 	placer := newPlacer(s.registry)
-	placer.Nodes = slices.DeleteFunc(placer.Nodes, func(node entry.Node) bool { return s.reports[node.Number] == nil })
+	placer.Nodes = slices.DeleteFunc(placer.Nodes, func(node entry.Node) bool { return s.reports[node.Number] == nil || s.hasFullDisk(node) })
 	return placer
+}
+
+func (s *clusterState) hasFullDisk(node entry.Node) bool {
+	return slices.ContainsFunc(s.reports[node.Number].GetProblems(), func(problem *api.Problem) bool { return problem.Code == "disk_full" })
 }
 
 func newUnsafeChangeError(format string, arguments ...any) error {
