@@ -111,7 +111,8 @@ func (s *localState) buildReport() *report {
 		own.applied = s.applied.membership.getLogVersion(entryID{unapplied[count-1].GetTerm(), unapplied[count-1].GetIndex()})
 	}
 	version := own.getDataThrough(own.last)
-	own.hasAcknowledgedEntries = !s.state.hasLostWrites && !s.state.hasSupersededDisk &&
+	// An old disk image may have acknowledged the entries up to its floor.
+	own.hasAcknowledgedEntries = !s.state.hasLostWrites && !s.state.hasSupersededDisk && s.state.floor == entryID{} &&
 		(own.hasLog || s.state.origin != logVersion{} && !version.isBefore(dataVersion{s.state.origin, own.position}))
 	if own.endPosition, own.hasEndPosition = own.position, !slices.ContainsFunc(unapplied, isProposal); s.reviewed.logVersion == version.logVersion {
 		own.endPosition, own.hasEndPosition = s.reviewed.position, true

@@ -116,6 +116,10 @@ func (r *Replica) receiveLeaderMessage(m *raftpb.Message) error {
 	case raftpb.MsgHeartbeat:
 		match := entryID{term: m.GetLogTerm(), index: m.GetIndex()}
 		if !r.hasAcknowledged(match) {
+			if r.hasLog() && !r.state.hasSupersededDisk {
+				r.state.hasSupersededDisk = true
+				r.disk.writeState()
+			}
 			r.rejoinOnceStored(fmt.Sprintf("the log lacks entry %d, which the leader counts as acknowledged", match.index))
 			return nil
 		}

@@ -28,7 +28,7 @@ type durableState struct {
 	isNew bool
 	// hasLostWrites is Config.HasLostWrites, kept until the replica gives up this Raft ID.
 	hasLostWrites bool
-	// hasSupersededDisk is true from SetDiskEpoch until the disk is confirmed or the log is given up.
+	// hasSupersededDisk is true from SetDiskEpoch, or a leader's proof of a loss, until the disk is confirmed or the log is given up.
 	hasSupersededDisk bool
 }
 
