@@ -79,6 +79,9 @@ func (app *application) runFsck(ctx context.Context, backupDirectory, trustPath 
 	for _, path := range report.DamagedSnapshotFiles {
 		app.printText("%s is damaged: delete it, and the node replaces it", path)
 	}
+	if report.MissingStoreCount > 0 {
+		app.printText("storage/shards lacks the directories of %d replicas that the write-ahead log holds", report.MissingStoreCount)
+	}
 	remedy := "run 'chainlog backup --scrub' to replace them"
 	if backupDirectory == "" {
 		remedy = "start the node, which repairs them from its peers"

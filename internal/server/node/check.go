@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/raftlog"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
@@ -23,6 +24,8 @@ type CheckReport struct {
 	Shards []storage.Report `json:"shards"`
 	// DamagedSnapshotFiles can be deleted: the node copies snapshots from its peers.
 	DamagedSnapshotFiles []string `json:"damaged_snapshot_files,omitempty"`
+	// MissingStoreCount counts the replicas of the write-ahead log that have no directory in the storage.
+	MissingStoreCount int `json:"missing_store_count,omitempty"`
 	// LogRecordCount counts the intact records of the write-ahead log.
 	LogRecordCount uint64 `json:"log_record_count"`
 	// HasTornTail means that a crash interrupted the log's last write, which loses nothing.
@@ -33,7 +36,7 @@ type CheckReport struct {
 
 // IsIntact reports whether the check found no damage.
 func (r *CheckReport) IsIntact() bool {
-	return r.LogError == "" && len(r.DamagedSnapshotFiles) == 0 && !slices.ContainsFunc(r.Shards, func(report storage.Report) bool { return !report.IsIntact() })
+	return r.LogError == "" && r.MissingStoreCount == 0 && len(r.DamagedSnapshotFiles) == 0 && !slices.ContainsFunc(r.Shards, func(report storage.Report) bool { return !report.IsIntact() })
 }
 
 // Check reads all the data of a stopped node, and verifies its checksums and hash chains without
@@ -80,8 +83,10 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 			targetsByGroup[shard.ComputeGroup(checked.ShardID)] = map[entry.Target]bool{}
 		}
 	}
+	groups := map[uint64]bool{}
 	log, err := wal.Check(filepath.Join(config.DataDirectory, walDirectory), markerPath, func(_ uint64, record wal.Record) error {
 		report.LogRecordCount++
+		groups[record.Group] = raftlog.IsReplicaRecord(record)
 		if targets := targetsByGroup[record.Group]; targets != nil {
 			for _, tombstone := range replica.ListRecordTombstones(record.Data, func(encoded []byte) bool { return isStoredTombstone[sha256.Sum256(encoded)] }) {
 				for _, target := range tombstone.Targets {
@@ -97,7 +102,7 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 			return targets[stub.Target] || targets[entry.Target{KeyHash: stub.KeyHash}]
 		})
 	}
-	report.HasTornTail = log.HasTornTail
+	report.HasTornTail, report.MissingStoreCount = log.HasTornTail, countMissingStores(groups, report.Shards)
 	switch _, isCorrupt := errors.AsType[*wal.CorruptionError](err); {
 	case isCorrupt || errors.Is(err, os.ErrNotExist):
 		report.LogError = err.Error()
@@ -107,4 +112,20 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 		report.LogError = "the write-ahead log lacks records that the last process had synced"
 	}
 	return report, nil
+}
+
+// countMissingStores returns how many of the groups that map to true are not among stores.
+func countMissingStores(groups map[uint64]bool, stores []storage.Report) (count int) {
+	for _, isLive := range groups {
+		if isLive {
+			count++
+		}
+	}
+	for _, store := range stores {
+		// A store with a damaged state may be that of any group.
+		if store.ShardID == (entry.Hash{}) || groups[shard.ComputeGroup(store.ShardID)] {
+			count--
+		}
+	}
+	return max(count, 0)
 }

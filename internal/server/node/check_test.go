@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -52,4 +53,21 @@ func endStoreWithStub(t *testing.T, config Config, shardID entry.Hash, position,
 	shortened := requireValue(store.OpenShard(testShard, shardID))(t)
 	testutil.RequireNoError(t, shortened.Append(logtest.VerifyRecords(verifier.New(shardID), records)))
 	testutil.RequireNoError(t, errors.Join(shortened.Sync(position, nil), store.Close()))
+}
+
+func TestCheckFindsMissingStores(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	former, successor := c.nodes[0], c.addNode()
+	c.moveShard(former, successor)
+	c.moveShard(successor)
+	former.waitUntilDeleted(t)
+	c.stopNodes(former, successor)
+	for node, path := range map[*testNode]string{former: "", successor: "shards/nl.rtm"} {
+		for _, isExpectedIntact := range []bool{true, false} {
+			if report := requireValue(Check(t.Context(), node.config, func(int) {}))(t); report.IsIntact() != isExpectedIntact {
+				t.Errorf("the report of node %s is %+v, expected IsIntact to be %t", node.Name, report, isExpectedIntact)
+			}
+			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, storageDirectory, path)))
+		}
+	}
 }

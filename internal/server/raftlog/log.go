@@ -165,6 +165,11 @@ func (l *Log) replayRecord(sequence uint64, record wal.Record) error {
 	return nil
 }
 
+// IsReplicaRecord reports whether a replica's group exists after record.
+func IsReplicaRecord(record wal.Record) bool {
+	return record.Group != identityGroup && len(record.Data) > 0
+}
+
 // GetStatus returns the progress of the underlying log.
 func (l *Log) GetStatus() wal.Status { return l.wal.GetStatus() }
 
