@@ -171,3 +171,49 @@ func TestRecoverContinuesFromTheIntactPrefixOfAStoreThatDoesNotOpen(t *testing.T
 	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
 	cluster.MustRun("", "audit", "nl/rtm")
 }
+
+func TestRecoverOffersNoPrefixWithAStubWhoseTombstoneFollowsIt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.MustRun(`{"key":"erased-early","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased-early")
+	receipts := appendForReceipts(t, cluster, 10)
+	cluster.MustRun(`{"key":"erased-late","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun(`{"key":"damaged-record","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased-late")
+	requireRecoveryFromPrefix(t, cluster, receipts[len(receipts)-1].Position)
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRecoverOffersNoPrefixWithDamageBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 10)
+	cluster.MustRun(`{"key":"damaged-record","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun("", "checkpoint", "nl/rtm")
+	cluster.MustRun(`{"key":"damaged-record","type":"gate_out"}`, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	requireRecoveryFromPrefix(t, cluster, receipts[len(receipts)-1].Position)
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+// requireRecoveryFromPrefix leaves one store, with damage to its state and to each event of key damaged-record,
+// and expects the shard to resume at position.
+func requireRecoveryFromPrefix(t *testing.T, cluster *harness.Cluster, position uint64) {
+	damaged := cluster.Nodes[2]
+	cluster.MustRun("", "compact", "nl/rtm")
+	damaged.Stop()
+	wipeNodes(t, cluster.Nodes[:2]...)
+	damageStateFiles(t, damaged)
+	path := testutil.Must(filepath.Glob(filepath.Join(damaged.DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records")))[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte("damaged-record"), []byte("DAMAGED-record")), 0o600))
+	cluster.MustStart(cluster.Nodes...)
+	acceptance := fmt.Sprint("nl/rtm=", position)
+	waitForProblem(t, cluster, "needs_recover", "nl/rtm")
+	if result := cluster.Run("", "recover", "nl/rtm").RequireExitCode(t, 3); !strings.Contains(result.Stderr, "--accept-loss-after "+acceptance) {
+		t.Fatalf("the refusal does not offer %s: %s", acceptance, result)
+	}
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,"+acceptance)
+	appendForReceipts(t, cluster, 1)
+	cluster.MustRun("", "audit", "nl/rtm")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -221,7 +222,8 @@ func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verif
 	return s.replayLog(ctx, prefix, prefix.getPosition(), prefix.getPosition())
 }
 
-// VerifySalvagedPrefix is VerifySalvagedRecords for the longest prefix whose state can be computed, which may be empty.
+// VerifySalvagedPrefix is VerifySalvagedRecords for the longest prefix that is intact and holds
+// the tombstones of its stubs, which may be empty.
 func (s *ShardStore) VerifySalvagedPrefix(ctx context.Context) (*verifier.Verifier, error) {
 	log, prefix := s.getLogs()
 	if prefix == nil || log.base > 0 {
@@ -229,6 +231,13 @@ func (s *ShardStore) VerifySalvagedPrefix(ctx context.Context) (*verifier.Verifi
 	}
 	for position := prefix.getPosition(); position > 0; {
 		state, err := s.replayLog(ctx, prefix, position, position)
+		if err == nil {
+			// The replay started at a checkpoint and resolved no stub, but the peers must copy every record.
+			if position, err = prefix.findSelfContainedPrefix(ctx, position); err != nil || position == state.GetPosition() {
+				return state, err
+			}
+			continue
+		}
 		damage, isDamaged := errors.AsType[*CorruptionError](err)
 		if !isDamaged || damage.Position == 0 || damage.Position > position {
 			return state, err
@@ -236,4 +245,22 @@ func (s *ShardStore) VerifySalvagedPrefix(ctx context.Context) (*verifier.Verifi
 		position = damage.Position - 1
 	}
 	return verifier.New(s.id), nil
+}
+
+// findSelfContainedPrefix returns the last position up to maxPosition through which the local records are intact
+// and cite no later tombstone.
+func (l *recordLog) findSelfContainedPrefix(ctx context.Context, maxPosition uint64) (uint64, error) {
+	position, citedPosition := min(l.evictedPosition.Load(), maxPosition), uint64(0)
+	err := l.scanBatches(position+1, maxPosition, func(batch *readBatch) error {
+		for i := range batch.records {
+			stored := &batch.records[i]
+			if !stored.isIntact() {
+				citedPosition = math.MaxUint64
+			} else if citedPosition = max(citedPosition, FindCitedPosition(stored.Data)); citedPosition <= stored.Position {
+				position = stored.Position
+			}
+		}
+		return ctx.Err()
+	})
+	return position, err
 }
