@@ -187,3 +187,37 @@ func TestNodeRemoveKeepsAFormerReplicaWhoseSuccessorsReportNothing(t *testing.T)
 		t.Fatalf("expected a refusal that names nl/ams: %s", result)
 	}
 }
+
+func TestRecoverWaitsForANodeThatWasAddedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	t.Run("it returns", func(t *testing.T) { recoverWithoutAddedNode(t, false) })
+	t.Run("it is lost", func(t *testing.T) { recoverWithoutAddedNode(t, true) })
+}
+
+func recoverWithoutAddedNode(t *testing.T, isLost bool) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	replicas, _ := partitionNodes(t, cluster, "nl/rtm")
+	heads := filepath.Join(directory, "heads")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	added := addNode(t, cluster)
+	cluster.MustRun("", "shard", "move", "nl/rtm", "--from", replicas[2].Name, "--to", added.Name)
+	receipts := appendForReceipts(t, cluster, 10)
+	cluster.MustRun("", "status", "--wait")
+	listed, _ := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).FindNodeByName(added.Name)
+	added.Stop()
+	wipeNodes(t, replicas...)
+	restoreOnNode(cluster, replicas[0], directory)
+	cluster.MustStart(replicas...)
+	waitForProblem(t, cluster, "needs_recover", "nl/rtm")
+	waitForRecoverRefusal(t, cluster, "--lost-node "+listed.Address, "nl/*", "--head", heads)
+	if isLost {
+		harness.WaitUntil(t, "the country resumes", func() bool {
+			return cluster.Run("", "recover", "nl/*", "--head", heads, "--lost-node", listed.Address).ExitCode == 0
+		})
+		return
+	}
+	cluster.MustStart(added)
+	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.Run("", "recover", "nl/*", "--head", heads).ExitCode == 0 })
+	requireReceiptsInLog(t, cluster, receipts)
+}

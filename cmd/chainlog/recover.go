@@ -53,9 +53,13 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 					return newUsageError("--accept-loss-after %s=%d must name a shard of %s and a position of at least 0", shard, position, arguments[0])
 				}
 			}
+			config, err := app.loadConfig()
+			if err != nil {
+				return err
+			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
 				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
-					options := operator.RecoveryOptions{KnownHeads: heads[shard], LostNodes: lostNodes}
+					options := operator.RecoveryOptions{KnownHeads: heads[shard], LostNodes: lostNodes, SeedAddresses: config.Countries[shard.GetCountry()].Seeds}
 					if position, isAccepted := acceptedPositions[string(shard)]; isAccepted {
 						options.AcceptLossAfter = new(uint64(position))
 					}

@@ -19,6 +19,8 @@ type RecoveryOptions struct {
 	KnownHeads      []proof.Head
 	LostNodes       []string
 	AcceptLossAfter *uint64
+	// SeedAddresses may belong to nodes that a restored registry lacks. LostNodes names those by address.
+	SeedAddresses []string
 }
 
 // RecoverShard makes a shard that cannot elect a leader continue from the most recent log on the
@@ -45,6 +47,9 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		if status = cluster.getShardStatus(shard); status.Leader != "" {
 			return "", nil
 		}
+	}
+	if err := o.waitForUnlistedSeeds(ctx, options); err != nil {
+		return "", fmt.Errorf("recover %s: %w", name, err)
 	}
 	candidates, err := o.listRecoveryCandidates(ctx, status)
 	if err != nil {
@@ -100,7 +105,8 @@ func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatu
 }
 
 func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, options RecoveryOptions) error {
-	request := &api.RecoverRequest{Shard: string(shard), LostNodes: options.LostNodes, AcceptLossAfter: options.AcceptLossAfter}
+	lostNodes := slices.DeleteFunc(slices.Clone(options.LostNodes), func(name string) bool { return slices.Contains(options.SeedAddresses, name) })
+	request := &api.RecoverRequest{Shard: string(shard), LostNodes: lostNodes, AcceptLossAfter: options.AcceptLossAfter}
 	for _, head := range options.KnownHeads {
 		request.Heads = append(request.Heads, head.Encode())
 	}
