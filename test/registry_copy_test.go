@@ -2,8 +2,11 @@ package test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -23,4 +26,26 @@ func TestOnlyNodeReplacesItsDamagedRegistryCopyFromItsOwnReplica(t *testing.T) {
 
 	cluster.MustStart(successor)
 	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/rtm")
+}
+
+func TestRecoverResumesWhenNoNodeHasASignedHeadOfTheRegistry(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	position, survivor := harness.AppendAndGetPosition(t, cluster, 1), cluster.Nodes[0]
+	cluster.MustRun("", "compact", "nl/rtm")
+	survivor.Stop()
+	wipeNodes(t, cluster.Nodes[1:]...)
+	for _, name := range []string{"zz.registry-copy", "nl._registry"} {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "storage", "shards", name)))
+	}
+	cluster.MustStart(cluster.Nodes...)
+	var failure error
+	if result := cluster.Run("", "recover", "nl/*", "--timeout", "15s", "--accept-loss-after", fmt.Sprint("nl/_registry=0,nl/rtm=", position)); result.ExitCode != 0 {
+		failure = errors.New(result.Stderr)
+	}
+	// The command reports either its deadline or a node's last answer.
+	if failure != nil && regexp.MustCompile(`shard nl/_registry (did not answer|is at position 0)`).MatchString(failure.Error()) {
+		failure = fmt.Errorf("recover cannot read the registry: %w", failure)
+	}
+	testutil.ExpectFailure(t, "recover cannot read the registry", failure)
 }
