@@ -2,6 +2,9 @@ package node
 
 import "golang.org/x/sys/unix"
 
+// uptimeClock counts from the boot, including suspensions.
+const uptimeClock = unix.CLOCK_MONOTONIC
+
 // DefaultMarkerDirectory is the default of Config.MarkerDirectory.
 const DefaultMarkerDirectory = "/tmp"
 

@@ -3,7 +3,12 @@ package node
 import (
 	"os"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
+
+// uptimeClock counts from the boot, including suspensions.
+const uptimeClock = unix.CLOCK_BOOTTIME
 
 // DefaultMarkerDirectory is the default of Config.MarkerDirectory.
 const DefaultMarkerDirectory = "/dev/shm"

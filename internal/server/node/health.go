@@ -118,6 +118,7 @@ func (n *Node) runHealthChecks(ctx context.Context) error {
 		case <-diskTicker.C:
 			n.checkDisk()
 			n.checkDuplicatePeers()
+			n.recordBootTime()
 			if !hasBeenReady && n.checkReadiness() == nil {
 				hasBeenReady = true
 				n.logger.Info("every replica is ready")

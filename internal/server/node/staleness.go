@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -18,7 +20,8 @@ import (
 func (n *Node) startStalenessMonitor() {
 	monitor, limit := staleness.NewMonitor((*stalenessCluster)(n)), time.Duration(n.config.MaxStaleness)
 	monitor.SetLimit(limit)
-	n.env.Staleness = monitor
+	// The uptime shows nothing across a reboot, after which only a trusted disk serves without its peers.
+	n.env.Staleness, n.env.MayHaveClockRegressed = monitor, n.recordBootTime() || n.config.TrustDiskAfterReboot
 	n.env.RegistryClock = monitor.TrackShard(n.registry.GetVersion().GetName(), time.Now(), func() uint64 { return math.MaxUint64 })
 	n.startTask(func(ctx context.Context) error {
 		monitor.Run(ctx)
@@ -34,6 +37,17 @@ func (n *Node) startStalenessMonitor() {
 		}, monitor.SetLimit, n.logger)
 		return nil
 	})
+}
+
+// recordBootTime reports whether the wall clock has been set back since an earlier call, of any process.
+func (n *Node) recordBootTime() (hasClockRegressed bool) {
+	// In this order, a pause between the readings records nothing.
+	now, uptime := time.Now(), unix.Timespec{}
+	if unix.ClockGettime(uptimeClock, &uptime) != nil {
+		return true
+	}
+	bootTime := now.Add(-time.Duration(uptime.Nano())).Unix()
+	return n.env.Log.RaiseBootTime(bootTime) > bootTime+1 // both are truncated to seconds
 }
 
 // ReportPositions implements readservice.Backend. It wakes no replica.

@@ -45,6 +45,8 @@ type identityRecord struct {
 	Identity
 	// PeerIncarnations maps a node's number to the highest incarnation under which it has connected.
 	PeerIncarnations map[uint16]uint64 `json:"peer_incarnations,omitempty"`
+	// BootTime is the largest that RaiseBootTime has received.
+	BootTime int64 `json:"boot_time,omitempty"`
 	// Restrictions are the latest that RecordRestrictions has received.
 	Restrictions *registry.Restrictions `json:"restrictions,omitempty"`
 }
@@ -109,6 +111,18 @@ func (l *Log) RaiseFoundingFloor(diskEpoch, position uint64) {
 		l.identity.FoundingFloor = position
 		l.identity.appendTo(l.wal, func(error) {}) // wal.Options.OnFailure reports an error
 	}
+}
+
+// RaiseBootTime records the wall clock minus the machine's uptime, in Unix seconds, and returns the largest
+// value so far. It does not wait: the change is durable once any later record is.
+func (l *Log) RaiseBootTime(bootTime int64) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if bootTime > l.identity.BootTime {
+		l.identity.BootTime = bootTime
+		l.identity.appendTo(l.wal, nil)
+	}
+	return l.identity.BootTime
 }
 
 // RenewEpoch durably starts a disk epoch whose incarnation exceeds minIncarnation.

@@ -70,6 +70,8 @@ type Environment struct {
 
 	// RegistryClock gives the time by which the registry's grants expire. Its staleness is not used.
 	RegistryClock *staleness.Tracker
+	// MayHaveClockRegressed means that a stored time may be older than the wall clock makes it appear.
+	MayHaveClockRegressed bool
 	// GetRegistry returns the node's current registry.
 	GetRegistry func() *registry.State
 	// AuthenticateNode fails unless the caller is a node of the registry.

@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 )
 
 // trackStaleness continues from the stored currentAt, in Unix microseconds, so that a restart does
 // not extend the limit. A registry is public and has no limit.
 func (s *Runner) trackStaleness(currentAt int64) {
 	if !s.name.IsRegistry() {
+		if s.env.MayHaveClockRegressed && s.store.GetPosition() > 0 && currentAt <= time.Now().UnixMicro() { // TrackShard discards a future time
+			currentAt = min(currentAt, time.Now().Add(-staleness.DefaultLimit).UnixMicro())
+		}
 		s.staleness = s.env.Staleness.TrackShard(s.name, time.UnixMicro(currentAt), func() uint64 { return s.GetApplied().Position })
 	}
 }
