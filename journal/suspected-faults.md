@@ -8,3 +8,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Attesters | Two grants that only a third one's rotation links may count as two attesters, as when a rotated key gets a renewal. |
+| Moves | A recovery returns to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
+| Recovery | `--accept-loss-after` deletes a damaged store's later records before the peers are asked, so also if the recovery is then refused. |
