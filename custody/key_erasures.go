@@ -24,10 +24,20 @@ func (s *state) getFactShard(order eventOrder) entry.ShardName {
 	return ""
 }
 
-// isErasedInOtherShard reports whether the erasure of key in a shard other than the link's may have removed its end.
-func (r *resolver) isErasedInOtherShard(key string, child *state, l link) bool {
+// dependsOnOtherShard reports whether the link's event was repeated outside l.childShard, and the parent's events cover no delivery inside it.
+func (r *resolver) dependsOnOtherShard(child *state, l link, repetitions []eventOrder) bool {
+	local := slices.DeleteFunc(slices.Clone(repetitions), func(order eventOrder) bool { return child.getFactShard(order) != l.childShard })
+	if len(local) == len(repetitions) {
+		return false
+	}
+	isCovered, _ := r.checkDeliveries(child, l, local)
+	return !isCovered
+}
+
+// isErasedInOtherShard reports whether the erasure of key outside shard may have removed the end of a link that began at start.
+func (r *resolver) isErasedInOtherShard(key string, shard entry.ShardName, start eventOrder) bool {
 	return slices.ContainsFunc(r.keyErasures[key], func(erasure shardErasure) bool {
-		return l.start.isBefore(erasure.end) && erasure.shard != child.getFactShard(l.start)
+		return start.isBefore(erasure.end) && erasure.shard != shard
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // link is an interval in which a child had one parent.
@@ -18,6 +20,8 @@ type link struct {
 	isUnpacked bool
 	// isEndUncertain reports that an erased event may have ended the link at any time between start and end.
 	isEndUncertain bool
+	// childShard and parentShard are where that key's erasure does not set isEndUncertain: the shard of the link's first delivery, or none.
+	childShard, parentShard entry.ShardName
 }
 
 // factGap says that the row of key may lack facts that decide its links or holder up to end.
@@ -53,8 +57,12 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 				l.end = l.start
 			}
 			l.isUnpacked = !isErased && l.end != emptyings.findNext(l.start, nextStart, nil, false)
+			l.childShard = child.getFactShard(l.start)
+			if isErased || !r.dependsOnOtherShard(child, l, repetitions[added.getFingerprint()]) {
+				l.parentShard = l.childShard
+			}
 			l.isEndUncertain = !l.isUnpacked && (erasures.hasFactAfter(l.start) || r.getSeries(l.parent, erasedEvent).hasFactAfter(l.start) ||
-				r.isErasedInOtherShard(childKey, child, l) || r.isErasedInOtherShard(l.parentKey, child, l))
+				r.isErasedInOtherShard(childKey, l.childShard, l.start) || r.isErasedInOtherShard(l.parentKey, l.parentShard, l.start))
 			// Only the child's history has a delivery that follows the erasure.
 			if l.start.isBefore(deletions.eviction) || isErased && r.mayHaveDeliveryAfterErasure(child, l) {
 				addGap(childKey)

@@ -22,7 +22,7 @@ type resolver struct {
 	incompleteKeys []string
 	// keyErasures has the known erasures of normalized keys.
 	keyErasures map[string][]shardErasure
-	// linkedRows has both keys and the shard of each link without isUnpacked that the last holder may depend on.
+	// linkedRows has both keys, with childShard and parentShard, of each link without isUnpacked that the last holder may depend on.
 	linkedRows []RowAddress
 	// series caches the facts of parents.
 	series map[seriesKey]factSeries
@@ -159,8 +159,8 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 				latest = possession{order: l.end}
 			case !isSearched || searchedLimit.isBefore(l.end):
 				limits[l.parentKey] = l.end
-				if shard := current.state.getFactShard(l.start); shard != "" && !l.isUnpacked {
-					r.linkedRows = append(r.linkedRows, RowAddress{shard, current.key}, RowAddress{shard, l.parentKey})
+				if l.childShard != "" && !l.isUnpacked {
+					r.linkedRows = append(r.linkedRows, RowAddress{l.childShard, current.key}, RowAddress{l.parentShard, l.parentKey})
 				}
 				queue = append(queue, ancestor{l.parentKey, l.parent, l.end})
 			}
