@@ -40,6 +40,22 @@ func computeFingerprint(event gjson.Result, eventID string, facts *Facts) uint64
 	return sum + hashObjects(event)
 }
 
+func (facts *Facts) setTransactionFingerprint(key []byte, event, transactions gjson.Result) {
+	for name, value := range event.ForEach {
+		if isObjectList(name.Str) && value.Get("0").Exists() {
+			return
+		}
+	}
+	normalizedKey := NormalizeIdentifier(string(key))
+	for _, element := range transactions.ForEach {
+		if NormalizeIdentifier(jsonscan.GetMemberString(element, "bizTransaction")) == normalizedKey {
+			facts.TransactionFingerprint = facts.Fingerprint - hashTransactions(event) - hashObjects(event) + hashValue(element, maxHashDepth)
+			facts.HasUnknownTransactions = jsonscan.GetMemberString(event, objectsHashName) == "0"
+			return
+		}
+	}
+}
+
 func isObjectList(name string) bool {
 	switch name {
 	case "epcList", "childEPCs", "inputEPCList", "outputEPCList", "quantityList", "childQuantityList", "inputQuantityList", "outputQuantityList":

@@ -5,4 +5,4 @@
 - **Cause:** Each bill's copy lists only that bill, and `objectsHash` did not cover the others, so the correction had the withdrawn fingerprint.
 - **Fix:** A copy's `objectsHash` also makes up for the removed transactions, so each copy has the whole event's fingerprint.
 - **Test:** `TestCopiesForBusinessTransactionsHaveTheFingerprintOfTheWholeEvent`.
-- **Cost:** A declaration reaches only the first key of such an event that an earlier version imported.
+- **Cost:** The copies differ from those of earlier versions, which caused [another bug](withdrawn-transaction-returned.md).
