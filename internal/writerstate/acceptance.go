@@ -135,8 +135,10 @@ func (q *Query) findUnambiguous(history History, assignments []assignment, past 
 		maps.DeleteFunc(common.grants, func(grant uint64, _ bool) bool { return !trusted.grants[grant] })
 		maps.DeleteFunc(common.keys, func(key entry.PublicKey, _ bool) bool { return !trusted.keys[key] })
 	}
+	hasOneSubject := true
 	for i := range q.held {
 		if grant := &q.held[i]; grant.Permissions != entry.PermissionRead {
+			hasOneSubject = hasOneSubject && grant.Subject == first.Subject
 			trusted := q.newTrustedAssigners()
 			q.addUsedGrant(trusted, grant, assignments[i])
 			intersectAssigners(trusted, grant.Subject == first.Subject && (grant.Parent == first.Parent || !grant.IsLive(q.timestamp)))
@@ -149,6 +151,7 @@ func (q *Query) findUnambiguous(history History, assignments []assignment, past 
 			return nil, err
 		}
 		if issued.permissions != entry.PermissionRead {
+			hasOneSubject = hasOneSubject && issued.subject == first.Subject
 			intersectAssigners(trusted, issued.subject == first.Subject)
 		}
 	}
@@ -157,6 +160,8 @@ func (q *Query) findUnambiguous(history History, assignments []assignment, past 
 	isAccepted := make([]bool, len(q.held))
 	for i := range q.held {
 		isAccepted[i] = common.containsSigner(assignments[i]) && (!needsSameSubject || q.held[i].Subject == first.Subject)
+		// The signer of a rotation chooses neither the subject nor the issuer.
+		isAccepted[i] = isAccepted[i] || (hasOneSubject && q.held[i].Subject == first.Subject && common.grants[q.held[i].Parent])
 	}
 	return isAccepted, nil
 }

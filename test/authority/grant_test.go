@@ -220,3 +220,19 @@ func TestLineOfAGrantFileCannotClearTheExpiresOrDepthFlag(t *testing.T) {
 		f.Run(line, "grant", "nl", "--from-file", "-", "--allow", "append,grant", "--expires", "30d", "--depth", "0").RequireExitCode(t, exitCode)
 	}
 }
+
+func TestRotatedKeyAcceptsAFlattenedGrantBesideItsBrokersRenewal(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "broker", "append,read,grant")
+	for name, isRenewedFirst := range map[string]bool{"gate-1": false, "gate-2": true} {
+		flattened, successor := f.issueGrant("admin", "nl", name, "append"), name+"-successor"
+		if isRenewedFirst {
+			f.issueGrant("broker", "nl", successor, "append", "--subject", name)
+		}
+		f.runAs(name, "rotate", "nl", "--new-public-key", f.getKey(successor)).RequireExitCode(t, 0)
+		if !isRenewedFirst {
+			f.issueGrant("broker", "nl", successor, "append", "--subject", name)
+		}
+		f.requireGrantUsed(successor, flattened)
+	}
+}
