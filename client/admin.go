@@ -57,7 +57,7 @@ func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, que
 		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
 	}, func(a, b *writerState) bool {
 		return a.revokedAt == b.revokedAt && proto.Equal(a.successors, b.successors) && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
-			return a.Position == b.Position && a.Parent == b.Parent && (query.ignoreAcceptance || a.IsUnaccepted == b.IsUnaccepted) && reflect.DeepEqual(a.Grant, b.Grant)
+			return isSameHeldGrant(a, b) && (query.ignoreAcceptance || a.IsUnaccepted == b.IsUnaccepted)
 		}) && slices.EqualFunc(a.formerGrants, b.formerGrants, func(a, b *api.FormerGrant) bool { return proto.Equal(a, b) })
 	})
 	if err != nil {
@@ -72,9 +72,48 @@ func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entr
 	return c.listGrants(ctx, shard, stateQuery{publicKey: key, includeUnaccepted: true})
 }
 
-// ListAcceptedGrants is ListGrants for the grants under which key signs by default.
+// ListAcceptedGrants is ListGrants for the grants under which key signs by default. A replica that lacks
+// history counts toward the majority if it confirms that key holds those that another replica lists.
 func (c *Client) ListAcceptedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
-	return c.listGrants(ctx, shard, stateQuery{publicKey: key})
+	answers, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (answer acceptanceAnswer, err error) {
+		call := endpoint.newAppendService().GetWriterState
+		answer.writerState, err = c.callWriterState(ctx, shard, stateQuery{publicKey: key}, call)
+		if answer.hasHistory = err == nil; entry.GetCode(err) == entry.CodeUnavailable {
+			answer.writerState, err = c.callWriterState(ctx, shard, newHeldGrantsQuery(key), call)
+		}
+		return answer, err
+	}, areAnswersConsistent)
+	if err != nil {
+		return nil, err
+	}
+	return answers[slices.IndexFunc(answers, func(answer acceptanceAnswer) bool { return answer.hasHistory })].listDelegatedGrants(), nil
+}
+
+// acceptanceAnswer has a key's accepted grants or, without hasHistory, all its live grants.
+type acceptanceAnswer struct {
+	*writerState
+	hasHistory bool
+}
+
+// areAnswersConsistent reports whether one answer lists the accepted grants, and the other confirms them.
+func areAnswersConsistent(a, b acceptanceAnswer) bool {
+	if !a.hasHistory {
+		a, b = b, a
+	}
+	confirmed := b.grants
+	if !b.hasHistory {
+		isAccepted := map[uint64]bool{}
+		for _, grant := range a.grants {
+			isAccepted[grant.Position] = true
+		}
+		confirmed = slices.DeleteFunc(slices.Clone(confirmed), func(grant HeldGrant) bool { return !isAccepted[grant.Position] })
+	}
+	return a.hasHistory && slices.EqualFunc(a.grants, confirmed, isSameHeldGrant)
+}
+
+// isSameHeldGrant ignores acceptance and streams.
+func isSameHeldGrant(a, b HeldGrant) bool {
+	return a.Position == b.Position && a.Parent == b.Parent && reflect.DeepEqual(a.Grant, b.Grant)
 }
 
 // newHeldGrantsQuery selects all live grants of key. A replica that lacks history can answer it.
@@ -144,12 +183,12 @@ func (c *Client) IssueGrants(ctx context.Context, shard entry.ShardName, grants 
 // Client's key, and a zero Result for the others.
 func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, grants []GrantRequest) ([]Result, error) {
 	results := make([]Result, len(grants))
-	own, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: c.signer.GetPublicKey()})
+	own, err := c.ListAcceptedGrants(ctx, shard, c.signer.GetPublicKey())
 	if err != nil {
 		return results, err
 	}
 	isIssuer := map[uint64]bool{}
-	for _, grant := range own.grants {
+	for _, grant := range own {
 		isIssuer[grant.Position] = true
 	}
 	lookups, lookupCtx := errgroup.WithContext(ctx)
@@ -206,7 +245,8 @@ func (c *Client) PlanRevocation(ctx context.Context, shard entry.ShardName, key 
 // PlanRotation is PlanRevocation for the entries that move the live grants that oldKey has accepted to
 // newKey. They keep their order, so newKey signs under the same one.
 func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]entry.Entry, error) {
-	grants, err := c.ListAcceptedGrants(ctx, shard, oldKey)
+	// Unlike ListAcceptedGrants, this lets no single replica omit a grant.
+	grants, err := c.listGrants(ctx, shard, stateQuery{publicKey: oldKey})
 	var entries []entry.Entry
 	for _, grant := range grants {
 		entries = append(entries, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: grant.Position, PublicKey: newKey}})

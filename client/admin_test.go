@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -157,4 +158,17 @@ func TestSubmittedEntryWithADelayedCopyIsNotRefusedForAGap(t *testing.T) {
 	data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: 2})
 	requireEqual(t, "outcome with a delayed copy", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
 	testutil.RequireCode(t, f.client.Submit(t.Context(), shard, data)[0].Err, entry.CodeSequenceGap)
+}
+
+func TestNewBrokerGrantsWhileOneReplicaLacksHistoryAndAnotherIsDown(t *testing.T) {
+	f := newFixture(t, 3)
+	broker := f.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	f.Nodes[1].SetBehavior(fakecluster.Behavior{LacksGrantHistory: true})
+	f.Nodes[2].SetBehavior(fakecluster.Behavior{IsDown: true})
+	brokerClient := f.NewClient(broker.Signers[0])
+	accepted, err := brokerClient.ListAcceptedGrants(t.Context(), shard, broker.Signers[0].GetPublicKey())
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "count of accepted grants", len(accepted), 1)
+	grant := entry.Grant{PublicKey: entry.GenerateSigner().GetPublicKey(), Subject: "gate", Permissions: entry.PermissionAppend}
+	testutil.RequireNoError(t, brokerClient.Grant(t.Context(), shard, grant)[0].Err)
 }

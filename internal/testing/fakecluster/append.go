@@ -197,6 +197,9 @@ func (s *appendService) GetWriterState(_ context.Context, request *connect.Reque
 	if s.cluster.getLeaderHint().GetNode() == "" {
 		return nil, entry.Errorf(entry.CodeNoQuorum, "shard %s has no leader", log.Name)
 	}
+	if s.getBehavior().LacksGrantHistory && !request.Msg.GetIgnoreAcceptance() {
+		return nil, entry.Errorf(entry.CodeUnavailable, "this replica of shard %s cannot read the history of the grants", log.Name)
+	}
 	s.cluster.appendMutex.Lock()
 	defer s.cluster.appendMutex.Unlock()
 	state := s.cluster.updateIndex(log)
