@@ -65,6 +65,16 @@ func TestOneSlowClockOfTwoProlongsNoGrant(t *testing.T) {
 		}
 	}
 
+	renewedKeyPath := filepath.Join(t.TempDir(), "renewed.key")
+	f.MustRun("", "key", "generate", renewedKeyPath)
+	grant.PublicKey = testutil.Must(client.LoadKey(renewedKeyPath)).GetPublicKey()
+	renewal := grant
+	renewal.ExpiresAt = time.Now().Add(time.Hour).UnixMicro()
+	for _, result := range f.Client.Grant(f.newContext(), mainShard, grant, renewal) {
+		f.requireNoError("issue a grant and its renewal", result.Err)
+	}
+	f.MustRun(harness.FormatEvents("box", 1), "append", shard, "--key-file", renewedKeyPath)
+
 	f.MustStart(f.Nodes[2])
 	// The step of the log's time can make a checkpoint due, which prunes the grant.
 	result := f.Run(harness.FormatEvents("box", 1), "append", shard, "--key-file", keyPath)

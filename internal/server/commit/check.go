@@ -27,7 +27,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if pending.condition != nil && len(result.Prepared.Entry.Events) == 0 {
 				pending.outcome, result.Err, failed = api.Outcome_OUTCOME_REFUSED, errConditionWithoutEvents, append(failed, pending)
-			} else if result.Err = state.CheckAuthority(result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
+			} else if result.Err = checkAdmission(state, result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 				if result.Err.Code == entry.CodeSequenceUsed {
 					pending.outcome = outcomeRejected
@@ -39,6 +39,25 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 	})
 	finishAttempts(failed)
 	return q.observeConditions(valid)
+}
+
+// checkAdmission is CheckAuthority at latestTime. If the signer holds a renewal, it leaves the expiry of events
+// to the log's time: the signer may append them by either time, and its Writer changes grants only after a verdict.
+func checkAdmission(state *verifier.Verifier, prepared *verifier.Prepared, latestTime int64) *entry.Error {
+	err := state.CheckAuthority(prepared, latestTime)
+	if err != nil && err.Code == entry.CodeGrantExpired && prepared.Entry.Kind == entry.KindEvents && hasRenewal(state, &prepared.Entry, latestTime) {
+		return state.CheckAuthority(prepared, state.GetTimestamp())
+	}
+	return err
+}
+
+// hasRenewal reports whether a grant with the key and subject of e's grant allows its events at timestamp.
+func hasRenewal(state *verifier.Verifier, e *entry.Entry, timestamp int64) bool {
+	used, found := state.GetGrant(e.Grant)
+	return found && slices.ContainsFunc(state.ListGrantsOf(used.PublicKey), func(grant verifier.Grant) bool {
+		return grant.IsLive(timestamp) && grant.Subject == used.Subject && grant.Permissions.Contains(entry.PermissionAppend) &&
+			!slices.ContainsFunc(e.Events, func(event entry.Event) bool { return !grant.AllowsType(event.Type) })
+	})
 }
 
 // confirmRejections judges the attempts with outcomeUnconfirmed again, by a state and a time that a

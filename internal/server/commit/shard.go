@@ -28,7 +28,8 @@ type Target interface {
 	ConfirmPosition(ctx context.Context) (uint64, error)
 	// ConfirmTimestamp commits and applies a proposal, and returns its timestamp.
 	ConfirmTimestamp(ctx context.Context) (int64, error)
-	// GetLatestTime returns the earliest time that the clocks of a majority of the replicas have not passed.
+	// GetLatestTime returns the earliest time that the clocks of a majority of the replicas have not passed,
+	// or math.MaxInt64 if fewer clocks are known.
 	GetLatestTime() int64
 	// Submit hands entries to the replica without blocking. Each tag must come back exactly once
 	// through Queue.CompleteBatch or Queue.Complete.

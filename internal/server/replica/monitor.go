@@ -125,14 +125,13 @@ func (m *Monitor) GetPeer(node NodeID) Peer {
 }
 
 // GetLatestTime returns the earliest time, in Unix microseconds, that the clocks of a majority of nodes have not
-// passed. If fewer are alive, it is the latest of their clocks, and without any, the local clock.
+// passed. If fewer are alive, no such time is known, and it returns math.MaxInt64.
 func (m *Monitor) GetLatestTime(nodes []NodeID) int64 {
-	now := m.clock()
-	clocks := m.listClocks(nodes, now)
-	if len(clocks) == 0 {
-		return now.Wall
+	clocks, majority := m.listClocks(nodes, m.clock()), computeMajority(len(nodes))
+	if len(clocks) < majority {
+		return math.MaxInt64
 	}
-	return clocks[min(computeMajority(len(nodes)), len(clocks))-1]
+	return clocks[majority-1]
 }
 
 // listClocks returns the wall clocks at now of those of nodes that are alive, in ascending order.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -30,5 +31,18 @@ func TestSilenceTimeoutFollowsThePeersJitter(t *testing.T) {
 		if actual := now - lastPingAt; actual != expected {
 			t.Errorf("a peer that pings every %d ticks counts as dead after %s, expected %s", ticksPerPing, actual, expected)
 		}
+	}
+}
+
+func TestLatestTimeIsUnboundedWithoutAMajorityOfClocks(t *testing.T) {
+	nodes := []NodeID{1, 2, 3}
+	monitor, peer := NewMonitor(1, func() Time { return Time{Wall: 100} }), NewMonitor(2, func() Time { return Time{Wall: 900} })
+	if actual := monitor.GetLatestTime(nodes); actual != math.MaxInt64 {
+		t.Errorf("one clock of three bounds the time at %d", actual)
+	}
+	testutil.RequireNoError(t, peer.ReceivePing(1, monitor.EncodePing(2)))
+	testutil.RequireNoError(t, monitor.ReceivePing(2, peer.EncodePing(1)))
+	if actual := monitor.GetLatestTime(nodes); actual != 900 {
+		t.Errorf("two clocks of three bound the time at %d, expected 900", actual)
 	}
 }
