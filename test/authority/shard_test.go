@@ -181,3 +181,19 @@ func TestCopyAddsNoAttesterForAKeyThatWasRotatedInAnotherShard(t *testing.T) {
 		f.requireAttesters("nl/rtm", map[string]bool{"attester": true, "second": false})
 	}
 }
+
+func TestCopyRenewsARotatedAttesterWhoseFormerKeyHasAnExpiredGrant(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl/*", "attester", "read,attest", "--expires", "30d")
+	f.issueGrant("admin", "nl/rtm", "attester", "read,attest", "--expires", "10s")
+	harness.WaitUntil(t, "the short grant expires", func() bool {
+		return len(testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl/rtm", f.getSigner("attester").GetPublicKey()))) == 1
+	})
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("attester"), "--new-public-key", f.getKey("second"))
+	f.issueGrant("admin", "nl", "second", "read,attest", "--subject", "attester")
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+	grants := testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl/rtm", f.getSigner("second").GetPublicKey()))
+	if len(grants) != 2 || !grants[1].Permissions.Contains(entry.PermissionAttest) {
+		t.Errorf("the new key holds %+v, expected the rotated grant and a renewal with attest", grants)
+	}
+}

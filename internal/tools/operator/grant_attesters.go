@@ -15,8 +15,9 @@ func isAttester(grant *entry.Grant) bool {
 }
 
 // limitAttesters removes the attest permission from each grant whose copy would give one holder a second attester in the
-// destination. Views link an attester's keys by the rotations in one shard, and a copy has none.
-func (s *GrantSelection) limitAttesters(ctx context.Context, logClient *client.Client, source entry.ShardName, destinationHistory grantHistory) error {
+// destination. Views link an attester's keys by the rotations in one shard, and a copy has none. timestamp is the
+// log time of source.
+func (s *GrantSelection) limitAttesters(ctx context.Context, logClient *client.Client, source entry.ShardName, destinationHistory grantHistory, timestamp int64) error {
 	isSourceAttester := map[grantHolder]bool{}
 	for _, grant := range slices.Concat(s.Own, s.Delegated) {
 		if isAttester(&grant.Grant) {
@@ -45,7 +46,12 @@ func (s *GrantSelection) limitAttesters(ctx context.Context, logClient *client.C
 				continue
 			}
 			linkedKeys := findLinkedKeys(links, grant.PublicKey)
+			isRenewal := slices.ContainsFunc(attesters, func(other *pastGrant) bool { return other.keys[len(other.keys)-1] == grant.PublicKey })
 			if !slices.ContainsFunc(attesters, func(other *pastGrant) bool {
+				// A rotation leaves expired grants with the former key.
+				if isRenewal && other.expiresAt != 0 && other.expiresAt <= timestamp {
+					return false
+				}
 				// A rotation in a third shard leaves only the subject in common.
 				mayBeRotatedElsewhere := other.subject == grant.Subject && !isSourceAttester[grantHolder{other.keys[len(other.keys)-1], other.subject}]
 				return !slices.Contains(other.keys, grant.PublicKey) && (other.hasKeyIn(linkedKeys) || mayBeRotatedElsewhere)

@@ -107,7 +107,7 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 			*list = append(*list, grant.GrantState)
 		}
 	}
-	err = selection.limitAttesters(ctx, logClient, source, history)
+	err = selection.limitAttesters(ctx, logClient, source, history, state.GetTimestamp())
 	return selection, err
 }
 
