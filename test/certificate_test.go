@@ -103,3 +103,21 @@ func TestCountryResumesFromABackupWithCertificatesOfALaterCA(t *testing.T) {
 	cluster.MustRun("", "certificate", "remove-ca", "nl", filepath.Join(first, "ca.crt"))
 	requireReceiptsInLog(t, cluster, receipts)
 }
+
+func TestRemovedCACertifiesNoSuccessor(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	first, second, third := provision.GetCADirectory(cluster.Directory, "nl"), filepath.Join(t.TempDir(), "second"), filepath.Join(t.TempDir(), "third")
+	name := cluster.Nodes[0].Name
+	cluster.MustRun("", "certificate", "add-ca", "nl", second)
+	cluster.MustRun("", "certificate", "renew", "nl", name, "--ca-directory", second, "--output", filepath.Join(first, name, "node.crt"))
+	harness.WaitUntil(t, "the first CA is removed", func() bool {
+		return cluster.Run("", "certificate", "remove-ca", "nl", filepath.Join(first, "ca.crt")).ExitCode == 0
+	})
+	cluster.MustRun("", "certificate", "add-ca", "nl", second)
+	requireError(t, cluster.Run("", "certificate", "add-ca", "nl", third), entry.CodeUnsafeChange)
+	cluster.MustRun("", "certificate", "add-ca", "nl", third, "--ca-directory", second)
+	if !provision.IsPredecessor(testutil.Must(provision.LoadCA(second)).Certificate, testutil.Must(provision.LoadCA(third)).Certificate) {
+		t.Error("the second CA has not certified the third")
+	}
+}

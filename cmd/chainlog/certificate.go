@@ -77,6 +77,11 @@ earlier backup with the new certificates.`,
 			} else if err != nil { // A lost key is a reason to replace a CA.
 				app.printNotice("warning: %v; earlier backups will not accept the new CA's certificates, so run 'chainlog backup'", err)
 			}
+			if _, err := provision.LoadCA(arguments[0]); err != nil && predecessor != nil {
+				if err := countryOperator.CheckPredecessorCA(ctx, predecessor); err != nil {
+					return err
+				}
+			}
 			ca, err := provision.LoadOrCreateCA(arguments[0], countryOperator.Country, predecessor)
 			if err != nil {
 				return err

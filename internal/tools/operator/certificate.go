@@ -38,6 +38,16 @@ func (o *Operator) RenewCertificate(ctx context.Context, name string, ca *provis
 	return ca.IssueCertificate(path, node, lifetime)
 }
 
+// CheckPredecessorCA fails unless the registry lists ca, so that a present backup accepts a successor that it certifies.
+func (o *Operator) CheckPredecessorCA(ctx context.Context, ca *provision.CA) error {
+	state, err := o.Client.GetRegistry(ctx, o.Country)
+	if err != nil || hasCA(state, ca.Certificate) {
+		return err
+	}
+	return newUnsafeChangeError("%q is not in the registry of %s, so backups would refuse a CA that it certifies; give the present CA with --ca-directory or, if its key is lost, move the unlisted CA's ca.key elsewhere",
+		ca.Certificate.Subject.CommonName, o.Country)
+}
+
 // AddCA adds a certificate authority to the registry, unless it is there.
 func (o *Operator) AddCA(ctx context.Context, certificate *x509.Certificate) error {
 	state, err := o.Client.GetRegistry(ctx, o.Country)
