@@ -17,7 +17,7 @@ import (
 // shardChange is a command that appends entries other than events to one or more shards.
 type shardChange struct {
 	shards []entry.ShardName
-	// scope is saved with a proposal for a wildcard or a key. Its Shards are ignored.
+	// scope is saved with a proposal for a wildcard, a port or a key. Its Shards are ignored.
 	scope client.ProposalScope
 	// planEntries returns the entries that one shard needs. Calls are concurrent.
 	planEntries func(ctx context.Context, logClient *client.Client, shard entry.ShardName) ([]entry.Entry, error)
@@ -93,7 +93,9 @@ func (app *application) prepareShardChange(ctx context.Context, logClient *clien
 		return asUsageError(entry.Errorf(entry.CodeAlreadyExists, "%s exists and may hold signatures; choose another path", change.preparePath))
 	}
 	var proposal client.Proposal
-	if strings.Contains(change.scope.Pattern, "*") || change.scope.OldKey != (entry.PublicKey{}) {
+	// A wildcard, or a port without its own shard, can resolve to another shard by the time of the submission.
+	isIndirect := func(name string) bool { return name != "" && !slices.Contains(change.shards, entry.ShardName(name)) }
+	if slices.ContainsFunc(strings.Split(change.scope.Pattern, ","), isIndirect) || change.scope.OldKey != (entry.PublicKey{}) {
 		proposal.Scope = change.scope
 		proposal.Scope.Shards = change.shards
 	}

@@ -18,7 +18,7 @@ func newSubmitCommand(app *application) *cobra.Command {
 		Short: "Append entries that the root keys have signed",
 		Long: `Appends the entries of a file from --prepare and 'sign', and prints a receipt for each. Submitting it
 again is safe: entries that are saved give their original receipts. It then fails if the entries miss
-a shard of their wildcard, or a grant of their key.`,
+a shard of their wildcard or port, or a grant of their key.`,
 		Example: "  chainlog submit rotation.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
