@@ -28,12 +28,12 @@ func TestOutboxWithAnEvictedReceiptAppendsWhileTheStoreIsDown(t *testing.T) {
 
 	// The first line's receipt cannot be proved, and the second line is saved regardless.
 	grown := harness.FormatEvents("first", 2)
-	result := cluster.Run(grown, "append", shard, "--outbox-directory", outbox, "--timeout", "10s").RequireExitCode(t, 4)
+	result := cluster.Run(grown, "append", shard, "--outbox-directory", outbox, "--timeout", "3s").RequireExitCode(t, 4)
 	lines := harness.DecodeLines[harness.ResultLine](t, result)
 	if len(lines) != 2 || lines[0].Outcome != client.Unknown || lines[1].Outcome != client.Saved {
 		t.Fatalf("expected an unknown and a saved line: %s", result)
 	}
-	cluster.MustRun(harness.FormatEvents("second", 1), "append", shard, "--outbox-directory", outbox, "--timeout", "10s")
+	cluster.MustRun(harness.FormatEvents("second", 1), "append", shard, "--outbox-directory", outbox, "--timeout", "3s")
 
 	testutil.RequireNoError(t, os.Rename(offline, store))
 	repeated := harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(grown, "append", shard, "--outbox-directory", outbox))
