@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -135,6 +136,13 @@ func TestCountryResumesFromABackupThatPredatesItsCA(t *testing.T) {
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForProblem(t, cluster, "certificate_untrusted")
+	t.Run("with the present certificates", func(t *testing.T) {
+		var err error
+		if result := cluster.Run("", "recover", "nl/_registry", "--head", filepath.Join(directory, "heads")); result.ExitCode != 0 {
+			err = errors.New(result.Stderr)
+		}
+		testutil.ExpectFailure(t, "no replica of nl/_registry answers", err)
+	})
 	renewCertificates(filepath.Join(cluster.Directory, "nl"))
 	harness.WaitUntil(t, "the country resumes", func() bool {
 		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(directory, "heads")).ExitCode == 0
