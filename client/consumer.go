@@ -276,6 +276,10 @@ func (c *Consumer) CanReadAt(key entry.PublicKey, timestamp int64) bool {
 // from. It is empty while there is no connection.
 func (c *Consumer) GetSource() string { return c.subscriber.GetSource() }
 
+// GetProgressCount returns a number that grows while new records arrive, before Next can return them.
+// After a timeout of Next, it tells a slow link from a stalled one.
+func (c *Consumer) GetProgressCount() uint64 { return c.subscriber.GetProgressCount() }
+
 // Close stops the Consumer and saves its latest head.
 func (c *Consumer) Close() {
 	c.cancel(entry.Errorf(entry.CodeClosed, "the consumer of shard %s is closed", c.shard))

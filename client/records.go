@@ -124,10 +124,11 @@ func (c *Client) GetVerifier(ctx context.Context, shard entry.ShardName) (*verif
 	}
 	defer consumer.Close()
 	for state.GetPosition() < head.Size {
+		startCount := consumer.GetProgressCount()
 		nextCtx, cancel := c.withTimeout(ctx)
 		_, err := consumer.Next(nextCtx)
 		cancel()
-		if err != nil {
+		if _, hasDeadline := ctx.Deadline(); err != nil && (hasDeadline || ctx.Err() != nil || consumer.GetProgressCount() == startCount) {
 			return nil, err
 		}
 	}

@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"crypto/rand"
-	"io"
-	"net"
 	"testing"
 	"time"
 
@@ -11,37 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
-
-// startSlowLink returns an address that forwards to target, and passes on each connection's responses at bytesPerSecond.
-func startSlowLink(t *testing.T, target string, bytesPerSecond int64) string {
-	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { listener.Close() })
-	forwardConnection := func(caller net.Conn) {
-		defer caller.Close()
-		server, err := net.Dial("tcp", target)
-		if err != nil {
-			return
-		}
-		go func() {
-			defer server.Close()
-			_, _ = io.Copy(server, caller) // It ends with either connection.
-		}()
-		for buffer := make([]byte, 8<<10); err == nil; {
-			var count int
-			if count, err = server.Read(buffer); wait.Sleep(t.Context(), time.Duration(int64(count)*int64(time.Second)/bytesPerSecond)) && err == nil {
-				_, err = caller.Write(buffer[:count])
-			}
-		}
-	}
-	go func() {
-		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
-			go forwardConnection(caller)
-		}
-	}()
-	return listener.Addr().String()
-}
 
 // newSlowLinkFixture returns one node behind a link of 100 kB/s, and the positions of events that do not compress.
 func newSlowLinkFixture(t *testing.T, recordCount, payloadBytes int) (f *fixture, positions []uint64) {
@@ -53,7 +21,7 @@ func newSlowLinkFixture(t *testing.T, recordCount, payloadBytes int) (f *fixture
 		positions = append(positions, f.Log.Admin.AppendEvent("scan", "key", string(payload)))
 	}
 	node := f.Country.GetRegistry().ListNodes()[0]
-	node.Address = startSlowLink(t, node.Address, 100_000)
+	node.Address = testutil.StartSlowLink(t, node.Address, 100_000)
 	f.Country.Configure(entry.PutNode{Node: node})
 	return f, positions
 }
@@ -73,4 +41,12 @@ func TestConsumerGetsAPageThatTakesSecondsToArrive(t *testing.T) {
 	f, _ := newSlowLinkFixture(t, 1, 300_000)
 	consumer, _ := f.newConsumer(client.ConsumerOptions{})
 	requireRecords(t, consumer, f.Log, 1)
+}
+
+func TestGetVerifierWaitsForAPageThatNeedsLongerThanTheTimeout(t *testing.T) {
+	f, positions := newSlowLinkFixture(t, 1, 500_000)
+	f.client.SetTimeout(4 * time.Second)
+	state, err := f.client.GetVerifier(t.Context(), shard)
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "position", state.GetPosition(), positions[0])
 }

@@ -8,6 +8,8 @@
 
 **Fix.** The window of a subscriber doubles each time that it cuts off a handshake or a page, until it has caught up. The default timeout of a call to the replicas spares a response that was requested in time, for as long as its connection delivers bytes. HTTP/2 frames are at most 64 KiB, so that this shows.
 
-**Test.** `TestConsumerGetsAPageThatTakesSecondsToArrive`, `TestStreamThatWasCutOffWhileItConnectedGivesTheNextMoreTime`, `TestRecordsArriveOverALinkThatNeedsLongerThanTheTimeout`.
+A model-run review then found that `read` failed at 1 Mbit/s: its timeout counted only verified records, and ended before the window fitted a page. It and `GetVerifier` now also wait while new bytes of a page arrive.
 
-**Cost.** A slow link still carries a page up to three times, and a response from each replica. If no other replica answers, one that trickles its response prolongs the call; a deadline of the caller still ends it.
+**Test.** `TestReadWaitsOnlyWhileAPageArrives`, `TestGetVerifierWaitsForAPageThatNeedsLongerThanTheTimeout`, `TestConsumerGetsAPageThatTakesSecondsToArrive`, `TestStreamThatWasCutOffWhileItConnectedGivesTheNextMoreTime`, `TestRecordsArriveOverALinkThatNeedsLongerThanTheTimeout`.
+
+**Cost.** A slow link still carries a page up to three times, and a response from each replica. If no other replica answers, one that trickles its response prolongs the call; a deadline of the caller still ends it. `read` can take two timeouts to report a stall.

@@ -111,11 +111,12 @@ func (app *application) readNextBatch(ctx context.Context, consumer *client.Cons
 	}
 	for {
 		// The entries between a checkpoint and --from are verified without being returned.
-		startPosition := getVerifiedPosition(consumer)
+		startPosition, startCount := getVerifiedPosition(consumer), consumer.GetProgressCount()
 		nextCtx, cancel := app.withTimeout(ctx)
 		batch, err := consumer.Next(nextCtx)
 		cancel()
-		if entry.GetCode(err) != entry.CodeTimeout || getVerifiedPosition(consumer) == startPosition {
+		// At the deadline, err has the code of the last source's failure, if any.
+		if err == nil || ctx.Err() != nil || getVerifiedPosition(consumer) == startPosition && consumer.GetProgressCount() == startCount {
 			return batch, err
 		}
 	}

@@ -77,8 +77,9 @@ func (s *Subscriber) replaceLaggingSources() {
 		case isCaughtUp && stream.kind == redirectedRelay:
 			stream.fail(errRestart)
 		case !hasReachedHead && laterBacklog >= backlog && !isCallerSlow:
-			if end.position == start.position && !stream.isBetweenFrames.Load() {
-				windowShift = min(windowShift+1, maxWindowShift)
+			if end.position == start.position && !stream.isBetweenFrames.Load() && windowShift < maxWindowShift {
+				windowShift++
+				s.progress.restartPage()
 			}
 			s.stripes.startRepair()
 			stream.fail(entry.Errorf(entry.CodeUnavailable, "source %s is at position %d, %s after a head had size %d", stream.name, end.position, window, start.position+backlog))

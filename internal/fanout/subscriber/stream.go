@@ -39,6 +39,9 @@ type pageStream struct {
 
 	conn *transport.Conn
 	idle *idleTimeoutConn
+	// framePosition is the position of the queue at the start of the current frame, of which frameBytes have arrived.
+	framePosition uint64
+	frameBytes    int
 	// nextPosition is where the next page must start, or 0 once the source may skip pages.
 	nextPosition atomic.Uint64
 }
@@ -56,7 +59,7 @@ func (s *pageStream) readFrames(ctx context.Context, source Source, request *api
 	if s.conn, err = s.openStream(ctx, source, 2*s.getSilenceTimeout(0), request); err != nil {
 		return err
 	}
-	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(s.getSilenceTimeout(0), admissionTimeout), isIdle: &s.isBetweenFrames}
+	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(s.getSilenceTimeout(0), admissionTimeout), onRead: s.recordRead}
 	s.conn.Conn = s.idle
 	s.isConnected.Store(true)
 	s.options.Logger.Debug("connected to a source", "shard", s.options.Shard, "source", source.Name, "position", request.FromPosition-1)
@@ -82,7 +85,14 @@ func (s *pageStream) sendModes(ctx context.Context, receivesStripes bool) error 
 	return nil
 }
 
+func (s *pageStream) recordRead(byteCount int) {
+	s.isBetweenFrames.Store(false)
+	s.frameBytes += byteCount
+	s.progress.recordRead(s.framePosition, s.frameBytes)
+}
+
 func (s *pageStream) readFrame() error {
+	s.framePosition, s.frameBytes = s.queue.getState().position, 0
 	frameType, payload, err := s.conn.ReadFrame()
 	if s.isBetweenFrames.Store(true); err != nil {
 		return err
@@ -146,8 +156,8 @@ func (s *pageStream) handleRedirect(payload []byte) error {
 type idleTimeoutConn struct {
 	net.Conn
 	timeout time.Duration
-	// isIdle is cleared by each Read that returns bytes.
-	isIdle *atomic.Bool
+	// onRead is called by each Read that returns bytes.
+	onRead func(byteCount int)
 }
 
 // Read implements io.Reader.
@@ -159,7 +169,7 @@ func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
 		}
 		count, err := c.Conn.Read(buffer)
 		if count > 0 {
-			c.isIdle.Store(false)
+			c.onRead(count)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err

@@ -60,9 +60,10 @@ type Subscriber struct {
 
 	queue pageQueue
 	// stream is the current stream of pages, or nil.
-	stream  atomic.Pointer[pageStream]
-	stripes stripeReceiver
-	lag     lagDetector
+	stream   atomic.Pointer[pageStream]
+	stripes  stripeReceiver
+	lag      lagDetector
+	progress progressCounter
 
 	// takenPosition is the last position of the latest TakePages, and verifiedPosition that of the one before.
 	takenPosition    uint64
