@@ -6,8 +6,8 @@
 
 **Cause.** It deleted the copy, and read its own intact replica only after the copy listed the node.
 
-**Fix.** A node without a copy first reads its stored replica, up to the head that was synced with it.
+**Fix.** A node without a copy first reads its stored replica, up to the head that was synced with it. A model-run review showed that after a kill, that head could precede the registration of a new node. So the replica now syncs the first head that is known to list the node.
 
-**Test.** `TestOnlyNodeReplacesItsDamagedRegistryCopyFromItsOwnReplica`.
+**Test.** `TestOnlyNodeReplacesItsDamagedRegistryCopyFromItsOwnReplica`, `TestKilledNodeReplacesItsDamagedRegistryCopyFromItsOwnReplica`.
 
-**Cost.** None.
+**Cost.** One more sync of the registry's replica after each start.

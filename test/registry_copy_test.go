@@ -15,12 +15,20 @@ import (
 )
 
 func TestOnlyNodeReplacesItsDamagedRegistryCopyFromItsOwnReplica(t *testing.T) {
+	checkStartWithDamagedRegistryCopy(t, (*devcluster.Process).Stop)
+}
+
+func TestKilledNodeReplacesItsDamagedRegistryCopyFromItsOwnReplica(t *testing.T) {
+	checkStartWithDamagedRegistryCopy(t, (*devcluster.Process).Kill)
+}
+
+func checkStartWithDamagedRegistryCopy(t *testing.T, stopProcess func(*devcluster.Process)) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
 	successor := addNode(t, cluster)
 	cluster.MustRun("", "node", "replace", "nl", "nl-1", "--with", successor.Name)
 	cluster.Nodes[0].Stop()
-	successor.Stop()
+	stopProcess(successor)
 	paths := testutil.Must(filepath.Glob(filepath.Join(successor.DataDirectory, "storage", "shards", "zz.registry-copy", "*", "*.records")))
 	testutil.RequireNoError(t, os.WriteFile(paths[0], bytes.Replace(testutil.Must(os.ReadFile(paths[0])), []byte("nl/rtm"), []byte("nl/xxx"), 1), 0o600))
 

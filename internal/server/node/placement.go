@@ -238,6 +238,8 @@ func (n *Node) copyStoredRegistry(ctx context.Context) error {
 // runRegistryCopying extends the copy of the registry from the node's own replica, which is faster
 // than from another node, and is the only source of a country with one node.
 func (n *Node) runRegistryCopying(ctx context.Context) error {
+	// copyStoredRegistry needs a synced head that lists this node, as the registry does at listedSize.
+	listedSize, isListingSynced := n.registry.GetVersion().Size, false
 	var retry <-chan time.Time
 	for {
 		select {
@@ -248,7 +250,10 @@ func (n *Node) runRegistryCopying(ctx context.Context) error {
 		}
 		retry = nil
 		if hosted := n.findRegistryReplica(); hosted != nil {
-			_, note := hosted.GetHead()
+			size, note := hosted.GetHead()
+			if !isListingSynced && size >= listedSize {
+				isListingSynced = hosted.SyncHead() == nil
+			}
 			err := n.registry.ExtendFrom(ctx, storage.Copy{Records: hosted.GetStore()}, note)
 			if errors.Is(err, storage.ErrFailed) {
 				return err

@@ -53,6 +53,14 @@ func GetStoredHead(store *storage.ShardStore) ([]byte, error) {
 	return point.head, err
 }
 
+// SyncHead makes the current head the result of GetStoredHead. The replica itself reports and retries a failure.
+func (s *Runner) SyncHead() error {
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	return s.syncs.syncNow()
+}
+
 func (s *Runner) encodeApplyPoint(applier *replica.Applier, head []byte) []byte {
 	return applyPoint{
 		currentAt: s.compactions.GetConfirmedAt(), scrub: s.repairer.GetScrubProgress(),
