@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -11,7 +12,7 @@ import (
 )
 
 // findOtherHostLinks returns the results of shipments.FindOtherHostLinks in those of shards that have
-// a view in the configuration. It warns of each failure, which must not prevent an erasure.
+// a view in the configuration. It warns of the others and of each failure, which must not prevent an erasure.
 func (app *application) findOtherHostLinks(ctx context.Context, shards []entry.ShardName, keys []string) ([]string, error) {
 	config, err := app.loadConfig()
 	if err != nil {
@@ -21,6 +22,8 @@ func (app *application) findOtherHostLinks(ctx context.Context, shards []entry.S
 	links := client.MapShards(shards, func(shard entry.ShardName) (links []string) {
 		if addresses := config.Countries[shard.GetCountry()].Views; len(addresses) != 0 {
 			links, errs[slices.Index(shards, shard)] = shipments.FindOtherHostLinks(ctx, views, viewservice.Query{Shard: shard, Addresses: addresses}, keys)
+		} else if shipments.HasGS1Identifier(keys) {
+			errs[slices.Index(shards, shard)] = fmt.Errorf("the configuration has no views for %s", shard.GetCountry())
 		}
 		return links
 	})

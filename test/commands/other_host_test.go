@@ -56,3 +56,22 @@ func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "the release was saved", err)
 }
+
+func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
+	t.Parallel()
+	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "https://id.ridgeway.example/00/195212340000000010"
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
+	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
+	defer writer.Close()
+	for _, key := range []string{link, storedKey} {
+		testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("inspected", []byte(key), []byte(`{"driver":1}`))))
+	}
+	if notices := cluster.MustRun("", "erase", "nl/rtm", "--key", link).Stderr; !strings.Contains(notices, "another host's Digital Link are left out") {
+		t.Errorf("erase printed %q, expected a warning about other hosts' links", notices)
+	}
+	var err error
+	if strings.Contains(cluster.MustRun("", "history", "nl/rtm", storedKey).Stdout, "driver") {
+		err = errors.New("the event remains")
+	}
+	testutil.ExpectFailure(t, "the event remains", err)
+}

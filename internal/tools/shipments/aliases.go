@@ -14,7 +14,7 @@ import (
 // FindOtherHostLinks returns the spellings of keys that have a row in a view, and that epcis.ListSpellings omits.
 // Replicas index only the hashes of keys, so they cannot find these.
 func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query viewservice.Query, keys []string) (links []string, _ error) {
-	if !slices.ContainsFunc(keys, func(key string) bool { return len(epcis.ListSpellings(key)) > 1 }) {
+	if !HasGS1Identifier(keys) {
 		return nil, nil
 	}
 	head, _, err := views.Log.GetHead(ctx, query.Shard, 0)
@@ -45,4 +45,9 @@ func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query vi
 	}
 	err = group.Wait()
 	return links, err
+}
+
+// HasGS1Identifier reports whether any of keys has other spellings.
+func HasGS1Identifier(keys []string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool { return len(epcis.ListSpellings(key)) > 1 })
 }
