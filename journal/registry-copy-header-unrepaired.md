@@ -6,8 +6,8 @@
 
 **Cause.** A start verified the records of the copy, but not its headers, and no scrub covers it.
 
-**Fix.** A start scrubs the copy, and reads a damaged one again.
+**Fix.** A start scrubs the copy, and repairs it from its own verified records. A first fix deleted the copy, and a review showed that it could be the last one.
 
-**Test.** `TestCopyWithADamagedSegmentHeaderIsReadAgain`.
+**Test.** `TestDamagedSegmentHeaderIsRepairedWithoutAnotherCopy`.
 
 **Cost.** A start reads the registry once more.

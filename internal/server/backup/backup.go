@@ -120,13 +120,22 @@ func Open(directory, country string, registryID entry.Hash, logger *slog.Logger)
 		return nil, err
 	}
 	b := &Backup{directory: directory, store: store, logger: logger}
-	if manifestErr != nil {
+	if manifestErr != nil || b.hasDamagedName(found) {
 		if err := b.repairManifest(country, registryID); err != nil {
 			return nil, errors.Join(manifestErr, err, b.Close())
 		}
 		logger.Warn("rewrote a damaged manifest", "path", filepath.Join(directory, manifestName))
 	}
 	return b, nil
+}
+
+// hasDamagedName reports whether found lists a shard that has no head in place of one that has.
+func (b *Backup) hasDamagedName(found manifest) bool {
+	stored, _ := b.store.ListShards() // The next use of the store reports the error.
+	return slices.ContainsFunc(found.Shards, func(name entry.ShardName) bool { return !hasHeadFile(b.directory, name) }) &&
+		slices.ContainsFunc(stored, func(name entry.ShardName) bool {
+			return hasHeadFile(b.directory, name) && !slices.Contains(found.Shards, name)
+		})
 }
 
 // repairManifest writes the manifest again. It fails unless the stored registry has registryID.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,6 +29,8 @@ type checker struct {
 	// frontiers are those of each shard's records up to its head.
 	frontiers       map[entry.ShardName]*proof.Frontier
 	registryRecords []entry.Record
+	// citedPositions holds the last tombstone that a stub among those records cites.
+	citedPositions map[entry.ShardName]uint64
 }
 
 // Check verifies the backup in directory without changing it: its checksums and hash chains, and that
@@ -39,6 +42,7 @@ func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onPr
 		return nil, nil, err
 	}
 	c := &checker{directory: directory, heads: map[entry.ShardName]proof.Head{}, headErrors: map[entry.ShardName]error{}, frontiers: map[entry.ShardName]*proof.Frontier{}}
+	c.citedPositions = map[entry.ShardName]uint64{}
 	if err := c.readHeads(); err != nil {
 		return nil, nil, err
 	}
@@ -66,7 +70,7 @@ func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onPr
 	for i := range reports {
 		// Only an interrupted run, whose records are not restored, may lack a cited tombstone.
 		reports[i].CheckUnsyncedStubs(func(stub storage.Stub) bool { return stub.Position > c.heads[reports[i].Shard].Size })
-		if err := c.checkHead(reports[i].Shard, state); err != nil && reports[i].IsIntact() {
+		if err := cmp.Or(c.checkHead(reports[i].Shard, state), c.checkCitations(&reports[i])); err != nil && reports[i].IsIntact() {
 			reports[i].HeadError = err.Error()
 		}
 	}
@@ -104,13 +108,21 @@ func (c *checker) addRecord(name entry.ShardName, record entry.Record, chainHash
 	if record.Position > c.heads[name].Size {
 		return
 	}
-	if cited := storage.FindCitedPosition(record.Data); cited > c.heads[name].Size && c.headErrors[name] == nil {
-		c.headErrors[name] = fmt.Errorf("it ends before position %d, which the stub at position %d cites", cited, record.Position)
-	}
+	c.citedPositions[name] = max(c.citedPositions[name], storage.FindCitedPosition(record.Data))
 	if c.frontiers[name].Append(chainHash); name.IsRegistry() {
 		record.Data = bytes.Clone(record.Data)
 		c.registryRecords = append(c.registryRecords, record)
 	}
+}
+
+// checkCitations fails if a stub cites a tombstone after the stored head, at which a restore ends.
+func (c *checker) checkCitations(report *storage.Report) error {
+	var saved progress
+	cited := c.citedPositions[report.Shard]
+	if json.Unmarshal(report.ApplyPoint, &saved) == nil && saved.Head != nil && cited > saved.Head.Size {
+		return fmt.Errorf("a stub cites position %d, but a restore ends at position %d", cited, saved.Head.Size)
+	}
+	return nil
 }
 
 // checkHead skips the signatures if state is nil, which the registry's own report explains.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
@@ -46,7 +47,15 @@ func TestCheckReportsAStubWhoseTombstoneFollowsTheHead(t *testing.T) {
 	records[position-1].Data, _ = entry.EraseEvents(log.ID, records[position-1].Data, func(int, entry.KeyHash) uint64 { return tombstone })
 	writeBackup(t, directory, log, records)
 	testutil.RequireNoError(t, os.WriteFile(getHeadPath(directory, log.Name), head.Encode(), 0o600))
+	// A restore ends at the stored head, which an interrupted run has not yet copied to the file.
 	reports, _, err := Check(t.Context(), directory, nil, func(int) {})
+	if err != nil || slices.ContainsFunc(reports, func(report storage.Report) bool { return !report.IsIntact() }) {
+		t.Fatalf("Check returned %+v, %v; expected no damage", reports, err)
+	}
+	b := testutil.Must(Open(directory, "nl", log.Country.Registry.ID, slog.Default()))
+	shard := testutil.Must(b.store.OpenShard(log.Name, log.ID))
+	testutil.RequireNoError(t, errors.Join(shard.Sync(tombstone, testutil.Must(json.Marshal(progress{Head: &head}))), b.Close()))
+	reports, _, err = Check(t.Context(), directory, nil, func(int) {})
 	if err != nil || !slices.ContainsFunc(reports, func(report storage.Report) bool { return strings.Contains(report.HeadError, "stub") }) {
 		t.Fatalf("Check returned %+v, %v; expected a HeadError for the stub at position %d", reports, err, position)
 	}

@@ -17,7 +17,7 @@ func TestOpenRepairsADamagedManifestOnlyForTheStoredRegistry(t *testing.T) {
 	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
 	path, registryID, otherID := filepath.Join(directory, manifestName), log.Country.Registry.ID, entry.Hash{1}
 	expected := testutil.Must(os.ReadFile(path))
-	for original, damaged := range map[string]string{"{": "z", "version": "wersion", `"nl"`: `"nm"`, registryID.String(): entry.Hash{2}.String()} {
+	for original, damaged := range map[string]string{"{": "z", "version": "wersion", "nl/rtm": "nl/rtl", `"nl"`: `"nm"`, registryID.String(): entry.Hash{2}.String()} {
 		testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(expected, []byte(original), []byte(damaged), 1), 0o600))
 		if _, err := Open(directory, "nl", otherID, slog.Default()); err == nil {
 			t.Fatalf("with %q for %q, Open accepted registry ID %s", damaged, original, otherID)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/raftlog"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
@@ -102,7 +103,7 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 			return targets[stub.Target] || targets[entry.Target{KeyHash: stub.KeyHash}]
 		})
 	}
-	report.HasTornTail, report.MissingStoreCount = log.HasTornTail, countMissingStores(groups, report.Shards)
+	report.HasTornTail, report.MissingStoreCount = log.HasTornTail, countMissingStores(groups, report.Shards, initial.GetName())
 	switch _, isCorrupt := errors.AsType[*wal.CorruptionError](err); {
 	case isCorrupt || errors.Is(err, os.ErrNotExist):
 		report.LogError = err.Error()
@@ -115,7 +116,7 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 }
 
 // countMissingStores returns how many of the groups that map to true are not among stores.
-func countMissingStores(groups map[uint64]bool, stores []storage.Report) (count int) {
+func countMissingStores(groups map[uint64]bool, stores []storage.Report, registryName entry.ShardName) (count int) {
 	for _, isLive := range groups {
 		if isLive {
 			count++
@@ -123,7 +124,7 @@ func countMissingStores(groups map[uint64]bool, stores []storage.Report) (count 
 	}
 	for _, store := range stores {
 		// A store with a damaged state may be that of any group.
-		if store.ShardID == (entry.Hash{}) || groups[shard.ComputeGroup(store.ShardID)] {
+		if !registrycopy.IsStorageName(store.Shard, registryName) && (store.ShardID == (entry.Hash{}) || groups[shard.ComputeGroup(store.ShardID)]) {
 			count--
 		}
 	}

@@ -55,6 +55,15 @@ func endStoreWithStub(t *testing.T, config Config, shardID entry.Hash, position,
 	testutil.RequireNoError(t, errors.Join(shortened.Sync(position, nil), store.Close()))
 }
 
+func TestCheckDoesNotTakeTheRegistryCopyForAMissingStore(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	c.stopNodes(c.nodes...)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(c.nodes[0].config.DataDirectory, storageDirectory, "shards/nl.rtm")))
+	if report := requireValue(Check(t.Context(), c.nodes[0].config, func(int) {}))(t); report.MissingStoreCount != 1 {
+		t.Errorf("MissingStoreCount is %d, expected 1", report.MissingStoreCount)
+	}
+}
+
 func TestCheckFindsMissingStores(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	former, successor := c.nodes[0], c.addNode()

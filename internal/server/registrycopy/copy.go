@@ -60,6 +60,11 @@ func getStorageName(name entry.ShardName) entry.ShardName {
 	return "zz/registry-copy"
 }
 
+// IsStorageName reports whether name is that of the stored copy of registryName.
+func IsStorageName(name, registryName entry.ShardName) bool {
+	return name == getStorageName(registryName)
+}
+
 // DecodeGenesis verifies a registry's encoded genesis entry and returns the state that it defines.
 func DecodeGenesis(genesis []byte) (*registry.State, error) {
 	id := entry.ComputeShardID(genesis)
@@ -101,12 +106,6 @@ func (c *Copy) load(store *storage.Store, first *Version) (err error) {
 	if c.store, err = store.OpenShard(getStorageName(c.name), c.id); err != nil || c.store.GetPosition() == 0 {
 		return err
 	}
-	// Nothing else scrubs the copy.
-	if damage, err := c.store.Scrub(context.Background(), storage.Range{From: entry.GenesisPosition, To: c.store.GetPosition()}); err != nil {
-		return err
-	} else if len(damage.Ranges) > 0 {
-		return entry.Errorf(entry.CodeChainMismatch, "positions %v are damaged", damage.Ranges)
-	}
 	// The node accepted the stored sets earlier, perhaps under a release without endorsements.
 	stored, err := c.store.RestoreVerifier(context.Background(), c.store.GetPosition())
 	if err != nil {
@@ -119,8 +118,20 @@ func (c *Copy) load(store *storage.Store, first *Version) (err error) {
 	if loaded != nil {
 		c.verifier.Store(loaded.verifier)
 		c.version.Store(loaded.version)
+		if err := c.repairHeaders(context.Background()); err != nil {
+			c.logger.Warn("the copy of the registry keeps a damaged header", "error", err)
+		}
 	}
 	return err
+}
+
+// repairHeaders rewrites damaged segment headers from the copy's own records, which have verified.
+func (c *Copy) repairHeaders(ctx context.Context) error {
+	damage, err := c.store.Scrub(ctx, storage.Range{From: entry.GenesisPosition, To: c.store.GetPosition()})
+	if err != nil || damage.IsEmpty() {
+		return err
+	}
+	return c.store.Repair(ctx, damage, batch.ListRotations([]batch.Copy{storage.Copy{Records: c.store}})...)
 }
 
 // GetVersion returns the latest version, which is durable.

@@ -134,7 +134,7 @@ func TestCopyReportsAMajoritySignedHeadOfAnotherHistory(t *testing.T) {
 	}
 }
 
-func TestCopyWithADamagedSegmentHeaderIsReadAgain(t *testing.T) {
+func TestDamagedSegmentHeaderIsRepairedWithoutAnotherCopy(t *testing.T) {
 	country, directory := logtest.NewCountry(t, "nl"), t.TempDir()
 	useCopy(t, directory, country, func(c *Copy) { extendToHead(t, c, country.Registry) })
 	path := testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "*", "*", "*.records")))[0]
@@ -142,7 +142,9 @@ func TestCopyWithADamagedSegmentHeaderIsReadAgain(t *testing.T) {
 	content[0] ^= 1
 	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	useCopy(t, directory, country, func(c *Copy) {
-		extendToHead(t, c, country.Registry)
+		if c.GetVersion().Size == 0 {
+			t.Fatal("the copy was deleted")
+		}
 		if damage := testutil.Must(c.GetStore().Scrub(t.Context(), storage.Range{From: 1, To: c.GetVersion().Size})); !damage.IsEmpty() {
 			t.Fatalf("the copy keeps the damage %+v", damage)
 		}

@@ -34,7 +34,8 @@ type Report struct {
 	// it, and until then one segment may appear damaged.
 	HasJournal bool `json:"has_journal,omitempty"`
 
-	ShardID entry.Hash `json:"-"`
+	ShardID    entry.Hash `json:"-"`
+	ApplyPoint []byte     `json:"-"`
 	// UnsyncedStubs cite positions above Position. See CheckUnsyncedStubs.
 	UnsyncedStubs []Stub `json:"-"`
 }
@@ -120,6 +121,7 @@ func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) 
 	if err != nil {
 		return report, err
 	}
+	report.ApplyPoint = state.ApplyPoint
 	report.ShardID, report.FirstPosition, report.Position, report.ChainHash = state.ShardID, state.Log.Base+1, state.Log.Position, state.Log.ChainHash
 	report.FirstPosition, report.EvictedPosition = max(report.FirstPosition, state.Log.EvictedPosition+1), state.Log.EvictedPosition
 	for _, checked := range []*logState{state.Prefix, &state.Log} {
