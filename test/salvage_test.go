@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -26,13 +27,12 @@ const (
 // does that is killed after the salvage. With damagesRecord, the record of damagedEvent fails its checksum.
 func salvageLastReplica(t *testing.T, cluster *harness.Cluster, damagesRecord bool) {
 	t.Helper()
-	shardID, directory := testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm")), filepath.Join(cluster.Nodes[0].DataDirectory, "storage")
+	shardID := testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
 	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
 	cluster.Nodes[0].Stop()
 	wipeNodes(t, cluster.Nodes[1:]...)
 	if damagesRecord {
-		path := testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "nl.rtm", "*", "*.records")))[0]
-		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(damagedKey), bytes.ToUpper([]byte(damagedKey))), 0o600))
+		corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
 	}
 	salvageStore(t, cluster.Nodes[0], shardID)
 }
@@ -141,4 +141,86 @@ func TestRecoverNamesAPeerWithLaterSalvagedRecords(t *testing.T) {
 	waitForRecoverRefusal(t, cluster, "node nl-1 holds records of a damaged store up to position 15", "nl/rtm", "--head", headPath)
 	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
 	requireReceiptsInLog(t, cluster, receipts)
+}
+
+// corruptRecordsOfKey invalidates the checksum of each record with key on process, which must be stopped.
+func corruptRecordsOfKey(t *testing.T, process *devcluster.Process, key string) {
+	t.Helper()
+	path := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records")))[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(key), bytes.ToUpper([]byte(key))), 0o600))
+}
+
+func TestRecoverRepairsSalvagedRecordsFromALaggingPeer(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun("", "checkpoint", "nl/rtm")
+	receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
+	cluster.MustRun(`{"key":"`+damagedKey+`","type":"gate_out"}`, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	salvageLastReplica(t, cluster, true)
+	restoreOnNode(cluster, cluster.Nodes[1], directory)
+	cluster.MustStart(cluster.Nodes...)
+	acceptance := fmt.Sprint("nl/rtm=", receipts[len(receipts)-1].Position)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after "+acceptance, "nl/rtm")
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,"+acceptance)
+	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+	cluster.MustRun("", "audit", "nl/rtm")
+}
+
+func TestStartRestoresNoSalvagedRecordsWithDamageBeforeTheirCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 10)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	cluster.MustRun("", "checkpoint", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	requireRecoveryFromPrefix(t, cluster, receipts[len(receipts)-1].Position)
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRecoverOffersThePrefixOfADamagedLastCopyWhoseStoreOpens(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	appendForReceipts(t, cluster, 10)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	cluster.Nodes[0].Stop()
+	wipeNodes(t, cluster.Nodes[1:]...)
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after", "nl/rtm")
+	var err error
+	if result := cluster.Run("", "recover", "nl/rtm"); !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=11") {
+		err = fmt.Errorf("expected an offer of position 11: %s", result)
+	}
+	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=15", err)
+}
+
+func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	keys := []string{"first-damaged-key", "second-damaged-key"}
+	for _, key := range keys {
+		appendForReceipts(t, cluster, 3)
+		cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
+	}
+	appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	for index, key := range keys {
+		cluster.Nodes[index].Stop()
+		damageStateFiles(t, cluster.Nodes[index])
+		corruptRecordsOfKey(t, cluster.Nodes[index], key)
+	}
+	wipeNodes(t, cluster.Nodes[2])
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "the damaged store on node nl-2", "nl/rtm")
+	var err error
+	if result := cluster.Run("", "recover", "nl/rtm"); !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=12") {
+		err = fmt.Errorf("expected an offer of position 12: %s", result)
+	}
+	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=8", err)
 }

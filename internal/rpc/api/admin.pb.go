@@ -219,8 +219,11 @@ type ShardStatus struct {
 	IsCopyingSnapshots bool `protobuf:"varint,14,opt,name=is_copying_snapshots,json=isCopyingSnapshots,proto3" json:"is_copying_snapshots,omitempty"`
 	// The records up to this position are only in the object store.
 	EvictedPosition uint64 `protobuf:"varint,15,opt,name=evicted_position,json=evictedPosition,proto3" json:"evicted_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last record that the store has set aside after damage, or 0. A node that omits this field
+	// ignores its peers' salvaged records in a recovery.
+	SalvagedPosition *uint64 `protobuf:"varint,16,opt,name=salvaged_position,json=salvagedPosition,proto3,oneof" json:"salvaged_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -354,6 +357,13 @@ func (x *ShardStatus) GetIsCopyingSnapshots() bool {
 func (x *ShardStatus) GetEvictedPosition() uint64 {
 	if x != nil {
 		return x.EvictedPosition
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetSalvagedPosition() uint64 {
+	if x != nil && x.SalvagedPosition != nil {
+		return *x.SalvagedPosition
 	}
 	return 0
 }
@@ -1025,7 +1035,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\a \x01(\x04R\tsentBytes\x12#\n" +
 	"\rstored_shards\x18\b \x03(\tR\fstoredShards\x120\n" +
-	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\"\xa4\x04\n" +
+	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\"\xec\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1043,7 +1053,9 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\bproblems\x18\f \x03(\v2\x14.chainlog.v1.ProblemR\bproblems\x12\x16\n" +
 	"\x06voters\x18\r \x03(\tR\x06voters\x120\n" +
 	"\x14is_copying_snapshots\x18\x0e \x01(\bR\x12isCopyingSnapshots\x12)\n" +
-	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\"K\n" +
+	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\x120\n" +
+	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01B\x14\n" +
+	"\x12_salvaged_position\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -1151,6 +1163,7 @@ func file_chainlog_v1_admin_proto_init() {
 	if File_chainlog_v1_admin_proto != nil {
 		return
 	}
+	file_chainlog_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
 	file_chainlog_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

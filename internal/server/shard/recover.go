@@ -65,6 +65,14 @@ func (s *Runner) resumeSalvagedPrefix(ctx context.Context, request replica.Recov
 	if salvaged <= applied {
 		return nil
 	}
+	var copies []batch.Copy
+	for _, peer := range s.listRepairSources() {
+		copies = append(copies, peer)
+	}
+	if err := s.store.RepairSalvagedRecords(ctx, batch.ListRotations(copies)...); err != nil {
+		s.failIfFatal(err)
+		s.logger.Warn("the peers did not repair all salvaged records", "error", err)
+	}
 	state, err := s.store.VerifySalvagedPrefix(ctx)
 	if err != nil {
 		return entry.Errorf(entry.CodeNotLeader, "node %s cannot verify its damaged store of shard %s: %v", s.getNodeName(s.env.Self), s.name, err)

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -220,6 +221,44 @@ func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verif
 		return nil, fmt.Errorf("salvaged records from position 1 on: %w", ErrNotStored)
 	}
 	return s.replayLog(ctx, prefix, prefix.getPosition(), prefix.getPosition())
+}
+
+// CheckSalvagedRecords fails unless the records of VerifySalvagedRecords are intact and hold the tombstones of their stubs.
+func (s *ShardStore) CheckSalvagedRecords(ctx context.Context) error {
+	log, prefix := s.getLogs()
+	if prefix == nil || log.base > 0 {
+		return nil
+	}
+	position, err := prefix.findSelfContainedPrefix(ctx, prefix.getPosition())
+	if err == nil && position < prefix.getPosition() {
+		return fmt.Errorf("a salvaged record after position %d is damaged, or is a stub whose tombstone is missing", position)
+	}
+	return err
+}
+
+// RepairSalvagedRecords is Repair for the records of VerifySalvagedRecords. It stops at the first
+// damaged range that no source has.
+func (s *ShardStore) RepairSalvagedRecords(ctx context.Context, sources ...batch.PageSource) error {
+	s.backfillMutex.Lock()
+	defer s.backfillMutex.Unlock()
+	log, prefix := s.getLogs()
+	if prefix == nil || log.base > 0 {
+		return nil
+	}
+	var damage Damage
+	err := prefix.scanBatches(prefix.evictedPosition.Load()+1, prefix.getPosition(), func(batch *readBatch) error {
+		for i := range batch.records {
+			if stored := &batch.records[i]; !stored.isIntact() {
+				damage.addPosition(stored.Position)
+			}
+		}
+		return ctx.Err()
+	})
+	// repairLog would merge dense ranges into one that a lagging source lacks.
+	for i := 0; i < len(damage.Ranges) && err == nil; i++ {
+		err = s.repairLog(ctx, prefix, prefix, Damage{Ranges: damage.Ranges[i : i+1]}, sources)
+	}
+	return err
 }
 
 // VerifySalvagedPrefix is VerifySalvagedRecords for the longest prefix that is intact and holds

@@ -67,6 +67,7 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 			damage = errors.Join(damage, refusal)
 		}
 	}
+	candidates, exclusions := excludeUnsafeCandidates(candidates, options.LostNodes)
 	// A restored replica defers to a log with unapplied entries until that log's node has been asked.
 	for _, replica := range slices.Repeat(candidates, 2) {
 		if replica.report == nil {
@@ -82,9 +83,26 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		err = errors.Join(err, errors.New(damage.Error())) // err alone decides the exit code
 	}
 	if err != nil {
-		return "", fmt.Errorf("recover %s: %w", name, err)
+		return "", fmt.Errorf("recover %s: %w", name, errors.Join(err, exclusions))
 	}
 	return nodeName, nil
+}
+
+// excludeUnsafeCandidates removes each node of e21c547 that is behind the salvaged records of a candidate outside
+// lostNodes, since it would continue without them. exclusions names the removed nodes.
+func excludeUnsafeCandidates(candidates []ReplicaStatus, lostNodes []string) (safe []ReplicaStatus, exclusions error) {
+	for _, candidate := range candidates {
+		index := slices.IndexFunc(candidates, func(peer ReplicaStatus) bool {
+			return peer.report.GetSalvagedPosition() > candidate.report.GetPosition() && !slices.Contains(lostNodes, peer.Name)
+		})
+		if index < 0 || candidate.report == nil || candidate.report.SalvagedPosition != nil {
+			safe = append(safe, candidate)
+			continue
+		}
+		exclusions = errors.Join(exclusions, fmt.Errorf("node %[1]s runs an earlier release, which ignores the later records in the damaged store on node %[2]s; "+
+			"upgrade %[1]s, or to discard them add --lost-node %[2]s", candidate.Name, candidates[index].Name))
+	}
+	return safe, exclusions
 }
 
 // listRecoveryCandidates returns status.Replicas, followed by the former replicas that their nodes still hold.
