@@ -6,3 +6,4 @@
 - **Fix:** The write-ahead log records the allowlist and the removed nodes with their position. They apply while the copy is shorter. Refusing to open the replicas would have prevented `recover`.
 - **Tests:** `TestNodeThatLostItsRegistryCopyKeepsTheAllowlist`, `TestNodeWithAnOlderRegistryCopyRefusesARemovedNode`.
 - **Cost:** One more member in the log's identity. A node that keeps its log under a registry from an older backup applies them until that registry is as long.
+- **Open:** An independent model-run review showed that this can keep two replicas apart after `recover` (`TestNodeAcceptsAPeerWhoseRemovalARecoveryLost`). No fix was attempted.

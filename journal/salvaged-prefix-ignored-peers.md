@@ -4,6 +4,6 @@
 - **Symptom:** A salvaged store was damaged at positions 22 and 78, and a peer held 1 to 41. `recover` offered 21, not 77.
 - **Cause:** The prefix ended at the first locally damaged record.
 - **Fix:** `recover` first repairs the salvaged records from the live peers.
-- **Test:** `TestRecoverRepairsSalvagedRecordsFromALaggingPeer`.
+- **Test:** `TestRecoverRepairsSalvagedRecordsFromALaggingPeer`, `TestRecoverLosesNothingIfAPeerRepairsAllSalvagedRecords`.
 - **Cost:** One more scan of the salvaged records, and a segment rewrite for each damaged range.
 - **Open:** Peers serve no salvaged records, so two salvaged stores do not repair each other (`TestRecoverCombinesTheRecordsOfTwoSalvagedStores`). No fix was attempted.

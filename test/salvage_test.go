@@ -130,9 +130,9 @@ func TestRecoverVerifiesTheRecordsOfAnInterruptedSalvage(t *testing.T) {
 func TestRecoverNamesAPeerWithLaterSalvagedRecords(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
-	cluster.MustRun(damagedEvent, "append", "nl/rtm")
 	receipts := appendForReceipts(t, cluster, 3)
 	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm") // after the backup, so that no peer can repair it
 	appendForReceipts(t, cluster, 10)
 	salvageLastReplica(t, cluster, true)
 	restoreOnNode(cluster, cluster.Nodes[1], directory)
@@ -223,4 +223,20 @@ func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
 		err = fmt.Errorf("expected an offer of position 12: %s", result)
 	}
 	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=8", err)
+}
+
+func TestRecoverLosesNothingIfAPeerRepairsAllSalvagedRecords(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", directory)
+	receipts = append(receipts, appendForReceipts(t, cluster, 10)...)
+	salvageLastReplica(t, cluster, true)
+	restoreOnNode(cluster, cluster.Nodes[1], directory)
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
+		return cluster.Run("", "recover", "nl/rtm", "--head", filepath.Join(directory, "heads", "nl.rtm.head")).ExitCode == 0
+	})
+	requireReceiptsInLog(t, cluster, receipts)
 }

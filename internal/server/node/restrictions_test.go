@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -49,9 +50,10 @@ func TestNodeThatLostItsRegistryCopyKeepsTheAllowlist(t *testing.T) {
 	testutil.RequireNoError(t, c.nodes[1].fetchRecordsFrom(t, c.nodes[0]))
 }
 
-func TestNodeWithAnOlderRegistryCopyRefusesARemovedNode(t *testing.T) {
-	c := startCluster(t, 1, nil)
-	damaged, removed := c.nodes[0], c.addNode()
+// startClusterWithLostRemoval returns a running node whose registry has lost the removal of a stopped one.
+func startClusterWithLostRemoval(t *testing.T) (c *cluster, damaged, removed *testNode) {
+	c = startCluster(t, 1, nil)
+	damaged, removed = c.nodes[0], c.addNode()
 	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
 	c.moveShard(damaged, removed)
 	c.moveShard(damaged)
@@ -73,6 +75,23 @@ func TestNodeWithAnOlderRegistryCopyRefusesARemovedNode(t *testing.T) {
 	if _, isListed := damaged.running.registry.GetVersion().GetNode(removed.Number); !isListed {
 		t.Fatal("the copy of the registry has the removal, expected an older one")
 	}
+	return c, damaged, removed
+}
+
+func TestNodeAcceptsAPeerWhoseRemovalARecoveryLost(t *testing.T) {
+	c, damaged, removed := startClusterWithLostRemoval(t)
+	state := damaged.running.registry.GetVersion()
+	waitUntil(t, "the node recovers the registry", func() error {
+		_, err := call(damaged, c.admin, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover,
+			&api.RecoverRequest{Shard: string(state.GetName()), AcceptLossAfter: new(state.GetPosition()), LostNodes: []string{removed.Name}})
+		return err
+	})
+	waitUntil(t, "the registry has a head", func() error { return requestHead(damaged, state.GetName(), 0) })
+	testutil.ExpectFailure(t, "is not that of a node of country", removed.fetchRecordsFrom(t, damaged))
+}
+
+func TestNodeWithAnOlderRegistryCopyRefusesARemovedNode(t *testing.T) {
+	_, damaged, removed := startClusterWithLostRemoval(t)
 	testutil.RequireCode(t, removed.fetchRecordsFrom(t, damaged), entry.CodePermissionDenied)
 	for number := range damaged.running.env.Network.ListPeers() {
 		t.Errorf("removed node %d is a peer", number)
