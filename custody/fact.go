@@ -253,7 +253,7 @@ func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCoun
 // removesFact reports whether s withdraws or supersedes f.
 func (s *statement) removesFact(f fact) bool {
 	if s.isWithdrawal() {
-		return f.getKind() != withdrawal && isWithdrawnBy(f.getFingerprint(), s.fingerprint)
+		return f.getFingerprint() == s.fingerprint
 	}
 	kind := s.claims[0].kind
 	return kind == f.getKind() && (kind == erasedEvent || kind == lastRepeatedPacking)
@@ -275,9 +275,6 @@ func (s *statement) isRedundant(facts factList) bool {
 	}
 	for f := range facts.visitFacts {
 		if f.getFingerprint() == s.fingerprint && (!s.isWithdrawal() || f.getKind() == withdrawal) {
-			return true
-		}
-		if f.getKind() == withdrawal && !s.isWithdrawal() && isWithdrawnBy(s.fingerprint, f.getFingerprint()) {
 			return true
 		}
 	}

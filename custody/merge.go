@@ -191,18 +191,11 @@ func mergeFacts(a, b factList) (merged factList) {
 		kind        factKind
 	}
 	firstIndexes := map[identity]int{}
-	// declarations is indexed by fingerprint without transactionListMask.
-	declarations := map[uint64][]uint64{}
 	for index, f := range all {
 		firstIndexes[identity{f.getFingerprint(), f.getKind()}] = index
-		if prefix := f.getFingerprint() &^ transactionListMask; f.getKind() == withdrawal {
-			declarations[prefix] = append(declarations[prefix], f.getFingerprint())
-		}
 	}
 	for index, f := range all {
-		hasWithdrawal := slices.ContainsFunc(declarations[f.getFingerprint()&^transactionListMask], func(declaration uint64) bool {
-			return isWithdrawnBy(f.getFingerprint(), declaration)
-		})
+		_, hasWithdrawal := firstIndexes[identity{f.getFingerprint(), withdrawal}]
 		isRepeated, isWithdrawn := firstIndexes[identity{f.getFingerprint(), f.getKind()}] != index, hasWithdrawal && f.getKind() != withdrawal
 		switch {
 		case f.getFingerprint() == 0, !isRepeated && !isWithdrawn:

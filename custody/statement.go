@@ -77,9 +77,7 @@ func parseStatement(event *view.Event) statement {
 			s.fingerprint = uint64(eventTime.UnixNano())
 		}
 	}
-	if facts.TransactionFingerprint != 0 {
-		s.fingerprint = combineFingerprints(&facts)
-	} else if holder != "" && s.fingerprint != 0 {
+	if holder != "" && s.fingerprint != 0 {
 		digest := codec.HashTagged("", append(binary.BigEndian.AppendUint64(nil, s.fingerprint), holder...))
 		s.fingerprint = binary.BigEndian.Uint64(digest[:])
 	}

@@ -163,7 +163,7 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 			members = slices.Insert(members, 0, newMember("@context", document.context))
 		}
 		eventType, sourceType := fields.getLogTypes()
-		addedMembers, identity := buildSchemaMembers(document.events[index], fields, members), computeIdentity(document.events[index])
+		addedMembers := append(buildSchemaMembers(document.events[index], fields, members), buildIdentityMembers(document.events[index])...)
 		subjects, sourceKeys := removeRepeatedSubjects(fields.listSubjects())
 		for subjectIndex, subject := range subjects {
 			event := LogEvent{Key: NormalizeIdentifier(subject.identifier), SourceKey: sourceKeys[subjectIndex], Type: eventType, SourceType: sourceType}
@@ -171,12 +171,11 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 				event.Payload = encodeMembers(members)
 				event.SourcePayload = event.Payload
 				if event.checkLimits() != nil {
-					narrowed := removeCopiedElements(members, addedMembers, subjects[1:])
-					event.Payload = encodeMembers(slices.Concat(narrowed, identity.buildMembers(narrowed, subject)))
+					event.Payload = encodeMembers(removeCopiedElements(members, addedMembers, subjects[1:]))
 				}
 			} else {
 				narrowed := narrowMembers(members, subject)
-				event.Payload, event.SourcePayload = encodeMembers(slices.Concat(narrowed, addedMembers, identity.buildMembers(narrowed, subject))), encodeMembers(narrowed)
+				event.Payload, event.SourcePayload = encodeMembers(append(narrowed, addedMembers...)), encodeMembers(narrowed)
 			}
 			if !yield(event) {
 				return

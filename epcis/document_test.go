@@ -71,7 +71,7 @@ func TestPayloadKeepsContextOrderAndSpelling(t *testing.T) {
 	for index, children := range []string{first + "," + second, first, second} {
 		identity := ""
 		if index != 0 {
-			identity = fmt.Sprintf(`,%q:%s`, objectsHashName, computeIdentity(group[0].Payload).buildMembers(nil, subject{})[0].value)
+			identity = fmt.Sprintf(`,%q:%s`, objectsHashName, buildIdentityMembers(group[0].Payload)[0].value)
 		}
 		if expected := fmt.Sprintf(format, children, identity); string(group[index].Payload) != expected {
 			t.Errorf("payload %d is\n%s\nexpected\n%s", index, group[index].Payload, expected)

@@ -23,11 +23,6 @@ type Facts struct {
 	// Fingerprint is equal for all deliveries of an event and of its error declaration, and
 	// differs for a corrective event.
 	Fingerprint uint64
-	// TransactionFingerprint is Fingerprint without the business transactions other than the key.
-	// It is 0 unless the key is one, in an event with neither objects nor an eventID.
-	TransactionFingerprint uint64
-	// HasUnknownTransactions reports a copy that e21c547 imported, which has no hash of those other transactions.
-	HasUnknownTransactions bool
 	// IsErrorDeclaration reports that the event withdraws another. The other fields repeat the
 	// withdrawn event's.
 	IsErrorDeclaration bool
@@ -80,9 +75,6 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 	}
 	facts.setPacking(key, &fields)
 	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts)
-	if fields.eventID == "" && fields.transactions.IsArray() {
-		facts.setTransactionFingerprint(key, object, fields.transactions)
-	}
 	return facts, true
 }
 
@@ -90,7 +82,7 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 // type counts as absent.
 type factFields struct {
 	eventID, eventType, eventTime, action, step, disposition, parent, location string
-	sources, destinations, transactions                                        gjson.Result
+	sources, destinations                                                      gjson.Result
 	isErrorDeclaration, hasChildInstances, hasChildQuantities                  bool
 }
 
@@ -118,8 +110,6 @@ func readFactFields(object gjson.Result) (fields factFields) {
 			fields.sources = value
 		case "destinationList":
 			fields.destinations = value
-		case transactionListName:
-			fields.transactions = value
 		case "errorDeclaration":
 			fields.isErrorDeclaration = value.IsObject()
 		case "childEPCs":

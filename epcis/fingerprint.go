@@ -15,8 +15,7 @@ import (
 const (
 	// objectsHashName is the extension member that stands for the objects which narrowing removed.
 	// Without it, an event that corrects only its list of objects would equal the withdrawn one.
-	objectsHashName     = "urn:chainlog:objectsHash"
-	transactionListName = "bizTransactionList"
+	objectsHashName = "urn:chainlog:objectsHash"
 	// maxHashDepth bounds the recursion of hashValue. Deeper values are hashed as they are spelled.
 	maxHashDepth = 8
 )
@@ -40,22 +39,6 @@ func computeFingerprint(event gjson.Result, eventID string, facts *Facts) uint64
 	return sum + hashObjects(event)
 }
 
-func (facts *Facts) setTransactionFingerprint(key []byte, event, transactions gjson.Result) {
-	for name, value := range event.ForEach {
-		if isObjectList(name.Str) && value.Get("0").Exists() {
-			return
-		}
-	}
-	normalizedKey := NormalizeIdentifier(string(key))
-	for _, element := range transactions.ForEach {
-		if NormalizeIdentifier(jsonscan.GetMemberString(element, "bizTransaction")) == normalizedKey {
-			facts.TransactionFingerprint = facts.Fingerprint - hashTransactions(event) - hashObjects(event) + hashValue(element, maxHashDepth)
-			facts.HasUnknownTransactions = jsonscan.GetMemberString(event, objectsHashName) == "0"
-			return
-		}
-	}
-}
-
 func isObjectList(name string) bool {
 	switch name {
 	case "epcList", "childEPCs", "inputEPCList", "outputEPCList", "quantityList", "childQuantityList", "inputQuantityList", "outputQuantityList":
@@ -64,36 +47,13 @@ func isObjectList(name string) bool {
 	return false
 }
 
-// eventIdentity has the hashes of the lists that narrowing shortens.
-type eventIdentity struct {
-	// isNeeded is false for an event whose fingerprint does not depend on them.
-	isNeeded                      bool
-	objectsHash, transactionsHash uint64
-}
-
-func computeIdentity(event []byte) eventIdentity {
+// buildIdentityMembers returns the members that a narrowed copy of event needs to keep its fingerprint.
+func buildIdentityMembers(event []byte) []member {
 	object := gjson.ParseBytes(event)
 	if jsonscan.GetMemberString(object, "eventID") != "" || jsonscan.GetMemberString(object, objectsHashName) != "" {
-		return eventIdentity{}
-	}
-	return eventIdentity{true, hashObjects(object), hashTransactions(object)}
-}
-
-// buildMembers returns the members that narrowed, the copy for subject, needs to keep the event's fingerprint.
-func (i eventIdentity) buildMembers(narrowed []member, subject subject) []member {
-	if !i.isNeeded {
 		return nil
 	}
-	sum := i.objectsHash
-	if subject.listName == transactionListName {
-		// computeFingerprint adds the hash of the copy's own list.
-		sum += i.transactionsHash - hashTransactions(gjson.ParseBytes(encodeMembers(narrowed)))
-	}
-	return []member{newMember(objectsHashName, encodeString(strconv.FormatUint(sum, 16)))}
-}
-
-func hashTransactions(event gjson.Result) uint64 {
-	return hashTexts(hashValue(event.Get(transactionListName), maxHashDepth), transactionListName)
+	return []member{newMember(objectsHashName, encodeString(strconv.FormatUint(hashObjects(object), 16)))}
 }
 
 // hashObjects returns the hash of the object lists that event had before any narrowing.

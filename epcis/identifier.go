@@ -1,7 +1,6 @@
 package epcis
 
 import (
-	"cmp"
 	"net/url"
 	"strings"
 )
@@ -77,22 +76,10 @@ var shortNames = map[string]string{
 // Digital Link on id.gs1.org, with only the most specific qualifier and no query. It accepts EPC
 // URNs and Digital Links on any host, also with short names such as /gtin/. It returns any other string
 // unchanged, including an identifier with a wrong length or check digit.
-func NormalizeIdentifier(identifier string) string {
-	// A URI's scheme and a URN's namespace have no case.
-	for _, prefix := range []string{"https://", "http://", "urn:epc:"} {
-		if len(identifier) > len(prefix) && identifier[:len(prefix)] != prefix && strings.EqualFold(identifier[:len(prefix)], prefix) {
-			return cmp.Or(convertSpelling(prefix+identifier[len(prefix):], shortNames), identifier)
-		}
-	}
-	return normalizeSpelling(identifier, shortNames)
-}
+func NormalizeIdentifier(identifier string) string { return normalizeSpelling(identifier, shortNames) }
 
 func normalizeSpelling(identifier string, names map[string]string) string {
-	return cmp.Or(convertSpelling(identifier, names), identifier)
-}
-
-// convertSpelling returns "" unless identifier is a GS1 identifier.
-func convertSpelling(identifier string, names map[string]string) (link string) {
+	var link string
 	switch {
 	case strings.HasPrefix(identifier, "urn:epc:"):
 		link = convertURN(identifier)
@@ -101,6 +88,9 @@ func convertSpelling(identifier string, names map[string]string) (link string) {
 		if link = convertDigitalLink(identifier, nil); link == "" {
 			link = convertDigitalLink(identifier, names)
 		}
+	}
+	if link == "" {
+		return identifier
 	}
 	return link
 }

@@ -1,9 +1,12 @@
 package epcis
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestSpellingsOfAnIdentifierGiveOneKey(t *testing.T) {
@@ -81,8 +84,10 @@ func FuzzNormalizeIdentifierIsIdempotent(f *testing.F) {
 	})
 }
 
-func TestSpellingsIncludeTheLinkInCapitals(t *testing.T) {
-	if listed := ListSpellings("https://id.gs1.org/00/195212340000000010"); !slices.Contains(listed, "HTTPS://ID.GS1.ORG/00/195212340000000010") {
-		t.Errorf("ListSpellings returned %q", listed)
+func TestSchemeInCapitalsIsNormalized(t *testing.T) {
+	var err error
+	if actual := NormalizeIdentifier("HTTPS://ID.GS1.ORG/00/195212340000000010"); actual != "https://id.gs1.org/00/195212340000000010" {
+		err = errors.New("the key is " + actual)
 	}
+	testutil.ExpectFailure(t, "the key is HTTPS://", err)
 }

@@ -52,8 +52,6 @@ func TestDocumentWithUnstorableEventIsRefused(t *testing.T) {
 
 func TestShortNamesAreNormalized(t *testing.T) {
 	for spelling, expected := range map[string]string{
-		"HTTPS://ID.GS1.ORG/01/09521234000013/21/Ab":          "01/09521234000013/21/Ab",
-		"URN:EPC:id:sgtin:9521234.000001.Ab":                  "01/09521234000013/21/Ab",
 		"https://id.gs1.org/gtin/9521234000013/lot/L/ser/lot": "01/09521234000013/21/lot",
 		"https://example.com/01/09521234000013/ser/A2":        "01/09521234000013/21/A2",
 		"https://example.com/assets/giai/9521234B4":           "8004/9521234B4",

@@ -18,8 +18,8 @@ var (
 	urnEscaper  = strings.NewReplacer(`"`, "%22", "#", "%23", "%", "%25", "&", "%26", "/", "%2F", "<", "%3C", ">", "%3E", "?", "%3F")
 )
 
-// ListSpellings returns, without duplicates, key, then its normalized form, that with scheme and host in capitals, and its EPC URNs:
-// one for each length of the company prefix, which a Digital Link does not state. For a key that is no
+// ListSpellings returns, without duplicates, key, then its normalized form, then its EPC URNs: one
+// for each length of the company prefix, which a Digital Link does not state. For a key that is no
 // GS1 identifier it returns only key.
 func ListSpellings(key string) []string {
 	link := NormalizeIdentifier(key)
@@ -27,9 +27,6 @@ func ListSpellings(key string) []string {
 	path, isLink := strings.CutPrefix(link, digitalLinkPrefix)
 	if !isLink {
 		return spellings
-	}
-	if capitalized := strings.ToUpper(digitalLinkPrefix) + path; capitalized != key && NormalizeIdentifier(capitalized) == link {
-		spellings = append(spellings, capitalized)
 	}
 	segments := append(strings.Split(path, "/"), "", "", "")
 	// An invalid escape yields URNs that do not normalize to link.

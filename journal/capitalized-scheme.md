@@ -6,8 +6,7 @@
 
 **Cause.** The scheme was compared with its case.
 
-**Fix.** `NormalizeIdentifier` ignores the case of the scheme and of `urn:epc:`. The outbox IDs of EPCIS events stay as they were, so a rerun appends nothing twice.
+**Two attempts, both undone.** a049d6c ignored that case. Keys that were already stored in capitals then became spellings that no search lists, which gave wrong holders and lost holds to users
+who had always spelled them alike. bd411e9 listed one such spelling. A model-run review showed the same for four others, and that stored fingerprints no longer matched.
 
-**Test.** The spellings in `epcis/limits_test.go`.
-
-**Cost.** It is part of custody version 3. Events that are already stored in capitals keep that key, so each search and erasure of a GS1 identifier has one more spelling; a review showed wrong holders without it. A condition sees only events under the canonical link; `TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling` is expected to fail, and no fix was tried.
+**Test.** `TestSchemeInCapitalsIsNormalized` is expected to fail. So is `TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling`, for a related limit that the first review showed; no fix of that was tried.

@@ -11,3 +11,5 @@
 **Test.** `TestUnreadableChunkStaysUntilItIsReadOrReplaced`.
 
 **Cost.** None.
+
+**Open.** A second review showed that a start still removes a manifest that it cannot read, with its chunks. No fix was tried; keeping it would hide those chunks from erasure. `TestUnreadableManifestStaysAtAStart` is expected to fail.

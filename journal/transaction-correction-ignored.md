@@ -3,6 +3,6 @@
 - **Found by:** an independent model-run test of clients and views.
 - **Symptom:** An event without EPCs or an `eventID` was withdrawn and repeated with fewer bills of lading. All bills but the first then had no holder.
 - **Cause:** Each bill's copy lists only that bill, and `objectsHash` did not cover the others, so the correction had the withdrawn fingerprint.
-- **Fix:** A copy's `objectsHash` also makes up for the removed transactions, so each copy has the whole event's fingerprint.
-- **Test:** `TestCopiesForBusinessTransactionsHaveTheFingerprintOfTheWholeEvent`.
-- **Cost:** The copies differ from those of earlier versions, which caused [another bug](withdrawn-transaction-returned.md).
+- **Two attempts, both undone:** ed9c91a gave each copy the whole event's fingerprint, so new copies no longer matched stored ones, and a withdrawn event counted again.
+  11a06b9 matched those on half of the fingerprint. A model-run review then showed three more wrong answers, one from the upgrade alone.
+- **Test:** `TestCorrectionOfBusinessTransactionsChangesEachCopysFingerprint` is expected to fail.

@@ -45,7 +45,7 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 
 func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
 	t.Parallel()
-	const storedKey = "HTTPS://ID.GS1.ORG/00/195212340000000010"
+	const storedKey = "urn:epc:id:sscc:9521234.1000000001"
 	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
 	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
 	defer writer.Close()

@@ -33,3 +33,13 @@ func TestUnreadableChunkStaysUntilItIsReadOrReplaced(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 }
+
+func TestUnreadableManifestStaysAtAStart(t *testing.T) {
+	f := newFixture(t)
+	uploaded := f.upload(f.buildSnapshot("key"), f.attesters[:]...)
+	path := testutil.Must(filepath.Glob(filepath.Join(f.directory, "*", "manifests", "*")))[0]
+	testutil.RequireNoError(t, errors.Join(os.Remove(path), os.Symlink("/proc/self/mem", path)))
+	_, _ = f.openStore().ReadChunk(t.Context(), f.Log.Name, uploaded.chunk.Hash) // It loads the shard, and may fail meanwhile.
+	_, err := os.Lstat(path)
+	testutil.ExpectFailure(t, "no such file", err)
+}
