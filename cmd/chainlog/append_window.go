@@ -45,26 +45,30 @@ func (w *sendWindow) admitEntry(events []entry.Event, callback func(client.Resul
 		w.hasSpace.Wait()
 	}
 	w.pendingBytes += entryBytes
-	w.peakPendingBytes = max(w.peakPendingBytes, w.pendingBytes)
+	w.peakPendingBytes = max(w.peakPendingBytes, min(w.pendingBytes, w.sizeBytes))
 	startTime := time.Now()
 	return func(result client.Result) {
-		w.releaseEntry(entryBytes, time.Since(startTime), isProgress(result))
+		w.releaseEntry(entryBytes, time.Since(startTime), result)
 		callback(result)
 	}
 }
 
 // releaseEntry doubles the size in a round trip of prompt receipts, and halves it in one of late ones.
-func (w *sendWindow) releaseEntry(entryBytes int, latency time.Duration, isSaved bool) {
+func (w *sendWindow) releaseEntry(entryBytes int, latency time.Duration, result client.Result) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pendingBytes -= entryBytes
 	w.hasSpace.Signal()
-	if !isSaved {
+	if !isProgress(result) {
 		return
 	}
 	if w.minLatency = min(w.minLatency, latency); latency-w.minLatency > w.maxDelay {
 		w.sizeBytes = max(w.sizeBytes-entryBytes/2, minWindowBytes)
 	} else {
+		if result.Outcome != client.Saved {
+			// A condition can fail before its payload is sent, so entryBytes says nothing about the link.
+			entryBytes = eventOverheadBytes
+		}
 		w.sizeBytes = min(w.sizeBytes+entryBytes, max(2*w.peakPendingBytes, minWindowBytes), client.DefaultMaxPendingBytes)
 	}
 }

@@ -39,3 +39,19 @@ func TestSendWindowDoesNotGrowWhileItIsUnused(t *testing.T) {
 		}
 	})
 }
+
+func TestSendWindowIgnoresThePayloadOfAFailedCondition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := newSendWindow(defaultTimeout)
+		failed := client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeConditionFailed, "the key has a later event")}
+		for range 5 {
+			window.admitEntry([]entry.Event{{Payload: make([]byte, 900_000)}}, func(client.Result) {})(failed)
+		}
+		for range 600 {
+			window.admitEntry([]entry.Event{{Payload: make([]byte, 2000)}}, func(client.Result) {})(client.Result{Outcome: client.Saved})
+		}
+		if window.sizeBytes > 3*minWindowBytes {
+			t.Errorf("sizeBytes is %d, expected at most %d", window.sizeBytes, 3*minWindowBytes)
+		}
+	})
+}
