@@ -126,12 +126,15 @@ func (q *Query) findUnambiguous(history History, assignments []assignment, past 
 	firstIndex := slices.IndexFunc(q.held, q.allowsEntries)
 	first, common, needsSameSubject := &q.held[firstIndex], q.newTrustedAssigners(), false
 	q.addUsedGrant(common, first, assignments[firstIndex])
+	// One grant may trust first's signer by key and another by grant, and then common contains neither.
+	isFirstTrusted := true
 	// Nothing depends on the choice between first and an equivalent grant: one with its subject that has ended, or has its parent.
 	intersectAssigners := func(trusted *trustedAssigners, isEquivalent bool) {
 		if isEquivalent && !trusted.containsSigner(assignments[firstIndex]) {
 			needsSameSubject = true
 			return
 		}
+		isFirstTrusted = isFirstTrusted && trusted.containsSigner(assignments[firstIndex])
 		maps.DeleteFunc(common.grants, func(grant uint64, _ bool) bool { return !trusted.grants[grant] })
 		maps.DeleteFunc(common.keys, func(key entry.PublicKey, _ bool) bool { return !trusted.keys[key] })
 	}
@@ -163,6 +166,7 @@ func (q *Query) findUnambiguous(history History, assignments []assignment, past 
 		// The signer of a rotation chooses neither the subject nor the issuer.
 		isAccepted[i] = isAccepted[i] || (hasOneSubject && q.held[i].Subject == first.Subject && common.grants[q.held[i].Parent])
 	}
+	isAccepted[firstIndex] = isAccepted[firstIndex] || (hasOneSubject && isFirstTrusted)
 	return isAccepted, nil
 }
 

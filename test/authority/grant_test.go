@@ -236,3 +236,35 @@ func TestRotatedKeyAcceptsAFlattenedGrantBesideItsBrokersRenewal(t *testing.T) {
 		f.requireGrantUsed(successor, flattened)
 	}
 }
+
+func TestNewKeyAcceptsTheRenewalOfARegrantedAndRotatedBroker(t *testing.T) {
+	f := startFixture(t)
+	revoked := f.issueGrant("admin", "nl", "broker-0", "append,read,grant")
+	f.issueGrant("broker-0", "nl", "scanner", "append")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(revoked))
+	f.issueGrant("admin", "nl", "broker-0", "append,read,grant")
+	renewed := f.issueGrant("broker-0", "nl", "scanner", "append", "--expires", "30d")
+	f.runAs("broker-0", "rotate", "nl", "--new-public-key", f.getKey("broker-1")).RequireExitCode(t, 0)
+	f.issueGrant("broker-1", "nl", "scanner", "append", "--expires", "31d")
+	f.runAs("broker-1", "rotate", "nl", "--new-public-key", f.getKey("broker-2")).RequireExitCode(t, 0)
+	f.requireGrantUsed("scanner", renewed)
+}
+
+func TestNewKeyDoesNotTrustTheSignerOfAnUnsolicitedRotationWithItsSubject(t *testing.T) {
+	f := startFixture(t)
+	rotated := f.issueGrant("admin", "nl", "sibling", "append,read,grant", "--subject", "broker", "--expires", "30d")
+	f.issueGrant("admin", "nl", "sibling", "append,read,grant", "--subject", "broker")
+	f.runAs("sibling", "rotate", "nl", "--grant", fmt.Sprint(rotated), "--new-public-key", f.getKey("broker")).RequireExitCode(t, 0)
+	own := f.issueGrant("admin", "nl", "broker", "append", "--expires", "30d")
+	f.appendEvent("broker", "nl")
+	unsolicited := f.issueGrant("sibling", "nl", "broker", "append", "--subject", "other-company")
+	renewed := f.issueGrant("admin", "nl", "broker", "append")
+	for _, position := range []uint64{rotated, own} {
+		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
+	}
+	var err error
+	if actual := f.appendEvent("broker", "nl"); actual != renewed {
+		err = fmt.Errorf("the key signed under grant %d, expected %d", actual, renewed)
+	}
+	testutil.ExpectFailure(t, fmt.Sprintf("signed under grant %d,", unsolicited), err)
+}
