@@ -5,8 +5,6 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // StartSlowLink returns an address that forwards to target, and passes on each connection's responses at bytesPerSecond.
@@ -25,7 +23,8 @@ func StartSlowLink(t *testing.T, target string, bytesPerSecond int64) string {
 		}()
 		for buffer := make([]byte, 8<<10); err == nil; {
 			var count int
-			if count, err = server.Read(buffer); wait.Sleep(t.Context(), time.Duration(int64(count)*int64(time.Second)/bytesPerSecond)) && err == nil {
+			if count, err = server.Read(buffer); err == nil {
+				time.Sleep(time.Duration(int64(count) * int64(time.Second) / bytesPerSecond))
 				_, err = caller.Write(buffer[:count])
 			}
 		}
