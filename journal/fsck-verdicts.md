@@ -11,3 +11,5 @@
 **Test.** `TestCheckDoesNotTakeTheRegistryCopyForAMissingStore`, `TestCheckReportsAStubWhoseTombstoneFollowsTheHead`, `TestOpenRepairsADamagedManifestOnlyForTheStoredRegistry`.
 
 **Cost.** None.
+
+**Open.** It takes a replica whose creation or deletion was interrupted for damaged. No fix was tried. `TestCheckAcceptsAStoreWhoseCreationWasInterrupted` is expected to fail.

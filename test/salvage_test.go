@@ -170,15 +170,25 @@ func TestRecoverRepairsSalvagedRecordsFromALaggingPeer(t *testing.T) {
 	cluster.MustRun("", "audit", "nl/rtm")
 }
 
-func TestStartRestoresNoSalvagedRecordsWithDamageBeforeTheirCheckpoint(t *testing.T) {
+func TestRecoverOffersThePrefixOfASalvagedStoreWithDamageBeforeItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	receipts := appendForReceipts(t, cluster, 10)
+	appendForReceipts(t, cluster, 10)
 	cluster.MustRun(damagedEvent, "append", "nl/rtm")
 	cluster.MustRun("", "checkpoint", "nl/rtm")
 	appendForReceipts(t, cluster, 3)
-	requireRecoveryFromPrefix(t, cluster, receipts[len(receipts)-1].Position)
-	requireReceiptsInLog(t, cluster, receipts)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	cluster.Nodes[0].Stop()
+	wipeNodes(t, cluster.Nodes[1:]...)
+	damageStateFiles(t, cluster.Nodes[0])
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after", "nl/rtm")
+	var err error
+	if result := cluster.Run("", "recover", "nl/rtm"); !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=11") {
+		err = fmt.Errorf("expected an offer of position 11: %s", result)
+	}
+	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=16", err)
 }
 
 func TestRecoverOffersThePrefixOfADamagedLastCopyWhoseStoreOpens(t *testing.T) {

@@ -80,3 +80,16 @@ func TestCheckFindsMissingStores(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckAcceptsAStoreWhoseCreationWasInterrupted(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	c.stopNodes(c.nodes...)
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(c.nodes[0].config.DataDirectory, storageDirectory, "shards/nl.ams"), 0o700))
+	var err error
+	for _, report := range requireValue(Check(t.Context(), c.nodes[0].config, func(int) {}))(t).Shards {
+		if !report.IsIntact() {
+			err = errors.Join(err, errors.New(report.StateError))
+		}
+	}
+	testutil.ExpectFailure(t, "nl.ams/state", err)
+}

@@ -36,13 +36,9 @@ func (s *Runner) restoreApplier() (point applyPoint, err error) {
 }
 
 // restoreSalvagedRecords makes the salvaged records those of a restored replica, which its peers and
-// a recovery count as a copy. They stay set aside if they do not verify, or the peers could not copy them.
+// a recovery count as a copy. They stay set aside if one after their last checkpoint is damaged.
 func (s *Runner) restoreSalvagedRecords() (applyPoint, error) {
 	state, err := s.store.VerifySalvagedRecords(s.ctx)
-	// An only replica has no peer that must copy its records, so it keeps those after an old damaged one.
-	if err == nil && len(s.env.GetRegistry().ListReplicaNodes(s.name)) != 1 {
-		err = s.store.CheckSalvagedRecords(s.ctx)
-	}
 	if err != nil {
 		s.logger.Warn("the salvaged records do not verify, and stay set aside until a peer repairs them or a recovery verifies them", "error", err)
 		return s.restoreApplier()
