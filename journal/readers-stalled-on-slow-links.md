@@ -13,3 +13,5 @@ A model-run review then found that `read` failed at 1 Mbit/s: its timeout counte
 **Test.** `TestReadWaitsOnlyWhileAPageArrives`, `TestGetVerifierWaitsForAPageThatNeedsLongerThanTheTimeout`, `TestConsumerGetsAPageThatTakesSecondsToArrive`, `TestStreamThatWasCutOffWhileItConnectedGivesTheNextMoreTime`, `TestRecordsArriveOverALinkThatNeedsLongerThanTheTimeout`.
 
 **Cost.** A slow link still carries a page up to three times, and a response from each replica. If no other replica answers, one that trickles its response prolongs the call; a deadline of the caller still ends it. `read` can take two timeouts to report a stall.
+
+**Open.** After a source fails inside a page, `read` counts no progress until the next source has got further. No fix was tried. `TestPageThatAnotherSourceRestartsCountsAsProgress` is expected to fail.

@@ -51,11 +51,13 @@ func checkAdmission(state *verifier.Verifier, prepared *verifier.Prepared, lates
 	return err
 }
 
-// hasRenewal reports whether a grant with the key and subject of e's grant allows its events at timestamp.
+// hasRenewal reports whether a grant with the key, subject and issuer's key of e's grant allows its events at timestamp.
 func hasRenewal(state *verifier.Verifier, e *entry.Entry, timestamp int64) bool {
 	used, found := state.GetGrant(e.Grant)
+	issuer, _ := state.GetGrant(used.Parent)
 	return found && slices.ContainsFunc(state.ListGrantsOf(used.PublicKey), func(grant verifier.Grant) bool {
-		return grant.IsLive(timestamp) && grant.Subject == used.Subject && grant.Permissions.Contains(entry.PermissionAppend) &&
+		renewer, _ := state.GetGrant(grant.Parent)
+		return renewer.PublicKey == issuer.PublicKey && grant.IsLive(timestamp) && grant.Subject == used.Subject && grant.Permissions.Contains(entry.PermissionAppend) &&
 			!slices.ContainsFunc(e.Events, func(event entry.Event) bool { return !grant.AllowsType(event.Type) })
 	})
 }
