@@ -12,4 +12,14 @@
 
 **Cost.** None.
 
-**Open.** A second review showed that a start still removes a manifest that it cannot read, with its chunks. No fix was tried; keeping it would hide those chunks from erasure. `TestUnreadableManifestStaysAtAStart` is expected to fail.
+## Manifests and composites
+
+**Found by** a second model-run review.
+
+**Symptom and cause.** A start removed a manifest or a composite after any read error, and then the chunks that only it listed.
+
+**Fix.** A start removes only a malformed file. While one is unreadable, all chunks of the start stay, and each retention pass reads it again. Keeping them must not hide rows from erasure, so a tombstone still removes a file that is unreadable then, with its chunks. The indexes and a view's saved state are also discarded after a read error. That stays, because the same process rebuilds them from the log.
+
+**Tests.** `TestUnreadableManifestStaysAtAStart`, `TestSnapshotIsServedAndErasedAfterAReadErrorAtAStart`, `TestUnreadableManifestHidesNoRowFromErasure`.
+
+**Cost.** Superseded chunks of the start keep their space until the file is read, replaced or removed.

@@ -45,17 +45,6 @@ func (s *shardStore) getComposite(hash entry.Hash) (compositeChunk, bool) {
 	return composite, found
 }
 
-// loadComposites reads the composite files, and removes the damaged ones.
-func (s *shardStore) loadComposites() error {
-	return s.removeFiles(compositeDirectoryName, func(hash entry.Hash) bool {
-		composite, err := readComposite(s.getCompositePath(hash))
-		if err == nil {
-			s.composites.Store(hash, composite)
-		}
-		return err != nil
-	})
-}
-
 // addFileHashes adds the chunks of manifest and their layers to hashes.
 func (s *shardStore) addFileHashes(hashes map[entry.Hash]struct{}, manifest *storedManifest) {
 	for hash := range manifest.chunkPages {
@@ -82,9 +71,16 @@ func (s *shardStore) hasChunk(hash entry.Hash) bool {
 // readChunk returns the encoding of a chunk. One that cannot be assembled does not exist.
 func (s *shardStore) readChunk(hash entry.Hash) ([]byte, error) {
 	_, data, err := s.readChunkFile(hash)
-	composite, isComposite := s.getComposite(hash)
-	if !isComposite || !errors.Is(err, fs.ErrNotExist) {
+	if !errors.Is(err, fs.ErrNotExist) {
 		return data, err
+	}
+	composite, isLoaded := s.getComposite(hash)
+	if !isLoaded {
+		// The file may have been unreadable at the start.
+		var readErr error
+		if composite, readErr = readComposite(s.getCompositePath(hash)); readErr != nil {
+			return nil, err
+		}
 	}
 	var rows []snapshot.RowReference
 	for _, selection := range composite.Layers {

@@ -96,7 +96,7 @@ func (s *shardStore) applyTombstones(ctx context.Context, name entry.ShardName, 
 	}
 	for s.erased.Position < position {
 		erasures := erasureSet{through: s.erased.Position}
-		if len(s.manifests) == 0 {
+		if len(s.manifests) == 0 && s.initialFiles == nil {
 			erasures.through = position
 		} else if err := erasures.extend(log, position); err != nil {
 			return err
@@ -104,6 +104,9 @@ func (s *shardStore) applyTombstones(ctx context.Context, name entry.ShardName, 
 		chainHash, err := log.GetChainHash(erasures.through)
 		point := erasurePoint{erasures.through, chainHash}
 		if err == nil && !erasures.IsEmpty() {
+			if err := s.removeUnreadableMetadata(); err != nil {
+				return err
+			}
 			// A tombstone matches only earlier rows, so it would miss those of a history that log lacks.
 			err = s.removeManifests(func(manifest *storedManifest) bool {
 				return entry.GetCode(checkManifest(name, log, manifest.Manifest)) == entry.CodeInvalidArgument

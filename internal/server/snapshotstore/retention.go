@@ -2,6 +2,7 @@ package snapshotstore
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -62,7 +63,7 @@ func (s *shardStore) updateRetention(log *storage.ShardStore) error {
 // superseded or over a limit. The limits apply to each attestationLevel separately.
 func (s *shardStore) applyRetention(log *storage.ShardStore) error {
 	defer s.measureUsage()
-	if err := s.updateAttestations(log); err != nil {
+	if err := errors.Join(s.loadUnreadableMetadata(), s.updateAttestations(log)); err != nil {
 		return err
 	}
 	s.updateHeldKeys(log)
@@ -137,7 +138,9 @@ func (s *shardStore) removeManifests(shouldRemove func(*storedManifest) bool) er
 	}
 	previous := s.manifests
 	s.manifests = kept
-	err := s.removeFiles(manifestDirectoryName, func(hash entry.Hash) bool { return kept[hash] == nil })
+	err := s.removeFiles(manifestDirectoryName, func(hash entry.Hash) bool {
+		return kept[hash] == nil && (previous[hash] != nil || s.unreadableMetadata[s.getManifestPath(hash)] == nil)
+	})
 	if err == nil {
 		err = s.removeUnreferencedChunks()
 	}

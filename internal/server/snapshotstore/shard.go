@@ -71,6 +71,10 @@ type shardStore struct {
 	// getGrant is Host.GetGrant for this shard.
 	getGrant func(position uint64) entry.GrantState
 	erased   erasurePoint
+	// unreadableMetadata maps the path of each manifest or composite that no read has returned yet to the function that loads it.
+	unreadableMetadata map[string]func() error
+	// initialFiles has the chunks and composites of the start. They stay while unreadableMetadata may refer to them; then it is nil.
+	initialFiles map[entry.Hash]bool
 	// filterChecksums holds the checksum of the key hashes of each chunk that was verified.
 	filterChecksums map[entry.Hash]uint32
 }
@@ -80,21 +84,11 @@ func loadShardStore(directory string) (*shardStore, error) {
 	shard := &shardStore{directory: directory, heldKeys: snapshot.HeldKeys{}, manifests: map[entry.Hash]*storedManifest{}, filterChecksums: map[entry.Hash]uint32{}}
 	// Without a valid point, every tombstone is applied again.
 	shard.erased, _ = readErasurePoint(filepath.Join(directory, erasurePointFileName))
-	err := shard.removeFiles(manifestDirectoryName, func(hash entry.Hash) bool {
-		data, readErr := os.ReadFile(shard.getManifestPath(hash))
-		info, statErr := os.Stat(shard.getManifestPath(hash))
-		manifest, decodeErr := snapshot.DecodeManifest(data)
-		if errors.Join(readErr, statErr, decodeErr) != nil || snapshot.HashManifest(data) != hash {
-			return true
-		}
-		shard.manifests[hash] = newStoredManifest(manifest, info.ModTime())
-		return false
-	})
-	if err = errors.Join(err, shard.loadComposites()); err != nil {
+	if err := shard.loadMetadata(); err != nil {
 		return nil, err
 	}
-	defer shard.measureUsage()
-	return shard, shard.removeUnreferencedChunks()
+	shard.measureUsage()
+	return shard, nil
 }
 
 func (s *shardStore) getManifestPath(hash entry.Hash) string {
@@ -145,14 +139,14 @@ func (s *shardStore) removeUnreferencedChunks() error {
 		if !found {
 			delete(s.filterChecksums, hash)
 		}
-		return !found
+		return !found && !s.initialFiles[hash]
 	})
 	if err != nil {
 		return err
 	}
 	return s.removeFiles(compositeDirectoryName, func(hash entry.Hash) bool {
 		_, found := listed[hash]
-		if !found {
+		if found = found || s.initialFiles[hash]; !found {
 			s.composites.Delete(hash)
 		}
 		return !found

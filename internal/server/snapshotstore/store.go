@@ -103,7 +103,7 @@ func (s *Store) Compact(ctx context.Context, name entry.ShardName, log *storage.
 	if errors.Is(err, storage.ErrNotStored) {
 		// The replica skipped ahead to a checkpoint, so it cannot tell what was erased in between.
 		defer shard.measureUsage()
-		return shard.removeManifests(func(*storedManifest) bool { return true })
+		return errors.Join(shard.removeUnreadableMetadata(), shard.removeManifests(func(*storedManifest) bool { return true }))
 	}
 	return err
 }
@@ -116,6 +116,7 @@ func (s *Store) RemoveShard(name entry.ShardName) error {
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
 		clear(shard.manifests)
+		shard.unreadableMetadata, shard.initialFiles = nil, nil
 		delete(s.shards, name)
 	}
 	if err := errors.Join(os.RemoveAll(s.getShardDirectory(name)), fileutil.SyncDirectory(s.directory)); !errors.Is(err, fs.ErrNotExist) {
