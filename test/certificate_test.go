@@ -64,7 +64,7 @@ func TestExpiredCACanBeReplaced(t *testing.T) {
 	waitForProblem(t, cluster, "certificate_expired")
 
 	cluster.MustRun("", "certificate", "renew", "nl", process.Name, "--output", certificatePath)
-	cluster.MustRun("", "certificate", "add-ca", "nl", newDirectory)
+	cluster.MustRun("", "certificate", "add-ca", "nl", newDirectory, "--timeout", "5s")
 	cluster.MustRun("", "certificate", "renew", "nl", process.Name, "--ca-directory", newDirectory, "--output", certificatePath)
 	harness.WaitUntil(t, "the expired CA is removed", func() bool { return cluster.Run("", "certificate", "remove-ca", "nl", expiredPath).ExitCode == 0 })
 	appendForReceipts(t, cluster, 1)
