@@ -3,6 +3,7 @@ package writerstate
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -59,7 +60,7 @@ func (q *Query) findAccepted(history History) ([]bool, error) {
 	case err != nil:
 		return nil, err
 	case len(trusted.subjects) > 0:
-		return q.findTrusted(trusted, assignments), nil
+		return q.findTrusted(history, trusted, assignments)
 	case !slices.ContainsFunc(q.held, q.allowsEntries):
 		return all, nil
 	}
@@ -72,17 +73,27 @@ func (q *Query) allowsEntries(grant verifier.Grant) bool {
 }
 
 // findTrusted is findAccepted for a key that has used a grant. assignments has that of each held grant.
-func (q *Query) findTrusted(trusted *trustedAssigners, assignments []assignment) []bool {
+func (q *Query) findTrusted(history History, trusted *trustedAssigners, assignments []assignment) ([]bool, error) {
 	isAccepted, hasLiveGrant := make([]bool, len(q.held)), trusted.hasLiveGrant
+	getTenuresBySubject := sync.OnceValues(func() (map[string][]subjectTenure, error) { return q.groupTenures(history, trusted.subjects) })
 	for i := range q.held {
 		isAccepted[i] = trusted.containsSigner(assignments[i])
+		if isAccepted[i] && q.allowsEntries(q.held[i]) && !trusted.subjects[q.held[i].Subject] {
+			tenures, err := getTenuresBySubject()
+			if err == nil {
+				isAccepted[i], err = history.allowsNewSubject(tenures, assignments[i])
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
 		hasLiveGrant = hasLiveGrant || (isAccepted[i] && q.allowsEntries(q.held[i]))
 	}
 	// Another issuer may continue a subject whose grants have ended without a renewal, as when a scanner changes brokers.
 	for i := range q.held {
 		isAccepted[i] = isAccepted[i] || (!hasLiveGrant && trusted.subjects[q.held[i].Subject])
 	}
-	return isAccepted
+	return isAccepted, nil
 }
 
 // findAcceptedByHistory is findAccepted for a key that has used none of the grants that it holds.
@@ -117,7 +128,7 @@ func (q *Query) findAcceptedByHistory(history History, assignments []assignment)
 	if len(trusted.subjects) == 0 {
 		return isUnambiguous, nil
 	}
-	return q.findTrusted(trusted, assignments), nil
+	return q.findTrusted(history, trusted, assignments)
 }
 
 // findUnambiguous reports for each held grant whether the key would accept it whichever of its present and

@@ -111,7 +111,8 @@ func (h History) isUsed(grant *verifier.Grant) (bool, error) {
 
 // wasUsed is isUsed for a tenure that a rotation or a checkpoint has ended, so that no state has its streams.
 func (h History) wasUsed(ended tenure) (wasUsed bool, err error) {
-	if cached, found := h.Index.usage.Load(ended.assignedAt); found {
+	positionRange := [2]uint64{ended.assignedAt, ended.getEnd()}
+	if cached, found := h.Index.usage.Load(positionRange); found {
 		return cached.(bool), nil
 	}
 	for stream := 0; stream <= math.MaxUint8 && !wasUsed; stream++ {
@@ -119,7 +120,7 @@ func (h History) wasUsed(ended tenure) (wasUsed bool, err error) {
 			return false, err
 		}
 	}
-	h.Index.usage.Store(ended.assignedAt, wasUsed)
+	h.Index.usage.Store(positionRange, wasUsed)
 	return wasUsed, nil
 }
 

@@ -19,7 +19,7 @@ const (
 type Index struct {
 	// assignments caches the assignment at each position that a query has read.
 	assignments sync.Map
-	// usage caches History.wasUsed by tenure.assignedAt.
+	// usage caches History.wasUsed by the tenure's range of positions.
 	usage sync.Map
 
 	mutex sync.Mutex

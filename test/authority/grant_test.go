@@ -257,14 +257,57 @@ func TestNewKeyDoesNotTrustTheSignerOfAnUnsolicitedRotationWithItsSubject(t *tes
 	f.runAs("sibling", "rotate", "nl", "--grant", fmt.Sprint(rotated), "--new-public-key", f.getKey("broker")).RequireExitCode(t, 0)
 	own := f.issueGrant("admin", "nl", "broker", "append", "--expires", "30d")
 	f.appendEvent("broker", "nl")
-	unsolicited := f.issueGrant("sibling", "nl", "broker", "append", "--subject", "other-company")
+	f.issueGrant("sibling", "nl", "broker", "append", "--subject", "other-company")
 	renewed := f.issueGrant("admin", "nl", "broker", "append")
 	for _, position := range []uint64{rotated, own} {
 		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
 	}
-	var err error
-	if actual := f.appendEvent("broker", "nl"); actual != renewed {
-		err = fmt.Errorf("the key signed under grant %d, expected %d", actual, renewed)
+	f.requireGrantUsed("broker", renewed)
+}
+
+func TestSignerOfAnUnsolicitedRotationCannotAssignAnotherSubjectBeforehand(t *testing.T) {
+	f := startFixture(t)
+	rotated := f.issueGrant("admin", "nl", "sibling", "append,read,grant", "--subject", "broker")
+	other := f.issueGrant("admin", "nl", "sibling", "append", "--subject", "other-company")
+	child := f.issueGrant("sibling", "nl", "sibling", "append", "--subject", "forged")
+	for _, position := range []uint64{rotated, other, child} {
+		f.runAs("sibling", "rotate", "nl", "--grant", fmt.Sprint(position), "--new-public-key", f.getKey("broker")).RequireExitCode(t, 0)
 	}
-	testutil.ExpectFailure(t, fmt.Sprintf("signed under grant %d,", unsolicited), err)
+	own := f.issueGrant("admin", "nl", "broker", "append")
+	f.appendEvent("broker", "nl")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
+	f.MustRun("", "checkpoint", "nl")
+	if grants := testutil.Must(f.Client.ListAcceptedGrants(harness.NewContext(t), "nl", f.getSigner("broker").GetPublicKey())); len(grants) != 1 || grants[0].Position != rotated {
+		t.Fatalf("%d grants are listed, expected only grant %d", len(grants), rotated)
+	}
+}
+
+func TestIssuerThatContinuesASubjectCannotChangeIt(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "stranger", "append,grant")
+	for _, issuer := range []string{"admin", "stranger", "stranger"} {
+		position := f.issueGrant(issuer, "nl", "scanner", "append")
+		f.requireGrantUsed("scanner", position)
+		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
+	}
+	forged := f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "forged")
+	f.requireRefusal("forged", "scanner", "append", "nl")
+	f.MustRun("", "checkpoint", "nl")
+	f.requireRefusal("forged", "scanner", "append", "nl")
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(forged)).RequireExitCode(t, 0)
+	f.requireGrantUsed("scanner", forged)
+}
+
+func TestLaterGrantsDoNotStopAKeysFirstAssignerFromChangingItsSubject(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "stranger", "append,grant")
+	first, second := f.issueGrant("admin", "nl", "former", "append", "--subject", "gate"), f.issueGrant("admin", "nl", "former", "append", "--subject", "crane")
+	for _, position := range []uint64{first, second} {
+		f.runAs("former", "rotate", "nl", "--grant", fmt.Sprint(position), "--new-public-key", f.getKey("gate")).RequireExitCode(t, 0)
+	}
+	f.requireGrantUsed("gate", first)
+	for _, position := range []uint64{first, f.issueGrant("admin", "nl", "gate", "append", "--expires", "30d"), f.issueGrant("stranger", "nl", "gate", "append")} {
+		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
+	}
+	f.requireGrantUsed("gate", second)
 }
