@@ -250,3 +250,23 @@ func TestRecoverLosesNothingIfAPeerRepairsAllSalvagedRecords(t *testing.T) {
 	})
 	requireReceiptsInLog(t, cluster, receipts)
 }
+
+func TestRefusedRecoverKeepsTheRecordsAfterTheAcceptedPosition(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	receipts = append(receipts, appendForReceipts(t, cluster, 10)...)
+	salvageLastReplica(t, cluster, true)
+	restoreOnNode(cluster, cluster.Nodes[2], directory)
+	cluster.MustStart(cluster.Nodes[:2]...)
+	headPath := filepath.Join(directory, "heads", "nl.rtm.head")
+	waitForRecoverRefusal(t, cluster, "--lost-node nl-3", "nl/rtm", "--accept-loss-after", "nl/rtm=4")
+	waitForRecoverRefusal(t, cluster, "lacks positions 5 to 5", "nl/rtm", "--accept-loss-after", "nl/rtm=4", "--lost-node", "nl-3", "--head", headPath)
+	cluster.MustStart(cluster.Nodes[2])
+	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
+		return cluster.Run("", "recover", "nl/rtm", "--head", headPath).ExitCode == 0
+	})
+	requireReceiptsInLog(t, cluster, receipts)
+}

@@ -32,8 +32,10 @@ func (p ApplyPoint) isRestored() bool { return p.Position > 0 && p.membership.ge
 
 // newInitialPoint returns the point at which a generation can start from v without a Raft log.
 func newInitialPoint(v *verifier.Verifier) ApplyPoint {
-	return ApplyPoint{Position: v.GetPosition(), ChainHash: v.GetChainHash(), Root: v.ComputeRoot(), id: entryID{term: 1, index: v.GetPosition() + 1}}
+	return ApplyPoint{Position: v.GetPosition(), ChainHash: v.GetChainHash(), Root: v.ComputeRoot(), id: getInitialID(v.GetPosition())}
 }
+
+func getInitialID(position uint64) entryID { return entryID{term: 1, index: position + 1} }
 
 func appendPoint(buffer []byte, p ApplyPoint) []byte {
 	buffer = append(appendNumbers(buffer, p.Position), p.ChainHash[:]...)

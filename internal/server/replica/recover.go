@@ -38,6 +38,9 @@ type RecoveryRequest struct {
 	// AcceptLossAfter, if not nil, does the same for a log that ends at exactly that position.
 	// A log that ends earlier is refused.
 	AcceptLossAfter *uint64
+	// TrialPosition, if not 0, is the position to which the caller would restore a replica without a log.
+	// Recover then changes nothing, and answers with the refusal or the Plan of that restored replica.
+	TrialPosition uint64
 	// Review answers the Recovery.Plan of the previous call, or is nil.
 	Review *RecoveryReview
 }
@@ -110,7 +113,7 @@ func (r *Replica) evaluateRecovery() {
 		return
 	}
 	switch plan, review := r.reports.buildRecoveryPlan(), r.recovery.request.Review; {
-	case review == nil || !review.plan.isEqual(plan):
+	case review == nil || r.recovery.request.TrialPosition != 0 || !review.plan.isEqual(plan):
 		r.finishRecovery(nil, 0)
 		r.effects.Recoveries[len(r.effects.Recoveries)-1].Plan = plan
 	case review.refusal != nil:
@@ -125,9 +128,18 @@ func (r *Replica) evaluateRecovery() {
 	}
 }
 
+// buildRecoveryReport is buildReport as of the TrialPosition of the recovery, if that has one.
+func (c *reportCollector) buildRecoveryReport() *report {
+	own := c.buildReport()
+	if position := c.recovery.request.TrialPosition; position != 0 {
+		own.position, own.applied = position, logVersion{last: getInitialID(position)}
+	}
+	return own
+}
+
 // checkRecovery returns why this replica must not start a generation, given the answers.
 func (c *reportCollector) checkRecovery() (bestNode NodeID, err *entry.Error) {
-	own, request := c.buildReport(), &c.recovery.request
+	own, request := c.buildRecoveryReport(), &c.recovery.request
 	reports := append([]*report{own}, c.listReports()...)
 	for _, p := range reports {
 		switch {

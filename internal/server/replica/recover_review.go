@@ -44,7 +44,7 @@ func (p *RecoveryPlan) isEqual(other *RecoveryPlan) bool {
 }
 
 func (c *reportCollector) buildRecoveryPlan() *RecoveryPlan {
-	own := c.buildReport()
+	own := c.buildRecoveryReport()
 	plan := &RecoveryPlan{
 		node: c.config.Node, version: own.getDataThrough(own.last).logVersion, entries: slices.Clone(c.listUnappliedEntries()),
 		damagedQuorum: c.findQuorumNodes(own, hasLostData), isRestored: !own.hasLog && c.applied.isRestored(),
@@ -94,6 +94,14 @@ func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, hi
 		}
 	}
 	return &RecoveryReview{EndPosition: a.point.Position, plan: plan, refusal: plan.checkLog(log, &request)}, nil
+}
+
+// CheckPrefix returns why the recovery would refuse a log of only the records of frontier, which history must hold.
+func (p *RecoveryPlan) CheckPrefix(frontier proof.Frontier, request RecoveryRequest, history History) error {
+	if refusal := p.checkLog(&replayedLog{history: history, frontier: frontier}, &request); refusal != nil {
+		return refusal
+	}
+	return nil
 }
 
 // checkLog returns why continuing from log may lose a receipt whose loss request does not accept.

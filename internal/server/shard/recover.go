@@ -8,16 +8,17 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // Recover runs [replica.Replica.Recover] to its end. It returns the last review, if there was one.
 func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest) (*replica.RecoveryReview, error) {
+	request.Shard, request.GetNodeName = s.name, s.getNodeName
 	if err := s.resumeSalvagedPrefix(ctx, request); err != nil {
 		return nil, err
 	}
-	request.Shard, request.GetNodeName = s.name, s.getNodeName
 	for {
 		result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, request) })
 		if result.plan == nil {
@@ -58,12 +59,29 @@ func (s *Runner) RestoreRegistry(ctx context.Context, review *replica.RecoveryRe
 	return s.restoreReplica(ctx, review, state, func(snapshot replica.Snapshot) error { return s.installRecords(snapshot, batches, state) })
 }
 
-// resumeSalvagedPrefix fails while a salvage has set aside later records than the replica's, unless request accepts the loss
-// after the last position that verifies, or all verify and reach its heads. The replica then is a restored one at that position.
+// resumeSalvagedPrefix makes the replica a restored one at the result of findAcceptedPrefix. That deletes
+// the later salvaged records, so it fails first if the recovery would be refused.
 func (s *Runner) resumeSalvagedPrefix(ctx context.Context, request replica.RecoveryRequest) error {
+	state, err := s.findAcceptedPrefix(ctx, request)
+	if state != nil && state.GetPosition() < s.store.GetSalvagedPosition() {
+		if err := s.checkRecoveryFromPrefix(ctx, request, state); err != nil {
+			return err
+		}
+		// A peer that has now answered may have missed the repair.
+		state, err = s.findAcceptedPrefix(ctx, request)
+	}
+	if state == nil {
+		return err
+	}
+	return s.restoreReplica(ctx, nil, state, func(snapshot replica.Snapshot) error { return s.skipToSnapshot(snapshot, state) })
+}
+
+// findAcceptedPrefix fails while a salvage has set aside later records than the replica's, unless request accepts the loss after the last
+// position that verifies, or all verify and reach its heads. It returns the verifier at that position, or nil if the replica has reached it.
+func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.RecoveryRequest) (*verifier.Verifier, error) {
 	applied, salvaged := s.GetApplied().Position, s.store.GetSalvagedPosition()
 	if salvaged <= applied {
-		return nil
+		return nil, nil
 	}
 	var copies []batch.Copy
 	for _, peer := range s.listRepairSources() {
@@ -75,19 +93,41 @@ func (s *Runner) resumeSalvagedPrefix(ctx context.Context, request replica.Recov
 	}
 	state, err := s.store.VerifySalvagedPrefix(ctx)
 	if err != nil {
-		return entry.Errorf(entry.CodeNotLeader, "node %s cannot verify its damaged store of shard %s: %v", s.getNodeName(s.env.Self), s.name, err)
+		return nil, entry.Errorf(entry.CodeNotLeader, "node %s cannot verify its damaged store of shard %s: %v", s.getNodeName(s.env.Self), s.name, err)
 	}
 	position := max(applied, state.GetPosition())
 	isComplete := position == salvaged && request.AcceptsLossAfterHeads &&
 		!slices.ContainsFunc(request.Heads, func(head proof.Head) bool { return head.Size > position })
 	if !isComplete && (request.AcceptLossAfter == nil || *request.AcceptLossAfter != position) {
-		return entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d; "+
+		return nil, entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d; "+
 			"if no other node or backup has more, copy that disk and accept the loss with --accept-loss-after %s=%d", s.getNodeName(s.env.Self), salvaged, position, s.name, position)
 	}
 	if position == applied {
-		return nil
+		return nil, nil
 	}
-	return s.restoreReplica(ctx, nil, state, func(snapshot replica.Snapshot) error { return s.skipToSnapshot(snapshot, state) })
+	return state, nil
+}
+
+// checkRecoveryFromPrefix asks the peers, and returns why request would be refused with only the salvaged records that state has verified.
+func (s *Runner) checkRecoveryFromPrefix(ctx context.Context, request replica.RecoveryRequest, state *verifier.Verifier) error {
+	request.TrialPosition = state.GetPosition()
+	result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, request) })
+	if err != nil {
+		return err
+	}
+	return s.store.ReadSalvagedRecords(func(salvaged *storage.ShardStore) error { return s.checkPrefix(result.plan, request, state, salvaged) })
+}
+
+// checkPrefix is [replica.RecoveryPlan.CheckPrefix] for the part of records that state has verified.
+func (s *Runner) checkPrefix(plan *replica.RecoveryPlan, request replica.RecoveryRequest, state *verifier.Verifier, records *storage.ShardStore) error {
+	if s.name.IsRegistry() {
+		// RestoreRegistry extends the prefix to these heads.
+		request.Heads = slices.DeleteFunc(slices.Clone(request.Heads), func(head proof.Head) bool {
+			return head.Size > state.GetPosition() && head.Size <= s.env.GetRegistry().GetPosition()
+		})
+	}
+	chain := state.GetChain()
+	return plan.CheckPrefix(chain.GetFrontier(), request, storedHistory{records})
 }
 
 // restoreReplica calls [replica.Replica.BeginRestore], and runs install on the apply task.

@@ -213,6 +213,17 @@ func (s *shardState) getSalvagedPosition() uint64 {
 	return s.RetainedPosition
 }
 
+// ReadSalvagedRecords calls read with a view of the records of VerifySalvagedRecords. The view is valid
+// during the call, and only for reads of records and roots.
+func (s *ShardStore) ReadSalvagedRecords(read func(salvaged *ShardStore) error) error {
+	s.logMutex.RLock()
+	defer s.logMutex.RUnlock()
+	if s.isClosed || s.prefix == nil || s.log.base > 0 {
+		return fmt.Errorf("salvaged records from position 1 on: %w", ErrNotStored)
+	}
+	return read(&ShardStore{log: s.prefix})
+}
+
 // VerifySalvagedRecords returns the verifier after the records from position 1 on that SalvageShard
 // has set aside. A StartAt there makes them the shard's records again.
 func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verifier, error) {

@@ -57,15 +57,9 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 	}
 	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
 	// The other replicas take one with a damaged store for empty, so it is asked first, and its refusal is kept.
-	var damage error
-	for _, replica := range candidates {
-		if slices.ContainsFunc(replica.report.GetProblems(), func(problem *api.Problem) bool { return problem.Code == "store_damaged" }) {
-			refusal := o.recoverReplica(ctx, name, replica.Name, options)
-			if refusal == nil {
-				return replica.Name, nil
-			}
-			damage = errors.Join(damage, refusal)
-		}
+	nodeName, damage := o.recoverFromDamagedStore(ctx, name, candidates, options)
+	if nodeName != "" {
+		return nodeName, nil
 	}
 	candidates, exclusions := excludeUnsafeCandidates(candidates, options.LostNodes)
 	// A restored replica defers to a log with unapplied entries until that log's node has been asked.
@@ -79,6 +73,12 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 			break
 		}
 	}
+	// A damaged store defers to such a log too.
+	if err != nil && damage != nil && options.AcceptLossAfter != nil {
+		if nodeName, damage = o.recoverFromDamagedStore(ctx, name, candidates, options); nodeName != "" {
+			return nodeName, nil
+		}
+	}
 	if err != nil && damage != nil && !strings.Contains(err.Error(), damage.Error()) {
 		err = errors.Join(err, errors.New(damage.Error())) // err alone decides the exit code
 	}
@@ -86,6 +86,20 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		return "", fmt.Errorf("recover %s: %w", name, errors.Join(err, exclusions))
 	}
 	return nodeName, nil
+}
+
+// recoverFromDamagedStore asks each of candidates that reports a damaged store. It returns the node that resumed the shard, or their refusals.
+func (o *Operator) recoverFromDamagedStore(ctx context.Context, name entry.ShardName, candidates []ReplicaStatus, options RecoveryOptions) (nodeName string, damage error) {
+	for _, replica := range candidates {
+		if slices.ContainsFunc(replica.report.GetProblems(), func(problem *api.Problem) bool { return problem.Code == "store_damaged" }) {
+			refusal := o.recoverReplica(ctx, name, replica.Name, options)
+			if refusal == nil {
+				return replica.Name, nil
+			}
+			damage = errors.Join(damage, refusal)
+		}
+	}
+	return "", damage
 }
 
 // excludeUnsafeCandidates removes each node of e21c547 that is behind the salvaged records of a candidate outside
