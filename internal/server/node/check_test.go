@@ -91,5 +91,5 @@ func TestCheckAcceptsAStoreWhoseCreationWasInterrupted(t *testing.T) {
 			err = errors.Join(err, errors.New(report.StateError))
 		}
 	}
-	testutil.ExpectFailure(t, "nl.ams/state", err)
+	testutil.RequireNoError(t, err)
 }

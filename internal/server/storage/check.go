@@ -92,9 +92,14 @@ func CheckRecords(ctx context.Context, directory string, options Options, onProg
 		return nil, fmt.Errorf("lock %s, which a running process may be using: %w", directory, err)
 	}
 	defer lock.Close()
-	reports := make([]Report, len(names))
-	for i, name := range names {
-		reports[i], err = checkShard(options.Files, name, func(read *readBatch) error {
+	reports := make([]Report, 0, len(names))
+	for _, name := range names {
+		if isInterrupted, err := isCreationOrRemovalInterrupted(options.Files, getShardDirectory(name)); err != nil {
+			return nil, fmt.Errorf("shard %s: %w", name, err)
+		} else if isInterrupted {
+			continue
+		}
+		report, err := checkShard(options.Files, name, func(read *readBatch) error {
 			for j := range read.records {
 				visit(name, read.records[j].Record, read.records[j].chainHash)
 			}
@@ -104,6 +109,7 @@ func CheckRecords(ctx context.Context, directory string, options Options, onProg
 		if err != nil {
 			return nil, fmt.Errorf("shard %s: %w", name, err)
 		}
+		reports = append(reports, report)
 	}
 	return reports, nil
 }

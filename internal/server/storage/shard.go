@@ -101,6 +101,9 @@ func (s *ShardStore) newEmptyState() shardState {
 
 func openShard(store *Store, name entry.ShardName, shardID entry.Hash) (*ShardStore, error) {
 	s := newShard(store, name, shardID)
+	if err := store.resolveInterruptedRemoval(s.directory); err != nil {
+		return nil, err
+	}
 	if err := createDirectory(store.files, s.directory); err != nil {
 		return nil, err
 	}

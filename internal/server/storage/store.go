@@ -177,16 +177,7 @@ func (s *Store) RemoveShard(name entry.ShardName) error {
 		if exists, err := hasFile(s.files, directory); !exists {
 			return nil, err
 		}
-		// The state goes first: without it, OpenShard reports what remains as corrupt.
-		for _, name := range []string{stateCopyName, stateName} {
-			if err := removeDurably(s.files, directory+"/"+name); err != nil {
-				return nil, err
-			}
-		}
-		if err := s.removeLogs(directory); err != nil {
-			return nil, err
-		}
-		return nil, removeDurably(s.files, directory)
+		return nil, s.removeShardFiles(directory)
 	})
 	return err
 }
