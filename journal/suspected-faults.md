@@ -7,7 +7,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Registry | A node judges `configure` by its own clock until a majority has answered once. It has no better clock then, and a refusal would prevent `recover`. |
 | Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
-| Attesters | Two grants that only a third one's rotation links may count as two attesters, as when a rotated key gets a renewal. |
 | Moves | A recovery returns to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
 | Conditions | A position in a port does not show what the caller saw of the country's shard. With fast port clocks or a lagging view, a condition may pass over an unseen event there. |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |

@@ -67,6 +67,42 @@ func (s *GrantSelection) limitAttesters(ctx context.Context, logClient *client.C
 	return nil
 }
 
+// CheckNewAttesters fails with entry.CodeAlreadyExists if grants would make attesters of two keys that rotations in
+// shard link, so that views would count one holder twice. It needs the read permission.
+func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entry.ShardName, grants []client.GrantRequest) error {
+	isRequested := map[entry.PublicKey]bool{}
+	for i := range grants {
+		if isAttester(&grants[i].Grant) {
+			isRequested[grants[i].PublicKey] = true
+		}
+	}
+	if len(isRequested) == 0 {
+		return nil
+	}
+	rotated, err := fetchRotatedGrants(ctx, logClient, shard)
+	if err != nil {
+		return err
+	}
+	links := slices.DeleteFunc(slices.Collect(maps.Values(rotated)), func(grant *pastGrant) bool { return !grant.isAttester })
+	for key := range isRequested {
+		linkedKeys := findLinkedKeys(links, key)
+		delete(linkedKeys, key)
+		for linkedKey := range linkedKeys {
+			held, err := logClient.ListGrants(ctx, shard, linkedKey)
+			if err != nil {
+				return err
+			}
+			// Views count a grant that key has held together with the new one.
+			if isRequested[linkedKey] || slices.ContainsFunc(held, func(grant client.HeldGrant) bool {
+				return isAttester(&grant.Grant) && (rotated[grant.Position] == nil || !slices.Contains(rotated[grant.Position].keys, key))
+			}) {
+				return entry.Errorf(entry.CodeAlreadyExists, "rotations of attesters' grants in %s link key %s to key %s, so one holder could attest twice; revoke the latter's grants, or use a new key", shard, key, linkedKey)
+			}
+		}
+	}
+	return nil
+}
+
 // findLinkedKeys returns key, and each key that a chain of grants connects to it.
 func findLinkedKeys(grants []*pastGrant, key entry.PublicKey) map[entry.PublicKey]bool {
 	linked := map[entry.PublicKey]bool{key: true}
