@@ -370,6 +370,12 @@ func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
 	// The registered nodes refuse each attempt, but the timeout may interrupt one and leave its outcome unknown.
 	_, err := f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
 	requireEqual(t, "is saved", client.GetOutcome(err) == client.Saved, false)
+	// With a RetryAfter beyond the timeout, no attempt is in flight when it ends.
+	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
+	})
+	_, err = f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
+	requireEqual(t, "outcome", client.GetOutcome(err), client.Refused)
 	f.requirePayloads()
 
 	// A hint's address is ignored even with a registered name.

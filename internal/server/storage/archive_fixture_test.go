@@ -32,6 +32,8 @@ type memoryBucket struct {
 	// delaysDeletions makes each deletion of a segment's object fail, and adds its name to delayedDeletions.
 	delaysDeletions  bool
 	delayedDeletions []string
+	// deletionError is the result of CheckDeletion.
+	deletionError error
 }
 
 func (b *memoryBucket) runRequest(operation string, request func() error) error {
@@ -97,7 +99,7 @@ func (b *memoryBucket) Delete(_ context.Context, name string) error {
 
 func (*memoryBucket) AbortUploads(context.Context, string) error { return nil }
 
-func (*memoryBucket) CheckDeletion(context.Context) error { return nil }
+func (b *memoryBucket) CheckDeletion(context.Context) error { return b.deletionError }
 
 func newMarkedBucket() *memoryBucket {
 	return &memoryBucket{objects: map[string][]byte{"country/nl": nil}}
