@@ -50,11 +50,9 @@ func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
 	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
 	defer writer.Close()
 	testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`))))
-	var err error
 	if cluster.Run(`{"key":"`+storedKey+`","type":"customs_release","if_last_position":0}`, "append", "nl/rtm").ExitCode == 0 {
-		err = errors.New("the release was saved")
+		t.Error("the release was saved")
 	}
-	testutil.ExpectFailure(t, "the release was saved", err)
 }
 
 func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
@@ -74,4 +72,26 @@ func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
 		err = errors.New("the event remains")
 	}
 	testutil.ExpectFailure(t, "the event remains", err)
+}
+
+func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
+	t.Parallel()
+	const link = "https://id.gs1.org/00/195212340000000010"
+	for _, storedKey := range []string{"urn:epc:id:sscc:9521234.1000000001"} {
+		cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+		cluster.MustRun(harness.FormatEvents("early", 50), "append", "nl")
+		appendHold := func(shard entry.ShardName) uint64 {
+			writer := cluster.Client.NewWriter(shard, client.WriterOptions{})
+			defer writer.Close()
+			return testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`)))).Position
+		}
+		appendRelease := func(lastPosition uint64) harness.Result {
+			return cluster.Run(fmt.Sprintf(`{"key":%q,"type":"customs_release","if_last_position":%d}`, link, lastPosition), "append", "nl/ams")
+		}
+		countryHold := appendHold("nl")
+		cluster.MustRun("", "shard", "create", "nl/ams")
+		appendRelease(0).RequireExitCode(t, 3)
+		appendRelease(countryHold).RequireExitCode(t, 0)
+		appendRelease(appendHold("nl/ams")).RequireExitCode(t, 0)
+	}
 }

@@ -46,9 +46,14 @@ var errConditionWithoutEvents = entry.Errorf(entry.CodeInvalidArgument, "if_last
 func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	var conditional []*attempt
 	var keyHashes []entry.KeyHash
+	// The hashes of conditional[i] are keyHashes[offsets[i]:offsets[i+1]].
+	offsets := []int{0}
 	for _, pending := range attempts {
 		if pending.condition != nil {
-			conditional, keyHashes = append(conditional, pending), append(keyHashes, pending.result.Prepared.Entry.Events[0].KeyHash)
+			event := &pending.result.Prepared.Entry.Events[0]
+			pending.condition.SpellingHashes = replica.HashOtherSpellings(q.shardID, event.Key)
+			keyHashes = append(append(keyHashes, event.KeyHash), pending.condition.SpellingHashes...)
+			conditional, offsets = append(conditional, pending), append(offsets, len(keyHashes))
 		}
 	}
 	if len(conditional) == 0 {
@@ -61,7 +66,7 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 		return attempts
 	}
 	for i, pending := range conditional {
-		pending.condition.ObservedPosition, pending.condition.ObservedSize = positions[i], size
+		pending.condition.ObservedPosition, pending.condition.ObservedSize = slices.Max(positions[offsets[i]:offsets[i+1]]), size
 	}
 	return attempts
 }

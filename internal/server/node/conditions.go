@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
@@ -107,7 +108,14 @@ func hasCheckpointBetween(ctx context.Context, logClient *client.Client, shard e
 	return false, nil
 }
 
+// listPositions returns the matches of query for each spelling of its Key that a condition covers.
 func listPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (positions []uint64, _ error) {
+	if spellings := epcis.ListSpellings(string(query.Key)); len(spellings) > 1 {
+		query.Key = nil
+		for _, spelling := range spellings {
+			query.Keys = append(query.Keys, []byte(spelling))
+		}
+	}
 	for list, err := range logClient.FindPositions(ctx, shard, query) {
 		if err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -13,8 +14,8 @@ import (
 // entry starts with it, and admission lets no malformed entry into a proposal.
 const conditionMarker = 0xC0
 
-// Condition lets an entry be saved only if the latest event with the key of its first event is at
-// LastPosition. journal/conditional-appends.md has the design.
+// Condition lets an entry be saved only if the latest event with the key of its first event, in any
+// spelling, is at LastPosition. journal/conditional-appends.md has the design.
 type Condition struct {
 	LastPosition uint64
 	// FallbackSignature is empty, or signs the result of [entry.Entry.DeriveFallback].
@@ -22,10 +23,25 @@ type Condition struct {
 	// The submitting replica found the key's latest event at ObservedPosition when it had applied
 	// ObservedSize records. The Applier therefore needs only the later ones.
 	ObservedPosition, ObservedSize uint64
+	// SpellingHashes is the result of HashOtherSpellings. It is part of the proposal, so that no
+	// verdict depends on the spellings that a replica's version knows.
+	SpellingHashes []entry.KeyHash
+}
+
+// HashOtherSpellings returns the key hashes of the result of epcis.ListSpellings, without that of key.
+func HashOtherSpellings(shardID entry.Hash, key []byte) (keyHashes []entry.KeyHash) {
+	for _, spelling := range epcis.ListSpellings(string(key))[1:] {
+		keyHashes = append(keyHashes, entry.HashKey(shardID, []byte(spelling)))
+	}
+	return keyHashes
 }
 
 func (c *Condition) encode() []byte {
-	return codec.AppendBytes(appendNumbers([]byte{conditionMarker}, c.LastPosition, c.ObservedPosition, c.ObservedSize), c.FallbackSignature)
+	buffer := codec.AppendBytes(appendNumbers([]byte{conditionMarker}, c.LastPosition, c.ObservedPosition, c.ObservedSize), c.FallbackSignature)
+	for _, keyHash := range c.SpellingHashes {
+		buffer = append(buffer, keyHash[:]...)
+	}
+	return buffer
 }
 
 // decodeCondition returns false unless element is the result of encode.
@@ -35,6 +51,11 @@ func decodeCondition(element *verifier.Prepared) (_ Condition, isCondition bool)
 	}
 	reader := codec.NewReader(element.Data[1:])
 	c := Condition{LastPosition: reader.ReadUvarint(), ObservedPosition: reader.ReadUvarint(), ObservedSize: reader.ReadUvarint(), FallbackSignature: reader.ReadBytes()}
+	for reader.HasMore() && reader.GetError() == nil {
+		var keyHash entry.KeyHash
+		reader.ReadInto(keyHash[:])
+		c.SpellingHashes = append(c.SpellingHashes, keyHash)
+	}
 	return c, reader.Finish() == nil
 }
 
@@ -96,7 +117,7 @@ type batchCondition struct {
 type batchConditions struct {
 	// remaining has those that are not evaluated yet, in order.
 	remaining []batchCondition
-	// lastEvents has the key of each condition. Its value is 0 or the key's latest event, and is not 0
+	// lastEvents has each spelling of each condition's key. Its value is 0 or the key's latest event, and is not 0
 	// if that follows the ObservedSize of any condition.
 	lastEvents map[entry.KeyHash]uint64
 }
@@ -116,6 +137,7 @@ func (a *Applier) ResolveConditions(batch *Batch, find LastEventFinder) error {
 		if condition, isCondition := decodeCondition(prepared[i-1]); isCondition && len(prepared[i].Entry.Events) > 0 {
 			keyHash := prepared[i].Entry.Events[0].KeyHash
 			conditions, keyHashes = append(conditions, batchCondition{Condition: condition, index: i, keyHash: keyHash}), append(keyHashes, keyHash)
+			keyHashes = append(keyHashes, condition.SpellingHashes...)
 			observedSize = min(observedSize, condition.ObservedSize)
 		}
 	}
@@ -152,7 +174,8 @@ func (b *batchConditions) prepareFallbacks(proposal *Proposal) {
 		for ; nextIndex < condition.index; nextIndex++ {
 			b.visitKeys(&proposal.prepared[nextIndex].Entry, func(keyHash entry.KeyHash) { isWritten[keyHash] = true })
 		}
-		if isWritten[condition.keyHash] || b.getActualPosition(condition) != condition.LastPosition {
+		hasWrittenSpelling := slices.ContainsFunc(condition.SpellingHashes, func(keyHash entry.KeyHash) bool { return isWritten[keyHash] })
+		if isWritten[condition.keyHash] || hasWrittenSpelling || b.getActualPosition(condition) != condition.LastPosition {
 			atRisk, encodings = append(atRisk, condition), append(encodings, condition.encodeFallback(&proposal.prepared[condition.index].Entry))
 		}
 	}
@@ -171,7 +194,11 @@ func (b *batchConditions) visitKeys(e *entry.Entry, visit func(entry.KeyHash)) {
 }
 
 func (b *batchConditions) getActualPosition(condition *batchCondition) uint64 {
-	return max(condition.ObservedPosition, b.lastEvents[condition.keyHash])
+	position := max(condition.ObservedPosition, b.lastEvents[condition.keyHash])
+	for _, keyHash := range condition.SpellingHashes {
+		position = max(position, b.lastEvents[keyHash])
+	}
+	return position
 }
 
 // takeCondition returns the condition of the entry at index, or nil. Indexes must be consecutive.
@@ -205,9 +232,10 @@ func findConditionFailure(history History, shardID entry.Hash, condition *Condit
 	if condition == nil || saved.ComputeDigest(shardID) != fallback.ComputeDigest(shardID) {
 		return nil, nil
 	}
-	positions, err := history.FindLastEvents([]entry.KeyHash{submitted.Events[0].KeyHash}, entry.GenesisPosition, position)
-	if err != nil || positions[0] == condition.LastPosition {
+	event := &submitted.Events[0]
+	positions, err := history.FindLastEvents(append(HashOtherSpellings(shardID, event.Key), event.KeyHash), entry.GenesisPosition, position)
+	if err != nil || slices.Max(positions) == condition.LastPosition {
 		return nil, err
 	}
-	return condition.newFailure(positions[0]), nil
+	return condition.newFailure(slices.Max(positions)), nil
 }

@@ -59,6 +59,8 @@ type membership struct {
 	origin        logVersion
 	// allowsConditions is true once every member has stated that it evaluates conditions.
 	allowsConditions bool
+	// allowsSpellings is the same for Condition.SpellingHashes.
+	allowsSpellings bool
 }
 
 func (m membership) hasVoter(id uint64) bool { return slices.Contains(m.voters, id) }
@@ -145,7 +147,7 @@ func (m membership) isFollowedBy(change *raftpb.ConfChangeV2, next membership) b
 
 func appendMembership(buffer []byte, m membership) []byte {
 	buffer = appendNumbers(buffer, m.generation, m.version, m.removedVoter, m.targetSet, m.activeSet)
-	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, m.allowsConditions, m.isJoint()), m.origin)
+	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, m.allowsConditions, m.isJoint(), m.allowsSpellings), m.origin)
 	if m.isJoint() {
 		buffer = appendNumbers(buffer, m.incomingVoter, m.outgoingVoter)
 	}
@@ -161,7 +163,7 @@ func (d *decoder) readMembership() membership {
 		activeSet:    d.ReadUvarint(),
 	}
 	var isJoint bool
-	d.readFlags(&m.isProvisional, &m.allowsConditions, &isJoint)
+	d.readFlags(&m.isProvisional, &m.allowsConditions, &isJoint, &m.allowsSpellings)
 	if m.origin = d.readLogVersion(); isJoint {
 		m.incomingVoter, m.outgoingVoter = d.ReadUvarint(), d.ReadUvarint()
 	}

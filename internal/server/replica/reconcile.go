@@ -69,14 +69,14 @@ func (p membershipPlanner) findNextLearner() uint64 {
 
 func (p membershipPlanner) canJoin(node NodeID) bool {
 	peer := p.getPeer(node)
-	return peer.IsAlive && (peer.supportsConditions || !p.membership.allowsConditions)
+	return peer.IsAlive && (peer.supportsConditions || !p.membership.allowsConditions) && (peer.supportsSpellings || !p.membership.allowsSpellings)
 }
 
 // reconcileMembership makes the leader propose the next change towards the target set
 // and the Raft IDs that its nodes report.
 func (r *Replica) reconcileMembership() {
 	if !r.isLeader() || !r.mayAppend() || r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.planner.isReplaced) && r.planner.findNextLearner() == raft.None &&
-		!r.shouldAllowConditions(r.membership) {
+		!r.shouldAllowConditions(r.membership) && !r.shouldAllowSpellings(r.membership) {
 		return
 	}
 	current, placement := r.membership, r.config.Placement
@@ -108,8 +108,9 @@ func (r *Replica) reconcileMembership() {
 		next.isProvisional, next.origin = false, logVersion{}
 	}
 	next.allowsConditions = next.allowsConditions || r.shouldAllowConditions(next)
+	next.allowsSpellings = next.allowsSpellings || r.shouldAllowSpellings(next)
 	if !changesMembers && current.removedVoter == 0 && next.targetSet == current.targetSet && next.activeSet == current.activeSet &&
-		next.isProvisional == current.isProvisional && next.allowsConditions == current.allowsConditions {
+		next.isProvisional == current.isProvisional && next.allowsConditions == current.allowsConditions && next.allowsSpellings == current.allowsSpellings {
 		return
 	}
 	change.Context = appendMembership([]byte{formatVersion}, next)

@@ -16,11 +16,12 @@ import (
 //
 // The log ID is random and is never shown to clients, so record data cannot imitate a header.
 //
-// Versions 1 and 2 have one layout. The records of version 2 can hold conditions, which a program of
-// version 1 would ignore: it would save the refused entries, and so compute another chain.
+// Versions 1 to 3 have one layout. The records of version 2 can hold conditions, which a program of
+// version 1 would ignore: it would save the refused entries, and so compute another chain. So would a program
+// of version 2 for the conditions on several spellings that those of version 3 can hold.
 const (
 	minFormatVersion = 1
-	formatVersion    = 2
+	formatVersion    = 3
 	blockSize        = 4096
 	batchHeaderSize  = 80
 	recordHeaderSize = 12

@@ -109,6 +109,10 @@ func (p *process) encodePing(to replica.NodeID) []byte {
 	if p.node.lacksConditions {
 		ping[flagsOffset] &^= conditionsFlag
 	}
+	if p.node.lacksSpellings {
+		const spellingsFlag = 1 << 5
+		ping[flagsOffset] &^= spellingsFlag
+	}
 	return ping
 }
 
@@ -154,5 +158,35 @@ func TestConditionsStartOnlyAfterEveryReplicaSupportsThem(t *testing.T) {
 		s.c.start()
 		s.runFor(observationPeriod)
 		s.require(s.c.getStatus().AppliedPosition == 0, "a node without conditions has joined the shard")
+	})
+}
+
+func TestSpellingHashesAreProposedOnlyAfterEveryReplicaSupportsThem(t *testing.T) {
+	runTranscript(t, options{replicaCount: 3, preferredLeader: 1, usesConditions: true}, func(s *transcript) {
+		countProposedHashes := func() int {
+			// The entry follows a gap in its stream, so it gets no position.
+			condition := &replica.Condition{SpellingHashes: []entry.KeyHash{{1}}}
+			sent := s.b.sendRequest(func(target *replica.Replica, tag *request) {
+				target.Submit(replica.Submission{Prepared: new(getConditionalEntries()[0][1].prepared), Condition: condition, Tag: tag})
+			}, func(response) {})
+			s.waitUntil("the entry is answered", func() bool { return sent.isFinished })
+			s.require(sent.response.err != nil && sent.response.err.Code == entry.CodeSequenceGap, "the answer is %v, expected %s", sent.response.err, entry.CodeSequenceGap)
+			return len(condition.SpellingHashes)
+		}
+		s.c.lacksSpellings = true
+		s.waitUntilConverged()
+		s.runFor(observationPeriod)
+		s.require(countProposedHashes() == 0, "a proposal has hashes that a replica cannot decode")
+
+		s.c.lacksSpellings = false
+		s.runFor(observationPeriod)
+		s.require(countProposedHashes() == 1, "a proposal lacks the hashes after the upgrade")
+
+		s.c.kill()
+		s.c.wipeDisk()
+		s.c.lacksSpellings = true
+		s.c.start()
+		s.runFor(observationPeriod)
+		s.require(s.c.getStatus().AppliedPosition == 0, "a node without support for the hashes has joined the shard")
 	})
 }

@@ -46,6 +46,8 @@ type node struct {
 	isRegistryFrozen bool
 	// lacksConditions makes the node's pings those of a program without conditional appends.
 	lacksConditions bool
+	// lacksSpellings makes them those of a program whose conditions cover one spelling.
+	lacksSpellings bool
 }
 
 func excludeNodes(nodes, excluded []*node) []*node {

@@ -1,0 +1,39 @@
+package conditions
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), t.Context()
+	inspector, broker := newWriter(t, cluster), newWriter(t, cluster)
+	for race := range 100 {
+		urn := fmt.Sprint("urn:epc:id:sgtin:9521234.000001.", race)
+		spellings := []string{urn, epcis.NormalizeIdentifier(urn)}
+		holdKey, releaseKey := spellings[race%2], spellings[1-race%2]
+		checked := testutil.Must(broker.Append(ctx, newEvent("received", releaseKey)))
+		var hold client.Receipt
+		var holdErr error
+		var racers sync.WaitGroup
+		racers.Go(func() { hold, holdErr = inspector.Append(ctx, newEvent("customs_hold", holdKey)) })
+		release, releaseErr := broker.AppendIf(ctx, checked.Position, newEvent("customs_release", releaseKey))
+		racers.Wait()
+		testutil.RequireNoError(t, holdErr)
+		if releaseErr != nil {
+			requireFailedCondition(t, releaseErr, hold.Position)
+		} else if release.Position > hold.Position {
+			t.Fatalf("the release of %s is at position %d, after the hold at %d", releaseKey, release.Position, hold.Position)
+		}
+		_, err := broker.AppendIf(ctx, hold.Position, newEvent("customs_release", releaseKey))
+		testutil.RequireNoError(t, err)
+	}
+}
