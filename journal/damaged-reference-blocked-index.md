@@ -12,4 +12,14 @@
 
 **Cost.** None.
 
-**Open.** If the record after the segment is damaged too, each repair waits for the other. No fix was tried. `TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord` is expected to fail.
+## With a damaged next record
+
+**Found by** a model-run review of that fix.
+
+**Symptom and cause.** If the record after the segment was damaged too, each repair waited for the other.
+
+**Fix.** The object is then the one whose records give the segment's root in the Merkle tree, which the index keeps. That needs no peer. The record is repaired afterwards. If the index is lost as well, nothing on the disk identifies the object.
+
+**Test.** `TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord`.
+
+**Cost.** One more read of the object in that case.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // adoptFromStore is adoptFromPeer for all segments before the log, when no peer knows their objects.
@@ -73,4 +74,26 @@ func (l *recordLog) restoreReference(source segment) error {
 		}
 	}
 	return err
+}
+
+// findLastChainHashInTree returns the last chain hash of the first of objects whose records give the
+// root that the log's Merkle tree has for source.
+func (l *recordLog) findLastChainHashInTree(ctx context.Context, source segment, objects []Object) (entry.Hash, bool) {
+	expected, err := l.readSubtree(int(l.segmentHeight), (source.first-1)>>l.segmentHeight)
+	if err != nil {
+		return entry.Hash{}, false
+	}
+	for _, object := range objects {
+		var subtree proof.Frontier
+		err := l.scanObject(ctx, &object, func(_ entry.Hash, records []sealed.Record) error {
+			for i := range records {
+				subtree.Append(records[i].ChainHash)
+			}
+			return nil
+		})
+		if err == nil && subtree.ComputeRoot() == expected {
+			return object.LastChainHash, true
+		}
+	}
+	return entry.Hash{}, false
 }

@@ -170,5 +170,12 @@ func TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord(t *testing.T) {
 		}
 	}
 	f.restartReplica(0)
-	testutil.ExpectFailure(t, "is corrupt at position 513", f.runArchivers())
+	testutil.RequireNoError(t, f.runArchivers())
+	replica := f.replicas[0]
+	damage := testutil.Must(replica.Scrub(t.Context(), allPositions))
+	if !slices.Equal(damage.Ranges, []Range{{513, 513}}) {
+		t.Fatalf("Scrub reported %+v, expected damage at position 513", damage)
+	}
+	testutil.RequireNoError(t, replica.Repair(t.Context(), damage, listSources(h.getCopy())...))
+	h.checkShard(t, replica.ShardStore)
 }

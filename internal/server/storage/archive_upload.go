@@ -19,6 +19,12 @@ func (l *recordLog) listSegmentObjects(ctx context.Context, source segment) (obj
 		return listing, err
 	}
 	isLastChainHash, err := l.newChainHashCheck(source)
+	if isDamage(err) && l.isEvicted(source.first) {
+		// The repair of the next record needs this segment's last chain hash.
+		if expected, isFound := l.findLastChainHashInTree(ctx, source, listing.objects); isFound {
+			isLastChainHash, err = func(chainHash entry.Hash) bool { return chainHash == expected }, nil
+		}
+	}
 	if err != nil {
 		return listing, err
 	}
