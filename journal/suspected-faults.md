@@ -8,5 +8,4 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Moves | A recovery returns to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
-| Conditions | A position in a port does not show what the caller saw of the country's shard. With fast port clocks or a lagging view, a condition may pass over an unseen event there. |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |

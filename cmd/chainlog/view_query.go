@@ -105,6 +105,13 @@ func (app *application) newShipmentReader(command *cobra.Command, patterns strin
 		if reader.Queries[index], err = app.newViewQuery(command, shard); err != nil {
 			return nil, err
 		}
+		if reader.Queries[index].MinPosition != 0 {
+			shards, err := app.logClient.AddPredecessors(command.Context(), []entry.ShardName{shard})
+			if err != nil {
+				return nil, err
+			}
+			reader.Predecessors = append(reader.Predecessors, shards[1:]...)
+		}
 	}
 	if command.Flags().Changed("min-position") && reader.Queries[0].MinPosition != 0 {
 		err = app.assignMinPosition(command.Context(), reader.Queries, len(named))

@@ -31,6 +31,9 @@ type Reader struct {
 	Views *viewservice.Client
 	// Queries has one element for each shard. An answer raises each MinPosition to the position that it reflects.
 	Queries []viewservice.Query
+	// Predecessors are the shards of Queries that GetShipment reads last, from a head that it fetches after
+	// reading the others. So a condition on a port's event covers no earlier event that the answer lacks.
+	Predecessors []entry.ShardName
 }
 
 // queryShards returns the result of read for each shard.
@@ -53,6 +56,31 @@ func (r *Reader) readRows(ctx context.Context, keys []string, listsChildren, has
 	})
 }
 
+// readPredecessorsLast is readRows for unpinned queries, in the order that Reader.Predecessors requires.
+func (r *Reader) readPredecessorsLast(ctx context.Context, keys []string) ([]custody.StoredRows, error) {
+	var results []custody.StoredRows
+	for _, isPredecessor := range []bool{false, true} {
+		rows, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
+			if slices.Contains(r.Predecessors, query.Shard) != isPredecessor {
+				return custody.StoredRows{}, nil
+			}
+			if isPredecessor {
+				head, _, err := r.Views.Log.GetHead(ctx, query.Shard, 0)
+				if err != nil {
+					return custody.StoredRows{}, err
+				}
+				query.MinPosition = max(query.MinPosition, head.Size)
+			}
+			return r.Views.GetRows(ctx, query, keys, false, false)
+		})
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, rows...)
+	}
+	return results, nil
+}
+
 func (r *Reader) unpinPositions() {
 	for index := range r.Queries {
 		r.Queries[index].IsPinned = false
@@ -67,7 +95,7 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*custody.Merger,
 		merger, levelCount := new(custody.Merger), 0
 		err := merger.LoadKeys(keys, func(levelKeys []string) ([]custody.StoredRows, error) {
 			if levelCount++; levelCount == 1 {
-				return r.readRows(ctx, levelKeys, false, false)
+				return r.readPredecessorsLast(ctx, levelKeys)
 			}
 			keys = append(keys, levelKeys...)
 			return nil, nil

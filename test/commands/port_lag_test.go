@@ -1,0 +1,71 @@
+package commands
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// startViewProxy returns the address of a server that forwards GetRows to the cluster's first view, after alterRequest.
+func startViewProxy(t *testing.T, cluster *harness.Cluster, alterRequest func(*api.GetRowsRequest) error) string {
+	target := transport.Target{Address: cluster.Views[0].Address, Unauthenticated: true}
+	service, mux := transport.NewViewClient(transport.NewHTTPClient(cluster.Client.GetCertificate(), target), target.GetURL()), http.NewServeMux()
+	mux.Handle(apiconnect.ViewServiceGetRowsProcedure, connect.NewUnaryHandler(apiconnect.ViewServiceGetRowsProcedure,
+		func(ctx context.Context, request *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error) {
+			if err := alterRequest(request.Msg); err != nil {
+				return nil, err
+			}
+			response, err := transport.Call(ctx, service.GetRows, request.Msg)
+			return connect.NewResponse(response), err
+		}, transport.HandlerOptions))
+	server := &transport.Server{
+		GetCertificate: cluster.Client.GetCertificate, IsSelfSigned: true, Handler: mux,
+		Streams: map[transport.Protocol]transport.StreamHandler{transport.ProtocolTail: func(context.Context, *transport.Conn) error { return nil }},
+	}
+	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	var group sync.WaitGroup
+	group.Go(func() { _ = server.Serve(t.Context(), listener) })
+	t.Cleanup(group.Wait)
+	return listener.Addr().String()
+}
+
+func TestPortsPositionFromGetCoversEarlierEventsInCountryShard(t *testing.T) {
+	t.Parallel()
+	cluster, _ := openPortAfterHold(t)
+	for key, flags := range map[string][]string{"drum": nil, "crate": {"--min-position", "1"}} {
+		appendEvent := func(shard entry.ShardName, eventType string) (uint64, error) {
+			result := cluster.Client.AppendEntries(t.Context(), shard, entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{entry.NewEvent(eventType, []byte(key), nil)}})[0]
+			return result.Receipt.Position, result.Err
+		}
+		appendHoldAndScan := sync.OnceValues(func() (uint64, error) {
+			if _, err := appendEvent("nl", "customs_hold"); err != nil {
+				return 0, err
+			}
+			return appendEvent("nl/ams", "gate_in")
+		})
+		// Both events are saved during the read. The view is current in the port, and lags in nl as far as the request allows.
+		address := startViewProxy(t, cluster, func(request *api.GetRowsRequest) (err error) {
+			if request.Query.Shard == "nl" {
+				request.ExactPosition = true
+			} else if !request.ExactPosition {
+				request.Query.MinPosition, err = appendHoldAndScan()
+			}
+			return err
+		})
+		result := cluster.MustRun("", append([]string{"get", "NLAMS", key, "--view", address}, flags...)...)
+		if !harness.DecodeLine[custodyAnswer](t, result).State.CustomsHold {
+			t.Errorf("expected the hold that preceded the port's event: %s", result)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package promises
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestConditionOfPortWithFastClocksCoversLaterEventInCountryShard(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 3, ReplicaCount: 1})
+	registry := testutil.Must(cluster.Client.GetCachedRegistry(harness.NewContext(t), "nl"))
+	usedNodes := slices.Concat(registry.ListReplicaNodes("nl"), registry.ListReplicaNodes(entry.GetRegistryName("nl")))
+	portNode := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(process *devcluster.Process) bool {
+		return !slices.ContainsFunc(usedNodes, func(used entry.Node) bool { return used.Name == process.Name })
+	})]
+	portNode.Kill()
+	portNode.Command = slices.Concat([]string{"env", "DEFECT=clocks-ahead", getInstrumentedExecutable(t)}, portNode.Command[1:])
+	cluster.MustStart(portNode)
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", portNode.Name)
+
+	cluster.MustRun(harness.FormatEvents("early", 20), "append", "nl")
+	scan := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/ams"))
+	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl")
+	result := cluster.Run(fmt.Sprintf(`{"key":"box","type":"customs_release","if_last_position":%d}`, scan.Position), "append", "nl/ams")
+	var err error
+	if line := harness.DecodeLine[harness.ResultLine](t, result); line.Code != entry.CodeConditionFailed {
+		err = fmt.Errorf("the outcome is %s with code %q, expected condition_failed", line.Outcome, line.Code)
+	}
+	testutil.ExpectFailure(t, "the outcome is saved", err)
+}
