@@ -35,7 +35,7 @@ type checker struct {
 
 // Check verifies the backup in directory without changing it: its checksums and hash chains, and that
 // every shard which a run has copied is present and reaches a majority-signed head. It also returns
-// the registry's shards that no run has copied. An otherwise intact backup whose registry lacks an endorsement is an error.
+// the registry's shards that no run has copied completely. An otherwise intact backup whose registry lacks an endorsement is an error.
 func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onProgress func(recordCount int)) (reports []storage.Report, omitted []entry.ShardName, _ error) {
 	found, err := readManifest(directory)
 	if err != nil {
@@ -52,6 +52,9 @@ func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onPr
 		}
 	}
 	registryName := entry.GetRegistryName(found.Country)
+	reports = slices.DeleteFunc(reports, func(report storage.Report) bool {
+		return report.Shard != registryName && report.IsIntact() && c.isFirstRunIncomplete(found, &report)
+	})
 	isReported := func(name entry.ShardName) bool {
 		return slices.ContainsFunc(reports, func(report storage.Report) bool { return report.Shard == name })
 	}
@@ -85,6 +88,15 @@ func Check(ctx context.Context, directory string, trustedSets []entry.Hash, onPr
 		}
 	}
 	return reports, omitted, nil
+}
+
+// isFirstRunIncomplete reports whether nothing in the backup shows a complete run for the shard of report.
+func (c *checker) isFirstRunIncomplete(found manifest, report *storage.Report) bool {
+	if _, hasHead := c.heads[report.Shard]; hasHead || slices.Contains(found.Shards, report.Shard) {
+		return false
+	}
+	var saved progress
+	return report.ApplyPoint == nil || json.Unmarshal(report.ApplyPoint, &saved) == nil && saved.Head == nil
 }
 
 func (c *checker) readHeads() error {

@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // writeBackup stores the registry of log, and records as those of log, as a complete run does.
@@ -58,5 +59,19 @@ func TestCheckReportsAStubWhoseTombstoneFollowsTheHead(t *testing.T) {
 	reports, _, err = Check(t.Context(), directory, nil, func(int) {})
 	if err != nil || !slices.ContainsFunc(reports, func(report storage.Report) bool { return strings.Contains(report.HeadError, "stub") }) {
 		t.Fatalf("Check returned %+v, %v; expected a HeadError for the stub at position %d", reports, err, position)
+	}
+}
+
+func TestCheckOmitsAShardWhoseFirstRunWasInterrupted(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	registryLog := log.Country.Registry
+	b := testutil.Must(Create(directory, "nl", registryLog.ID, slog.Default()))
+	storeRecords(t, b, registryLog, registryLog.ListRecords(1, registryLog.GetPosition()), registryLog.GetHead())
+	interrupted := &update{shard: testutil.Must(b.store.OpenShard(log.Name, log.ID))}
+	testutil.Must(interrupted.appendBatch(logtest.VerifyRecords(verifier.New(log.ID), log.ListRecords(1, log.GetPosition()))))
+	testutil.RequireNoError(t, errors.Join(interrupted.sync(), b.recordCompletion(registryLog.Name, registryLog.GetHead()), b.Close()))
+	reports, omitted, err := Check(t.Context(), directory, nil, func(int) {})
+	if err != nil || len(reports) != 1 || !reports[0].IsIntact() || !slices.Equal(omitted, []entry.ShardName{log.Name}) {
+		t.Fatalf("Check returned %+v, %v, %v; expected an intact registry, and %s as omitted", reports, omitted, err, log.Name)
 	}
 }
