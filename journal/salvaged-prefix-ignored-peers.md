@@ -6,4 +6,4 @@
 - **Fix:** `recover` first repairs the salvaged records from the live peers.
 - **Test:** `TestRecoverRepairsSalvagedRecordsFromALaggingPeer`, `TestRecoverLosesNothingIfAPeerRepairsAllSalvagedRecords`.
 - **Cost:** One more scan of the salvaged records, and a segment rewrite for each damaged range.
-- **Open:** Peers serve no salvaged records, so two salvaged stores do not repair each other (`TestRecoverCombinesTheRecordsOfTwoSalvagedStores`). No fix was attempted.
+- **Second cause:** Peers served no salvaged records, so two salvaged stores did not repair each other. They now serve them to a repair, which checks them against its own chain hashes (`TestRecoverCombinesTheRecordsOfTwoSalvagedStores`).

@@ -218,7 +218,7 @@ func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
 		appendForReceipts(t, cluster, 3)
 		cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
 	}
-	appendForReceipts(t, cluster, 3)
+	receipts := appendForReceipts(t, cluster, 3)
 	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
 	for index, key := range keys {
 		cluster.Nodes[index].Stop()
@@ -232,7 +232,17 @@ func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
 	if result := cluster.Run("", "recover", "nl/rtm"); !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=12") {
 		err = fmt.Errorf("expected an offer of position 12: %s", result)
 	}
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=8", err)
+	testutil.RequireNoError(t, err)
+	requireRecoveryAfterReceipts(t, cluster, receipts)
+}
+
+// requireRecoveryAfterReceipts accepts the loss after receipts, and requires that the shard keeps them and takes appends.
+func requireRecoveryAfterReceipts(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
+	t.Helper()
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", fmt.Sprint("nl/_registry=1,nl/rtm=", receipts[len(receipts)-1].Position))
+	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+	cluster.MustRun("", "status", "--wait")
+	cluster.MustRun("", "audit", "nl/rtm")
 }
 
 func TestRecoverLosesNothingIfAPeerRepairsAllSalvagedRecords(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 // salvageShards empties each replica whose store is beyond repair, once a peer holds all that it has
@@ -39,4 +40,24 @@ func (n *Node) hasCopyOnPeer(ctx context.Context, hosted *hostedShard) bool {
 			return status.Shard == string(hosted.GetName()) && hasIntactHistory(status) && status.Position >= position
 		})
 	})
+}
+
+// readSalvagedPage serves a peer's repair from the records that a salvage has set aside. They may be
+// of another history, but a repair checks them against its own chain hashes.
+func (s *peerService) readSalvagedPage(ctx context.Context, request *api.FetchRecordsRequest) (page []byte, _ error) {
+	hosted, err := s.findReplica(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if request.FromPosition == 0 || request.FromPosition > request.ToPosition {
+		return nil, storage.ErrNotStored
+	}
+	err = s.reads.RunBulk(ctx, func() (int, error) {
+		err := hosted.GetStore().ReadSalvagedRecords(func(salvaged *storage.ShardStore) (err error) {
+			page, _, err = storage.Copy{Records: salvaged}.ReadPage(ctx, request.FromPosition, request.ToPosition, 0)
+			return err
+		})
+		return len(page), err
+	})
+	return page, err
 }

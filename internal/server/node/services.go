@@ -121,6 +121,11 @@ func (s *peerService) findRange(ctx context.Context, name string, from, to uint6
 // FetchRecords implements apiconnect.PeerServiceHandler.
 func (s *peerService) FetchRecords(ctx context.Context, request *connect.Request[api.FetchRecordsRequest]) (*connect.Response[api.FetchRecordsResponse], error) {
 	hosted, to, err := s.findRange(ctx, request.Msg.Shard, request.Msg.FromPosition, request.Msg.ToPosition)
+	if entry.GetCode(err) == entry.CodeRangeUnavailable && request.Msg.TreeSize == 0 {
+		if page, salvageErr := s.readSalvagedPage(ctx, request.Msg); salvageErr == nil {
+			return newResponse(&api.FetchRecordsResponse{Records: s2.Encode(nil, page)}, nil)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
