@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -173,7 +174,7 @@ func TestRecoverRepairsSalvagedRecordsFromALaggingPeer(t *testing.T) {
 func TestRecoverOffersThePrefixOfASalvagedStoreWithDamageBeforeItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	appendForReceipts(t, cluster, 10)
+	receipts := appendForReceipts(t, cluster, 10)
 	cluster.MustRun(damagedEvent, "append", "nl/rtm")
 	cluster.MustRun("", "checkpoint", "nl/rtm")
 	appendForReceipts(t, cluster, 3)
@@ -188,13 +189,14 @@ func TestRecoverOffersThePrefixOfASalvagedStoreWithDamageBeforeItsCheckpoint(t *
 	if result := cluster.Run("", "recover", "nl/rtm"); !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=11") {
 		err = fmt.Errorf("expected an offer of position 11: %s", result)
 	}
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=16", err)
+	testutil.RequireNoError(t, err)
+	requireRecoveryAfterReceipts(t, cluster, receipts)
 }
 
 func TestRecoverOffersThePrefixOfADamagedLastCopyWhoseStoreOpens(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	appendForReceipts(t, cluster, 10)
+	receipts := appendForReceipts(t, cluster, 10)
 	cluster.MustRun(damagedEvent, "append", "nl/rtm")
 	appendForReceipts(t, cluster, 3)
 	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
@@ -207,7 +209,8 @@ func TestRecoverOffersThePrefixOfADamagedLastCopyWhoseStoreOpens(t *testing.T) {
 	if result := cluster.Run("", "recover", "nl/rtm"); !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=11") {
 		err = fmt.Errorf("expected an offer of position 11: %s", result)
 	}
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=15", err)
+	testutil.RequireNoError(t, err)
+	requireRecoveryAfterReceipts(t, cluster, receipts)
 }
 
 func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
@@ -279,4 +282,59 @@ func TestRefusedRecoverKeepsTheRecordsAfterTheAcceptedPosition(t *testing.T) {
 		return cluster.Run("", "recover", "nl/rtm", "--head", headPath).ExitCode == 0
 	})
 	requireReceiptsInLog(t, cluster, receipts)
+}
+
+// damageLastReplica is salvageLastReplica with a damaged record, but leaves a store that opens.
+func damageLastReplica(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	cluster.Nodes[0].Stop()
+	wipeNodes(t, cluster.Nodes[1:]...)
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+}
+
+func TestRefusedRecoverKeepsADamagedLastCopyForABackupToRepair(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	receipts, headPath := appendForReceipts(t, cluster, 3), filepath.Join(directory, "heads", "nl.rtm.head")
+	damageLastReplica(t, cluster)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "lacks positions 2 to 2", "nl/rtm", "--accept-loss-after", "nl/rtm=1", "--head", headPath)
+	cluster.Nodes[1].Stop()
+	runShardRestore(cluster, cluster.Nodes[1], directory).RequireExitCode(t, 0)
+	cluster.MustStart(cluster.Nodes[1])
+	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
+		return cluster.Run("", "recover", "nl/rtm", "--head", headPath).ExitCode == 0
+	})
+	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+}
+
+func TestRecoverCanKeepALongLogWithDamageBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ConfigureNode: func(config *node.Config) { config.MaxReplayedRecords = 10 }})
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 10)
+	cluster.MustRun("", "checkpoint", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	damageLastReplica(t, cluster)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "by giving position 16", "nl/rtm")
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=16")
+	if position := appendForReceipts(t, cluster, 1)[0].Position; position != 17 {
+		t.Errorf("the next receipt has position %d, expected 17", position)
+	}
+}
+
+func TestRecoverRepairsTheLastReplicaOfTheRegistryFromTheCopyOfItsNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 3)
+	damageLastReplica(t, cluster)
+	path := testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl._registry", "*", "*.records")))[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(testutil.Must(os.ReadFile(path)), []byte("nl/rtm"), []byte("nl/xxx"), 1), 0o600))
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/_registry=1", "nl/_registry")
+	requireRecoveryAfterReceipts(t, cluster, receipts)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,7 +11,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -44,10 +47,24 @@ func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *a
 		}
 		request.Heads = append(request.Heads, head)
 	}
+	if err := n.recoverReplica(ctx, hosted, request); !errors.Is(err, shard.ErrSalvageRequested) {
+		return err
+	}
+	var reopened *hostedShard
+	if err := wait.PollUntil(ctx, recheckInterval, func() bool {
+		reopened = n.shards.Load().byName[hosted.GetName()]
+		return reopened != nil && !reopened.HasAcceptedLoss()
+	}); err != nil {
+		return err
+	}
+	return n.recoverReplica(ctx, reopened, request)
+}
+
+func (n *Node) recoverReplica(ctx context.Context, hosted *hostedShard, request replica.RecoveryRequest) error {
 	if hosted.GetName().IsRegistry() {
 		return n.recoverRegistry(ctx, hosted, request)
 	}
-	_, err = hosted.Recover(ctx, request)
+	_, err := hosted.Recover(ctx, request)
 	return err
 }
 
@@ -74,11 +91,12 @@ func (n *Node) recoverRegistry(ctx context.Context, hosted *hostedShard, request
 		}
 		request.Heads = append(request.Heads, head)
 	}
-	review, err := hosted.Recover(ctx, request)
+	source := storage.Copy{Records: n.registry.GetStore()}
+	review, err := hosted.Recover(ctx, request, source)
 	if entry.GetCode(err) != entry.CodeTruncated || review == nil || review.EndPosition >= version.Size {
 		return err
 	}
-	if err := hosted.RestoreRegistry(ctx, review, storage.Copy{Records: n.registry.GetStore()}, request.Heads[len(request.Heads)-1]); err != nil {
+	if err := hosted.RestoreRegistry(ctx, review, source, request.Heads[len(request.Heads)-1]); err != nil {
 		return err
 	}
 	_, err = hosted.Recover(ctx, request)

@@ -11,18 +11,21 @@ import (
 )
 
 // salvageShards empties each replica whose store is beyond repair, once a peer holds all that it has
-// applied. applyVersion opens them again.
+// applied or a recovery has accepted the loss. applyVersion opens them again.
 func (f *registryFollower) salvageShards(ctx context.Context) error {
 	f.isSalvageDeferred = false
 	for _, hosted := range f.listShards() {
-		if !hosted.NeedsSalvage() {
+		switch {
+		case hosted.HasAcceptedLoss():
+			f.logger.Warn("a recovery gives up the records from a damaged one on", "shard", hosted.GetName())
+		case !hosted.NeedsSalvage():
 			continue
-		}
-		if !f.hasCopyOnPeer(ctx, hosted) {
+		case !f.hasCopyOnPeer(ctx, hosted):
 			f.isSalvageDeferred = true
 			continue
+		default:
+			f.logger.Warn("storage is beyond repair; the replica will rejoin from its peers", "shard", hosted.GetName())
 		}
-		f.logger.Warn("storage is beyond repair; the replica will rejoin from its peers", "shard", hosted.GetName())
 		f.updateShards(nil, []*hostedShard{hosted})
 		f.isIncomplete = true
 		if err := errors.Join(f.stopShard(hosted), hosted.Salvage()); err != nil {

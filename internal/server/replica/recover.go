@@ -45,6 +45,11 @@ type RecoveryRequest struct {
 	Review *RecoveryReview
 }
 
+// AcceptsLossAfter reports whether AcceptLossAfter is position.
+func (q *RecoveryRequest) AcceptsLossAfter(position uint64) bool {
+	return q.AcceptLossAfter != nil && *q.AcceptLossAfter == position
+}
+
 // Recover restarts a shard that cannot elect a leader, from the most recent log on the live nodes. It
 // needs a majority of a replica set to answer, even if they hold nothing, and refuses if it may lose a
 // receipt whose loss request does not accept. While the answer has a Plan, the caller passes that to

@@ -104,6 +104,27 @@ func (p *RecoveryPlan) CheckPrefix(frontier proof.Frontier, request RecoveryRequ
 	return nil
 }
 
+// GetPeerPosition returns the last position that another node outside request.LostNodes has applied.
+func (p *RecoveryPlan) GetPeerPosition(request RecoveryRequest) (position uint64) {
+	for _, peer := range p.peers {
+		if !slices.Contains(request.LostNodes, peer.node) {
+			position = max(position, peer.position)
+		}
+	}
+	return position
+}
+
+// CheckUnappliedEntries fails if another node outside request.LostNodes has entries that a prefix of the log may lack.
+func (p *RecoveryPlan) CheckUnappliedEntries(request RecoveryRequest) error {
+	for _, peer := range p.peers {
+		if peer.hasUnappliedEntries && !slices.Contains(request.LostNodes, peer.node) {
+			return entry.Errorf(entry.CodeUnsafeChange, "node %[1]s holds entries after position %[3]d that the intact records on node %[2]s may lack; "+
+				"to discard them add --lost-node %[1]s, or to keep them stop %[2]s and add --lost-node %[2]s", request.formatNodes(peer.node), request.formatNodes(p.node), peer.position)
+		}
+	}
+	return nil
+}
+
 // checkLog returns why continuing from log may lose a receipt whose loss request does not accept.
 func (p *RecoveryPlan) checkLog(log *replayedLog, request *RecoveryRequest) *entry.Error {
 	name, end := request.formatNodes(p.node), log.getEndPosition()
@@ -126,7 +147,7 @@ func (p *RecoveryPlan) checkLog(log *replayedLog, request *RecoveryRequest) *ent
 	acceptance := fmt.Sprintf("accept the loss with --accept-loss-after %s=%d", request.Shard, end)
 	remedy := "give the newest known head with --head, or " + acceptance
 	switch {
-	case request.AcceptLossAfter != nil && *request.AcceptLossAfter == end:
+	case request.AcceptsLossAfter(end):
 	case request.AcceptLossAfter != nil && *request.AcceptLossAfter > end:
 		return entry.Errorf(entry.CodeUnsafeChange, "the most recent log, on node %s, lacks positions %d to %d, whose loss was not accepted; "+
 			"bring back a disk or restore a newer backup, or %s", name, end+1, *request.AcceptLossAfter, acceptance)

@@ -14,7 +14,8 @@ import (
 )
 
 // Recover runs [replica.Replica.Recover] to its end. It returns the last review, if there was one.
-func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest) (*replica.RecoveryReview, error) {
+// Beside the peers, localCopies repair damaged records.
+func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, localCopies ...batch.Copy) (*replica.RecoveryReview, error) {
 	request.Shard, request.GetNodeName = s.name, s.getNodeName
 	if err := s.resumeSalvagedPrefix(ctx, request); err != nil {
 		return nil, err
@@ -27,6 +28,9 @@ func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest) (
 		applier, err := s.cloneApplier()
 		if err == nil {
 			request.Review, err = applier.ReviewRecovery(result.plan, request, storedHistory{s.store})
+		}
+		if err == nil {
+			err = s.checkLastCopies(ctx, result.plan, request, localCopies)
 		}
 		if err != nil {
 			return nil, err
@@ -83,11 +87,7 @@ func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.Recover
 	if salvaged <= applied {
 		return nil, nil
 	}
-	var copies []batch.Copy
-	for _, peer := range s.listRepairSources() {
-		copies = append(copies, peer)
-	}
-	if err := s.store.RepairSalvagedRecords(ctx, batch.ListRotations(copies)...); err != nil {
+	if err := s.store.RepairSalvagedRecords(ctx, s.listRepairRotations()...); err != nil {
 		s.failIfFatal(err)
 		s.logger.Warn("the peers did not repair all salvaged records", "error", err)
 	}
@@ -98,7 +98,7 @@ func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.Recover
 	position := max(applied, state.GetPosition())
 	isComplete := position == salvaged && request.AcceptsLossAfterHeads &&
 		!slices.ContainsFunc(request.Heads, func(head proof.Head) bool { return head.Size > position })
-	if !isComplete && (request.AcceptLossAfter == nil || *request.AcceptLossAfter != position) {
+	if !isComplete && !request.AcceptsLossAfter(position) {
 		return nil, entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d; "+
 			"if no other node or backup has more, copy that disk and accept the loss with --accept-loss-after %s=%d", s.getNodeName(s.env.Self), salvaged, position, s.name, position)
 	}

@@ -131,6 +131,8 @@ type Runner struct {
 	hasStoreFailed atomic.Bool
 	// needsSalvage is set when the store cannot be repaired in place.
 	needsSalvage atomic.Bool
+	// salvagingRecovery is the context of the last Recover that returned ErrSalvageRequested, or nil.
+	salvagingRecovery atomic.Pointer[context.Context]
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
 	// assignments is the index of writerstate.History.

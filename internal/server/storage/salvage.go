@@ -256,8 +256,20 @@ func (s *ShardStore) RepairSalvagedRecords(ctx context.Context, sources ...batch
 	if prefix == nil || log.base > 0 {
 		return nil
 	}
+	_, err := s.repairLogAfter(ctx, prefix, 0, sources)
+	return err
+}
+
+// RepairRecordsAfter is Repair for the local records after position that fail their checksum. It stops
+// at the first range that it cannot repair, and returns its first position with the error.
+func (s *ShardStore) RepairRecordsAfter(ctx context.Context, position uint64, sources ...batch.PageSource) (damagedPosition uint64, _ error) {
+	log, _ := s.getLogs()
+	return s.repairLogAfter(ctx, log, position, sources)
+}
+
+func (s *ShardStore) repairLogAfter(ctx context.Context, log *recordLog, position uint64, sources []batch.PageSource) (damagedPosition uint64, _ error) {
 	var damage Damage
-	err := prefix.scanBatches(prefix.evictedPosition.Load()+1, prefix.getPosition(), func(batch *readBatch) error {
+	err := log.scanBatches(max(position, log.base, log.evictedPosition.Load())+1, log.getPosition(), func(batch *readBatch) error {
 		for i := range batch.records {
 			if stored := &batch.records[i]; !stored.isIntact() {
 				damage.addPosition(stored.Position)
@@ -265,11 +277,16 @@ func (s *ShardStore) RepairSalvagedRecords(ctx context.Context, sources ...batch
 		}
 		return ctx.Err()
 	})
-	// repairLog would merge dense ranges into one that a lagging source lacks.
-	for i := 0; i < len(damage.Ranges) && err == nil; i++ {
-		err = s.repairLog(ctx, prefix, prefix, Damage{Ranges: damage.Ranges[i : i+1]}, sources)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	// repairLog would merge dense ranges into one that a lagging source lacks.
+	for _, positions := range damage.Ranges {
+		if err := s.repairLog(ctx, log, log, Damage{Ranges: []Range{positions}}, sources); err != nil {
+			return positions.From, err
+		}
+	}
+	return 0, nil
 }
 
 // VerifySalvagedPrefix is VerifySalvagedRecords for the longest prefix that is intact and holds
@@ -279,11 +296,21 @@ func (s *ShardStore) VerifySalvagedPrefix(ctx context.Context) (*verifier.Verifi
 	if prefix == nil || log.base > 0 {
 		return verifier.New(s.id), nil
 	}
-	for position := prefix.getPosition(); position > 0; {
-		state, err := s.replayLog(ctx, prefix, position, position)
+	return s.verifyLogPrefix(ctx, prefix, prefix.getPosition())
+}
+
+// VerifyPrefix is VerifySalvagedPrefix for the shard's own records up to maxPosition. GetFirstPosition must be 1.
+func (s *ShardStore) VerifyPrefix(ctx context.Context, maxPosition uint64) (*verifier.Verifier, error) {
+	log, _ := s.getLogs()
+	return s.verifyLogPrefix(ctx, log, maxPosition)
+}
+
+func (s *ShardStore) verifyLogPrefix(ctx context.Context, log *recordLog, maxPosition uint64) (*verifier.Verifier, error) {
+	for position := maxPosition; position > 0; {
+		state, err := s.replayLog(ctx, log, position, position)
 		if err == nil {
 			// The replay started at a checkpoint and resolved no stub, but the peers must copy every record.
-			if position, err = prefix.findSelfContainedPrefix(ctx, position); err != nil || position == state.GetPosition() {
+			if position, err = log.findSelfContainedPrefix(ctx, position); err != nil || position == state.GetPosition() {
 				return state, err
 			}
 			continue
