@@ -76,9 +76,11 @@ func repairStateFiles(files FileStore, directory string) error {
 		err = writeStateFiles(files, directory, state)
 	}
 	if errors.Is(err, ErrNoSpace) {
-		// A shard with an intact state opens on a full disk. Its next sync writes the copy.
+		// A shard with one intact state file opens on a full disk. Its next sync writes the copy.
 		if _, readErr := readEnvelope(files, directory+"/"+stateName, magicState); readErr == nil {
 			return removeDurably(files, directory+"/"+stateCopyName)
+		} else if isStateLost(readErr) {
+			return errors.Join(files.Rename(directory+"/"+stateCopyName, directory+"/"+stateName), files.SyncDirectory(directory))
 		}
 	}
 	return err
