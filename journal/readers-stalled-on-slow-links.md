@@ -14,4 +14,14 @@ A model-run review then found that `read` failed at 1 Mbit/s: its timeout counte
 
 **Cost.** A slow link still carries a page up to three times, and a response from each replica. If no other replica answers, one that trickles its response prolongs the call; a deadline of the caller still ends it. `read` can take two timeouts to report a stall.
 
-**Open.** After a source fails inside a page, `read` counts no progress until the next source has got further. No fix was tried. `TestPageThatAnotherSourceRestartsCountsAsProgress` is expected to fail.
+## A source that fails inside a page
+
+**Symptom.** At 800 kbit/s, `read` timed out when its connection broke late in a page of 500 kB.
+
+**Cause.** The bytes of the next attempt counted only beyond the point that the failed one had reached.
+
+**Fix.** They count from the page's start, for up to 8 failures in one page. A page that always breaks off therefore still ends in a timeout.
+
+**Test.** `TestPageThatAnotherSourceRestartsCountsAsProgress` and `TestPageThatAlwaysBreaksOffStopsCountingAsProgress`.
+
+**Cost.** That timeout comes up to 8 attempts later.
