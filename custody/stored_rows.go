@@ -101,6 +101,9 @@ type rowSet struct {
 	// uncheckedKeys are the added keys that may have an expired row, and expiredSpellings the keys of rows that had one.
 	uncheckedKeys    []string
 	expiredSpellings map[string]bool
+	// searchedKeys are the added keys that may have an expired row under an unlisted spelling, and have no such row in memory.
+	// The search reads every event of those spellings, which for a row in memory would have no bound.
+	searchedKeys []string
 	// historySpellings are the keys of rows whose states in memory do not satisfy options.
 	historySpellings []string
 	cacheMisses      map[string]*cacheMiss
@@ -114,7 +117,7 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.R
 	positions, err := v.ReadRows(ctx, view.Positions{s.shard: s.options.MinPosition}, func(reader *view.Reader) error {
 		s.spellings, s.rows, s.childKeys = map[string][]string{}, map[string]view.Row{}, map[string][][]byte{}
 		s.uncheckedKeys, s.historySpellings, s.expiredSpellings = nil, nil, map[string]bool{}
-		s.cacheMisses = map[string]*cacheMiss{}
+		s.searchedKeys, s.cacheMisses = nil, map[string]*cacheMiss{}
 		return read(reader)
 	})
 	if err != nil {
@@ -163,21 +166,49 @@ func replaceState(row view.Row, encoded []byte) view.Row {
 }
 
 // addSpellings adds those of key that the index does not list, such as one whose row has expired.
-func (s *rowSet) addSpellings(key string) {
-	for _, spelling := range epcis.ListSpellings(key) {
+func (s *rowSet) addSpellings(key string, spellings []string) {
+	for _, spelling := range spellings {
 		if !slices.Contains(s.spellings[key], spelling) {
 			s.spellings[key] = append(s.spellings[key], spelling)
 		}
 	}
 }
 
+// addUnlistedSpellings adds those of searchedKeys that the replicas know.
+func (s *rowSet) addUnlistedSpellings(ctx context.Context, v *view.View) error {
+	spellings, err := v.FindUnlistedSpellings(ctx, s.shard, s.searchedKeys, s.position)
+	if len(spellings) == 0 {
+		return err
+	}
+	spellingsByLink := map[string][]string{}
+	for _, spelling := range spellings {
+		link := epcis.NormalizeIdentifier(spelling)
+		spellingsByLink[link] = append(spellingsByLink[link], spelling)
+		if _, isAdded := s.rows[spelling]; !isAdded && s.options.HasAllFacts {
+			s.historySpellings = append(s.historySpellings, spelling)
+		}
+	}
+	for _, key := range s.searchedKeys {
+		s.addSpellings(key, spellingsByLink[epcis.NormalizeIdentifier(key)])
+	}
+	return nil
+}
+
+func isUnlistedSpelling(key string) bool {
+	_, isUnlisted := epcis.NormalizeUnlisted([]byte(key))
+	return isUnlisted
+}
+
 func (s *rowSet) addExpiredRows(ctx context.Context, v *view.View) (err error) {
 	if s.isFromHistory, err = v.MayHaveExpiredRows(ctx, s.shard, EndedRetention); err != nil || !s.isFromHistory {
 		return err
 	}
+	if err := s.addUnlistedSpellings(ctx, v); err != nil {
+		return err
+	}
 	completed := map[string]view.Row{}
 	for _, key := range s.uncheckedKeys {
-		s.addSpellings(key)
+		s.addSpellings(key, epcis.ListSpellings(key))
 		for _, spelling := range s.spellings[key] {
 			row := s.rows[spelling]
 			row.Position = s.position
@@ -199,6 +230,7 @@ func (s *rowSet) addExpiredRows(ctx context.Context, v *view.View) (err error) {
 func (s *rowSet) addKey(reader *view.Reader, key string) {
 	normalized := epcis.NormalizeIdentifier(key)
 	s.spellings[key] = append(listAliases(reader, s.shard, normalized), normalized)
+	hasUnlistedRow := slices.ContainsFunc(s.spellings[key], isUnlistedSpelling)
 	keyIndex := reader.GetKeyIndex(s.shard).(*index)
 	if keyIndex.keylessHoldCount != 0 {
 		for _, spelling := range epcis.ListSpellings(key) {
@@ -208,7 +240,7 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 		}
 	}
 	if s.options.HasAllFacts {
-		s.addSpellings(key)
+		s.addSpellings(key, epcis.ListSpellings(key))
 	}
 	for _, spelling := range s.spellings[key] {
 		s.addRow(reader, spelling)
@@ -216,8 +248,12 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 	history := keyIndex.history.Load()
 	defer history.lockForReading()()
 	isSoleSpelling := len(s.spellings[key]) == 1 && (key == normalized || slices.Contains(epcis.ListSpellings(normalized), key))
-	if !s.options.HasAllFacts && (!isSoleSpelling || !history.isOnlyRow(s.rows[normalized])) {
+	mayHaveExpiredRow := !isSoleSpelling || !history.isOnlyRow(s.rows[normalized])
+	if mayHaveExpiredRow && !s.options.HasAllFacts {
 		s.uncheckedKeys = append(s.uncheckedKeys, key)
+	}
+	if mayHaveExpiredRow && !hasUnlistedRow {
+		s.searchedKeys = append(s.searchedKeys, key)
 	}
 	if s.options.ListsChildren {
 		rows := &shardRows{reader: reader, shard: s.shard, history: history}

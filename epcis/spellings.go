@@ -1,6 +1,7 @@
 package epcis
 
 import (
+	"iter"
 	"maps"
 	"net/url"
 	"slices"
@@ -24,26 +25,37 @@ var (
 func ListSpellings(key string) []string {
 	link := NormalizeIdentifier(key)
 	spellings := slices.Compact([]string{key, link})
-	path, isLink := strings.CutPrefix(link, digitalLinkPrefix)
-	if !isLink {
-		return spellings
-	}
-	segments := append(strings.Split(path, "/"), "", "", "")
-	// An invalid escape yields URNs that do not normalize to link.
-	primaryValue, _ := url.PathUnescape(segments[1])
-	qualifierValue, _ := url.PathUnescape(segments[3])
-	for _, name := range schemeNames {
-		scheme := schemes[name]
-		if scheme.primary != segments[0] || (segments[2] != "" && scheme.qualifier != segments[2]) {
-			continue
-		}
-		for companyDigits := minURNCompanyDigits; companyDigits <= maxURNCompanyDigits; companyDigits++ {
-			if urn := formatURN(name, primaryValue, qualifierValue, companyDigits); urn != key && NormalizeIdentifier(urn) == link {
-				spellings = append(spellings, urn)
-			}
+	for urn := range formatURNs(link, minURNCompanyDigits, maxURNCompanyDigits) {
+		if urn != key && NormalizeIdentifier(urn) == link {
+			spellings = append(spellings, urn)
 		}
 	}
 	return spellings
+}
+
+// formatURNs yields the result of formatURN for each scheme of link and each length of the company prefix.
+func formatURNs(link string, minCompanyDigits, maxCompanyDigits int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		path, isLink := strings.CutPrefix(link, digitalLinkPrefix)
+		if !isLink {
+			return
+		}
+		segments := append(strings.Split(path, "/"), "", "", "")
+		// An invalid escape yields URNs that do not normalize to link.
+		primaryValue, _ := url.PathUnescape(segments[1])
+		qualifierValue, _ := url.PathUnescape(segments[3])
+		for _, name := range schemeNames {
+			scheme := schemes[name]
+			if scheme.primary != segments[0] || (segments[2] != "" && scheme.qualifier != segments[2]) {
+				continue
+			}
+			for companyDigits := minCompanyDigits; companyDigits <= maxCompanyDigits; companyDigits++ {
+				if !yield(formatURN(name, primaryValue, qualifierValue, companyDigits)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // formatURN is the inverse of convertURN. It returns "" if the values have no URN in the scheme.

@@ -9,4 +9,6 @@
 **Two attempts, both undone.** a049d6c ignored that case. Keys that were already stored in capitals then became spellings that no search lists, which gave wrong holders and lost holds to users
 who had always spelled them alike. bd411e9 listed one such spelling. A model-run review showed the same for four others, and that stored fingerprints no longer matched.
 
-**Test.** `TestSchemeInCapitalsIsNormalized` is expected to fail. So is `TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling`, for a related limit that the first review showed; no fix of that was tried.
+**Test.** `TestSchemeInCapitalsIsNormalized` is expected to fail.
+
+The replicas' [index of unlisted spellings](other-hosts-digital-link.md) does not remove the first obstacle, because it lacks the events that earlier releases stored.

@@ -1,10 +1,20 @@
 # Commands disagreed about another host's Digital Link
 
 - **Found by:** an independent model-run test of clients and views.
-- **Symptom:** `get` merged events that a library had stored under such a link, but `erase --key` left them, `history` omitted them, and `get` lost their hold once all were erased singly.
-- **Cause:** Hosts cannot be enumerated, and the log indexes only hashes of keys. Only a view knows the spelling, while the row has a key.
-- **Fix:** `erase` and `history` ask a view for the stored spellings. They warn if none answers or, as a model-run review found missing, none is configured.
-- **Still open:** Nothing proves that a list of spellings is complete, and an expired row is missing from it. Once every event of the link is erased, the log has only its hash,
-  so no view that replays it can tell which shipment the hold is on. `get` of the stored link still shows it.
-- **Test:** `TestEventsUnderAnotherHostsDigitalLink`, `TestErasureOfAnotherHostsDigitalLinkWithoutViews`.
-- **Cost:** Erasing GS1 identifiers, or reading a history, takes a request to a view for each 256, or one timeout and a warning if no view answers.
+- **Symptom:** `get` merged events that a library had stored under such a link, but `erase --key` left them, and `history` and conditions omitted them. `get` lost them with their row, and their hold once all were erased singly.
+- **Cause:** Hosts cannot be enumerated, and the log indexed only hashes of keys. Only a view knew the spelling, while the row had a key.
+- **Fix:** A replica also indexes such an event under a hash of its normalized key. Conditions look that hash up. `erase`, `history`, `get` and `holdings` read the listed records to learn the spellings.
+  `erase` and `history` also ask a view, for events that no replica has indexed. Normalizing or refusing such keys would have broken programs that read the key that they wrote.
+- **Tests:** `TestReplicasFindUnlistedSpellings`, `TestErasureOfAnotherHostsDigitalLinkWithoutViews`, `TestExpiredRowUnderAnotherHostsLinkCounts`, `TestEvictedEventsUnderAnotherHostsLink`.
+- **Cost:** A replica spends under 0.2 µs more on an event with a normalized SSCC or GTIN, about 1 µs on another link and about 2 µs on a URN. A search for a GS1 identifier takes one more request to a majority.
+  `erase --key` fails after its erasure if that search fails.
+
+## Still open
+
+A stub has only the hash of its key's bytes, so the new posting cannot be derived from it. Only another entry format would change that. Hence:
+
+- No view that replays stubs can tell which shipment their hold is on (`TestEventsUnderAnotherHostsDigitalLink`). `get` of the stored link still shows it.
+- An object's postings must not change with an erasure, so they lack the new ones, as does an index that is rebuilt from them (`TestEvictedEventsUnderAnotherHostsLink`) or that an earlier release built.
+- Replicas can differ in these postings, so only the admitting replica uses them for a condition. An event after its lookup does not count (`TestConditionCoversSpellingsThatFollowItsLookup`).
+
+A view does not search for a shipment that has such a spelling in memory, since each `get` would read all of that row's events. It then misses a second, expired one (`TestExpiredRowUnderAnotherHostsLinkCounts`).

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,8 +30,22 @@ func (app *application) findOtherHostLinks(ctx context.Context, shards []entry.S
 	})
 	for index, err := range errs {
 		if err != nil {
-			app.printNotice("warning: no view of %s answered, so events under another host's Digital Link are left out: %s", shards[index], describeError(err))
+			app.printNotice("warning: no view of %s answered, so events under another host's Digital Link are left out unless the replicas have indexed that spelling, as they do for new events: %s", shards[index], describeError(err))
 		}
 	}
 	return slices.Concat(links...), nil
+}
+
+// findUnlistedSpellings returns the results of client.Client.FindUnlistedSpellings in shards, also
+// if one of them fails. bounds may be nil.
+func (app *application) findUnlistedSpellings(ctx context.Context, shards []entry.ShardName, bounds map[entry.ShardName]client.Query, keys []string) ([]string, error) {
+	errs := make([]error, len(shards))
+	spellings := client.MapShards(shards, func(shard entry.ShardName) []string {
+		spellings, err := app.logClient.FindUnlistedSpellings(ctx, shard, keys, bounds[shard])
+		if err != nil {
+			errs[slices.Index(shards, shard)] = fmt.Errorf("search %s for events under other hosts' Digital Links: %w", shard, err)
+		}
+		return spellings
+	})
+	return slices.Concat(spellings...), cmp.Or(errs...)
 }

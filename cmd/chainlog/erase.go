@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -90,7 +91,12 @@ func (app *application) runErase(command *cobra.Command, pattern string, options
 	if err != nil {
 		return err
 	}
-	spellings := erasure.ListSpellings(append(slices.Clip(keys), links...))
+	// A failed search must not prevent the erasure of the known spellings. Erasing needs no read permission.
+	unlisted, searchErr := app.findUnlistedSpellings(ctx, shards, nil, keys)
+	if entry.GetCode(searchErr) == entry.CodePermissionDenied {
+		searchErr = nil
+	}
+	spellings := erasure.ListSpellings(slices.Concat(keys, links, unlisted))
 	planErrors := make([]error, len(shards))
 	plans := client.MapShards(shards, func(shard entry.ShardName) erasure.Plan {
 		plan, err := erasure.PlanKeys(ctx, app.logClient, shard, spellings)
@@ -110,9 +116,12 @@ func (app *application) runErase(command *cobra.Command, pattern string, options
 		app.printNotice("warning: key %q matches no event in %s", key, pattern)
 	}
 	if len(unmatchedKeys) == len(keys) {
-		return entry.Errorf(entry.CodeNotFound, "0 events matched in %s; nothing was erased", pattern)
+		return cmp.Or[error](searchErr, entry.Errorf(entry.CodeNotFound, "0 events matched in %s; nothing was erased", pattern))
 	}
-	return app.applyErasure(ctx, shards, plans, options)
+	if err := app.applyErasure(ctx, shards, plans, options); err != nil || searchErr == nil {
+		return err
+	}
+	return fmt.Errorf("the erasure may be incomplete, so repeat it: %w", searchErr)
 }
 
 func (app *application) eraseEvent(ctx context.Context, shardText string, options eraseOptions) error {

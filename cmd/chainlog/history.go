@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -53,8 +54,12 @@ An erased event shows only its type and the position of its tombstone.` + shards
 			if err != nil {
 				return err
 			}
+			unlisted, err := app.findUnlistedSpellings(ctx, covered, queries, []string{key})
+			if err != nil {
+				return err
+			}
 			eventCount := 0
-			for event, err := range shipments.ReadHistory(ctx, app.logClient, queries, append(links, key)...) {
+			for event, err := range shipments.ReadHistory(ctx, app.logClient, queries, slices.Concat(links, unlisted, []string{key})...) {
 				if err != nil {
 					return err
 				}

@@ -67,17 +67,15 @@ func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
 	if notices := cluster.MustRun("", "erase", "nl/rtm", "--key", link).Stderr; !strings.Contains(notices, "another host's Digital Link are left out") {
 		t.Errorf("erase printed %q, expected a warning about other hosts' links", notices)
 	}
-	var err error
 	if strings.Contains(cluster.MustRun("", "history", "nl/rtm", storedKey).Stdout, "driver") {
-		err = errors.New("the event remains")
+		t.Error("the event remains")
 	}
-	testutil.ExpectFailure(t, "the event remains", err)
 }
 
 func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 	t.Parallel()
 	const link = "https://id.gs1.org/00/195212340000000010"
-	for _, storedKey := range []string{"urn:epc:id:sscc:9521234.1000000001"} {
+	for _, storedKey := range []string{"urn:epc:id:sscc:9521234.1000000001", "https://id.ridgeway.example/00/195212340000000010"} {
 		cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
 		cluster.MustRun(harness.FormatEvents("early", 50), "append", "nl")
 		appendHold := func(shard entry.ShardName) uint64 {
@@ -94,4 +92,38 @@ func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 		appendRelease(countryHold).RequireExitCode(t, 0)
 		appendRelease(appendHold("nl/ams")).RequireExitCode(t, 0)
 	}
+}
+
+func TestReplicasFindUnlistedSpellings(t *testing.T) {
+	t.Parallel()
+	const link = "https://id.gs1.org/01/09521234000013/21/A%2FB"
+	storedKeys := []string{
+		"https://brand.example/01/9521234000013/21/A%2FB", link + "?17=270101",
+		"https://id.gs1.org/gtin/09521234000013/ser/A%2FB", "urn:epc:id:sgtin:9521234.000001.A/B",
+	}
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{Timeout: harness.Timeout})
+	defer writer.Close()
+	var lastPosition uint64
+	for _, key := range storedKeys {
+		hold := testutil.Must(writer.Append(t.Context(), entry.NewEvent("customs_hold", []byte(key), []byte(`{"driver":1}`)),
+			entry.NewEvent("scanned", []byte("https://brand.example/01/9521234000013/21/C"), []byte(`{"other":1}`))))
+		_, err := writer.AppendIf(t.Context(), lastPosition, entry.NewEvent("customs_release", []byte(link), nil))
+		if failure := entry.AsError(err); failure == nil || failure.LastPosition != hold.Position {
+			t.Errorf("the release after the hold of %s returned %v, expected a failed condition with position %d", key, err, hold.Position)
+		}
+		lastPosition = hold.Position
+	}
+	requireCount := func(key, text string, expected int) {
+		t.Helper()
+		if history := cluster.MustRun("", "history", "nl/rtm", key).Stdout; strings.Count(history, text) != expected {
+			t.Errorf("the history of %s is %q, expected %q %d times", key, history, text, expected)
+		}
+	}
+	requireCount(link, "driver", len(storedKeys))
+	cluster.MustRun("", "erase", "nl/rtm", "--key", link)
+	for _, key := range storedKeys {
+		requireCount(key, "driver", 0)
+	}
+	requireCount("urn:epc:id:sgtin:9521234.000001.C", "other", len(storedKeys))
 }

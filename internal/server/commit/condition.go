@@ -52,7 +52,7 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 		if pending.condition != nil {
 			event := &pending.result.Prepared.Entry.Events[0]
 			pending.condition.SpellingHashes = replica.HashOtherSpellings(q.shardID, event.Key)
-			keyHashes = append(append(keyHashes, event.KeyHash), pending.condition.SpellingHashes...)
+			keyHashes = append(keyHashes, replica.ListLookupHashes(q.shardID, event, pending.condition.SpellingHashes)...)
 			conditional, offsets = append(conditional, pending), append(offsets, len(keyHashes))
 		}
 	}

@@ -110,6 +110,12 @@ func hasCheckpointBetween(ctx context.Context, logClient *client.Client, shard e
 
 // listPositions returns the matches of query for each spelling of its Key that a condition covers.
 func listPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (positions []uint64, _ error) {
+	for unlisted, err := range logClient.FindUnlistedPositions(ctx, shard, []string{string(query.Key)}, query) {
+		if err != nil {
+			return nil, err
+		}
+		positions = append(positions, unlisted...)
+	}
 	if spellings := epcis.ListSpellings(string(query.Key)); len(spellings) > 1 {
 		query.Key = nil
 		for _, spelling := range spellings {
@@ -122,7 +128,8 @@ func listPositions(ctx context.Context, logClient *client.Client, shard entry.Sh
 		}
 		positions = append(positions, list.Positions...)
 	}
-	return positions, nil
+	slices.Sort(positions)
+	return slices.Compact(positions), nil
 }
 
 func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, conditionPosition uint64) (lastEvent, error) {

@@ -36,6 +36,16 @@ func HashOtherSpellings(shardID entry.Hash, key []byte) (keyHashes []entry.KeyHa
 	return keyHashes
 }
 
+// ListLookupHashes returns the hashes to look up for a condition on event, given the result of HashOtherSpellings.
+// Replicas can differ in the events of epcis.HashUnlisted, so the Applier must not use that one.
+func ListLookupHashes(shardID entry.Hash, event *entry.Event, spellingHashes []entry.KeyHash) []entry.KeyHash {
+	keyHashes := append([]entry.KeyHash{event.KeyHash}, spellingHashes...)
+	if keyHash, hasSpellings := epcis.HashUnlisted(shardID, string(event.Key)); hasSpellings {
+		keyHashes = append(keyHashes, keyHash)
+	}
+	return keyHashes
+}
+
 func (c *Condition) encode() []byte {
 	buffer := codec.AppendBytes(appendNumbers([]byte{conditionMarker}, c.LastPosition, c.ObservedPosition, c.ObservedSize), c.FallbackSignature)
 	for _, keyHash := range c.SpellingHashes {
@@ -233,7 +243,7 @@ func findConditionFailure(history History, shardID entry.Hash, condition *Condit
 		return nil, nil
 	}
 	event := &submitted.Events[0]
-	positions, err := history.FindLastEvents(append(HashOtherSpellings(shardID, event.Key), event.KeyHash), entry.GenesisPosition, position)
+	positions, err := history.FindLastEvents(ListLookupHashes(shardID, event, HashOtherSpellings(shardID, event.Key)), entry.GenesisPosition, position)
 	if err != nil || slices.Max(positions) == condition.LastPosition {
 		return nil, err
 	}

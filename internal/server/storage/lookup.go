@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
 )
 
@@ -69,6 +70,20 @@ func addPostings(postings *index.Postings, record *Record) {
 		for _, target := range decoded.Tombstone.Targets {
 			postings.Add(index.TableKey, makeKeyTerm(target.KeyHash), position)
 			postings.Add(index.TableErasure, makeTargetTerm(target), position)
+		}
+	}
+}
+
+// addUnlistedPostings indexes each event with an unlisted spelling under epcis.HashUnlisted. A stub has no
+// key to derive that from, so these postings can differ between replicas, and no object has them.
+func (l *recordLog) addUnlistedPostings(postings *index.Postings, record *Record) {
+	if record.Entry == nil || record.Rejected != nil {
+		return
+	}
+	for i := range record.Entry.Events {
+		if link, isUnlisted := epcis.NormalizeUnlisted(record.Entry.Events[i].Key); isUnlisted {
+			keyHash, _ := epcis.HashUnlisted(l.codec.shardID, link)
+			postings.Add(index.TableKey, makeKeyTerm(keyHash), record.Position)
 		}
 	}
 }
@@ -137,6 +152,7 @@ func (l *recordLog) indexRecords(from, to uint64) error {
 				postings.Reset()
 				for i := range records {
 					addPostings(&postings, &records[i])
+					l.addUnlistedPostings(&postings, &records[i])
 				}
 				l.index.Add(records[0].Position, records[len(records)-1].Position, &postings)
 				return nil

@@ -12,7 +12,7 @@ import (
 )
 
 // FindOtherHostLinks returns the spellings of keys that have a row in a view, and that epcis.ListSpellings omits.
-// Replicas index only the hashes of keys, so they cannot find these.
+// It also finds those that client.Client.FindUnlistedSpellings misses because no replica has indexed them.
 func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query viewservice.Query, keys []string) (links []string, _ error) {
 	if !HasGS1Identifier(keys) {
 		return nil, nil

@@ -76,6 +76,15 @@ func (r *Reader) findKeysWithEvents(ctx context.Context, query *viewservice.Quer
 	group.SetLimit(maxConcurrentSearches)
 	for part := range slices.Chunk(keys, proof.MaxSelectorKeys) {
 		group.Go(func() error {
+			unlisted, err := r.Views.Log.FindUnlistedSpellings(ctx, query.Shard, part, client.Query{To: query.MinPosition})
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			for _, spelling := range unlisted {
+				found = append(found, epcis.NormalizeIdentifier(spelling))
+			}
+			mutex.Unlock()
 			var spellings [][]byte
 			keysByHash := map[entry.KeyHash]string{}
 			for _, key := range part {

@@ -1,0 +1,61 @@
+package epcis
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// NormalizeUnlisted returns the normalized form of key if key is an unlisted spelling: one that
+// ListSpellings of that form omits, such as a Digital Link on another host or with a query.
+func NormalizeUnlisted(key []byte) (link string, isUnlisted bool) {
+	// A replica calls this for each event, so the common keys are not parsed.
+	if bytes.IndexByte(key, ':') < 0 || isPlainLink(key) {
+		return "", false
+	}
+	spelling := string(key)
+	if link = NormalizeIdentifier(spelling); link == spelling || isListedURN(spelling, link) {
+		return "", false
+	}
+	return link, true
+}
+
+// isPlainLink reports whether key has the form of a normalized SSCC, or of a normalized GTIN with
+// an alphanumeric serial number. NormalizeIdentifier changes no such key.
+func isPlainLink(key []byte) bool {
+	const digits, letters, gtinLength = "0123456789", "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz", 14
+	if sscc, found := bytes.CutPrefix(key, []byte(digitalLinkPrefix+"00/")); found {
+		return len(bytes.TrimLeft(sscc, digits)) == 0
+	}
+	path, found := bytes.CutPrefix(key, []byte(digitalLinkPrefix+"01/"))
+	gtin, serial, _ := bytes.Cut(path, []byte("/21/"))
+	return found && len(gtin) == gtinLength && len(bytes.TrimLeft(gtin, digits)) == 0 && len(serial) > 0 && len(bytes.TrimLeft(serial, digits+letters)) == 0
+}
+
+// isListedURN reports whether spelling, which normalizes to link, is among the URNs of ListSpellings(link).
+func isListedURN(spelling, link string) bool {
+	if !strings.HasPrefix(spelling, "urn:epc:") {
+		return false
+	}
+	company, _, _ := strings.Cut(spelling, ".")
+	companyDigits := len(company) - strings.LastIndexByte(company, ':') - 1
+	for urn := range formatURNs(link, max(companyDigits, minURNCompanyDigits), min(companyDigits, maxURNCompanyDigits)) {
+		if urn == spelling {
+			return true
+		}
+	}
+	return false
+}
+
+// HashUnlisted returns the hash under which a replica indexes the events of all unlisted spellings of
+// key. No key has that hash. It reports false if key cannot have such spellings.
+func HashUnlisted(shardID entry.Hash, key string) (_ entry.KeyHash, hasSpellings bool) {
+	link := NormalizeIdentifier(key)
+	if !strings.HasPrefix(link, digitalLinkPrefix) {
+		return entry.KeyHash{}, false
+	}
+	sum := codec.HashTagged("chainlog unlisted spellings\x00", append(shardID[:], link...))
+	return entry.KeyHash(sum[:]), true
+}
