@@ -79,6 +79,9 @@ func ReadDocument(reader io.Reader) (*Document, error) {
 			return nil, fmt.Errorf("event %d of eventList: %w", index+1, err)
 		}
 	}
+	if err := document.validateCorrections(); err != nil {
+		return nil, err
+	}
 	return document, nil
 }
 

@@ -72,3 +72,31 @@ func TestErrorDeclarationHasNoTypeThatEndsAShipment(t *testing.T) {
 		t.Errorf("Type = %q and SourceType = %q, expected destroying.errorDeclaration and destroying", event.Type, event.SourceType)
 	}
 }
+
+func TestCorrectionThatItsDeclarationWouldWithdrawIsRefused(t *testing.T) {
+	formatEvent := func(members string, names ...string) string {
+		return `{` + members + `"type":"ObjectEvent","eventTime":"2026-03-01T08:00:00Z","action":"OBSERVE","bizStep":"receiving","epcList":[],` +
+			`"destinationList":[{"type":"possessing_party","destination":"urn:importer"}],` +
+			`"bizTransactionList":[{"bizTransaction":"` + strings.Join(names, `"},{"bizTransaction":"`) + `"}]}`
+	}
+	const declared = `"errorDeclaration":{},`
+	original, declaration, correction := formatEvent("", "urn:a", "urn:b", "urn:c"), formatEvent(declared, "urn:a", "urn:b", "urn:c"), formatEvent("", "urn:a", "urn:b")
+	for name, test := range map[string]struct {
+		events        []string
+		expectedError string
+	}{
+		"shorter list":         {[]string{original, declaration, correction}, `event 3 of eventList: under key "urn:b"`},
+		"correction first":     {[]string{correction, declaration}, `event 1 of eventList: under key "urn:b"`},
+		"one transaction":      {[]string{declaration, formatEvent("", "urn:c")}, `event 2 of eventList: under key "urn:c"`},
+		"longer list":          {[]string{formatEvent(declared, "urn:b"), correction}, `event 2 of eventList: under key "urn:b"`},
+		"only a withdrawal":    {events: []string{original, declaration}},
+		"no declaration":       {events: []string{original, correction}},
+		"withdrawn correction": {events: []string{declaration, correction, formatEvent(declared, "urn:a", "urn:b")}},
+		"correction with ID":   {events: []string{original, declaration, formatEvent(`"eventID":"urn:e",`, "urn:a", "urn:b")}},
+	} {
+		_, err := ReadDocument(strings.NewReader(`{"type":"EPCISDocument","epcisBody":{"eventList":[` + strings.Join(test.events, ",") + `]}}`))
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%s: the error is %v, expected %q", name, err, test.expectedError)
+		}
+	}
+}
