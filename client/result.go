@@ -18,7 +18,7 @@ const (
 	// Refused means that the entry is not in the log and never will be, unless the caller kept its
 	// signed bytes and passes them to Client.Submit again.
 	Refused Outcome = "refused"
-	// Unknown means that an attempt went unanswered, so the entry is in the log at most once.
+	// Unknown means that an attempt may have gone unanswered, so the entry is in the log at most once.
 	Unknown Outcome = "unknown"
 )
 

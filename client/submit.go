@@ -41,7 +41,8 @@ type submission struct {
 // key may submit them. It retries until the deadline, and stops at the first refusal. Submitting an
 // entry again returns its original receipt.
 //
-// Unlike a Writer's entries, these still exist after a refusal, and can be saved if submitted later.
+// An entry on which the shard gives no verdict is Unknown, even if no node was reached, because an earlier call may
+// have sent it. Unlike a Writer's entries, these still exist after a refusal, and can be saved if submitted later.
 func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[]byte) []Result {
 	signed := make([]signedEntry, len(entries))
 	for i, data := range entries {
@@ -50,9 +51,10 @@ func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[
 	return c.submitEntries(ctx, shard, signed, false)
 }
 
-// submitEntries is Submit, and sets Result.Proof if keepProofs.
-func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, keepProofs bool) []Result {
-	s := submission{client: c, keepProofs: keepProofs, shard: shard, entries: entries, isAmbiguous: make([]bool, len(entries)), receipts: map[int]Result{}}
+// submitEntries is Submit. If isOutbox, it sets Result.Proof, and a failure covers only the attempts of this call:
+// an Outbox keeps an entry without a verdict queued, and fences one that a rotation could validate.
+func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isOutbox bool) []Result {
+	s := submission{client: c, keepProofs: isOutbox, shard: shard, entries: entries, isAmbiguous: make([]bool, len(entries)), receipts: map[int]Result{}}
 	var err error
 	for maxBytes := minRequestBytes; len(s.results) < len(entries) && err == nil && s.refusal == nil; {
 		end, sizeBytes := s.findBatchEnd(maxBytes)
@@ -69,10 +71,10 @@ func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entri
 		switch {
 		case isSaved:
 		case s.refusal == nil:
-			result = newFailedResult(cause, s.isAmbiguous[i])
+			result = newFailedResult(cause, s.isAmbiguous[i] || !isOutbox && classifyRefusal(cause.Code) != refusalInvalid)
 		case i == firstIndex:
 			// After a gap or a verdict that depends on the state, a delayed copy can still be saved.
-			isFinal := s.refusal.Code != entry.CodeSequenceGap && classifyRefusal(s.refusal.Code) != refusalInvalidNow
+			isFinal := s.refusal.Code != entry.CodeSequenceGap && classifyRefusal(s.refusal.Code) != refusalInvalidNow && (isOutbox || !isReversedByRotation(s.refusal.Code))
 			result = newFailedResult(s.refusal, s.isAmbiguous[i] && !isFinal)
 		default:
 			result = newFailedResult(entry.Errorf(entry.CodeSequenceGap, "entry %d was refused before this one: %v", firstIndex, s.refusal), s.isAmbiguous[i])

@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -39,6 +41,43 @@ func TestOutboxDrainsOverALinkThatNeedsLongerThanTheTimeout(t *testing.T) {
 			testutil.RequireNoError(t, outbox.Enqueue(entries...))
 			testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 			requireEqual(t, "number of events in the log", len(listPayloads(t, f.Log)), entryCount)
+		})
+	}
+}
+
+func TestSubmitWithoutAVerdictDoesNotRefuseSavedBytes(t *testing.T) {
+	testutil.SkipIfShort(t)
+	for name, behavior := range map[string]fakecluster.Behavior{
+		"no node": {IsDown: true},
+		"no majority": {InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
+			return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("once")}})
+			f.requireReceipt(f.client.Submit(t.Context(), shard, data)[0], "once")
+			f.SetBehavior(behavior)
+			requireEqual(t, "outcome", f.client.Submit(withTimeout(t, shortTimeout), shard, data)[0].Outcome, client.Unknown)
+			requireEqual(t, "outcome without an attempt", f.client.Submit(withTimeout(t, 0), shard, data)[0].Outcome, client.Unknown)
+		})
+	}
+}
+
+func TestSubmittedEntryWithADelayedCopyIsNotRefusedForARotatedKey(t *testing.T) {
+	for _, code := range []entry.Code{entry.CodeWrongKey, entry.CodeThresholdNotMet} {
+		t.Run(string(code), func(t *testing.T) {
+			f := newFixture(t, 1)
+			var isDelayed atomic.Bool
+			f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+				if isDelayed.Swap(true) {
+					return fakecluster.NewRefusal(&entry.Error{Code: code})
+				}
+				return newUnknownResult()
+			})
+			data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents})
+			requireEqual(t, "outcome with a delayed copy", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
+			testutil.RequireCode(t, f.client.Submit(t.Context(), shard, data)[0].Err, code)
 		})
 	}
 }
