@@ -12,5 +12,18 @@
 
 **Cost.** One more search for a key with events in both shards.
 
-**Open.** Without such an event in the port, the condition still needs the evicted record: position lists have no log times, and do not tell events from tombstones.
-Skipping the check would let a release lift an unseen hold. The same test shows it.
+## Without a recent event in the port
+
+**Symptom.** The condition still timed out if the key had no event in the port, or only an evicted one.
+
+**Cause.** The node read each shard's last record of the key to tell an event from a tombstone.
+
+**Fix.** It asks the list of tombstones instead. Log times matter only if both shards have an event, and the port's genesis, which stays local, bounds that of the port's.
+
+**Test.** The same, and `TestConditionOfPortWithEvictedEventsInBothShards`.
+
+**Cost.** One search in place of each such read, and up to two more reads for a key with events in both shards.
+
+**Open.** If the country's event follows its last checkpoint before the port opened, those bounds may not order the two events, and the node needs the evicted record.
+Closer bounds would only narrow that: for two events between the same local records, only the object store has the order. Guessing it would pass a false condition or refuse a true one.
+Log times in the local index would close it; that change of format is untried. The second test has the expected failure.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -43,32 +44,24 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	if err != nil || len(shards) == 1 {
 		return lastPosition, err
 	}
-	countryPositions, err := listPositions(ctx, logClient, shards[1], client.Query{Key: key})
-	if err != nil || len(countryPositions) == 0 {
+	inCountry, err := findLastEvent(ctx, logClient, shards[1], client.Query{Key: key}, lastPosition)
+	if err != nil || inCountry.position == 0 {
 		return lastPosition, err
 	}
 	inPort, err := findLastEvent(ctx, logClient, port, client.Query{Key: key, From: lastPosition}, lastPosition)
 	if err == nil && inPort.position == 0 && lastPosition != 0 {
 		inPort, err = findLastEvent(ctx, logClient, port, client.Query{Key: key}, lastPosition)
 	}
+	isPortLater := false
+	if err == nil && inPort.position != 0 {
+		isPortLater, err = isPortEventLater(ctx, logClient, inPort, inCountry)
+	}
 	if err != nil {
 		return 0, err
 	}
-	if inPort.position != 0 && !slices.Contains(countryPositions, lastPosition) {
-		// The country's events may be in an unreachable object store, and do not matter if the port's is later.
-		isOlder, err := hasCheckpointBetween(ctx, logClient, shards[1], slices.Max(countryPositions), inPort.timestamp)
-		if err != nil || isOlder {
-			return lastPosition, err
-		}
-	}
-	inCountry, err := readLastEvent(ctx, logClient, shards[1], countryPositions, lastPosition)
-	if err != nil || inCountry.position == 0 {
-		return lastPosition, err
-	}
-	// This is the order in which custody.Merger selects a shipment's last event.
-	latest, other := inPort, inCountry
-	if cmp.Or(cmp.Compare(inCountry.timestamp, inPort.timestamp), cmp.Compare(inCountry.position, inPort.position)) > 0 {
-		latest, other = inCountry, inPort
+	latest, other := inCountry, inPort
+	if isPortLater {
+		latest, other = inPort, inCountry
 	}
 	var failure *entry.Error
 	switch {
@@ -87,25 +80,48 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 
 // lastEvent describes the last entry with events that a query selects. Without one, position is 0.
 type lastEvent struct {
-	shard     entry.ShardName
-	position  uint64
-	timestamp int64
+	shard    entry.ShardName
+	position uint64
 	// hasEventAtCondition reports that this or an earlier selected entry is at the condition's position.
 	hasEventAtCondition bool
 }
 
-// hasCheckpointBetween reports whether shard has a checkpoint after position and before timestamp.
-func hasCheckpointBetween(ctx context.Context, logClient *client.Client, shard entry.ShardName, position uint64, timestamp int64) (bool, error) {
-	for list, err := range logClient.FindPositions(ctx, shard, client.Query{Kind: entry.KindCheckpoint, From: position}) {
+// isPortEventLater compares two events in the order in which custody.Merger selects a shipment's last one. They may be
+// in an unreachable object store, so it first bounds their times by a genesis and a checkpoint, which stay local.
+func isPortEventLater(ctx context.Context, logClient *client.Client, inPort, inCountry lastEvent) (bool, error) {
+	checkpointPosition, err := findNextPosition(ctx, logClient, inCountry.shard, entry.KindCheckpoint, inCountry.position)
+	if err != nil {
+		return false, err
+	}
+	maxCountryTimestamp := int64(math.MaxInt64)
+	if checkpointPosition != 0 {
+		checkpoint, err := logClient.GetRecord(ctx, inCountry.shard, checkpointPosition)
 		if err != nil {
 			return false, err
 		}
-		if len(list.Positions) > 0 {
-			checkpoint, err := logClient.GetRecord(ctx, shard, list.Positions[0])
-			return err == nil && checkpoint.Timestamp < timestamp, err
+		maxCountryTimestamp = checkpoint.Timestamp
+	}
+	var portRecord client.Record
+	for _, position := range []uint64{entry.GenesisPosition, inPort.position} {
+		if portRecord, err = logClient.GetRecord(ctx, inPort.shard, position); err != nil || portRecord.Timestamp > maxCountryTimestamp {
+			return err == nil, err
 		}
 	}
-	return false, nil
+	countryRecord, err := logClient.GetRecord(ctx, inCountry.shard, inCountry.position)
+	return cmp.Or(cmp.Compare(portRecord.Timestamp, countryRecord.Timestamp), cmp.Compare(inPort.position, inCountry.position)) >= 0, err
+}
+
+// findNextPosition returns the first position of an entry of kind at or after fromPosition, or 0.
+func findNextPosition(ctx context.Context, logClient *client.Client, shard entry.ShardName, kind entry.Kind, fromPosition uint64) (uint64, error) {
+	for list, err := range logClient.FindPositions(ctx, shard, client.Query{Kind: kind, From: fromPosition}) {
+		if err != nil {
+			return 0, err
+		}
+		if len(list.Positions) > 0 {
+			return list.Positions[0], nil
+		}
+	}
+	return 0, nil
 }
 
 // listPositions returns the matches of query for each spelling of its Key that a condition covers.
@@ -132,29 +148,26 @@ func listPositions(ctx context.Context, logClient *client.Client, shard entry.Sh
 	return slices.Compact(positions), nil
 }
 
-func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, conditionPosition uint64) (lastEvent, error) {
+// findLastEvent reads only position lists, which need no object store.
+func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, conditionPosition uint64) (last lastEvent, _ error) {
 	positions, err := listPositions(ctx, logClient, shard, query)
 	if err != nil {
 		return lastEvent{}, err
 	}
-	return readLastEvent(ctx, logClient, shard, positions, conditionPosition)
-}
-
-func readLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, positions []uint64, conditionPosition uint64) (last lastEvent, _ error) {
 	// The list includes tombstones.
 	for _, position := range slices.Backward(positions) {
 		if last.position != 0 && position != conditionPosition {
 			continue
 		}
-		record, err := logClient.GetRecord(ctx, shard, position)
+		tombstonePosition, err := findNextPosition(ctx, logClient, shard, entry.KindTombstone, position)
 		if err != nil {
 			return lastEvent{}, err
 		}
-		if record.Entry.Kind != entry.KindEvents {
+		if tombstonePosition == position {
 			continue
 		}
 		if last.position == 0 {
-			last = lastEvent{shard: shard, position: position, timestamp: record.Timestamp}
+			last = lastEvent{shard: shard, position: position}
 		}
 		last.hasEventAtCondition = position == conditionPosition
 	}
