@@ -12,5 +12,4 @@ not answer needs `--lost-node`. A former replica is deleted only if its successo
 
 **Tests.** `TestRecoverContinuesFromAFormerReplica`, `TestFormerReplicaKeepsRecordsThatARecoveryLost`.
 
-**Cost.** The peer call `GetChainHash`. A former node that does not answer delays each step of `recover` by up to 3 s. A diverged replica gets no
-erasures, so `compact` waits for it until its disk is replaced.
+**Cost.** The peer call `GetChainHash`. A former node that does not answer delays each step of `recover` by up to 3 s.

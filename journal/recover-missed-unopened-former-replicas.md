@@ -8,7 +8,3 @@
 | A former replica with more records than the recovered shard reported no `former_replica_fork`. | It compared chain hashes only once its successors had reached its position. | It also reports a leader of a later generation that has applied its inherited log and ends earlier. | `TestFormerReplicaThatIsLongerThanTheRecoveredShardRaisesAnAlarm` |
 
 **Cost.** `GetStatus` has two more fields. A node of e21c547 lists no stored shards.
-
-**Still open.** Erasures do not reach a replica that reports `former_replica_fork`, and `compact` waits for it. A stub must cite a tombstone on its own chain, and
-the shard's later tombstones are on another. So the node could only delete records, or make them unverifiable, although they are the last copy of receipts and the
-evidence of the fork. It leaves that choice to the operator.

@@ -170,7 +170,7 @@ func TestFormerReplicaThatIsLongerThanTheRecoveredShardRaisesAnAlarm(t *testing.
 	t.Run("an erasure reaches it", func(t *testing.T) {
 		endpoint := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
 		_, err := transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
-		testutil.ExpectFailure(t, "keeps its former replica", err)
+		testutil.RequireNoError(t, err)
 	})
 }
 

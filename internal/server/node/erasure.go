@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -18,8 +19,13 @@ import (
 )
 
 // runLogErasure wipes the write-ahead log by age. Besides erased events, it holds rejected and
-// resent entries, which no tombstone names.
+// resent entries, which no tombstone names. runAbandonedErasure runs beside it.
 func (n *Node) runLogErasure(ctx context.Context) error {
+	var abandoned sync.WaitGroup
+	defer abandoned.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	abandoned.Go(func() { n.runAbandonedErasure(ctx) })
 	interval := n.env.ErasureDeadline / compaction.CyclesPerDeadline
 	// The log may be as old as the time for which the node was down, so the first wipe comes early.
 	for delay := min(interval, 10*time.Second); ; delay = interval {
@@ -79,7 +85,15 @@ func (n *Node) confirmDeletion(ctx context.Context, definition registry.ShardDef
 func (s *adminService) compactReplica(ctx context.Context, name string, minPosition uint64) (uint64, error) {
 	parsed, err := entry.ParseShardName(name)
 	if definition, _ := s.registry.GetVersion().GetShard(parsed); err == nil && definition.HadReplicaOn(s.env.Self) {
-		return minPosition, (*Node)(s).confirmDeletion(ctx, definition)
+		hosted := s.shards.Load().byName[parsed]
+		if hosted == nil || !hosted.abandoned.isDiverged.Load() {
+			return minPosition, (*Node)(s).confirmDeletion(ctx, definition)
+		}
+		position, err := (*Node)(s).eraseAbandoned(ctx, hosted)
+		if err != nil {
+			return 0, entry.Errorf(entry.CodeNotReady, "node %s keeps its former replica of shard %s, and has not erased from it: %v", s.config.Name, parsed, err)
+		}
+		return position, nil
 	}
 	hosted, err := s.authorizeOperator(ctx, name, entry.PermissionConfigure, entry.PermissionErase)
 	if err != nil {

@@ -51,7 +51,7 @@ var remedies = map[string]string{
 	problemDiskStalled:         "check this node's disk; its shards are led by other nodes meanwhile",
 	problemCertificate:         "write a certificate of the node's key, from a CA of the registry, to certificate_file; no restart is needed",
 	problemDuplicateNode:       "stop the process that does not run at that node's address in the registry",
-	problemFormerReplicaFork:   "the shard was recovered without records that this node keeps, and erasures do not reach them; save this disk and replace it",
+	problemFormerReplicaFork:   "the shard was recovered without records that this node keeps; save this disk and replace it",
 	problemNodeRemoved:         "stop this node and delete its data_directory",
 	problemObjectUnknown:       "no erasure reaches them; if a restore lost that shard, move or delete them",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",

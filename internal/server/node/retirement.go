@@ -34,8 +34,14 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 	var divergence error
 	for _, hosted := range retired {
 		applied := hosted.GetApplied()
+		recordDivergence := func(err error) {
+			divergence = errors.Join(divergence, err)
+			if err != nil && !hosted.GetName().IsRegistry() {
+				hosted.abandoned.isDiverged.Store(true)
+			}
+		}
 		if hosted.HasAbandonedRecords() {
-			divergence = errors.Join(divergence, fmt.Errorf("the former replica of %s ends at position %d, which the recovered shard has not reached", hosted.GetName(), applied.Position))
+			recordDivergence(fmt.Errorf("the former replica of %s ends at position %d, which the recovered shard has not reached", hosted.GetName(), applied.Position))
 		}
 		// A retired replica sees no more tombstones, so the erasure deadline ends its wait for a minority
 		// and for the copies of its snapshots.
@@ -60,7 +66,7 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 		}
 		matchCount, err := f.countMatchingReplicas(ctx, hosted.GetName(), applied, successors)
 		if matchCount < requiredCount || hosted.GetApplied().Position != applied.Position {
-			divergence = errors.Join(divergence, err)
+			recordDivergence(err)
 			continue
 		}
 		f.logger.Info("deleting a replica that has been replaced", "shard", hosted.GetName())

@@ -35,6 +35,7 @@ type hostedShard struct {
 	archive       *history.Archive
 	cancelArchive context.CancelFunc
 	archiveTask   sync.WaitGroup
+	abandoned     abandonedErasure
 }
 
 // GetStatus adds the state of the snapshots and the archive to the replica's status.

@@ -107,6 +107,15 @@ func (s *Runner) refreshStatus() replica.Status {
 // HasAbandonedRecords returns replica.Status.HasAbandonedRecords.
 func (s *Runner) HasAbandonedRecords() bool { return s.refreshStatus().HasAbandonedRecords }
 
+// ListUnappliedKeys returns the result of replica.Replica.ListUnappliedKeys, or false if the replica has stopped.
+func (s *Runner) ListUnappliedKeys() (keys []string, isRunning bool) {
+	result := make(chan []string, 1)
+	if !s.raftCalls.post(func() { result <- s.replica.ListUnappliedKeys() }) {
+		return nil, false
+	}
+	return <-result, true
+}
+
 // GetStatus describes the replica and what it knows of the others. It never waits for the disk.
 func (s *Runner) GetStatus() *api.ShardStatus {
 	current := s.refreshStatus()

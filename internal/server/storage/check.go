@@ -132,14 +132,14 @@ func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) 
 	report.FirstPosition, report.EvictedPosition = max(report.FirstPosition, state.Log.EvictedPosition+1), state.Log.EvictedPosition
 	for _, checked := range []*logState{state.Prefix, &state.Log} {
 		if checked != nil && err == nil {
-			err = report.checkLog(newLogFiles(files, directory, state.ShardID, checked), checked, onBatch)
+			err = report.checkLog(newLogFiles(files, directory, state.ShardID, checked), checked, state.HasForeignStubs, onBatch)
 		}
 	}
 	return report, err
 }
 
 // checkLog adds what is wrong with the files of one of the shard's logs.
-func (r *Report) checkLog(log logFiles, state *logState, onBatch func(*readBatch) error) error {
+func (r *Report) checkLog(log logFiles, state *logState, hasForeignStubs bool, onBatch func(*readBatch) error) error {
 	hasJournal, err := hasFile(log.files, log.directory+"/"+journalName)
 	r.HasJournal = r.HasJournal || hasJournal
 	for first := state.Base + 1; log.isEvicted(first) && err == nil; first = log.getSegment(first).last + 1 {
@@ -150,7 +150,8 @@ func (r *Report) checkLog(log logFiles, state *logState, onBatch func(*readBatch
 	}
 	checker := scrubber{
 		logFiles: &log, readLock: new(sync.Mutex), onBatch: onBatch, damage: r.Damage,
-		checkpoints: &checkpointStore{files: log.files, directory: getShardDirectory(r.Shard) + "/" + checkpointsDirectory},
+		checkpoints:     &checkpointStore{files: log.files, directory: getShardDirectory(r.Shard) + "/" + checkpointsDirectory},
+		hasForeignStubs: func() bool { return hasForeignStubs },
 		onUncheckedStub: func(stub Stub) {
 			if stub.ErasedBy > r.Position {
 				r.UnsyncedStubs = append(r.UnsyncedStubs, stub)

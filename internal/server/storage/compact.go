@@ -134,8 +134,14 @@ var errRewriteIsBetter = errors.New("the segment should be rewritten")
 // compactSegment erases the covered bodies at the sorted positions of one segment.
 func (c *compaction) compactSegment(ctx context.Context, positions []uint64) error {
 	source := c.log.getSegment(positions[0])
-	if err := c.log.invalidateObject(source, c.maxTombstone); err != nil || c.log.isEvicted(source.first) {
-		return err
+	// The objects belong to the replicas of the tombstone's history.
+	if c.maxTombstone != foreignTombstone {
+		if err := c.log.invalidateObject(source, c.maxTombstone); err != nil {
+			return err
+		}
+	}
+	if c.log.isEvicted(source.first) {
+		return nil
 	}
 	for len(positions) > 0 {
 		patches, remaining, err := c.planPatches(ctx, source, positions)

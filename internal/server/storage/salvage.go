@@ -260,7 +260,7 @@ func (s *ShardStore) RepairSalvagedRecords(ctx context.Context, sources ...batch
 	return err
 }
 
-// RepairRecordsAfter is Repair for the local records after position that fail their checksum. It stops
+// RepairRecordsAfter is Repair for the local records after position that fail their checksum or cite foreignTombstone. It stops
 // at the first range that it cannot repair, and returns its first position with the error.
 func (s *ShardStore) RepairRecordsAfter(ctx context.Context, position uint64, sources ...batch.PageSource) (damagedPosition uint64, _ error) {
 	log, _ := s.getLogs()
@@ -271,7 +271,7 @@ func (s *ShardStore) repairLogAfter(ctx context.Context, log *recordLog, positio
 	var damage Damage
 	err := log.scanBatches(max(position, log.base, log.evictedPosition.Load())+1, log.getPosition(), func(batch *readBatch) error {
 		for i := range batch.records {
-			if stored := &batch.records[i]; !stored.isIntact() {
+			if stored := &batch.records[i]; !stored.isIntact() || FindCitedPosition(stored.Data) == foreignTombstone {
 				damage.addPosition(stored.Position)
 			}
 		}

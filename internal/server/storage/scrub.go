@@ -63,6 +63,8 @@ type scrubber struct {
 	onBatch       func(*readBatch) error
 	// onUncheckedStub, if set, receives those stubs.
 	onUncheckedStub func(Stub)
+	// hasForeignStubs returns shardState.HasForeignStubs.
+	hasForeignStubs func() bool
 
 	targets     map[uint64]map[entry.Target]bool
 	targetCount int
@@ -186,6 +188,9 @@ func (s *scrubber) checkStub(position uint64, eventIndex int, stub *entry.Event)
 	if stub.ErasedBy <= position {
 		return false, nil
 	}
+	if stub.ErasedBy == foreignTombstone {
+		return s.hasForeignStubs(), nil
+	}
 	targets, isCached := s.targets[stub.ErasedBy]
 	if !isCached {
 		tombstone, err := s.readTombstone(stub.ErasedBy)
@@ -236,8 +241,9 @@ func (s *ShardStore) scrubLog(ctx context.Context, log, later *recordLog, positi
 	}
 	checker := scrubber{
 		logFiles: &log.logFiles, readLock: log.fileMutex.RLocker(), checkpoints: &s.checkpoints,
-		onBatch:       func(read *readBatch) error { return log.throttle(ctx, len(read.slots)) },
-		readTombstone: func(position uint64) (*entry.Tombstone, error) { return readCitedTombstone(log, later, position) },
+		onBatch:         func(read *readBatch) error { return log.throttle(ctx, len(read.slots)) },
+		readTombstone:   func(position uint64) (*entry.Tombstone, error) { return readCitedTombstone(log, later, position) },
+		hasForeignStubs: func() bool { return s.state.Load().HasForeignStubs },
 	}
 	damage, err := checker.scrubRange(from, to, previous)
 	if log.lifetime.Err() != nil {
