@@ -60,7 +60,7 @@ func (q *Query) findAccepted(history History) ([]bool, error) {
 	case err != nil:
 		return nil, err
 	case len(trusted.subjects) > 0:
-		return q.findTrusted(history, trusted, assignments)
+		return q.findTrustedByAllTenures(history, trusted, assignments)
 	case !slices.ContainsFunc(q.held, q.allowsEntries):
 		return all, nil
 	}
@@ -96,25 +96,62 @@ func (q *Query) findTrusted(history History, trusted *trustedAssigners, assignme
 	return isAccepted, nil
 }
 
-// findAcceptedByHistory is findAccepted for a key that has used none of the grants that it holds.
-func (q *Query) findAcceptedByHistory(history History, assignments []assignment) ([]bool, error) {
-	past, err := history.listTenures(q.key, q.position)
+// findTrustedByAllTenures is findTrusted that adds the key's past tenures to trusted if they can change the result.
+func (q *Query) findTrustedByAllTenures(history History, trusted *trustedAssigners, assignments []assignment) ([]bool, error) {
+	isAccepted, err := q.findTrusted(history, trusted, assignments)
+	hasUnrelatedGrant := false
+	for i := range isAccepted {
+		hasUnrelatedGrant = hasUnrelatedGrant || (q.allowsEntries(q.held[i]) && (!isAccepted[i] || !trusted.containsSigner(assignments[i])))
+	}
+	if !hasUnrelatedGrant {
+		return isAccepted, err
+	}
+	past, err := q.listPastTenures(history)
+	if err == nil {
+		err = q.addUsedTenures(history, trusted, past)
+	}
 	if err != nil {
 		return nil, err
 	}
-	isHeld := map[uint64]bool{}
-	for i := range q.held {
-		isHeld[q.held[i].GetAssignedAt()] = true
+	return q.findTrusted(history, trusted, assignments)
+}
+
+// findAcceptedByHistory is findAccepted for a key that has used none of the grants that it holds.
+func (q *Query) findAcceptedByHistory(history History, assignments []assignment) ([]bool, error) {
+	past, err := q.listPastTenures(history)
+	if err != nil {
+		return nil, err
 	}
-	past = slices.DeleteFunc(past, func(held tenure) bool { return isHeld[held.assignedAt] })
 	isUnambiguous, err := q.findUnambiguous(history, assignments, past)
 	if err != nil || !slices.Contains(isUnambiguous, false) {
 		return isUnambiguous, err
 	}
 	trusted := q.newTrustedAssigners()
+	// The issuer of an omitted tenure may have renewed it, so no other issuer may continue a subject.
+	trusted.hasLiveGrant = len(past) > maxSearchedTenures
+	if err := q.addUsedTenures(history, trusted, past); err != nil {
+		return nil, err
+	}
+	if len(trusted.subjects) == 0 {
+		return isUnambiguous, nil
+	}
+	return q.findTrusted(history, trusted, assignments)
+}
+
+// listPastTenures returns the key's tenures that a rotation or a checkpoint has ended.
+func (q *Query) listPastTenures(history History) ([]tenure, error) {
+	tenures, err := history.listTenures(q.key, q.position)
+	isHeld := map[uint64]bool{}
+	for i := range q.held {
+		isHeld[q.held[i].GetAssignedAt()] = true
+	}
+	return slices.DeleteFunc(tenures, func(held tenure) bool { return isHeld[held.assignedAt] }), err
+}
+
+// addUsedTenures adds to trusted each tenure in which the key has signed, among the first and last maxSearchedTenures/2 of past.
+func (q *Query) addUsedTenures(history History, trusted *trustedAssigners, past []tenure) error {
 	if len(past) > maxSearchedTenures {
-		// The issuer of an omitted tenure may have renewed it, so no other issuer may continue a subject.
-		past, trusted.hasLiveGrant = slices.Delete(past, maxSearchedTenures/2, len(past)-maxSearchedTenures/2), true
+		past = slices.Delete(past, maxSearchedTenures/2, len(past)-maxSearchedTenures/2)
 	}
 	for _, ended := range past {
 		wasUsed, err := history.wasUsed(ended)
@@ -122,13 +159,10 @@ func (q *Query) findAcceptedByHistory(history History, assignments []assignment)
 			_, err = q.addTenure(history, trusted, ended)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if len(trusted.subjects) == 0 {
-		return isUnambiguous, nil
-	}
-	return q.findTrusted(history, trusted, assignments)
+	return nil
 }
 
 // findUnambiguous reports for each held grant whether the key would accept it whichever of its present and

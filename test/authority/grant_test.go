@@ -311,3 +311,23 @@ func TestLaterGrantsDoNotStopAKeysFirstAssignerFromChangingItsSubject(t *testing
 	}
 	f.requireGrantUsed("gate", second)
 }
+
+func TestKeyWithTwoIssuersAcceptsTheRenewalOfAPrunedGrant(t *testing.T) {
+	f := startFixture(t)
+	for _, issuer := range []string{"terminal", "customs", "stranger"} {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+	}
+	pruned := f.issueGrant("terminal", "nl", "scanner", "append")
+	f.requireGrantUsed("scanner", pruned)
+	other := f.issueGrant("customs", "nl", "scanner", "append", "--types", "customs_")
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(other)).RequireExitCode(t, 0)
+	f.issueGrant("stranger", "nl", "scanner", "append")
+	renewed := f.issueGrant("terminal", "nl", "scanner", "append", "--expires", "30d")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(pruned))
+	f.MustRun("", "checkpoint", "nl")
+	if grants := testutil.Must(f.Client.ListAcceptedGrants(harness.NewContext(t), "nl", f.getSigner("scanner").GetPublicKey())); len(grants) != 2 || grants[1].Position != renewed {
+		t.Errorf("%d grants are listed, expected grants %d and %d", len(grants), other, renewed)
+	}
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(other))
+	f.requireGrantUsed("scanner", renewed)
+}
