@@ -7,7 +7,12 @@ reconnected and resumed with node 3. Node 1 had applied another record at positi
 
 **Cause.** A provisional founder commits its inherited entries alone. After a mere reconnect, the other founder resumes without an answer from every node.
 
-**Not fixed.** It needs a node that was named as lost to keep running, which the runbook forbids. Waiting for every node would close it,
-but a shard with a node gone for good would then stop at any reconnect during its recovery.
+**Fix.** Each answer names the node whose recovery last froze its sender. A founder resumes without every node only if the answers that name another node, or none, are no quorum together with the absent nodes.
 
-**Test.** `TestOppositeRecoveriesLeaveNoDivergedFounder`, which is expected to fail.
+**Tests.** `TestOppositeRecoveriesLeaveNoDivergedFounder`, `TestEarlierRecoveryDoesNotOverrideALaterOne`.
+
+**Cost.** An optional field in the report, which nodes of earlier releases neither send nor check. It is not stored, so a peer's restart during a recovery
+with a lost node can need another `recover`.
+
+**Open.** The earlier founder can still keep a record without a receipt that the later recovery lacks (`TestFounderThatIsNamedAsLostKeepsNoRecordWithoutAReceipt`, expected to fail).
+It cannot delete that record, because it cannot tell it from the last copy of a receipt. Not applying it needs another join protocol, since a peer joins from a snapshot after the inherited entries. That was not attempted.

@@ -24,6 +24,8 @@ type reportCollector struct {
 	*localState
 	// frozenBy is the node whose recovery made this replica unconfirmed, or 0.
 	frozenBy NodeID
+	// lastFreezer is the node of the last recovery that froze this replica since its process started, or 0.
+	lastFreezer NodeID
 	// hasCurrentDisk is true if only a reconnect has made this replica unconfirmed.
 	hasCurrentDisk bool
 	nonce          uint64
@@ -62,7 +64,7 @@ func (r *Replica) queryReports() {
 		}
 		for _, node := range r.reports.listQueriedNodes() {
 			if r.getPeer(node).IsAlive {
-				r.reports.sendReport(node, purpose, s.nonce, logFragment{}, 0)
+				r.reports.sendReport(node, purpose, s.nonce, logFragment{}, 0, false)
 			}
 		}
 	}
@@ -141,13 +143,14 @@ func (r *Replica) sendAnswer(query *report) {
 	if query.acceptsSalvagedPosition && r.config.GetSalvagedPosition != nil {
 		salvagedPosition = r.config.GetSalvagedPosition()
 	}
-	r.reports.sendReport(getNode(query.id), purposeAnswer, query.nonce, continuation, salvagedPosition)
+	r.reports.sendReport(getNode(query.id), purposeAnswer, query.nonce, continuation, salvagedPosition, query.acceptsLastFreezer)
 }
 
-func (c *reportCollector) sendReport(to NodeID, purpose reportPurpose, nonce uint64, continuation logFragment, salvagedPosition uint64) {
+func (c *reportCollector) sendReport(to NodeID, purpose reportPurpose, nonce uint64, continuation logFragment, salvagedPosition uint64, hasLastFreezer bool) {
 	own := c.buildReport()
 	own.purpose, own.nonce, own.continuation = purpose, nonce, continuation
 	own.acceptsSalvagedPosition, own.hasSalvagedPosition, own.salvagedPosition = true, salvagedPosition > 0, salvagedPosition
+	own.acceptsLastFreezer, own.hasLastFreezer, own.lastFreezer = true, hasLastFreezer, c.lastFreezer
 	own.isResigning = own.isUnconfirmed && c.now.Monotonic-c.startedAt > confirmationTimeout
 	c.effects.Messages = append(c.effects.Messages, Message{To: to, Parts: encodeReport(own)})
 }

@@ -124,7 +124,7 @@ func (r *Replica) evaluateRecovery() {
 	case review.refusal != nil:
 		r.finishRecovery(review.refusal, 0)
 	case !r.recovery.isFreezing:
-		r.recovery.isFreezing = true
+		r.recovery.isFreezing, r.reports.lastFreezer = true, r.config.Node
 		r.freeze()
 		r.startRecoveryRound()
 	default:
@@ -198,7 +198,7 @@ func (s *localState) isFrozen() bool { return s.state.diskEpoch == 0 }
 func (r *Replica) receiveFreeze(query *report) {
 	if r.leader == 0 && r.recovery == nil {
 		r.freeze()
-		r.reports.frozenBy = getNode(query.id)
+		r.reports.frozenBy, r.reports.lastFreezer = getNode(query.id), getNode(query.id)
 		r.reports.discardReports()
 	}
 	isFrozen := (!r.hasLog() || r.isUnconfirmed()) && r.disk.isTermDurable()

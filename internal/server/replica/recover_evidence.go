@@ -59,9 +59,12 @@ func (c *reportCollector) findQuorumVoters(own *report, isCounted func(NodeID, *
 	return nil
 }
 
-// coversEveryQuorum reports whether this replica and the answers hold every receipt, unless a disk is an old image.
+// coversEveryQuorum reports whether this replica and the answers hold every receipt, unless a disk is an old image,
+// and whether they rule out a later recovery on another node.
 func (c *reportCollector) coversEveryQuorum() bool {
-	return c.findQuorumNodes(c.buildReport(), func(_ NodeID, p *report) bool { return p == nil || !p.hasAcknowledgedEntries }) == nil
+	return c.findQuorumNodes(c.buildReport(), func(_ NodeID, p *report) bool {
+		return p == nil || !p.hasAcknowledgedEntries || p.hasLastFreezer && p.lastFreezer != c.lastFreezer
+	}) == nil
 }
 
 // checkAbsentNodes returns why the recovery needs a node that has not answered: it may hold the only

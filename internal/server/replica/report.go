@@ -44,6 +44,8 @@ type report struct {
 	continuation logFragment
 	// salvagedPosition is the sender's Config.GetSalvagedPosition. It is encoded only if hasSalvagedPosition.
 	salvagedPosition uint64
+	// lastFreezer is that of the sender's reportCollector. It is encoded only if hasLastFreezer.
+	lastFreezer NodeID
 
 	hasLog, isNew, isUnconfirmed, isRecovering, isLeader bool
 	// isResigning asks the leader to remove the sender, which cannot confirm its disk.
@@ -55,12 +57,14 @@ type report struct {
 	hasEndPosition         bool
 	// acceptsSalvagedPosition says that the sender can decode an answer with hasSalvagedPosition.
 	acceptsSalvagedPosition, hasSalvagedPosition bool
+	// acceptsLastFreezer says the same of hasLastFreezer.
+	acceptsLastFreezer, hasLastFreezer bool
 }
 
 func (p *report) listFlags() []*bool {
 	return []*bool{
 		&p.hasLog, &p.isNew, &p.isUnconfirmed, &p.isRecovering, &p.isLeader, &p.isResigning, &p.hasLostWrites, &p.hasAcknowledgedEntries, &p.hasEndPosition,
-		&p.acceptsSalvagedPosition, &p.hasSalvagedPosition,
+		&p.acceptsSalvagedPosition, &p.hasSalvagedPosition, &p.acceptsLastFreezer, &p.hasLastFreezer,
 	}
 }
 
@@ -77,6 +81,9 @@ func encodeReport(p *report) [][]byte {
 	if p.hasSalvagedPosition {
 		buffer = appendNumbers(buffer, p.salvagedPosition)
 	}
+	if p.hasLastFreezer {
+		buffer = appendNumbers(buffer, uint64(p.lastFreezer))
+	}
 	log := &p.continuation.log
 	return appendEntryParts(appendLogVersion(buffer, logVersion{p.continuation.generation, log.base}), log.entries)
 }
@@ -92,6 +99,9 @@ func (d *decoder) readReport() *report {
 	p.pending = codec.ReadList(&d.Reader, codec.NoLimit, func(*codec.Reader) membership { return d.readMembership() })
 	if p.hasSalvagedPosition {
 		p.salvagedPosition = d.ReadUvarint()
+	}
+	if p.hasLastFreezer {
+		p.lastFreezer = NodeID(d.ReadUvarint())
 	}
 	previous := d.readLogVersion()
 	if entries := d.readEntries(previous.last.index); previous.last.index <= maxCounter {

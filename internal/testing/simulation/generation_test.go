@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const tenYears = 10 * 365 * 24 * time.Hour
@@ -92,5 +95,49 @@ func TestLastClockReadingOfADeadNodeMovesNoLogTime(t *testing.T) {
 		s.a.clockError, s.c.clockError = tenYears, 0
 		s.runFor(3 * time.Second)
 		s.appendEntry()
+	})
+}
+
+// recoverOnOppositeNodes gives the leader B an entry that no other node holds. It then runs recover on
+// first and on second, each with the other named as lost, and leaves both cut off before C has joined.
+func (s *transcript) recoverOnOppositeNodes(first, second *node) {
+	s.network.isolateNode(s.b)
+	s.submitNext(s.b)
+	s.runFor(30 * time.Millisecond)
+	s.rebootAll()
+	s.network.isolateNode(s.a)
+	for _, pair := range [][2]*node{{first, second}, {second, first}} {
+		s.network.connectPair(pair[0], s.c)
+		s.runFor(time.Second)
+		s.require(s.waitForResponse(pair[0].requestRecovery(acceptLossOfNodes(pair[1]))).err == nil, "recover must succeed on node %d", pair[0].id)
+		s.network.isolateNode(pair[0])
+	}
+	s.runFor(time.Second)
+}
+
+func TestEarlierRecoveryDoesNotOverrideALaterOne(t *testing.T) {
+	for _, restartsC := range []bool{false, true} {
+		runWithLeader(t, threeLedByB, func(s *transcript) {
+			s.recoverOnOppositeNodes(s.a, s.b)
+			if restartsC {
+				s.c.kill()
+				s.c.start()
+			}
+			s.network.connectPair(s.a, s.c)
+			s.requireNever("A accepted appends", func() bool { return s.a.getStatus().AcceptsAppends })
+			s.require(slices.Contains(s.a.getStatus().WaitingFor, s.b.id), "A must name B as the node that it waits for")
+			s.requireRecovery()
+		})
+	}
+}
+
+func TestFounderThatIsNamedAsLostKeepsNoRecordWithoutAReceipt(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.recoverOnOppositeNodes(s.b, s.a)
+		var failure error
+		if s.b.getStatus().AppliedPosition > s.a.getStatus().AppliedPosition {
+			failure = errors.New("B has applied a record that the later recovery lacks")
+		}
+		testutil.ExpectFailure(t, "has applied a record", failure)
 	})
 }

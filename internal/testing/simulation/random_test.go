@@ -125,7 +125,7 @@ func TestOppositeRecoveriesLeaveNoDivergedFounder(t *testing.T) {
 	if _, failure := runSeed(1988, nil); failure != "" {
 		err = errors.New(failure)
 	}
-	testutil.ExpectFailure(t, "at position 90, another replica", err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestRandomFaultsWhileReplicasJoin(t *testing.T) {
