@@ -5,5 +5,5 @@
 - **Cause:** It opened its intact replicas under the genesis, or under an older prefix.
 - **Fix:** The write-ahead log records the allowlist and the removed nodes with their position. They apply while the copy is shorter. Refusing to open the replicas would have prevented `recover`.
 - **Tests:** `TestNodeThatLostItsRegistryCopyKeepsTheAllowlist`, `TestNodeWithAnOlderRegistryCopyRefusesARemovedNode`.
-- **Cost:** One more member in the log's identity. A node that keeps its log under a registry from an older backup applies them until that registry is as long.
-- **Open:** An independent model-run review showed that this can keep two replicas apart after `recover` (`TestNodeAcceptsAPeerWhoseRemovalARecoveryLost`). No fix was attempted.
+- **Cost:** One more member in the log's identity.
+- **Follow-up:** An independent model-run review showed that this kept two replicas apart after `recover` had lost the removal. The node now discards the record once a majority of the registry's replicas confirms the shorter registry (`TestNodeAcceptsAPeerWhoseRemovalARecoveryLost`). Removed nodes do not count, or they could readmit themselves.

@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // recheckInterval is how often the node tries again to open a replica for which the disk had no
@@ -33,11 +34,14 @@ type registryFollower struct {
 	isIncomplete bool
 	// isSalvageDeferred is set while a replica that is beyond repair may hold the last copy of a record.
 	isSalvageDeferred bool
+	// restrictionChanges is notified by runRestrictionChecks, and sets hasRestrictionChange until applyVersion.
+	restrictionChanges   wait.Signal
+	hasRestrictionChange bool
 }
 
 func (n *Node) newRegistryFollower() *registryFollower {
 	n.env.Network.AllowsGroup = n.allowsGroup
-	return &registryFollower{Node: n, served: n.reads.AddShard(n.registry.GetVersion().GetName(), n.registry.GetStore(), (*registryReplica)(n))}
+	return &registryFollower{Node: n, restrictionChanges: wait.NewSignal(), served: n.reads.AddShard(n.registry.GetVersion().GetName(), n.registry.GetStore(), (*registryReplica)(n))}
 }
 
 func (f *registryFollower) run(ctx context.Context) error {
@@ -46,6 +50,7 @@ func (f *registryFollower) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	updates.Go(func() { f.runFoundingFloorUpdates(ctx) })
+	updates.Go(func() { f.runRestrictionChecks(ctx) })
 	for {
 		var err error
 		var recheck <-chan time.Time
@@ -57,6 +62,8 @@ func (f *registryFollower) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-f.version.Replaced:
+		case <-f.restrictionChanges:
+			f.hasRestrictionChange = true
 		case <-f.salvageRequests:
 			err = f.salvageShards(ctx)
 		case <-recheck:
@@ -75,8 +82,9 @@ func (f *registryFollower) run(ctx context.Context) error {
 func (f *registryFollower) applyVersion() error {
 	previous := f.version
 	f.version = f.registry.GetVersion()
-	hasChanged := previous == nil || previous.GetPosition() != f.version.GetPosition()
-	hadRecordedAllowlist := previous != nil && len(f.env.Log.GetRestrictionsAfter(previous.GetPosition()).Networks) > 0
+	hasChanged := previous == nil || previous.GetPosition() != f.version.GetPosition() || f.hasRestrictionChange
+	hadRecordedAllowlist := previous != nil && len(f.env.Log.GetRestrictionsAfter(previous.GetPosition()).Networks) > 0 || f.hasRestrictionChange
+	f.hasRestrictionChange = false
 	if hasChanged {
 		f.credentials.setAuthorities(f.version.State)
 		f.env.Log.RecordRestrictions(f.version.GetRestrictions())

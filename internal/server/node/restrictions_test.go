@@ -1,9 +1,11 @@
 package node
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -87,7 +89,13 @@ func TestNodeAcceptsAPeerWhoseRemovalARecoveryLost(t *testing.T) {
 		return err
 	})
 	waitUntil(t, "the registry has a head", func() error { return requestHead(damaged, state.GetName(), 0) })
-	testutil.ExpectFailure(t, "is not that of a node of country", removed.fetchRecordsFrom(t, damaged))
+	waitUntil(t, "the removed node is a peer again", func() error {
+		if !slices.Contains(slices.Collect(damaged.running.env.Network.ListPeers()), removed.Number) {
+			return errors.New("it is not a peer")
+		}
+		return nil
+	})
+	testutil.RequireNoError(t, removed.fetchRecordsFrom(t, damaged))
 }
 
 func TestNodeWithAnOlderRegistryCopyRefusesARemovedNode(t *testing.T) {

@@ -8,10 +8,22 @@ func (l *Log) RecordRestrictions(restrictions registry.Restrictions) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if known := l.GetRestrictionsAfter(0); restrictions.Position >= known.Position && !restrictions.IsEquivalent(known) {
-		l.identity.Restrictions = &restrictions
-		l.restrictions.Store(&restrictions)
-		l.identity.appendTo(l.wal, func(error) {}) // wal.Options.OnFailure reports an error
+		l.storeRestrictions(restrictions)
 	}
+}
+
+// ReplaceRestrictions is RecordRestrictions that also replaces later ones.
+func (l *Log) ReplaceRestrictions(restrictions registry.Restrictions) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.storeRestrictions(restrictions)
+}
+
+// storeRestrictions requires l.mutex.
+func (l *Log) storeRestrictions(restrictions registry.Restrictions) {
+	l.identity.Restrictions = &restrictions
+	l.restrictions.Store(&restrictions)
+	l.identity.appendTo(l.wal, func(error) {}) // wal.Options.OnFailure reports an error
 }
 
 // GetRestrictionsAfter returns the recorded restrictions if a registry at position may lack them, and otherwise the zero value.
