@@ -2,11 +2,9 @@ package test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -47,13 +45,12 @@ func TestRecoverResumesWhenNoNodeHasASignedHeadOfTheRegistry(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "storage", "shards", name)))
 	}
 	cluster.MustStart(cluster.Nodes...)
-	var failure error
-	if result := cluster.Run("", "recover", "nl/*", "--timeout", "15s", "--accept-loss-after", fmt.Sprint("nl/_registry=0,nl/rtm=", position)); result.ExitCode != 0 {
-		failure = errors.New(result.Stderr)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/_registry=0", "nl/*", "--timeout", "2s")
+	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--timeout", "15s", "--accept-loss-after", fmt.Sprint("nl/_registry=0,nl/rtm=", position)).ExitCode == 0
+	})
+	if next := harness.AppendAndGetPosition(t, cluster, 1); next != position+1 {
+		t.Errorf("the next receipt has position %d, expected %d", next, position+1)
 	}
-	// The command reports either its deadline or a node's last answer.
-	if failure != nil && regexp.MustCompile(`shard nl/_registry (did not answer|is at position 0)`).MatchString(failure.Error()) {
-		failure = fmt.Errorf("recover cannot read the registry: %w", failure)
-	}
-	testutil.ExpectFailure(t, "recover cannot read the registry", failure)
+	cluster.MustRun("", "audit", "nl/rtm")
 }

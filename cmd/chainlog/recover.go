@@ -41,6 +41,21 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 			if err != nil {
 				return err
 			}
+			config, err := app.loadConfig()
+			if err != nil {
+				return err
+			}
+			getOptions := func(shard entry.ShardName) operator.RecoveryOptions {
+				options := operator.RecoveryOptions{KnownHeads: heads[shard], LostNodes: lostNodes, SeedAddresses: config.Countries[shard.GetCountry()].Seeds}
+				if position, isAccepted := acceptedPositions[string(shard)]; isAccepted && position >= 0 {
+					options.AcceptLossAfter = new(uint64(position))
+				}
+				return options
+			}
+			recoveredRegistry, err := app.recoverUnreadableRegistry(command.Context(), arguments[0], getOptions, isDryRun)
+			if err != nil {
+				return err
+			}
 			if err := app.checkHeadOrigins(command.Context(), arguments[0], heads, true); err != nil {
 				return err
 			}
@@ -53,17 +68,12 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 					return newUsageError("--accept-loss-after %s=%d must name a shard of %s and a position of at least 0", shard, position, arguments[0])
 				}
 			}
-			config, err := app.loadConfig()
-			if err != nil {
-				return err
-			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
 				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
-					options := operator.RecoveryOptions{KnownHeads: heads[shard], LostNodes: lostNodes, SeedAddresses: config.Countries[shard.GetCountry()].Seeds}
-					if position, isAccepted := acceptedPositions[string(shard)]; isAccepted {
-						options.AcceptLossAfter = new(uint64(position))
+					if shard == recoveredRegistry {
+						return nil
 					}
-					return app.recoverShard(ctx, countryOperator, shard, options, isDryRun)
+					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard), isDryRun)
 				})...)
 			})
 		},
@@ -96,4 +106,33 @@ func (app *application) recoverShard(ctx context.Context, countryOperator *opera
 		app.printResult(map[string]any{"shard": shard, "recovered": true, "node": nodeName, "grants_to_review": grants}, "%s continues from the log on %s", shard, nodeName)
 	}
 	return err
+}
+
+// recoverUnreadableRegistry resumes a registry that no seed serves, if pattern includes it and its loss is accepted, and returns
+// its name. It returns "" if the registry of pattern's country is readable, or pattern is invalid.
+func (app *application) recoverUnreadableRegistry(ctx context.Context, pattern string, getOptions func(entry.ShardName) operator.RecoveryOptions, isDryRun bool) (entry.ShardName, error) {
+	country, includesRegistry := parseWildcard(pattern)
+	if shard, err := entry.ParseShardName(pattern); err == nil {
+		country, includesRegistry = shard.GetCountry(), shard.IsRegistry()
+	} else if !includesRegistry {
+		return "", nil
+	}
+	logClient, err := app.openClient()
+	if err != nil {
+		return "", err
+	}
+	name, countryOperator := entry.GetRegistryName(country), &operator.Operator{Client: logClient, Country: country}
+	options := getOptions(name)
+	if includesRegistry && !isDryRun && options.AcceptLossAfter != nil && operator.SeedsLackRegistry(ctx, options.SeedAddresses) {
+		nodeName, err := countryOperator.RecoverRegistryOnSeeds(ctx, options)
+		if err == nil {
+			app.printResult(map[string]any{"shard": name, "recovered": true, "node": nodeName}, "%s continues from the log on %s; repeat its lost changes", name, nodeName)
+		}
+		return name, err
+	}
+	if _, err = logClient.GetCachedRegistry(ctx, country); err != nil && operator.SeedsLackRegistry(ctx, options.SeedAddresses) {
+		return "", entry.Errorf(entry.CodeNotReady, "no seed that answers has a signed head of %[1]s; start a node that has one or restore a backup, "+
+			"or accept the loss of all its changes with 'chainlog recover %[1]s --accept-loss-after %[1]s=0'", name)
+	}
+	return "", err
 }

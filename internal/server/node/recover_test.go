@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -35,4 +36,19 @@ func TestRecoverWaitsForAFormerReplicaThatIsStoredButNotOpen(t *testing.T) {
 		t.Fatalf("Recover returned %v, expected a refusal that names node %s", err, former.Name)
 	}
 	testutil.RequireNoError(t, recoverShard(former.Name))
+}
+
+func TestOnlyAnOperatorOfTheGenesisRecoversALostRegistry(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	only, name := c.nodes[0], c.nodes[0].running.registry.GetVersion().GetName()
+	c.stopNodes(only)
+	testutil.RequireNoError(t, os.RemoveAll(only.config.DataDirectory))
+	c.startNodes(only)
+	requestRecovery := func(signer *entry.Signer, shard entry.ShardName) error {
+		_, err := call(only, signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(shard), AcceptLossAfter: new(uint64(0))})
+		return err
+	}
+	testutil.RequireCode(t, requestRecovery(only.running.credentials.signer, name), entry.CodePermissionDenied)
+	testutil.RequireCode(t, requestRecovery(c.admin, testShard), entry.CodePermissionDenied)
+	testutil.RequireNoError(t, requestRecovery(c.admin, name))
 }

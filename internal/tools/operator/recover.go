@@ -137,16 +137,20 @@ func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatu
 }
 
 func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, options RecoveryOptions) error {
+	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
+	if err == nil {
+		_, err = service.Recover(ctx, connect.NewRequest(options.buildRequest(shard)))
+	}
+	return err
+}
+
+func (options RecoveryOptions) buildRequest(shard entry.ShardName) *api.RecoverRequest {
 	lostNodes := slices.DeleteFunc(slices.Clone(options.LostNodes), func(name string) bool { return slices.Contains(options.SeedAddresses, name) })
 	request := &api.RecoverRequest{Shard: string(shard), LostNodes: lostNodes, AcceptLossAfter: options.AcceptLossAfter}
 	for _, head := range options.KnownHeads {
 		request.Heads = append(request.Heads, head.Encode())
 	}
-	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
-	if err == nil {
-		_, err = service.Recover(ctx, connect.NewRequest(request))
-	}
-	return err
+	return request
 }
 
 // CheckKnownHeads fails unless the chain of a shard that has a leader extends each of knownHeads.
