@@ -51,14 +51,23 @@ func checkAdmission(state *verifier.Verifier, prepared *verifier.Prepared, lates
 	return err
 }
 
-// hasRenewal reports whether a grant with the key, subject and issuer's key of e's grant allows its events at timestamp.
+// hasRenewal reports whether a grant with the key and subject of e's grant, from one of its issuers, allows its events at timestamp.
 func hasRenewal(state *verifier.Verifier, e *entry.Entry, timestamp int64) bool {
 	used, found := state.GetGrant(e.Grant)
-	issuer, _ := state.GetGrant(used.Parent)
 	return found && slices.ContainsFunc(state.ListGrantsOf(used.PublicKey), func(grant verifier.Grant) bool {
-		renewer, _ := state.GetGrant(grant.Parent)
-		return renewer.PublicKey == issuer.PublicKey && grant.IsLive(timestamp) && grant.Subject == used.Subject && grant.Permissions.Contains(entry.PermissionAppend) &&
-			!slices.ContainsFunc(e.Events, func(event entry.Event) bool { return !grant.AllowsType(event.Type) })
+		return grant.IsLive(timestamp) && grant.Subject == used.Subject && grant.Permissions.Contains(entry.PermissionAppend) &&
+			!slices.ContainsFunc(e.Events, func(event entry.Event) bool { return !grant.AllowsType(event.Type) }) && isFromIssuerOf(state, &grant, &used)
+	})
+}
+
+// isFromIssuerOf reports whether grant was issued under an ancestor of used, or by the key that holds one.
+func isFromIssuerOf(state *verifier.Verifier, grant, used *verifier.Grant) bool {
+	renewer, _ := state.GetGrant(grant.Parent)
+	// A later rotation of renewer needs no consent of its new key.
+	hasPresentKeySigned := renewer.GetAssignedAt() < grant.Position
+	return grant.Parent == entry.RootGrant || slices.ContainsFunc(used.Issuers, func(issuer entry.Issuer) bool {
+		ancestor, _ := state.GetGrant(issuer.Grant)
+		return issuer.Grant == grant.Parent || hasPresentKeySigned && ancestor.PublicKey == renewer.PublicKey
 	})
 }
 

@@ -19,3 +19,31 @@ func TestOnlyTheIssuersKeyRenewsADisputedGrant(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalOfADisputedGrantDependsOnItsSigner(t *testing.T) {
+	const expiry = 1 << 55
+	renewal := entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend}
+	addBroker := func(log *logtest.Log, subject string) *logtest.Writer {
+		return log.Admin.Delegate(entry.Grant{Subject: subject, Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	}
+	for name, test := range map[string]struct {
+		issueRenewal func(log *logtest.Log, broker *logtest.Writer)
+		isExpected   bool
+	}{
+		"the issuer's ancestor":     {func(log *logtest.Log, _ *logtest.Writer) { log.Admin.Delegate(renewal) }, true},
+		"the issuer's second grant": {func(log *logtest.Log, _ *logtest.Writer) { addBroker(log, "broker").Delegate(renewal) }, true},
+		"a stranger who then rotates to the issuer's key": {func(log *logtest.Log, broker *logtest.Writer) {
+			stranger := addBroker(log, "stranger")
+			stranger.Delegate(renewal)
+			stranger.Rotate(stranger, broker.Signers[0])
+		}, false},
+	} {
+		log := logtest.NewLog(t)
+		broker := addBroker(log, "broker")
+		scanner := broker.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, ExpiresAt: expiry})
+		test.issueRenewal(log, broker)
+		if actual := hasRenewal(log.CopyVerifier(), &entry.Entry{Grant: scanner.Grant}, expiry+1); actual != test.isExpected {
+			t.Errorf("hasRenewal is %t after a grant from %s", actual, name)
+		}
+	}
+}
