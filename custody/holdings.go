@@ -90,8 +90,9 @@ func (s *holdingsScan) needsConfirmation(key string) bool {
 // ListCandidatesAfter is [ListHoldingsAfter] for the keys that may have a hand-over to party, or evicted links. What party
 // holds according to a [Merger] of several shards is among their candidates and the contents of those,
 // unless it depends on an expired row that is not among its shard's [ListIndexedKeys].
+// With an afterKey, the page also covers the candidates at minPosition.
 func ListCandidatesAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
-	return runScan(ctx, v, minPosition, &holdingsScan{shard: shard, party: party, afterKey: afterKey, maxCount: maxCount, listsCandidates: true})
+	return runScan(ctx, v, minPosition, &holdingsScan{shard: shard, party: party, afterKey: afterKey, maxCount: maxCount, listsCandidates: true, firstPagePosition: minPosition})
 }
 
 func runScan(ctx context.Context, v *view.View, minPosition uint64, scan *holdingsScan) (Holdings, error) {
@@ -129,6 +130,8 @@ type holdingsScan struct {
 	party, afterKey string
 	maxCount        int
 	listsCandidates bool
+	// firstPagePosition applies only if isLaterCandidatePage.
+	firstPagePosition uint64
 
 	// index is nil while the scan is stopped. It appends to changedKeys and removedKeys, never during a step.
 	index                    *index
@@ -212,8 +215,13 @@ func (s *holdingsScan) startPage() {
 	if s.listsCandidates || s.index.aliasCount != 0 {
 		s.pending = s.index.appendListed(s.pending, nil, formerHolderPrefix+s.party)
 	}
+	if s.isLaterCandidatePage() {
+		s.pending = s.index.appendListed(s.pending, nil, withdrawalTerm)
+	}
 	s.expandedParents, s.holderTimes, s.endKey = map[string]bool{}, map[string]int64{}, ""
 }
+
+func (s *holdingsScan) isLaterCandidatePage() bool { return s.listsCandidates && s.afterKey != "" }
 
 // listUncheckedChanges returns those of changedKeys that may have an expired row, or a new parent with one.
 // Neither their rows nor the history index then have all the facts that decide their holders.
@@ -312,6 +320,11 @@ func (s *holdingsScan) findPossession(rows *shardRows, key string, shipment *sta
 	for f := range shipment.facts.listFacts(handOver) {
 		if string(f.getValue()) == s.party {
 			return possession{f.getValue(), f.getOrder()}, false
+		}
+	}
+	for f := range shipment.facts.listFacts(withdrawal) {
+		if s.isLaterCandidatePage() && f.getOrder().getPosition() > s.firstPagePosition {
+			return possession{}, true
 		}
 	}
 	return possession{}, shipment.facts.getEvictedKinds() != 0

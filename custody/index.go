@@ -23,6 +23,8 @@ const (
 	evictedHolderPrefix = "b"
 	// anyHolderTerm lists the rows whose evicted links may give them or their children to any party.
 	anyHolderTerm = "e"
+	// withdrawalTerm lists the rows with an error declaration, which does not keep the withdrawn holder.
+	withdrawalTerm = "w"
 )
 
 // index lists each row under its own holder and under its past and present parents. A parent is
@@ -90,7 +92,9 @@ func (l *termList) hasTerm(term []byte, expectedIndex int) bool {
 func (l *termList) loadTerms(row *state) {
 	l.terms, l.buffer = l.terms[:0], l.buffer[:0]
 	needsHolder, hasEvicted := true, row.facts.getEvictedKinds() != 0
+	hasWithdrawal := false
 	for f := range row.facts.visitFacts {
+		hasWithdrawal = hasWithdrawal || f.getKind() == withdrawal
 		switch {
 		// A read at an earlier position needs the children whose packing was withdrawn since.
 		case f.startsLink(), f.getKind() == withdrawal:
@@ -105,6 +109,9 @@ func (l *termList) loadTerms(row *state) {
 				l.addTerm(evictedHolderPrefix, bucket)
 			}
 		}
+	}
+	if hasWithdrawal {
+		l.addTerm("", []byte(withdrawalTerm))
 	}
 	if hasEvicted && row.facts.hasEvictedLink() {
 		l.addTerm("", []byte(anyHolderTerm))

@@ -191,7 +191,7 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 		}
 		r.unpinPositions()
 	}
-	// A new hand-over removes no candidate, so later pages cover those at the position of the first.
+	// Later pages cover the candidates at the position of the first.
 	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (Holdings, error) {
 		return r.listShardKeys(ctx, query, party, "", 0, true)
 	})

@@ -1,0 +1,25 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/view/viewtest"
+)
+
+func TestLaterPageKeepsCandidateThatWasWithdrawnAfterTheFirst(t *testing.T) {
+	const handOver = `"type":"ObjectEvent","eventTime":"2020-01-01T00:00:00Z","bizStep":"receiving","destinationList":[{"type":"possessing_party","destination":"carrier"}]`
+	c := newTester(t)
+	for _, key := range []string{"box1", "box2", "box3"} {
+		c.Append(key, "receiving", "{"+handOver+"}")
+	}
+	position := c.Append("box3", "receiving", "{"+handOver+errorDeclaration+"}")
+	first := testutil.Must(ListCandidatesAfter(t.Context(), c.View, viewtest.Shard, "carrier", "", position, 1))
+	c.Append("box2", "receiving", "{"+handOver+errorDeclaration+"}")
+	c.requireHoldings("carrier", "box1")
+	second := testutil.Must(ListCandidatesAfter(t.Context(), c.View, viewtest.Shard, "carrier", first.Keys[0], first.Position, 10))
+	if !slices.Equal(second.Keys, []string{"box2"}) {
+		t.Errorf("the second page has %v, expected box2", second.Keys)
+	}
+}
