@@ -1,7 +1,9 @@
 package custody
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
@@ -14,6 +16,9 @@ type IndexedKeys struct {
 	Position uint64
 	// Keys are normalized and in no order. Other pages may repeat some.
 	Keys []string
+	// CandidateKeys are the parents in packings that were withdrawn after minPosition. They may have been
+	// ancestors there, so the caller must read their rows in every shard.
+	CandidateKeys []string
 	// NextPosition is the afterPosition of the next page, or 0 if there is none.
 	NextPosition uint64
 	// MayHaveExpiredRows reports that the shard's history may have other keys.
@@ -21,6 +26,7 @@ type IndexedKeys struct {
 }
 
 // ListIndexedKeys returns a page of about maxBytes, for the rows that were created after afterPosition.
+// Unless minPosition is 0, it omits the rows and packings after it, which the candidates at that position do not cover.
 // It waits and fails like [ListHoldingsAfter].
 func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, afterPosition, minPosition uint64, maxBytes int) (IndexedKeys, error) {
 	history, err := refreshHistory(ctx, v, shard, minPosition)
@@ -28,6 +34,7 @@ func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, a
 		return IndexedKeys{}, err
 	}
 	page, isListed, byteCount := IndexedKeys{NextPosition: afterPosition, MayHaveExpiredRows: history != nil}, map[string]bool{}, 0
+	maxPosition := cmp.Or(minPosition, math.MaxUint64)
 	var addKey func(rows *shardRows, key string)
 	addKey = func(rows *shardRows, key string) {
 		if key == "" || isListed[key] {
@@ -35,8 +42,11 @@ func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, a
 		}
 		page.Keys, isListed[key], byteCount = append(page.Keys, key), true, byteCount+len(key)
 		for f := range rows.getState(key).facts.visitFacts {
-			if f.startsLink() {
+			switch isLater := f.getOrder().getPosition() > maxPosition; {
+			case f.startsLink() && !isLater:
 				addKey(rows, string(f.getValue()))
+			case f.getKind() == withdrawal && isLater && len(f.getValue()) != 0:
+				page.CandidateKeys, byteCount = append(page.CandidateKeys, string(f.getValue())), byteCount+len(f.getValue())
 			}
 		}
 	}
@@ -51,6 +61,10 @@ func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, a
 		}
 		// A step ends between two entries, so that NextPosition skips no row.
 		for count := 0; len(creations) != 0 && (count < rowsPerStep || creations[0].Position == page.NextPosition); count++ {
+			if creations[0].Position > maxPosition {
+				page.NextPosition = 0
+				break
+			}
 			addKey(rows, epcis.NormalizeIdentifier(string(reader.GetByKeyHash(shard, creations[0].KeyHash).Key)))
 			page.NextPosition, creations = creations[0].Position, creations[1:]
 		}

@@ -23,3 +23,22 @@ func TestLaterPageKeepsCandidateThatWasWithdrawnAfterTheFirst(t *testing.T) {
 		t.Errorf("the second page has %v, expected box2", second.Keys)
 	}
 }
+
+func TestIndexedKeysAreThoseAtMinPosition(t *testing.T) {
+	c := newTester(t)
+	appendPacking := func(parent, members string) uint64 {
+		return c.Append("item", "packing", `{"eventTime":"2020-01-01T00:00:00Z",`+formatPacking("ADD", parent, "item")+members+`}`)
+	}
+	appendPacking("crate", "")
+	position := appendPacking("pallet", "")
+	c.Append("returned", "scanned", `{}`)
+	appendPacking("tote", "")
+	testutil.Must(c.View.Get(t.Context(), viewtest.Shard, nil, appendPacking("crate", errorDeclaration)))
+	page := testutil.Must(ListIndexedKeys(t.Context(), c.View, viewtest.Shard, 0, position, 1000))
+	if !slices.Equal(page.Keys, []string{"item", "pallet"}) || page.NextPosition != 0 {
+		t.Errorf("the page is %+v, expected only item and pallet", page)
+	}
+	if !slices.Equal(page.CandidateKeys, []string{"crate"}) {
+		t.Errorf("CandidateKeys = %v, expected crate", page.CandidateKeys)
+	}
+}

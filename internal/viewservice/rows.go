@@ -74,6 +74,9 @@ func (h handler) ListIndexedKeys(ctx context.Context, request *connect.Request[a
 	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.ListIndexedKeysResponse, error) {
 		page, err := custody.ListIndexedKeys(ctx, h.view, shard, request.Msg.AfterPosition, request.Msg.Query.MinPosition, maxIndexedKeyBytes)
 		response := &api.ListIndexedKeysResponse{Position: page.Position, NextPosition: page.NextPosition, MayHaveExpiredRows: page.MayHaveExpiredRows}
+		for _, key := range page.CandidateKeys {
+			response.CandidateKeys = append(response.CandidateKeys, []byte(key))
+		}
 		for _, key := range page.Keys {
 			response.Keys = append(response.Keys, []byte(key))
 		}

@@ -848,13 +848,16 @@ type ListIndexedKeysResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Normalized keys of rows in memory and of their ancestors, in no order, some perhaps repeated.
+	// Rows and packings after the query's min_position, unless that is 0, do not count.
 	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// 0 after the last key.
 	NextPosition uint64 `protobuf:"varint,3,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
 	// The shard is old enough for its history to have keys that it does not list.
 	MayHaveExpiredRows bool `protobuf:"varint,4,opt,name=may_have_expired_rows,json=mayHaveExpiredRows,proto3" json:"may_have_expired_rows,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Parents in packings that were withdrawn after min_position. Read their rows in every shard.
+	CandidateKeys [][]byte `protobuf:"bytes,5,rep,name=candidate_keys,json=candidateKeys,proto3" json:"candidate_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListIndexedKeysResponse) Reset() {
@@ -913,6 +916,13 @@ func (x *ListIndexedKeysResponse) GetMayHaveExpiredRows() bool {
 		return x.MayHaveExpiredRows
 	}
 	return false
+}
+
+func (x *ListIndexedKeysResponse) GetCandidateKeys() [][]byte {
+	if x != nil {
+		return x.CandidateKeys
+	}
+	return nil
 }
 
 type GetDigestRequest struct {
@@ -1267,12 +1277,13 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\x0ecandidate_keys\x18\x05 \x03(\fR\rcandidateKeys\"m\n" +
 	"\x16ListIndexedKeysRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12%\n" +
-	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\"\xa1\x01\n" +
+	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\"\xc8\x01\n" +
 	"\x17ListIndexedKeysResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
 	"\rnext_position\x18\x03 \x01(\x04R\fnextPosition\x121\n" +
-	"\x15may_have_expired_rows\x18\x04 \x01(\bR\x12mayHaveExpiredRows\"@\n" +
+	"\x15may_have_expired_rows\x18\x04 \x01(\bR\x12mayHaveExpiredRows\x12%\n" +
+	"\x0ecandidate_keys\x18\x05 \x03(\fR\rcandidateKeys\"@\n" +
 	"\x10GetDigestRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\"\x94\x01\n" +
 	"\x11GetDigestResponse\x12\x1a\n" +

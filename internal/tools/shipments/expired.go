@@ -38,29 +38,40 @@ func (r *Reader) findUnindexedKeys(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	allKeys, shardIndexes := map[string]bool{}, map[entry.ShardName]int{}
-	for index, keys := range keySets {
+	var candidates []string
+	for index, keySet := range keySets {
 		shardIndexes[r.Queries[index].Shard] = index
-		maps.Copy(allKeys, keys)
+		maps.Copy(allKeys, keySet.keys)
+		candidates = append(candidates, keySet.candidates...)
 	}
 	found, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
 		index := shardIndexes[query.Shard]
 		if !mayHaveExpired[index] {
 			return nil, nil
 		}
-		return r.findKeysWithEvents(ctx, query, slices.DeleteFunc(slices.Collect(maps.Keys(allKeys)), func(key string) bool { return keySets[index][key] }))
+		return r.findKeysWithEvents(ctx, query, slices.DeleteFunc(slices.Collect(maps.Keys(allKeys)), func(key string) bool { return keySets[index].keys[key] }))
 	})
-	return slices.Concat(found...), err
+	return append(slices.Concat(found...), candidates...), err
 }
 
-func (r *Reader) listIndexedKeys(ctx context.Context, query *viewservice.Query) (map[string]bool, error) {
-	keys := map[string]bool{}
+// indexedKeySet has the Keys and CandidateKeys of all pages of one shard's custody.IndexedKeys.
+type indexedKeySet struct {
+	keys       map[string]bool
+	candidates []string
+}
+
+func (r *Reader) listIndexedKeys(ctx context.Context, query *viewservice.Query) (indexedKeySet, error) {
+	keySet := indexedKeySet{keys: map[string]bool{}}
 	for afterPosition := uint64(0); ; {
 		response, err := r.Views.ListIndexedKeys(ctx, query, afterPosition)
 		for _, key := range response.GetKeys() {
-			keys[string(key)] = true
+			keySet.keys[string(key)] = true
+		}
+		for _, key := range response.GetCandidateKeys() {
+			keySet.candidates = append(keySet.candidates, string(key))
 		}
 		if afterPosition = response.GetNextPosition(); afterPosition == 0 {
-			return keys, err
+			return keySet, err
 		}
 	}
 }
