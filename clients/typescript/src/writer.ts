@@ -46,6 +46,12 @@ export function hasUsedSequence(result: AppendResult): boolean {
 /** A refusal on which a majority of the replicas agree. */
 class ConfirmedRefusal extends ChainlogError {}
 
+/** Reports whether the shard refused an entry because its grant has ended or its sequence number is taken. */
+function isStaleStateRefusal(error: ChainlogError): boolean {
+  const codes = ["sequence_conflict", "grant_expired", "grant_revoked", "unknown_grant", "wrong_key"];
+  return error instanceof ConfirmedRefusal && codes.includes(error.code);
+}
+
 /** Sends the same bytes to the shard's replicas until they are saved, a majority refuses them, or `signal` aborts. */
 export async function submitEntry(
   country: Country,
@@ -162,7 +168,7 @@ export class Writer {
       if (hasUsedSequence(result)) return result;
       this.grants = undefined;
       // Only a refused entry may be signed again. Its grant or sequence number may have been stale.
-      const isStale = usesCachedGrants || (result.outcome === "refused" && result.error.code === "sequence_conflict");
+      const isStale = usesCachedGrants || (result.outcome === "refused" && isStaleStateRefusal(result.error));
       if (result.outcome === "unknown" || !isStale || signal.aborted) return result;
     }
   }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { ChainlogError } from "../src/index.js";
+import { Endpoint } from "../src/transport.js";
 import { alterResponses, Cluster, getReceipt, SHARD } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -30,4 +31,21 @@ test("only a confirmed registry shows that a shard does not exist", async (conte
   });
   assert.ok((await client.getHead("nl/ams")).size >= 1n);
   await assert.rejects(client.getHead("nl/vli"), { name: ChainlogError.name, code: "unknown_shard" });
+});
+
+test("a new writer continues under a renewal if its grant ends after the query", async (context) => {
+  const { key, grant } = await cluster.createGrantedKey("renewed", "append", "--expires", "30d");
+  const holder = ["--public-key", key.publicKey.toString("hex"), "--subject", "renewed"];
+  await cluster.appendByCommand("grant", ...holder, "--allow", "append");
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  let revocation: Promise<number> | undefined;
+  async function callAfterRevocation(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+    if (call[0] === "AppendService/Append") {
+      await (revocation ??= cluster.appendByCommand("revoke", "--grant", String(grant)));
+    }
+    return callMethod.apply(this, call);
+  }
+  context.mock.method(Endpoint.prototype, "callMethod", callAfterRevocation);
+  const writer = cluster.createClient({ key }).createWriter(SHARD);
+  getReceipt(await writer.appendEvents([{ type: "gate_in", key: "box", payload: "{}" }]));
 });
