@@ -91,9 +91,9 @@ func (s *adminService) CreateCheckpoint(ctx context.Context, request *connect.Re
 			return nil, err
 		}
 	}
-	if err != nil || request.Msg.AfterPosition != 0 {
+	if isReader := err != nil; isReader || request.Msg.AfterPosition != 0 {
 		create = func(ctx context.Context) (shard.Receipt, error) {
-			return hosted.EnsureCheckpoint(ctx, request.Msg.AfterPosition)
+			return hosted.EnsureCheckpoint(ctx, request.Msg.AfterPosition, isReader)
 		}
 	}
 	receipt, err := create(ctx)

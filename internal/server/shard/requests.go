@@ -17,6 +17,12 @@ const minCheckpointInterval = time.Second
 // readers can cause. Each gets attestations of its own, so the sequence would never end.
 const maxIdleCheckpointCount = 4
 
+// Every replica keeps the state of each checkpoint, so those that readers cause have a budget. A larger state costs the burst.
+const (
+	readerStateBytesPerSecond = 16 << 10
+	readerStateBurstBytes     = 4 << 20
+)
+
 // answer is the result of a request other than an append. The request's tag is a chan answer.
 type answer struct {
 	Receipt
@@ -68,8 +74,8 @@ func (s *Runner) CreateCheckpoint(ctx context.Context) (Receipt, error) {
 
 // EnsureCheckpoint returns a checkpoint at or after every entry acknowledged before the call, or after
 // afterPosition if that is not 0. It appends at most one for each minCheckpointInterval, however many callers ask,
-// and returns the last one instead of exceeding maxIdleCheckpointCount.
-func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Receipt, error) {
+// and returns the last one instead of exceeding maxIdleCheckpointCount. With isReader, a new one needs the readers' budget.
+func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64, isReader bool) (Receipt, error) {
 	minPosition, err := s.ConfirmPosition(ctx)
 	if err != nil {
 		return Receipt{}, err
@@ -84,7 +90,9 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Re
 	position, err := s.store.FindCheckpoint(s.applied.Load().Position)
 	isAtLimit := false
 	if err == nil && position < minPosition {
-		isAtLimit, err = s.isAtIdleCheckpointLimit()
+		if isAtLimit, err = s.isAtIdleCheckpointLimit(); err == nil && !isAtLimit && isReader && !s.name.IsRegistry() {
+			err = s.chargeReaderCheckpoint(position)
+		}
 	}
 	if err == nil && position < minPosition && !isAtLimit || errors.Is(err, storage.ErrNotStored) {
 		defer time.AfterFunc(minCheckpointInterval, releaseSlot)
@@ -96,6 +104,18 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (Re
 	}
 	chainHash, err := s.store.GetChainHash(position)
 	return Receipt{position, chainHash}, err
+}
+
+// chargeReaderCheckpoint takes the size of the state of the checkpoint at lastPosition from the readers' budget.
+func (s *Runner) chargeReaderCheckpoint(lastPosition uint64) error {
+	// An offset above 0 reads only the size. A missing or damaged state costs nothing, but only once.
+	_, stateBytes, _ := s.store.ReadCheckpointPart(lastPosition, 1, 1)
+	cost := int(min(stateBytes, readerStateBurstBytes))
+	if !s.status.Load().IsLeader || s.readerStateBudget.AllowN(time.Now(), cost) {
+		return nil
+	}
+	return entry.Errorf(entry.CodeOverloaded, "readers have used their budget for checkpoints of shard %s, whose state has %d bytes; try again in %d s, or use a key with the attest or configure permission",
+		s.name, stateBytes, (cost-int(s.readerStateBudget.Tokens()))/readerStateBytesPerSecond+1)
 }
 
 // isAtIdleCheckpointLimit reports whether the log ends with only attestations and more than maxIdleCheckpointCount checkpoints.

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -149,8 +150,9 @@ type Runner struct {
 	restrictions restrictionTracker
 
 	// checkpointSlot is held while a reader's checkpoint is appended, and for a while after.
-	checkpointSlot *semaphore.Weighted
-	problems       problemSet
+	checkpointSlot    *semaphore.Weighted
+	readerStateBudget *rate.Limiter
+	problems          problemSet
 }
 
 // Receipt is a position and its chain hash.
@@ -168,8 +170,8 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s := &Runner{
 		peerDirectory: peerDirectory{env, definition.Name}, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:         env.Logger.With("shard", definition.Name),
-		checkpointSlot: semaphore.NewWeighted(1),
-		lacksHistory:   wait.NewSignal(),
+		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: rate.NewLimiter(readerStateBytesPerSecond, readerStateBurstBytes),
+		lacksHistory: wait.NewSignal(),
 	}
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
 	s.ctx, s.cancel = context.WithCancel(context.Background())
