@@ -7,5 +7,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Registry | A node judges `configure` by its own clock until a majority has answered once. It has no better clock then, and a refusal would prevent `recover`. |
 | Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
-| Moves | A recovery returns to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
+| Moves | A recovery of the registry, or during a rollback, can return to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |

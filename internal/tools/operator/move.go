@@ -355,10 +355,14 @@ func (s *clusterState) planRollback(shard registry.ShardDefinition) ([]entry.Cha
 	if status.findReplica(move.To).isVoting() && status.findReplica(move.From).State == StateUnreachable {
 		return nil, newUnsafeChangeError("the replica of %s on %s already votes, and %s does not answer; finish with 'chainlog shard move %s'", shard.Name, move.To, move.From, shard.Name)
 	}
+	return status.listRollbackChanges(openSets), nil
+}
+
+func (s *ShardStatus) listRollbackChanges(openSets []registry.ReplicaSet) []entry.Change {
 	return []entry.Change{
-		status.endOlderSet(openSets),
-		entry.AddReplicaSet{Shard: shard.Name, Nodes: openSets[0].Nodes, StartPosition: openSets[1].StartPosition},
-	}, nil
+		s.endOlderSet(openSets),
+		entry.AddReplicaSet{Shard: s.Shard, Nodes: openSets[0].Nodes, StartPosition: openSets[1].StartPosition},
+	}
 }
 
 // findReplica returns the replica on the named node, or the zero value.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,9 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 	if err := o.waitForUnlistedSeeds(ctx, options); err != nil {
 		return "", fmt.Errorf("recover %s: %w", name, err)
 	}
+	if err := o.rollBackMoveToLostNodes(ctx, status, options.LostNodes); err != nil {
+		return "", fmt.Errorf("recover %s: cancel its move, which needs a leader of %s: %w", name, entry.GetRegistryName(o.Country), err)
+	}
 	candidates, err := o.listRecoveryCandidates(ctx, status)
 	if err != nil {
 		return "", err
@@ -86,6 +90,36 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		return "", fmt.Errorf("recover %s: %w", name, errors.Join(err, exclusions))
 	}
 	return nodeName, nil
+}
+
+// rollBackMoveToLostNodes starts the rollback of an open move if lostNodes leave only its old set a majority. The recovered
+// shard signs heads with the nodes of that set, and a command that saw the new set active may still be about to end it.
+func (o *Operator) rollBackMoveToLostNodes(ctx context.Context, status ShardStatus, lostNodes []string) error {
+	state, err := o.Client.GetCachedRegistry(ctx, o.Country)
+	if err != nil {
+		return err
+	}
+	shard, _ := state.GetShard(status.Shard)
+	openSets := shard.ListOpenSets()
+	if len(openSets) < 2 || isRollingBack(shard) || shard.Name.IsRegistry() {
+		return nil
+	}
+	answeringOldCount, remainingNewCount := 0, len(openSets[1].Nodes)
+	for _, replica := range status.Replicas {
+		if replica.report != nil && slices.Contains(openSets[0].Nodes, replica.node.Number) {
+			answeringOldCount++
+		}
+		if replica.report == nil && slices.Contains(lostNodes, replica.Name) && slices.Contains(openSets[1].Nodes, replica.node.Number) {
+			remainingNewCount--
+		}
+	}
+	if answeringOldCount <= len(openSets[0].Nodes)/2 || remainingNewCount > len(openSets[1].Nodes)/2 {
+		return nil
+	}
+	if isApplied, err := o.changeSets(ctx, shard, status.listRollbackChanges(openSets)...); !isApplied {
+		return cmp.Or(err, newUnsafeChangeError("another command has ended the move; run recover again"))
+	}
+	return nil
 }
 
 // recoverFromDamagedStore asks each of candidates that reports a damaged store. It returns the node that resumed the shard, or their refusals.
