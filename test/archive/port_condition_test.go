@@ -36,7 +36,9 @@ func TestConditionOfPortWhileTheStoreIsDown(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
 
 	testutil.Must(cluster.Client.ResolveCondition(t.Context(), "nl/ams", []byte("absent"), 0))
-	_, countryErr := cluster.Client.ResolveCondition(t.Context(), "nl/ams", []byte("box"), countryPosition)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, countryErr := cluster.Client.ResolveCondition(ctx, "nl/ams", []byte("box"), countryPosition)
 	testutil.RequireNoError(t, countryErr)
 
 	writer, claim, position := cluster.Client.NewWriter("nl/ams", client.WriterOptions{}), entry.NewEvent("claimed", []byte("box"), nil), appendScan()
