@@ -34,6 +34,9 @@ func TestReplicaOutsideTheAllowlistAndItsRegisteredAddressGetsNoRecords(t *testi
 	if received := outside.getStatus(testShard).GetPosition(); received >= position {
 		t.Fatalf("the replica outside the allowlist is at position %d, expected less than %d", received, position)
 	}
+	hasProblem := func() bool { return leader.running.health.hasProblem("network_not_allowed") }
+	testutil.WaitUntil(t, "the leader reports the allowlist", hasProblem)
 	c.changeRegistry(entry.SetNetworks{})
+	testutil.WaitUntil(t, "the problem is resolved", func() bool { return !hasProblem() })
 	outside.waitForStatus(t, "the replica catches up", func(status *api.ShardStatus) bool { return status.GetPosition() >= position+10 })
 }

@@ -36,6 +36,7 @@ const (
 	problemCertificate         = "certificate"
 	problemDuplicateNode       = "duplicate_node"
 	problemFormerReplicaFork   = "former_replica_fork"
+	problemNetworkNotAllowed   = "network_not_allowed"
 	problemNodeRemoved         = "node_removed"
 	problemObjectUnknown       = "object_unknown"
 	problemLogErasureOverdue   = "log_erasure_overdue"
@@ -52,6 +53,7 @@ var remedies = map[string]string{
 	problemCertificate:         "write a certificate of the node's key, from a CA of the registry, to certificate_file; no restart is needed",
 	problemDuplicateNode:       "stop the process that does not run at that node's address in the registry",
 	problemFormerReplicaFork:   "the shard was recovered without records that this node keeps; save this disk and replace it",
+	problemNetworkNotAllowed:   "add that address to the allowlist with `chainlog network set`",
 	problemNodeRemoved:         "stop this node and delete its data_directory",
 	problemObjectUnknown:       "no erasure reaches them; if a restore lost that shard, move or delete them",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
@@ -118,6 +120,7 @@ func (n *Node) runHealthChecks(ctx context.Context) error {
 		case <-diskTicker.C:
 			n.checkDisk()
 			n.checkDuplicatePeers()
+			n.health.recordProblem(n.logger, problemNetworkNotAllowed, n.checkPeerAddresses())
 			n.recordBootTime()
 			if !hasBeenReady && n.checkReadiness() == nil {
 				hasBeenReady = true

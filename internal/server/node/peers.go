@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -71,6 +72,18 @@ func (n *Node) requestResend(from replica.NodeID) {
 // always pass, so that a mistaken allowlist can be corrected.
 func (n *Node) allowsGroup(group uint64, address netip.Addr) bool {
 	return group == 0 || n.env.AllowsAddress(address) || group == shard.ComputeGroup(getRegistryID(n.env.GetRegistry()))
+}
+
+// checkPeerAddresses fails if the allowlist keeps a shard's messages from one of its replicas.
+func (n *Node) checkPeerAddresses() error {
+	for _, hosted := range n.listShards() {
+		for _, node := range n.registry.GetVersion().ListReplicaNodes(hosted.GetName()) {
+			if address, isRefused := n.env.Network.FindRefusedAddress(node.Number, hosted.GetGroup()); isRefused {
+				return fmt.Errorf("node %s has address %s, which is outside the allowlist, so it cannot replicate shard %s", node.Name, address, hosted.GetName())
+			}
+		}
+	}
+	return nil
 }
 
 // peerHandler is a Node as a peer.Handler.

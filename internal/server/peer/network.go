@@ -184,6 +184,16 @@ func (n *Network) Send(peer uint16, message Message) {
 	}
 }
 
+// FindRefusedAddress returns the address of peer's connection if AllowsGroup keeps the messages of group from it.
+func (n *Network) FindRefusedAddress(peer uint16, group uint64) (netip.Addr, bool) {
+	if target := (*n.links.Load())[peer]; target != nil {
+		if queue := target.queue.Load(); queue != nil && !n.isAllowed(target, queue.conn, group) {
+			return queue.conn.Peer.Address, true
+		}
+	}
+	return netip.Addr{}, false
+}
+
 func (n *Network) isAllowed(target *link, conn *transport.Conn, group uint64) bool {
 	return n.AllowsGroup == nil || conn.Peer.Address.Unmap() == target.registeredIP || n.AllowsGroup(group, conn.Peer.Address)
 }
