@@ -19,3 +19,8 @@ then failed, and a Raft follower acknowledges an entry only with all earlier one
 |---|---|
 | Skip the lag, and start from the leader's position | Without a complete majority of peers, such skips [have lost receipts](skips-delete-acknowledged-records.md). |
 | Refuse events once any follower is full | One failed replica would stop the shard. |
+
+A later analysis, without code, found no safe fix within Raft. A receipt needs the full follower's acknowledgement, since the third replica is down. That
+acknowledgement stands for all earlier entries, which do not fit. If the follower gives it without them, its log is the most recent one after the loss of the
+leader's disk, so only it can be elected, and it cannot supply the entries that the third replica has yet to commit. One lost disk could then lose receipts. Only a protocol
+whose logs have holes, and whose elections merge them, avoids that.

@@ -11,3 +11,6 @@
 **Test.** `TestDamagedSegmentHeaderIsRepairedWithoutAnotherCopy`.
 
 **Cost.** A start reads the registry once more.
+
+**Not changed.** One flipped bit in the copy's `.signers` file still makes a start delete the copy, as a test confirmed. That file holds part of each record, so the copy
+no longer verifies, as after any damaged record. The node reads it again from its own replica or from another node.

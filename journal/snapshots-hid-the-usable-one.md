@@ -6,3 +6,4 @@
 - **Fix:** It counts deleted manifests for each single attester, and for all others together.
 - **Test:** `TestListingReachesTheUsableSnapshotBehindThoseOfOneAttester`.
 - **Cost:** Up to six more requests for each attester.
+- **Limit:** Each attested view version costs a request to the replicas. An unfiltered listing took 4.7 s for 2,000 versions and 41 s for 20,000; one for another view's name took 0.3 s.
