@@ -149,3 +149,25 @@ func TestCountryResumesFromABackupThatPredatesItsCA(t *testing.T) {
 	})
 	requireReceiptsInLog(t, cluster, receipts)
 }
+
+func TestCountryResumesFromABackupThatPredatesTheOperatorKey(t *testing.T) {
+	t.Parallel()
+	cluster, directory, proposal := harness.StartCluster(t, devcluster.Options{}), filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "rotation.json")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	keyFile, publicKey := generateKey(t)
+	cluster.MustRun("", "rotate", "nl/*", "--grant", "1", "--new-public-key", publicKey, "--prepare", proposal)
+	for _, name := range []string{"root-1.key", "root-2.key"} {
+		cluster.MustRun("", "sign", proposal, "--key-file", filepath.Join(cluster.Directory, name))
+	}
+	cluster.MustRun("", "submit", proposal, "--key-file", keyFile)
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.GetNode("nl-2"), directory)
+	cluster.MustStart(cluster.Nodes...)
+	heads := filepath.Join(directory, "heads")
+	waitForRecoverRefusal(t, cluster, "the key_file of node", "nl/_registry", "--head", heads, "--key-file", keyFile)
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", heads, "--key-file", filepath.Join(cluster.Directory, "nl", "nl-2", "node.key")).ExitCode == 0
+	})
+	cluster.MustRun("", "submit", proposal, "--key-file", keyFile)
+	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/rtm", "--key-file", keyFile)
+}

@@ -42,6 +42,22 @@ func (s *adminService) authorizeOperator(ctx context.Context, name string, shard
 	return hosted, hosted.Authorize(caller, shardPermissions[len(shardPermissions)-1])
 }
 
+// authorizeRecovery is authorizeOperator that also accepts this node's own key, whose holder controls
+// the replica anyway. A registry without a leader cannot grant `configure` to a new key.
+func (s *adminService) authorizeRecovery(ctx context.Context, name string) (*hostedShard, error) {
+	hosted, err := s.authorizeOperator(ctx, name)
+	switch key := transport.GetPeer(ctx).PublicKey; {
+	case hosted == nil || err == nil:
+	case key == s.credentials.signer.GetPublicKey():
+		err = hosted.CheckNetwork(transport.GetPeer(ctx))
+	case (*Node)(s).mayRecoverWithoutRegistryCopy(hosted, key):
+		err = nil
+	case entry.GetCode(err) == entry.CodePermissionDenied:
+		err = entry.Errorf(entry.CodePermissionDenied, "%s, or if the registry has no leader give the key_file of node %s as --key-file", entry.AsError(err).Message, s.config.Name)
+	}
+	return hosted, err
+}
+
 // GetStatus implements apiconnect.AdminServiceHandler.
 func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
 	n := (*Node)(s)
@@ -111,8 +127,8 @@ func (s *adminService) Compact(ctx context.Context, request *connect.Request[api
 
 // Recover implements apiconnect.AdminServiceHandler.
 func (s *adminService) Recover(ctx context.Context, request *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error) {
-	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard)
-	if err != nil && (hosted == nil || !(*Node)(s).mayRecoverWithoutRegistryCopy(hosted, transport.GetPeer(ctx).PublicKey)) {
+	hosted, err := s.authorizeRecovery(ctx, request.Msg.Shard)
+	if err != nil {
 		return nil, err
 	}
 	previousState := hosted.GetStatus().State

@@ -13,7 +13,7 @@ const grantPageBytes = 2 << 20
 
 // ListLiveGrants implements apiconnect.AdminServiceHandler.
 func (s *adminService) ListLiveGrants(ctx context.Context, request *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error) {
-	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard)
+	hosted, err := s.authorizeRecovery(ctx, request.Msg.Shard)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,13 @@ func TestOnlyAnOperatorOfTheGenesisRecoversALostRegistry(t *testing.T) {
 		_, err := call(only, signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(shard), AcceptLossAfter: new(uint64(0))})
 		return err
 	}
-	testutil.RequireCode(t, requestRecovery(only.running.credentials.signer, name), entry.CodePermissionDenied)
+	testutil.RequireCode(t, requestRecovery(entry.GenerateSigner(), name), entry.CodePermissionDenied)
 	testutil.RequireCode(t, requestRecovery(c.admin, testShard), entry.CodePermissionDenied)
 	testutil.RequireNoError(t, requestRecovery(c.admin, name))
+}
+
+func TestNodeKeyStartsNoRecoveryOnAnotherNode(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	_, err := call(c.nodes[0], c.nodes[1].running.credentials.signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(testShard)})
+	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 }

@@ -154,6 +154,7 @@ func excludeUnsafeCandidates(candidates []ReplicaStatus, lostNodes []string) (sa
 }
 
 // listRecoveryCandidates returns status.Replicas, followed by the former replicas that their nodes still hold.
+// If the Client has the key of one of those nodes, which no other accepts, it returns only that one.
 func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatus) ([]ReplicaStatus, error) {
 	state, err := o.Client.GetCachedRegistry(ctx, o.Country)
 	if err != nil {
@@ -165,6 +166,11 @@ func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatu
 	for _, node := range nodes {
 		if report := findShardReport(cluster.reports[node.Number], status.Shard); report != nil {
 			candidates = append(candidates, ReplicaStatus{Name: node.Name, State: report.State, node: node, report: report})
+		}
+	}
+	if signer := o.Client.GetSigner(); signer != nil {
+		if index := slices.IndexFunc(candidates, func(candidate ReplicaStatus) bool { return candidate.node.PublicKey == signer.GetPublicKey() }); index >= 0 {
+			return candidates[index : index+1], nil
 		}
 	}
 	return candidates, nil
