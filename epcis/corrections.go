@@ -13,20 +13,27 @@ type copyIdentity struct {
 	fingerprint uint64
 }
 
-// validateCorrections refuses a hand-over that the declaration of another event would withdraw under one of its keys.
+// validateCorrections refuses a hand-over that the declaration of another event would withdraw under one of its keys,
+// or that its own declaration would miss there.
 // A copy for a business transaction lacks the other transactions, so only an eventID tells such events apart.
 func (document *Document) validateCorrections() error {
-	declarationIndexes, isWithdrawn := map[copyIdentity]int{}, map[uint64]bool{}
+	declarationIndexes, ownDeclarationIndexes := map[copyIdentity]int{}, map[uint64]int{}
 	for index, event := range document.events {
 		if gjson.GetBytes(event, "errorDeclaration").IsObject() {
 			for identity, eventFingerprint := range document.listTransactionHandOvers(index) {
-				declarationIndexes[identity], isWithdrawn[eventFingerprint] = index, true
+				declarationIndexes[identity], ownDeclarationIndexes[eventFingerprint] = index, index
 			}
 		}
 	}
 	for index := 0; index < len(document.events) && len(declarationIndexes) > 0; index++ {
 		for identity, eventFingerprint := range document.listTransactionHandOvers(index) {
-			if declarationIndex, found := declarationIndexes[identity]; found && !isWithdrawn[eventFingerprint] {
+			declarationIndex, found := declarationIndexes[identity]
+			ownIndex, isWithdrawn := ownDeclarationIndexes[eventFingerprint]
+			if isWithdrawn && !found {
+				return fmt.Errorf("event %d of eventList: under key %.80q, the errorDeclaration of event %d would miss it; start both bizTransactionLists with the same transaction",
+					index+1, identity.key, ownIndex+1)
+			}
+			if found && !isWithdrawn {
 				return fmt.Errorf("event %d of eventList: under key %.80q, the errorDeclaration of event %d would withdraw it too, because they differ only in bizTransactionList; give event %d an eventID",
 					index+1, identity.key, declarationIndex+1, index+1)
 			}

@@ -89,6 +89,10 @@ func TestCorrectionThatItsDeclarationWouldWithdrawIsRefused(t *testing.T) {
 		"correction first":     {[]string{correction, declaration}, `event 1 of eventList: under key "urn:b"`},
 		"one transaction":      {[]string{declaration, formatEvent("", "urn:c")}, `event 2 of eventList: under key "urn:c"`},
 		"longer list":          {[]string{formatEvent(declared, "urn:b"), correction}, `event 2 of eventList: under key "urn:b"`},
+		"other order":          {[]string{original, formatEvent(declared, "urn:c", "urn:b", "urn:a")}, `event 1 of eventList: under key "urn:a", the errorDeclaration of event 2 would miss`},
+		"both orders":          {events: []string{original, declaration, formatEvent(declared, "urn:c", "urn:b", "urn:a")}},
+		"same first key":       {events: []string{original, formatEvent(declared, "urn:a", "urn:c", "urn:b")}},
+		"other order with ID":  {events: []string{formatEvent(`"eventID":"urn:e",`, "urn:a", "urn:b"), formatEvent(`"eventID":"urn:e",`+declared, "urn:b", "urn:a")}},
 		"only a withdrawal":    {events: []string{original, declaration}},
 		"no declaration":       {events: []string{original, correction}},
 		"withdrawn correction": {events: []string{declaration, correction, formatEvent(declared, "urn:a", "urn:b")}},
@@ -99,4 +103,17 @@ func TestCorrectionThatItsDeclarationWouldWithdrawIsRefused(t *testing.T) {
 			t.Errorf("%s: the error is %v, expected %q", name, err, test.expectedError)
 		}
 	}
+}
+
+func TestOrderOfBusinessTransactionsChangesNoCopysFingerprint(t *testing.T) {
+	getFingerprint := func(index int, first, second string) uint64 {
+		event := mapEventMembers(t, `"type":"ObjectEvent","action":"OBSERVE","epcList":[],"bizTransactionList":[{"bizTransaction":"`+first+`"},{"bizTransaction":"`+second+`"}]`)[index]
+		facts, _ := ParseFacts([]byte(event.Key), event.Payload)
+		return facts.Fingerprint
+	}
+	var err error
+	if getFingerprint(0, "urn:a", "urn:b") != getFingerprint(1, "urn:b", "urn:a") {
+		err = errors.New("the fingerprint under urn:a depends on the order")
+	}
+	testutil.ExpectFailure(t, "depends on the order", err)
 }
