@@ -91,11 +91,8 @@ func (app *application) runErase(command *cobra.Command, pattern string, options
 	if err != nil {
 		return err
 	}
-	// A failed search must not prevent the erasure of the known spellings. Erasing needs no read permission.
+	// A failed search must not prevent the erasure of the known spellings.
 	unlisted, searchErr := app.findUnlistedSpellings(ctx, shards, nil, keys)
-	if entry.GetCode(searchErr) == entry.CodePermissionDenied {
-		searchErr = nil
-	}
 	spellings := erasure.ListSpellings(slices.Concat(keys, links, unlisted))
 	planErrors := make([]error, len(shards))
 	plans := client.MapShards(shards, func(shard entry.ShardName) erasure.Plan {
@@ -121,7 +118,7 @@ func (app *application) runErase(command *cobra.Command, pattern string, options
 	if err := app.applyErasure(ctx, shards, plans, options); err != nil || searchErr == nil {
 		return err
 	}
-	return fmt.Errorf("the erasure may be incomplete, so repeat it: %w", searchErr)
+	return fmt.Errorf("the erasure may be incomplete, so repeat it once this is fixed: %w", searchErr)
 }
 
 func (app *application) eraseEvent(ctx context.Context, shardText string, options eraseOptions) error {
