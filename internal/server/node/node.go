@@ -32,6 +32,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/server/witness"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -217,6 +218,8 @@ func (n *Node) openFiles(ctx context.Context) error {
 	n.env.Store, err = storage.Open(filepath.Join(n.config.DataDirectory, storageDirectory), storage.Options{
 		Logger: n.logger, MaintenanceBytesPerSecond: int(n.config.BackgroundBytesPerSecond),
 		Objects: objects, LocalHistoryBytes: n.config.LocalHistoryBytes,
+		ReserveBytes: cmp.Or(n.config.ReserveBytes, wal.DefaultReserveBytes),
+		GetFreeBytes: func() (int64, error) { return fileutil.GetFreeBytes(n.config.DataDirectory) },
 	})
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)

@@ -15,7 +15,7 @@ type EraseMethod int
 // The erase methods. journal/compaction.md compares them.
 const (
 	// EraseAutomatically erases in place until more than 1/16 of a segment would
-	// be wasted, and then rewrites it.
+	// be wasted, and then rewrites it if the disk has room.
 	EraseAutomatically EraseMethod = iota
 	// EraseByRewrite always rewrites. It frees every erased byte at once, but writes
 	// a whole segment for one event. Use it with a FileStore that cannot overwrite.
@@ -28,6 +28,8 @@ const (
 const (
 	maxWasteDivisor = 16
 	maxJournalBytes = 16 << 20
+	// lowSpaceJournalBytes replaces maxJournalBytes once a rewrite has found no space.
+	lowSpaceJournalBytes = 1 << 20
 )
 
 // CompactionStats describes the work of one Compact call.
@@ -128,8 +130,11 @@ func (l *recordLog) listCandidatePositions(number uint64, offsets []uint16) []ui
 	return slices.Compact(positions)
 }
 
-// errRewriteIsBetter ends planPatches when the segment should be rewritten.
-var errRewriteIsBetter = errors.New("the segment should be rewritten")
+// These errors end planPatches.
+var (
+	errRewriteIsBetter   = errors.New("the segment should be rewritten")
+	errRewriteIsRequired = errors.New("the segment must be rewritten")
+)
 
 // compactSegment erases the covered bodies at the sorted positions of one segment.
 func (c *compaction) compactSegment(ctx context.Context, positions []uint64) error {
@@ -143,10 +148,17 @@ func (c *compaction) compactSegment(ctx context.Context, positions []uint64) err
 	if c.log.isEvicted(source.first) {
 		return nil
 	}
-	for len(positions) > 0 {
-		patches, remaining, err := c.planPatches(ctx, source, positions)
-		if errors.Is(err, errRewriteIsBetter) {
+	for isSpaceLow := false; len(positions) > 0; {
+		patches, remaining, err := c.planPatches(ctx, source, positions, isSpaceLow)
+		if errors.Is(err, errRewriteIsRequired) {
 			return c.rewrite(ctx, source, positions)
+		}
+		if errors.Is(err, errRewriteIsBetter) {
+			err = c.log.runWithRewriteSpace(source, c.log.store.options.ReserveBytes, func() error { return c.rewrite(ctx, source, positions) })
+			if isSpaceLow = errors.Is(err, ErrNoSpace); isSpaceLow {
+				continue
+			}
+			return err
 		}
 		if err != nil || len(patches) == 0 {
 			return err
@@ -177,9 +189,8 @@ func countPatchBytes(patches []patch) int64 {
 	return byteCount
 }
 
-// getWasteLimit returns the wasted bytes of source, and the number above which it is rewritten.
-func (c *compaction) getWasteLimit(source segment) (wastedBytes, limit int64, err error) {
-	l := c.log
+// measureSlots returns the wasted bytes of source, and the end of its last written slot.
+func (l *recordLog) measureSlots(source segment) (wastedBytes, totalBytes int64, err error) {
 	stored, err := l.codec.readHeader(l.files, source, recordsSuffix, magicRecords)
 	if err != nil {
 		return 0, 0, err
@@ -189,21 +200,25 @@ func (c *compaction) getWasteLimit(source segment) (wastedBytes, limit int64, er
 	if err != nil {
 		return 0, 0, err
 	}
-	return int64(stored), rows[0].slotEnd / maxWasteDivisor, nil
+	return int64(stored), rows[0].slotEnd, nil
 }
 
 // planPatches returns the patches, the header's first, that erase a prefix of
 // positions within maxJournalBytes, and the other positions.
-func (c *compaction) planPatches(ctx context.Context, source segment, positions []uint64) (patches []patch, remaining []uint64, err error) {
+func (c *compaction) planPatches(ctx context.Context, source segment, positions []uint64, isSpaceLow bool) (patches []patch, remaining []uint64, err error) {
 	l, method := c.log, c.log.store.options.EraseMethod
-	wastedBytes, wasteLimit, err := c.getWasteLimit(source)
+	wastedBytes, totalBytes, err := l.measureSlots(source)
 	if err != nil {
 		return nil, nil, err
+	}
+	journalLimit := maxJournalBytes
+	if isSpaceLow {
+		method, journalLimit = EraseInPlace, lowSpaceJournalBytes
 	}
 	batch := readBatchPool.Get().(*readBatch)
 	defer readBatchPool.Put(batch)
 	patches = []patch{{Size: headerBytes}}
-	for journalBytes := 0; len(positions) > 0 && journalBytes < maxJournalBytes; {
+	for journalBytes := 0; len(positions) > 0 && journalBytes < journalLimit; {
 		from, to := positions[0], findSpanEnd(positions)
 		if err := l.readFiles(batch, from, to, maxBatchBytes); err != nil {
 			return nil, nil, err
@@ -220,7 +235,9 @@ func (c *compaction) planPatches(ctx context.Context, source segment, positions 
 			}
 			frame := l.codec.appendFrame(nil, &stored.Record, stored.isRejected, stored.signerNumber)
 			wastedBytes += int64(max(0, stored.frameBytes-len(frame)))
-			if method == EraseByRewrite || len(frame) > len(stored.slot) || (method == EraseAutomatically && wastedBytes > wasteLimit) {
+			if method == EraseByRewrite || len(frame) > len(stored.slot) {
+				return nil, nil, errRewriteIsRequired
+			} else if method == EraseAutomatically && wastedBytes > totalBytes/maxWasteDivisor {
 				return nil, nil, errRewriteIsBetter
 			}
 			patches = append(patches, patch{Offset: stored.slotEnd - int64(len(stored.slot)), Size: len(stored.slot), Data: frame})

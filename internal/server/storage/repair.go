@@ -228,7 +228,12 @@ func (r *repair) rewriteSegments(ctx context.Context, positions Range, batches i
 		return nil
 	}
 	for next := positions.From; next <= positions.To; next = r.log.getSegment(next).last + 1 {
-		if _, err := r.log.rewriteSegment(ctx, r.log.getSegment(next), replaceSlot); err != nil {
+		source := r.log.getSegment(next)
+		err := r.log.runWithRewriteSpace(source, 0, func() error {
+			_, err := r.log.rewriteSegment(ctx, source, replaceSlot)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 )
 
 // slotRewriter appends the new slot of stored to output and finishes it.
@@ -21,6 +22,22 @@ func (f *logFiles) copySlot(output *chunk, stored *storedRecord) error {
 	output.slots = append(output.slots, slot...)
 	output.finishSlot(stored.chainHash)
 	return nil
+}
+
+// runWithRewriteSpace calls rewrite if a second copy of source leaves keptBytes free beside the other
+// rewrites, and otherwise fails with ErrNoSpace. A size that cannot be read prevents nothing.
+func (l *recordLog) runWithRewriteSpace(source segment, keptBytes int64, rewrite func() error) error {
+	if l.store.options.GetFreeBytes == nil {
+		return rewrite()
+	}
+	wastedBytes, totalBytes, _ := l.measureSlots(source)
+	copyBytes := max(totalBytes-wastedBytes, 0)
+	claimedBytes := l.store.rewriteBytes.Add(copyBytes)
+	defer l.store.rewriteBytes.Add(-copyBytes)
+	if freeBytes, err := l.store.options.GetFreeBytes(); err == nil && freeBytes-claimedBytes < keptBytes {
+		return fmt.Errorf("a rewrite of %s needs %d bytes, and %d are free: %w", source.name, copyBytes, freeBytes, ErrNoSpace)
+	}
+	return rewrite()
 }
 
 // rewriteSegment atomically replaces the files of source, with rewrite applied to

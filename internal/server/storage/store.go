@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -45,6 +46,9 @@ type Options struct {
 	// repair and backfill, summed over all shards.
 	MaintenanceBytesPerSecond int
 	EraseMethod               EraseMethod
+	// GetFreeBytes returns the free space of the disk. The default is unlimited. An optional rewrite leaves ReserveBytes of it.
+	GetFreeBytes func() (int64, error)
+	ReserveBytes int64
 	// Files replaces the local directory for everything but the indexes.
 	Files FileStore
 	// Objects, if set, takes sealed segments from each shard's Archiver, which then evicts the oldest
@@ -67,6 +71,8 @@ type Store struct {
 	lock               io.Closer
 	maintenanceLimiter *rate.Limiter
 	objectCache        objectCache
+	// rewriteBytes is the space that the rewrites in progress have claimed.
+	rewriteBytes atomic.Int64
 	// directWriter is shared, so that at most one write of records precedes the write-ahead log's in the device's queue.
 	directWriter fileutil.DirectWriter
 

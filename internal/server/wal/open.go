@@ -10,6 +10,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
+// DefaultReserveBytes is the default of Options.ReserveBytes.
+const DefaultReserveBytes = 256 << 20
+
 // Options configures a Log.
 type Options struct {
 	// MarkerPath is the file of the restart marker. It is required, and belongs on a tmpfs outside
@@ -42,7 +45,7 @@ func openLog(d disk, options Options, replay ReplayFunc) (*Log, Report, error) {
 		return nil, Report{}, errors.New("wal: Options.MarkerPath is empty")
 	}
 	options.MaxFileSize = roundUpToBlock(cmp.Or(options.MaxFileSize, 64<<20))
-	options.ReserveBytes = cmp.Or(options.ReserveBytes, 256<<20)
+	options.ReserveBytes = cmp.Or(options.ReserveBytes, DefaultReserveBytes)
 	scan, err := scanLog(d, options.MarkerPath, replay)
 	if err != nil {
 		return nil, Report{}, err
