@@ -1,15 +1,15 @@
 package writerstate
 
 import (
+	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// maxSearchedTenures bounds the ended tenures of a key that are searched for its entries. Each takes up to
+// maxSearchedTenures bounds the ended tenures of a key that are searched for its entries. Each takes at least
 // 256 lookups, and anyone who may delegate can add any number.
 const maxSearchedTenures = 128
 
@@ -18,53 +18,123 @@ const maxSearchedTenures = 128
 type trustedAssigners struct {
 	grants map[uint64]bool
 	keys   map[entry.PublicKey]bool
-	// subjects are those of the used grants.
-	subjects     map[string]bool
-	hasLiveGrant bool
 }
 
 func (q *Query) newTrustedAssigners() *trustedAssigners {
-	return &trustedAssigners{grants: map[uint64]bool{entry.RootGrant: true}, keys: map[entry.PublicKey]bool{q.key: true}, subjects: map[string]bool{}}
+	return &trustedAssigners{grants: map[uint64]bool{entry.RootGrant: true}, keys: map[entry.PublicKey]bool{q.key: true}}
 }
 
 func (t *trustedAssigners) containsSigner(assigned assignment) bool {
 	return t.grants[assigned.signerGrant] || t.keys[assigned.signerKey]
 }
 
+// assignedTenure describes a tenure by the log alone, so that no checkpoint changes it.
+type assignedTenure struct {
+	tenure
+	usage
+	// assigned gave the grant to the key, and issued created it.
+	assigned, issued assignment
+	trusted          *trustedAssigners
+	// endPosition is that of the rotation or revocation that ended the tenure, or math.MaxUint64.
+	endPosition uint64
+	// held is nil if the state has no such grant of the key.
+	held *verifier.Grant
+}
+
+// hasEndedBefore reports whether t had ended when other began.
+func (t *assignedTenure) hasEndedBefore(other *assignedTenure) bool {
+	return t.endPosition < other.assignedAt || (t.issued.expiresAt != 0 && t.issued.expiresAt <= other.assigned.timestamp)
+}
+
 // findAccepted reports for each held grant whether the key has accepted it. Anyone with a grant can
 // issue or rotate one to any key, so only the key's signature under a grant shows its consent.
 func (q *Query) findAccepted(history History) ([]bool, error) {
-	all := slices.Repeat([]bool{true}, len(q.held))
 	if q.request.IgnoreAcceptance {
-		return all, nil
+		return slices.Repeat([]bool{true}, len(q.held)), nil
 	}
+	if isAccepted, isComplete, err := q.findAcceptedByState(history); err != nil || isComplete {
+		return isAccepted, err
+	}
+	tenures, err := q.describeTenures(history)
+	if err != nil {
+		return nil, err
+	}
+	used, err := q.findUsedTenures(history, tenures)
+	if err != nil {
+		return nil, err
+	}
+	held := slices.DeleteFunc(slices.Clone(tenures), func(t *assignedTenure) bool { return t.held == nil })
+	if len(held) != len(q.held) {
+		return nil, fmt.Errorf("the index has %d of the %d grants of key %s", len(held), len(q.held), q.key)
+	}
+	if used.latest == nil {
+		return q.findUnambiguous(held, tenures), nil
+	}
+	isAccepted, mayContinueSubject := make([]bool, len(held)), used.isLatestKnown
+	for i, candidate := range held {
+		if q.allowsEntries(q.held[i]) {
+			isAccepted[i] = used.acceptsTenure(candidate)
+			mayContinueSubject = mayContinueSubject && !isAccepted[i]
+		} else {
+			isAccepted[i] = slices.ContainsFunc(used.tenures, candidate.isTrustedBy)
+		}
+	}
+	// Another issuer may continue a subject whose grants have ended without a renewal, as when a scanner changes brokers.
+	for i := range held {
+		isAccepted[i] = isAccepted[i] || (mayContinueSubject && q.held[i].Subject == used.latest.issued.subject)
+	}
+	return isAccepted, nil
+}
+
+// findAcceptedByState accepts the used grants and those that renewed them before they ended. No past tenure can
+// change that, so a replica without history can answer. isComplete reports that no other grant allows entries.
+func (q *Query) findAcceptedByState(history History) (isAccepted []bool, isComplete bool, err error) {
 	isUsed := make([]bool, len(q.held))
-	var err error
 	for i := 0; i < len(q.held) && err == nil; i++ {
 		isUsed[i], err = history.isUsed(&q.held[i])
 	}
 	if err != nil || !slices.Contains(isUsed, false) {
-		return all, err
+		return isUsed, true, err
 	}
-	trusted, previous := q.newTrustedAssigners(), q.request.PreviousGrant
-	if previous <= q.position && !slices.ContainsFunc(q.held, func(grant verifier.Grant) bool { return grant.Position == previous }) {
-		_, err = trusted.addPrunedGrant(history, previous)
+	if !slices.Contains(isUsed, true) {
+		return slices.Repeat([]bool{true}, len(q.held)), !slices.ContainsFunc(q.held, q.allowsEntries), nil
 	}
 	assignments := make([]assignment, len(q.held))
-	for i := 0; i < len(q.held) && err == nil; i++ {
-		if assignments[i], err = q.findAssignment(history, &q.held[i]); isUsed[i] {
-			q.addUsedGrant(trusted, &q.held[i], assignments[i])
+	for i := range q.held {
+		if assignments[i], err = q.findAssignment(history, &q.held[i]); err != nil {
+			return nil, false, err
 		}
 	}
-	switch {
-	case err != nil:
-		return nil, err
-	case len(trusted.subjects) > 0:
-		return q.findTrustedByAllTenures(history, trusted, assignments)
-	case !slices.ContainsFunc(q.held, q.allowsEntries):
-		return all, nil
+	isAccepted = slices.Clone(isUsed)
+	for usedIndex := range q.held {
+		if !isUsed[usedIndex] {
+			continue
+		}
+		used, trusted := &q.held[usedIndex], q.newTrustedAssigners()
+		trusted.grants[used.Position], trusted.keys[assignments[usedIndex].signerKey] = true, true
+		for _, issuer := range used.Issuers {
+			trusted.grants[issuer.Grant], trusted.keys[q.ancestors[issuer.Grant].PublicKey] = true, true
+		}
+		for i := range q.held {
+			switch grant := &q.held[i]; {
+			case isAccepted[i] || !trusted.containsSigner(assignments[i]):
+			case !q.allowsEntries(*grant) || (grant.Subject == used.Subject && used.IsLive(q.timestamp)):
+				isAccepted[i] = true
+			case grant.Subject == used.Subject && (used.RevokedAt == 0 || used.RevokedAt > grant.GetAssignedAt()):
+				assigned, err := history.readAssignment(grant.GetAssignedAt())
+				if err != nil {
+					return nil, false, err
+				}
+				isAccepted[i] = !used.IsExpired(assigned.timestamp)
+			}
+		}
 	}
-	return q.findAcceptedByHistory(history, assignments)
+	for i := range q.held {
+		if !isAccepted[i] && q.allowsEntries(q.held[i]) {
+			return nil, false, nil
+		}
+	}
+	return isAccepted, true, nil
 }
 
 // allowsEntries reports whether grant is live and has another permission than read.
@@ -72,147 +142,97 @@ func (q *Query) allowsEntries(grant verifier.Grant) bool {
 	return grant.IsLive(q.timestamp) && grant.Permissions != entry.PermissionRead
 }
 
-// findTrusted is findAccepted for a key that has used a grant. assignments has that of each held grant.
-func (q *Query) findTrusted(history History, trusted *trustedAssigners, assignments []assignment) ([]bool, error) {
-	isAccepted, hasLiveGrant := make([]bool, len(q.held)), trusted.hasLiveGrant
-	getTenuresBySubject := sync.OnceValues(func() (map[string][]subjectTenure, error) { return q.groupTenures(history, trusted.subjects) })
+// describeTenures returns the key's present and past tenures without their usage, in the order of their assignment.
+func (q *Query) describeTenures(history History) ([]*assignedTenure, error) {
+	tenures, err := history.listTenures(q.key, q.position)
+	readAssignment := func(position uint64) (assigned assignment) {
+		if err == nil {
+			assigned, err = history.readAssignment(position)
+		}
+		return assigned
+	}
+	heldByAssignment := map[uint64]*verifier.Grant{}
 	for i := range q.held {
-		isAccepted[i] = trusted.containsSigner(assignments[i])
-		if isAccepted[i] && q.allowsEntries(q.held[i]) && !trusted.subjects[q.held[i].Subject] {
-			tenures, err := getTenuresBySubject()
-			if err == nil {
-				isAccepted[i], err = history.allowsNewSubject(tenures, assignments[i])
+		heldByAssignment[q.held[i].GetAssignedAt()] = &q.held[i]
+	}
+	described := make([]*assignedTenure, len(tenures))
+	for i, source := range tenures {
+		t := &assignedTenure{
+			tenure: source, assigned: readAssignment(source.assignedAt), issued: readAssignment(source.grant), trusted: q.newTrustedAssigners(),
+			endPosition: min(source.getEnd(), history.Index.getRevocation(source.grant)), held: heldByAssignment[source.assignedAt],
+		}
+		described[i], t.trusted.grants[t.grant], t.trusted.keys[t.assigned.signerKey] = t, true, true
+		for issuer := t.issued.signerGrant; issuer != entry.RootGrant; issuer = readAssignment(issuer).signerGrant {
+			assignedAt := issuer
+			if rotations := history.Index.listRotations(issuer, 0, q.position); len(rotations) > 0 {
+				assignedAt = rotations[len(rotations)-1]
 			}
-			if err != nil {
+			t.trusted.grants[issuer], t.trusted.keys[readAssignment(assignedAt).key] = true, true
+			t.endPosition = min(t.endPosition, history.Index.getRevocation(issuer))
+		}
+	}
+	return described, err
+}
+
+// findUsedTenures sets the usage of the held tenures, of the request's previous grant, and of the first and last
+// maxSearchedTenures/2 of the others.
+func (q *Query) findUsedTenures(history History, tenures []*assignedTenure) (_ *usedTenures, err error) {
+	var omitted []*assignedTenure
+	isOmitted := map[*assignedTenure]bool{}
+	past := slices.DeleteFunc(slices.Clone(tenures), func(t *assignedTenure) bool { return t.held != nil || t.grant == q.request.PreviousGrant })
+	if len(past) > maxSearchedTenures {
+		omitted = past[maxSearchedTenures/2 : len(past)-maxSearchedTenures/2]
+	}
+	for _, t := range omitted {
+		isOmitted[t] = true
+	}
+	for _, t := range tenures {
+		if !isOmitted[t] {
+			if t.usage, err = history.findUsage(t.tenure, t.held); err != nil {
 				return nil, err
 			}
 		}
-		hasLiveGrant = hasLiveGrant || (isAccepted[i] && q.allowsEntries(q.held[i]))
 	}
-	// Another issuer may continue a subject whose grants have ended without a renewal, as when a scanner changes brokers.
-	for i := range q.held {
-		isAccepted[i] = isAccepted[i] || (!hasLiveGrant && trusted.subjects[q.held[i].Subject])
-	}
-	return isAccepted, nil
-}
-
-// findTrustedByAllTenures is findTrusted that adds the key's past tenures to trusted if they can change the result.
-func (q *Query) findTrustedByAllTenures(history History, trusted *trustedAssigners, assignments []assignment) ([]bool, error) {
-	isAccepted, err := q.findTrusted(history, trusted, assignments)
-	hasUnrelatedGrant := false
-	for i := range isAccepted {
-		hasUnrelatedGrant = hasUnrelatedGrant || (q.allowsEntries(q.held[i]) && (!isAccepted[i] || !trusted.containsSigner(assignments[i])))
-	}
-	if !hasUnrelatedGrant {
-		return isAccepted, err
-	}
-	past, err := q.listPastTenures(history)
-	if err == nil {
-		err = q.addUsedTenures(history, trusted, past)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return q.findTrusted(history, trusted, assignments)
-}
-
-// findAcceptedByHistory is findAccepted for a key that has used none of the grants that it holds.
-func (q *Query) findAcceptedByHistory(history History, assignments []assignment) ([]bool, error) {
-	past, err := q.listPastTenures(history)
-	if err != nil {
-		return nil, err
-	}
-	isUnambiguous, err := q.findUnambiguous(history, assignments, past)
-	if err != nil || !slices.Contains(isUnambiguous, false) {
-		return isUnambiguous, err
-	}
-	trusted := q.newTrustedAssigners()
-	// The issuer of an omitted tenure may have renewed it, so no other issuer may continue a subject.
-	trusted.hasLiveGrant = len(past) > maxSearchedTenures
-	if err := q.addUsedTenures(history, trusted, past); err != nil {
-		return nil, err
-	}
-	if len(trusted.subjects) == 0 {
-		return isUnambiguous, nil
-	}
-	return q.findTrusted(history, trusted, assignments)
-}
-
-// listPastTenures returns the key's tenures that a rotation or a checkpoint has ended.
-func (q *Query) listPastTenures(history History) ([]tenure, error) {
-	tenures, err := history.listTenures(q.key, q.position)
-	isHeld := map[uint64]bool{}
-	for i := range q.held {
-		isHeld[q.held[i].GetAssignedAt()] = true
-	}
-	return slices.DeleteFunc(tenures, func(held tenure) bool { return isHeld[held.assignedAt] }), err
-}
-
-// addUsedTenures adds to trusted each tenure in which the key has signed, among the first and last maxSearchedTenures/2 of past.
-func (q *Query) addUsedTenures(history History, trusted *trustedAssigners, past []tenure) error {
-	if len(past) > maxSearchedTenures {
-		past = slices.Delete(past, maxSearchedTenures/2, len(past)-maxSearchedTenures/2)
-	}
-	for _, ended := range past {
-		wasUsed, err := history.wasUsed(ended)
-		if wasUsed {
-			_, err = q.addTenure(history, trusted, ended)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	used := newUsedTenures(tenures)
+	used.isLatestKnown = used.latest != nil && (len(omitted) == 0 || omitted[len(omitted)-1].assignedAt < used.latest.lastPosition)
+	return used, nil
 }
 
 // findUnambiguous reports for each held grant whether the key would accept it whichever of its present and
 // past grants its holder had asked for. At least one held grant must allow entries.
-func (q *Query) findUnambiguous(history History, assignments []assignment, past []tenure) ([]bool, error) {
+func (q *Query) findUnambiguous(held, tenures []*assignedTenure) []bool {
 	firstIndex := slices.IndexFunc(q.held, q.allowsEntries)
-	first, common, needsSameSubject := &q.held[firstIndex], q.newTrustedAssigners(), false
-	q.addUsedGrant(common, first, assignments[firstIndex])
+	first, needsSameSubject := &q.held[firstIndex], false
+	common := &trustedAssigners{grants: maps.Clone(held[firstIndex].trusted.grants), keys: maps.Clone(held[firstIndex].trusted.keys)}
 	// One grant may trust first's signer by key and another by grant, and then common contains neither.
 	isFirstTrusted := true
 	// Nothing depends on the choice between first and an equivalent grant: one with its subject that has ended, or has its parent.
 	intersectAssigners := func(trusted *trustedAssigners, isEquivalent bool) {
-		if isEquivalent && !trusted.containsSigner(assignments[firstIndex]) {
+		if isEquivalent && !trusted.containsSigner(held[firstIndex].assigned) {
 			needsSameSubject = true
 			return
 		}
-		isFirstTrusted = isFirstTrusted && trusted.containsSigner(assignments[firstIndex])
+		isFirstTrusted = isFirstTrusted && trusted.containsSigner(held[firstIndex].assigned)
 		maps.DeleteFunc(common.grants, func(grant uint64, _ bool) bool { return !trusted.grants[grant] })
 		maps.DeleteFunc(common.keys, func(key entry.PublicKey, _ bool) bool { return !trusted.keys[key] })
 	}
 	hasOneSubject := true
-	for i := range q.held {
-		if grant := &q.held[i]; grant.Permissions != entry.PermissionRead {
-			hasOneSubject = hasOneSubject && grant.Subject == first.Subject
-			trusted := q.newTrustedAssigners()
-			q.addUsedGrant(trusted, grant, assignments[i])
-			intersectAssigners(trusted, grant.Subject == first.Subject && (grant.Parent == first.Parent || !grant.IsLive(q.timestamp)))
-		}
-	}
-	for _, ended := range past {
-		trusted := q.newTrustedAssigners()
-		issued, err := q.addTenure(history, trusted, ended)
-		if err != nil {
-			return nil, err
-		}
-		if issued.permissions != entry.PermissionRead {
-			hasOneSubject = hasOneSubject && issued.subject == first.Subject
-			intersectAssigners(trusted, issued.subject == first.Subject)
+	for _, t := range tenures {
+		if t.issued.permissions != entry.PermissionRead {
+			hasOneSubject = hasOneSubject && t.issued.subject == first.Subject
+			intersectAssigners(t.trusted, t.issued.subject == first.Subject && (t.held == nil || t.held.Parent == first.Parent || !t.held.IsLive(q.timestamp)))
 		}
 	}
 	// If the holder asked for first, a later grant with another subject would misattribute its entries.
-	needsSameSubject = needsSameSubject || !common.containsSigner(assignments[firstIndex])
+	needsSameSubject = needsSameSubject || !common.containsSigner(held[firstIndex].assigned)
 	isAccepted := make([]bool, len(q.held))
 	for i := range q.held {
-		isAccepted[i] = common.containsSigner(assignments[i]) && (!needsSameSubject || q.held[i].Subject == first.Subject)
+		isAccepted[i] = common.containsSigner(held[i].assigned) && (!needsSameSubject || q.held[i].Subject == first.Subject)
 		// The signer of a rotation chooses neither the subject nor the issuer.
 		isAccepted[i] = isAccepted[i] || (hasOneSubject && q.held[i].Subject == first.Subject && common.grants[q.held[i].Parent])
 	}
 	isAccepted[firstIndex] = isAccepted[firstIndex] || (hasOneSubject && isFirstTrusted)
-	return isAccepted, nil
+	return isAccepted
 }
 
 // findAssignment returns the signer of the entry that gave grant its present key.
@@ -222,52 +242,4 @@ func (q *Query) findAssignment(history History, grant *verifier.Grant) (assignme
 		return assignment{signerKey: parent.PublicKey, signerGrant: grant.Parent}, nil
 	}
 	return history.readAssignment(grant.GetAssignedAt())
-}
-
-func (q *Query) addUsedGrant(trusted *trustedAssigners, grant *verifier.Grant, assigned assignment) {
-	trusted.grants[grant.Position], trusted.subjects[grant.Subject], trusted.keys[assigned.signerKey] = true, true, true
-	trusted.hasLiveGrant = trusted.hasLiveGrant || grant.IsLive(q.timestamp)
-	for _, issuer := range grant.Issuers {
-		trusted.grants[issuer.Grant], trusted.keys[q.ancestors[issuer.Grant].PublicKey] = true, true
-	}
-}
-
-// addTenure is addUsedGrant for a grant that the key no longer holds. It returns the assignment that issued the grant.
-func (q *Query) addTenure(history History, trusted *trustedAssigners, ended tenure) (assignment, error) {
-	assigned, err := history.readAssignment(ended.assignedAt)
-	if err != nil {
-		return assignment{}, err
-	}
-	trusted.grants[ended.grant], trusted.keys[assigned.signerKey] = true, true
-	issuers, err := trusted.addPrunedGrant(history, ended.grant)
-	if err != nil {
-		return assignment{}, err
-	}
-	for _, issuer := range issuers {
-		if rotations := history.Index.listRotations(issuer, 0, q.position); len(rotations) > 0 {
-			latest, err := history.readAssignment(rotations[len(rotations)-1])
-			if err != nil {
-				return assignment{}, err
-			}
-			trusted.keys[latest.key] = true
-		}
-	}
-	return history.readAssignment(ended.grant)
-}
-
-// addPrunedGrant is addUsedGrant for the grant at position, by the entries that issued it and its ancestors.
-// It returns the positions of the ancestors.
-func (t *trustedAssigners) addPrunedGrant(history History, position uint64) (issuers []uint64, _ error) {
-	for first := position; position != entry.RootGrant; {
-		assigned, err := history.readAssignment(position)
-		if err != nil || assigned.subject == "" || assigned.signerGrant >= position {
-			return issuers, err
-		}
-		if position == first {
-			t.subjects[assigned.subject] = true
-		}
-		position, issuers = assigned.signerGrant, append(issuers, assigned.signerGrant)
-		t.grants[position], t.keys[assigned.signerKey] = true, true
-	}
-	return issuers, nil
 }

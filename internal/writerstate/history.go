@@ -1,6 +1,7 @@
 package writerstate
 
 import (
+	"cmp"
 	"math"
 	"sort"
 
@@ -30,16 +31,14 @@ type assignment struct {
 	key         entry.PublicKey
 	signerKey   entry.PublicKey
 	signerGrant uint64
-	// subject and permissions are empty for a rotation.
+	timestamp   int64
+	// subject, permissions and expiresAt are empty for a rotation.
 	subject     string
 	permissions entry.Permissions
+	expiresAt   int64
 }
 
-func decodeAssignment(position uint64, data []byte) (assignment, error) {
-	decoded, err := entry.Decode(data)
-	if err != nil {
-		return assignment{}, err
-	}
+func newAssignment(position uint64, timestamp int64, decoded *entry.Entry) assignment {
 	var assigned entry.Grant
 	switch decoded.Kind {
 	case entry.KindGenesis:
@@ -49,12 +48,12 @@ func decodeAssignment(position uint64, data []byte) (assignment, error) {
 	case entry.KindRotate:
 		position, assigned.PublicKey = decoded.Rotate.Grant, decoded.Rotate.PublicKey
 	default:
-		return assignment{}, nil
+		return assignment{}
 	}
 	return assignment{
 		grant: position, key: assigned.PublicKey, signerKey: decoded.Signatures[0].PublicKey, signerGrant: decoded.Grant,
-		subject: assigned.Subject, permissions: assigned.Permissions,
-	}, nil
+		subject: assigned.Subject, permissions: assigned.Permissions, expiresAt: assigned.ExpiresAt, timestamp: timestamp,
+	}
 }
 
 func (h History) readAssignment(position uint64) (assignment, error) {
@@ -65,11 +64,15 @@ func (h History) readAssignment(position uint64) (assignment, error) {
 	if err != nil {
 		return assignment{}, err
 	}
-	result, err := decodeAssignment(position, records[0].Data)
+	decoded, err := entry.Decode(records[0].Data)
+	if err != nil {
+		return assignment{}, err
+	}
+	result := newAssignment(position, records[0].Timestamp, decoded)
 	if result != (assignment{}) {
 		h.Index.assignments.Store(position, result)
 	}
-	return result, err
+	return result, nil
 }
 
 // listTenures returns every tenure of key as of lastPosition, in the order of their assignment.
@@ -109,49 +112,81 @@ func (h History) isUsed(grant *verifier.Grant) (bool, error) {
 	return false, nil
 }
 
-// wasUsed is isUsed for a tenure that a rotation or a checkpoint has ended, so that no state has its streams.
-func (h History) wasUsed(ended tenure) (wasUsed bool, err error) {
-	positionRange := [2]uint64{ended.assignedAt, ended.getEnd()}
-	if cached, found := h.Index.usage.Load(positionRange); found {
-		return cached.(bool), nil
-	}
-	for stream := 0; stream <= math.MaxUint8 && !wasUsed; stream++ {
-		if wasUsed, err = h.wasStreamUsed(ended, uint8(stream)); err != nil {
-			return false, err
-		}
-	}
-	h.Index.usage.Store(positionRange, wasUsed)
-	return wasUsed, nil
+// usage has the positions of the first and last entry that make a tenure used. It is zero for an unused one.
+type usage struct{ firstPosition, lastPosition uint64 }
+
+func (u *usage) addPosition(position uint64) {
+	u.firstPosition, u.lastPosition = min(cmp.Or(u.firstPosition, position), position), max(u.lastPosition, position)
 }
 
-func (h History) wasStreamUsed(ended tenure, stream uint8) (_ bool, err error) {
-	// findPosition returns math.MaxUint64 after the stream's last entry, and after an error.
-	findPosition := func(sequence int) (position uint64) {
+// findUsage counts the entries that isUsed counts. held is nil if a rotation or a checkpoint has ended searched.
+func (h History) findUsage(searched tenure, held *verifier.Grant) (result usage, err error) {
+	if searched.assignedAt == entry.GenesisPosition {
+		result.addPosition(entry.GenesisPosition)
+	}
+	if held != nil {
+		for i := 0; i < len(held.Streams) && err == nil; i++ {
+			err = h.addStreamUsage(&result, searched, held.Streams[i].Number, int(held.Streams[i].LastSequence))
+		}
+		return result, err
+	}
+	positionRange := [2]uint64{searched.assignedAt, searched.getEnd()}
+	if cached, found := h.Index.usage.Load(positionRange); found {
+		return cached.(usage), nil
+	}
+	for stream := range math.MaxUint8 + 1 {
+		lastSequence, err := h.countEntries(searched.grant, uint8(stream), searched.getEnd())
+		if err == nil && lastSequence > 0 {
+			err = h.addStreamUsage(&result, searched, uint8(stream), lastSequence)
+		}
+		if err != nil {
+			return usage{}, err
+		}
+	}
+	h.Index.usage.Store(positionRange, result)
+	return result, nil
+}
+
+// addStreamUsage adds to result the first and last entry of searched in stream, up to lastSequence.
+func (h History) addStreamUsage(result *usage, searched tenure, stream uint8, lastSequence int) error {
+	earlierCount, err := h.countEntries(searched.grant, stream, searched.assignedAt)
+	if err != nil {
+		return err
+	}
+	for _, scan := range []struct{ start, step int }{{earlierCount + 1, 1}, {lastSequence, -1}} {
+		for sequence := scan.start; sequence > earlierCount && sequence <= lastSequence; sequence += scan.step {
+			position, err := h.Store.FindSequence(searched.grant, stream, uint64(sequence))
+			if err != nil {
+				return err
+			}
+			hasTarget, err := h.hasTargetGrant(position)
+			if err != nil {
+				return err
+			}
+			if !hasTarget {
+				result.addPosition(position)
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// countEntries returns the number of entries in a stream of grant up to lastPosition.
+func (h History) countEntries(grant uint64, stream uint8, lastPosition uint64) (count int, err error) {
+	isBeyondRange := func(index int) bool {
+		var position uint64
 		if err == nil {
-			position, err = h.Store.FindSequence(ended.grant, stream, uint64(sequence))
+			position, err = h.Store.FindSequence(grant, stream, uint64(index+1))
 		}
-		if position == 0 {
-			return math.MaxUint64
-		}
-		return position
+		return position == 0 || position > lastPosition
 	}
-	upperSequence := 1
-	position := findPosition(upperSequence)
-	if position == math.MaxUint64 {
-		return false, err
+	upperIndex := 0
+	for !isBeyondRange(upperIndex) {
+		upperIndex = 2*upperIndex + 1
 	}
-	for ; position <= ended.assignedAt; position = findPosition(upperSequence) {
-		upperSequence *= 2
-	}
-	earlierCount := sort.Search(upperSequence, func(index int) bool { return findPosition(index+1) > ended.assignedAt })
-	for sequence := earlierCount + 1; ; sequence++ {
-		if position = findPosition(sequence); position >= ended.getEnd() {
-			return false, err
-		}
-		if hasTarget, err := h.hasTargetGrant(position); err != nil || !hasTarget {
-			return err == nil, err
-		}
-	}
+	count = sort.Search(upperIndex, isBeyondRange)
+	return count, err
 }
 
 // hasTargetGrant reports whether the entry at position is a revocation or rotation.

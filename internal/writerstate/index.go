@@ -1,6 +1,7 @@
 package writerstate
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -19,7 +20,7 @@ const (
 type Index struct {
 	// assignments caches the assignment at each position that a query has read.
 	assignments sync.Map
-	// usage caches History.wasUsed by the tenure's range of positions.
+	// usage caches the usage of each ended tenure by its range of positions.
 	usage sync.Map
 
 	mutex sync.Mutex
@@ -29,6 +30,8 @@ type Index struct {
 	assignmentsByKey map[entry.PublicKey][]uint64
 	// rotationsByGrant has the positions of each grant's rotations, in ascending order.
 	rotationsByGrant map[uint64][]uint64
+	// revocationsByGrant has the position of the first revocation that names each grant.
+	revocationsByGrant map[uint64]uint64
 }
 
 // tenure is a range of positions in which one key held a grant.
@@ -52,8 +55,9 @@ func (x *Index) listAssignments(store Store, key entry.PublicKey, lastPosition u
 	defer x.mutex.Unlock()
 	if x.indexedPositions == nil {
 		x.indexedPositions, x.assignmentsByKey, x.rotationsByGrant = map[entry.Kind]uint64{}, map[entry.PublicKey][]uint64{}, map[uint64][]uint64{}
+		x.revocationsByGrant = map[uint64]uint64{}
 	}
-	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindGrant, entry.KindRotate} {
+	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
 		for x.indexedPositions[kind] < lastPosition {
 			if err := x.addPage(store, kind, lastPosition); err != nil {
 				return nil, err
@@ -78,10 +82,14 @@ func (x *Index) addPage(store Store, kind entry.Kind, lastPosition uint64) error
 		return err
 	}
 	for i, record := range records {
-		assigned, err := decodeAssignment(positions[i], record.Data)
+		decoded, err := entry.Decode(record.Data)
 		if err != nil {
 			return err
 		}
+		if decoded.Kind == entry.KindRevoke && x.revocationsByGrant[decoded.Revoke.Grant] == 0 {
+			x.revocationsByGrant[decoded.Revoke.Grant] = positions[i]
+		}
+		assigned := newAssignment(positions[i], record.Timestamp, decoded)
 		if x.indexedPositions[kind] = positions[i]; assigned.grant == entry.RootGrant {
 			continue
 		}
@@ -99,6 +107,13 @@ func (x *Index) listRotations(grant, afterPosition, lastPosition uint64) []uint6
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return selectRange(x.rotationsByGrant[grant], afterPosition, lastPosition)
+}
+
+// getRevocation returns the position of grant's own revocation, or math.MaxUint64. It follows a listAssignments.
+func (x *Index) getRevocation(grant uint64) uint64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return cmp.Or(x.revocationsByGrant[grant], math.MaxUint64)
 }
 
 // selectRange returns the part of positions, which ascend, in (afterPosition, lastPosition].

@@ -6,48 +6,69 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// subjectTenure is a tenure with the assigners that the key trusts if its holder asked for that grant.
-type subjectTenure struct {
-	tenure
-	trusted *trustedAssigners
+// usedTenures decides which assigners may give which subjects to a key that has signed.
+type usedTenures struct {
+	tenures []*assignedTenure
+	// latest has the key's latest entry. Without isLatestKnown, a tenure that was not searched began after that entry.
+	latest        *assignedTenure
+	isLatestKnown bool
+	// initial has, by subject, the tenures that began before the key's first entry with it. The holder asked for one of them.
+	initial map[string][]*assignedTenure
+	// chosen has, by subject, the used tenures for which hasChosenSigner holds.
+	chosen map[string][]*assignedTenure
 }
 
-// groupTenures returns the key's present and past tenures with each of subjects, in the order of their
-// assignment. It omits those that allow only read.
-func (q *Query) groupTenures(history History, subjects map[string]bool) (map[string][]subjectTenure, error) {
-	tenures, err := history.listTenures(q.key, q.position)
-	if err != nil {
-		return nil, err
-	}
-	tenuresBySubject := map[string][]subjectTenure{}
-	for _, held := range tenures {
-		trusted := q.newTrustedAssigners()
-		issued, err := q.addTenure(history, trusted, held)
-		if err != nil {
-			return nil, err
+func newUsedTenures(tenures []*assignedTenure) *usedTenures {
+	u := &usedTenures{initial: map[string][]*assignedTenure{}, chosen: map[string][]*assignedTenure{}}
+	firstPositions := map[string]uint64{}
+	for _, t := range tenures {
+		subject := t.issued.subject
+		firstPosition, isSubjectUsed := firstPositions[subject]
+		if t.issued.permissions != entry.PermissionRead && (!isSubjectUsed || t.assignedAt < firstPosition) {
+			u.initial[subject] = append(u.initial[subject], t)
 		}
-		if subjects[issued.subject] && issued.permissions != entry.PermissionRead {
-			tenuresBySubject[issued.subject] = append(tenuresBySubject[issued.subject], subjectTenure{held, trusted})
+		if t.firstPosition == 0 {
+			continue
+		}
+		if !isSubjectUsed || t.firstPosition < firstPosition {
+			firstPositions[subject] = t.firstPosition
+		}
+		if u.tenures = append(u.tenures, t); u.latest == nil || t.lastPosition > u.latest.lastPosition {
+			u.latest = t
 		}
 	}
-	return tenuresBySubject, nil
+	for _, t := range u.tenures {
+		// A key that delegates to itself does not choose the issuers of the parent grant.
+		if subject := t.issued.subject; t.assigned.signerKey != t.assigned.key && u.hasChosenSigner(t, subject) {
+			u.chosen[subject] = append(u.chosen[subject], t)
+		}
+	}
+	return u
 }
 
-// allowsNewSubject reports whether the signer of assigned may give the key another subject than the used ones
-// in tenuresBySubject. A key signs under some grants only because they have its subject, which is no consent to
-// another. So every grant that it had received with a subject before its first entry with it must trust the signer.
-func (h History) allowsNewSubject(tenuresBySubject map[string][]subjectTenure, assigned assignment) (bool, error) {
-	for _, tenures := range tenuresBySubject {
-		unrelatedIndex := slices.IndexFunc(tenures, func(held subjectTenure) bool { return !held.trusted.containsSigner(assigned) })
-		if unrelatedIndex < 0 {
-			return true, nil
-		}
-		for _, held := range tenures[:min(unrelatedIndex, maxSearchedTenures)] {
-			endPosition := min(held.getEnd(), tenures[unrelatedIndex].assignedAt)
-			if wasUsed, err := h.wasUsed(tenure{held.grant, held.assignedAt, []uint64{endPosition}}); err != nil || wasUsed {
-				return wasUsed, err
-			}
+func (t *assignedTenure) isTrustedBy(other *assignedTenure) bool {
+	return other.trusted.containsSigner(t.assigned)
+}
+
+// hasChosenSigner reports whether the holder chose the signer of candidate for subject, whichever initial tenure it asked for.
+// A key signs under some grants only because they have its subject, which is no consent to another.
+func (u *usedTenures) hasChosenSigner(candidate *assignedTenure, subject string) bool {
+	return slices.ContainsFunc(u.chosen[subject], candidate.isTrustedBy) ||
+		!slices.ContainsFunc(u.initial[subject], func(initial *assignedTenure) bool { return !candidate.isTrustedBy(initial) })
+}
+
+// acceptsTenure reports whether candidate renews or renames a current tenure: one that is used and has
+// the key's latest entry, or had not ended when candidate began.
+func (u *usedTenures) acceptsTenure(candidate *assignedTenure) bool {
+	isSubjectCurrent, isSubjectAssigner := false, false
+	for _, used := range u.tenures {
+		isConcurrent := !used.hasEndedBefore(candidate)
+		if used.issued.subject == candidate.issued.subject {
+			isSubjectCurrent = isSubjectCurrent || isConcurrent || used == u.latest
+			isSubjectAssigner = isSubjectAssigner || candidate.isTrustedBy(used)
+		} else if (isConcurrent || (used == u.latest && u.isLatestKnown)) && candidate.isTrustedBy(used) && u.hasChosenSigner(candidate, used.issued.subject) {
+			return true
 		}
 	}
-	return false, nil
+	return isSubjectCurrent && isSubjectAssigner
 }

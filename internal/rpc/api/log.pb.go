@@ -731,7 +731,7 @@ type GetWriterStateRequest struct {
 	IncludeFormer bool `protobuf:"varint,5,opt,name=include_former,json=includeFormer,proto3" json:"include_former,omitempty"`
 	// Up to 64 grants that the key is about to revoke or rotate.
 	Targets []uint64 `protobuf:"varint,6,rep,packed,name=targets,proto3" json:"targets,omitempty"`
-	// The grant under which the caller last signed, or 0. It counts as used after a checkpoint has pruned it.
+	// The grant under which the caller last signed, or 0. It is searched for the key's entries however many grants the key has had.
 	PreviousGrant uint64 `protobuf:"varint,7,opt,name=previous_grant,json=previousGrant,proto3" json:"previous_grant,omitempty"`
 	// List every live grant as accepted, which a replica can do without the shard's history.
 	IgnoreAcceptance bool `protobuf:"varint,8,opt,name=ignore_acceptance,json=ignoreAcceptance,proto3" json:"ignore_acceptance,omitempty"`
