@@ -37,6 +37,10 @@ type attester struct {
 	// firstAttestations maps recent checkpoints to the first attestation of this view
 	// version, or to nil after an alarm. It belongs to the shard's goroutine.
 	firstAttestations map[uint64]*entry.Attest
+	// superseded is pendingSnapshot.superseded of the captures since the last one without rebuilds, and
+	// supersede ends it. They belong to the shard's goroutine.
+	superseded context.Context
+	supersede  context.CancelFunc
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -63,6 +67,7 @@ func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stre
 		}
 	}
 	a.ctx, a.cancel = context.WithCancel(ctx)
+	a.superseded, a.supersede = context.WithCancel(a.ctx)
 	return a, nil
 }
 
@@ -88,7 +93,7 @@ func (a *attester) captureCheckpoint(record *client.Record) {
 	}
 	table, previous := &a.shard.table, a.lastCheckpoint
 	a.lastCheckpoint = logPoint{record.Position, record.Timestamp}
-	if record.Position < a.firstCheckpoint || !table.isExact() {
+	if record.Position < a.firstCheckpoint || !table.stubs.isEmpty() {
 		return
 	}
 	table.commitRows()
@@ -97,6 +102,13 @@ func (a *attester) captureCheckpoint(record *client.Record) {
 		return
 	}
 	pending := a.shard.captureSnapshot(record)
+	if len(pending.rebuilds) != 0 {
+		pending.superseded = a.superseded
+	} else {
+		// The histories that earlier captures need may stay unavailable.
+		a.supersede()
+		a.superseded, a.supersede = context.WithCancel(a.ctx)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// Attesters that cannot keep up must still choose common checkpoints. Besides
@@ -135,7 +147,7 @@ func (a *attester) publishQueued() {
 		// A failed snapshot is retried until a later checkpoint replaces it, or its rows are gone.
 		for backoff := viewsource.NewBackoff(); ; wait.Sleep(a.ctx, backoff.GetNextDelay(nil)) {
 			err := a.publishSnapshot(pending)
-			if a.wasPreempted = errors.Is(err, errPreempted); err == nil || a.wasPreempted || a.ctx.Err() != nil {
+			if a.wasPreempted = errors.Is(err, errPreempted); err == nil || a.wasPreempted || errors.Is(err, errSnapshotObsolete) || a.ctx.Err() != nil {
 				break
 			}
 			a.shard.logger.Warn("snapshot not published", "checkpoint", pending.manifest.Checkpoint, "error", err)
@@ -152,6 +164,9 @@ func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
 	grant := findAttesterGrant(a.stream, shard.source.GetPublicKey())
 	if grant == 0 {
 		return nil
+	}
+	if err := pending.rebuildRows(); err != nil {
+		return err
 	}
 	upload, err := shard.source.OpenUpload(a.ctx, manifest)
 	if err != nil {

@@ -2,8 +2,11 @@ package view
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -16,15 +19,61 @@ type pendingSnapshot struct {
 	manifest  snapshot.Manifest
 	capture   *rowstore.Capture
 	chainHash entry.Hash
+	// rebuilds replace the captured rows that were pending, whose states include erased events.
+	rebuilds map[entry.KeyHash]*rowRebuild
+	// superseded ends when a later capture needs no rebuilds. It is nil without rebuilds.
+	superseded context.Context
 }
 
-// captureSnapshot captures the table, which is exact and has just applied the checkpoint record.
+// captureSnapshot captures the table, which has just applied the checkpoint record, and in which no
+// stub cites a later tombstone.
 func (s *shardView) captureSnapshot(record *client.Record) *pendingSnapshot {
 	s.table.commitRows()
-	return &pendingSnapshot{capture: s.table.store.StartCapture(), chainHash: record.ChainHash, manifest: snapshot.Manifest{
+	rebuilds := map[entry.KeyHash]*rowRebuild{}
+	for keyHash := range s.table.rebuilds.rows {
+		var row snapshot.Row
+		s.table.store.GetRow(keyHash, &row)
+		rebuilds[keyHash] = s.table.newRowRebuild(row, &stubTracker{})
+	}
+	return &pendingSnapshot{capture: s.table.store.StartCapture(), chainHash: record.ChainHash, rebuilds: rebuilds, manifest: snapshot.Manifest{
 		ShardID: s.id, Checkpoint: record.Position, VerifierStateHash: record.Entry.Checkpoint.StateHash,
 		ViewName: s.table.definition.Name, ViewVersion: s.table.definition.Version, EventCount: s.table.eventCount,
 	}}
+}
+
+// errSnapshotObsolete reports that a snapshot with rebuilds was superseded, or that a tombstone after its checkpoint has erased one of their events.
+var errSnapshotObsolete = errors.New("the snapshot became obsolete before its pending rows were rebuilt")
+
+// rebuildRows computes the pending rows as of the checkpoint. It must succeed before readPage is called.
+func (p *pendingSnapshot) rebuildRows() error {
+	if len(p.rebuilds) == 0 {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(p.superseded)
+	group.SetLimit(maxConcurrentRebuilds)
+	for _, rebuild := range p.rebuilds {
+		group.Go(func() error {
+			if err := rebuild.fetchAndReduce(ctx); err != nil && p.superseded.Err() == nil {
+				return err
+			} else if err != nil || len(rebuild.laterStubs) != 0 {
+				return errSnapshotObsolete
+			}
+			rebuild.row = rebuild.row.Clone()
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// readPage returns the snapshot's rows of one page, which are valid until the next use of reader.
+func (p *pendingSnapshot) readPage(reader *rowstore.PageReader, number uint32) ([]snapshot.Row, error) {
+	rows, err := reader.ReadPage(p.capture, number)
+	for index := range rows {
+		if rebuild := p.rebuilds[rows[index].KeyHash]; rebuild != nil {
+			rows[index] = rebuild.row
+		}
+	}
+	return rows, err
 }
 
 // encodeChunks is a viewsource.ChunkEncoder. It reads only the pages of the given chunks, in slices of time.
@@ -43,7 +92,7 @@ func (p *pendingSnapshot) encodeChunks(hashes map[entry.Hash]bool) iter.Seq2[[]b
 				continue
 			}
 			if parts == nil {
-				rows, err := reader.ReadPage(p.capture, reference.Page)
+				rows, err := p.readPage(&reader, reference.Page)
 				if err != nil {
 					yield(nil, err)
 					return

@@ -68,13 +68,19 @@ func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *
 // rebuildStub replaces a snapshot's stub by the row that a replay of the log would have.
 // Definition.GetRetention needs its state before the tombstone is reached.
 func (t *table) rebuildStub(ctx context.Context, row *snapshot.Row) error {
-	rebuild := &rowRebuild{table: t, stubs: &t.stubs, position: t.position, lastPosition: row.LastPosition, expected: *row, erased: map[eventAddress]bool{}}
+	rebuild := t.newRowRebuild(*row, &t.stubs)
 	if err := rebuild.fetchAndReduce(ctx); err != nil {
 		return err
 	}
 	*row = rebuild.row
 	rebuild.trackLaterStubs()
 	return nil
+}
+
+// newRowRebuild returns the rebuild of row as of the table's position.
+func (t *table) newRowRebuild(row snapshot.Row, stubs *stubTracker) *rowRebuild {
+	row.Key, row.State = nil, nil
+	return &rowRebuild{table: t, stubs: stubs, position: t.position, lastPosition: row.LastPosition, expected: row, erased: map[eventAddress]bool{}}
 }
 
 // rowRebuild computes a row again from its key's history, without the erased

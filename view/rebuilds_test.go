@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -145,5 +146,56 @@ func TestRebuildAfterAStubOfALaterTombstoneDelaysNoOtherKey(t *testing.T) {
 	}}, Options{})
 	if row := v.getAtHead("other"); string(row.State) != "y;" {
 		t.Errorf("the other key has state %q, expected y;", row.State)
+	}
+}
+
+func TestAttesterAppliesEntriesAfterACheckpointDuringARebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		source := &blockedHistorySource{Source: f.newAttesterSource("delayed"), unblocked: make(chan struct{})}
+		delayed, other := f.openView(source, Options{Attest: true}), f.openView(f.newAttesterSource("other"), Options{Attest: true})
+		erased := f.admin.AppendEvent("plain", "k", "e1")
+		f.admin.AppendEvent("plain", "k", "e2")
+		f.admin.EraseEvent("k", erased, 0)
+		f.admin.AppendEvent("expiring", "k", "e3")
+		other.requireState("e2;e3;")
+		checkpoint := f.appendSnapshot(other)
+		f.admin.AppendEvent("plain", "k", "e4")
+		delayed.getAtHead("other")
+		close(source.unblocked)
+		testutil.WaitUntil(t, "the checkpoint is attested", func() bool { return delayed.getStatus().AttestedCheckpoint == checkpoint })
+		// A restore needs equal manifests from both attesters.
+		restored := f.openView(f.Source, Options{})
+		if restored.requireState("e2;e3;e4;"); restored.getStatus().RestoredFrom != checkpoint {
+			t.Errorf("status = %+v, expected a start from checkpoint %d", restored.getStatus(), checkpoint)
+		}
+	})
+}
+
+func TestSnapshotWithUnavailableHistoryDelaysNoCompleteSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		v := f.openView(&blockedHistorySource{Source: f.newAttesterSource("attester")}, Options{Attest: true})
+		f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "e1"), 0)
+		f.Log.AppendCheckpoint()
+		f.Log.AppendCheckpoint()
+		v.getAtHead("other")
+		f.admin.EraseKey("k")
+		f.appendSnapshot(v)
+	})
+}
+
+// blockedHistorySource reads no key history until unblocked is closed.
+type blockedHistorySource struct {
+	viewsource.Source
+	unblocked chan struct{}
+}
+
+func (s *blockedHistorySource) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	select {
+	case <-s.unblocked:
+		return s.Source.ReadHistory(ctx, keyHash, from, to, consume)
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }

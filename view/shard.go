@@ -206,7 +206,6 @@ func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stre
 			return err
 		}
 		if record.Rejected == nil && record.Entry.Kind != entry.KindEvents {
-			s.prepareCapture(record, stream)
 			s.observeRecord(record, snapshots)
 		}
 	}
@@ -214,14 +213,6 @@ func (s *shardView) applyNextRecords(ctx context.Context, stream viewsource.Stre
 		s.logger.Error("erased content remains in the cache directory; its removal will be retried", "error", err)
 	}
 	return nil
-}
-
-// prepareCapture waits for the pending rows if record is a checkpoint that the view may attest.
-func (s *shardView) prepareCapture(record *client.Record, stream viewsource.Stream) {
-	if record.Entry.Kind == entry.KindCheckpoint && s.view.options.Attest && len(s.table.rebuilds.rows) != 0 &&
-		(!s.table.isServing || findAttesterGrant(stream, s.source.GetPublicKey()) != 0) {
-		s.table.waitForRebuilds()
-	}
 }
 
 // observeRecord passes an accepted entry, which the table has applied, to the cache and the attester.

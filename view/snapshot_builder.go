@@ -54,10 +54,10 @@ type pageWorker struct {
 	err        error
 }
 
-func (w *pageWorker) computePage(ctx context.Context, capture *rowstore.Capture) (references []snapshot.ChunkReference, _ error) {
+func (w *pageWorker) computePage(ctx context.Context, pending *pendingSnapshot) (references []snapshot.ChunkReference, _ error) {
 	w.reader.Yield = func() { w.sink.yieldProcessor(ctx) }
 	w.processors <- struct{}{}
-	rows, err := w.reader.ReadPage(capture, w.page.Number)
+	rows, err := pending.readPage(&w.reader, w.page.Number)
 	<-w.processors
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (b *snapshotBuilder) completeManifest(ctx context.Context, pending *pending
 			changedPages = append(changedPages, page)
 		}
 	}
-	if err := b.computePages(ctx, pending.capture, changedPages, uploader); err != nil {
+	if err := b.computePages(ctx, pending, changedPages, uploader); err != nil {
 		return err
 	}
 	pending.manifest.Chunks = nil
@@ -104,7 +104,7 @@ func (b *snapshotBuilder) completeManifest(ctx context.Context, pending *pending
 	return nil
 }
 
-func (b *snapshotBuilder) computePages(ctx context.Context, capture *rowstore.Capture, pages []rowstore.PageVersion, uploader chunkUploader) (err error) {
+func (b *snapshotBuilder) computePages(ctx context.Context, pending *pendingSnapshot, pages []rowstore.PageVersion, uploader chunkUploader) (err error) {
 	var idleWorkers []*pageWorker
 	var finishedPages []uint32
 	// The tail keeps half of the processors.
@@ -118,7 +118,7 @@ func (b *snapshotBuilder) computePages(ctx context.Context, capture *rowstore.Ca
 			worker.page, pages, idleWorkers = pages[0], pages[1:], idleWorkers[:len(idleWorkers)-1]
 			runningCount++
 			go func() {
-				worker.references, worker.err = worker.computePage(ctx, capture)
+				worker.references, worker.err = worker.computePage(ctx, pending)
 				results <- worker
 			}()
 			continue
@@ -130,9 +130,9 @@ func (b *snapshotBuilder) computePages(ctx context.Context, capture *rowstore.Ca
 			continue
 		}
 		b.references[worker.page] = worker.references
-		if finishedPages = append(finishedPages, worker.page.Number); capture.GetPreimageBytes() > maxKeptPreimageBytes {
+		if finishedPages = append(finishedPages, worker.page.Number); pending.capture.GetPreimageBytes() > maxKeptPreimageBytes {
 			for _, number := range finishedPages {
-				capture.ReleasePage(number)
+				pending.capture.ReleasePage(number)
 			}
 			finishedPages = nil
 		}
