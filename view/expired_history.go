@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +18,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
+
+// maxConcurrentSearches bounds the searches that one call of CompleteRows runs at a time.
+const maxConcurrentSearches = 8
 
 // expirySpan has the timestamps of a shard's genesis and of the latest checkpoint that a table has
 // applied, or 0. A reset of the table keeps them, since a reader may still have rows from before it.
@@ -110,51 +113,90 @@ func (s *shardView) visitKeyRecords(ctx context.Context, keys keysByHash, to uin
 
 // findExpiredKeys returns the keys that have an event before their row, or an event and no row.
 func (s *shardView) findExpiredKeys(ctx context.Context, rows map[string]Row, minRetention time.Duration) (keysByHash, error) {
-	// Keys without a row are searched separately, so that their bound selects no event of a row.
-	withRow, withoutRow := keysByHash{}, keysByHash{}
-	for key, row := range rows {
-		if keyHash := entry.HashKey(s.id, []byte(key)); row.FirstPosition != 0 {
-			withRow[keyHash] = key
-		} else {
-			withoutRow[keyHash] = key
-		}
+	searches, err := s.groupKeysByBound(ctx, rows, minRetention)
+	if err != nil {
+		return nil, err
 	}
+	var mutex sync.Mutex
+	expired := keysByHash{}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, keys := range [...]keysByHash{withRow, withoutRow} {
-		group.Go(func() error { return s.retainExpiredKeys(ctx, keys, rows, minRetention) })
+	group.SetLimit(maxConcurrentSearches)
+	for bound, keys := range searches {
+		group.Go(func() error {
+			return s.visitKeyRecords(ctx, keys, bound, func(record *client.Record, part keysByHash) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for index := range record.Entry.Events {
+					keyHash := record.Entry.Events[index].KeyHash
+					if key, found := part[keyHash]; found {
+						expired[keyHash] = key
+					}
+				}
+			})
+		})
 	}
-	err := group.Wait()
-	maps.Copy(withRow, withoutRow)
-	return withRow, err
+	return expired, group.Wait()
 }
 
-// retainExpiredKeys deletes those of keys that have no event up to their row's getExpiredBound.
-func (s *shardView) retainExpiredKeys(ctx context.Context, keys keysByHash, rows map[string]Row, minRetention time.Duration) error {
-	minBound, maxBound := uint64(math.MaxUint64), uint64(0)
-	for _, key := range keys {
-		minBound, maxBound = min(minBound, rows[key].getExpiredBound()), max(maxBound, rows[key].getExpiredBound())
+// groupKeysByBound maps the last position of each search to its keys. A search covers every expired
+// row of its keys, and no event of their current rows, which may be evicted.
+func (s *shardView) groupKeysByBound(ctx context.Context, rows map[string]Row, minRetention time.Duration) (map[uint64]keysByHash, error) {
+	searches := map[uint64]keysByHash{}
+	for key, row := range rows {
+		bound := row.getExpiredBound()
+		if searches[bound] == nil {
+			searches[bound] = keysByHash{}
+		}
+		searches[bound][entry.HashKey(s.id, []byte(key))] = key
 	}
-	// Two records tell whether the search can end before the first of the rows, and so fetch none of their own events.
-	if len(keys) > 2 && minBound != maxBound {
-		records, err := s.source.GetRecords(ctx, []uint64{minBound + 1, maxBound + 1})
-		if err != nil {
-			return err
+	if len(searches) <= maxConcurrentSearches {
+		return searches, nil
+	}
+	// The last bound stays separate: that of keys without a row can be many checkpoints after the others.
+	bounds := slices.Sorted(maps.Keys(searches))[:len(searches)-1]
+	times, err := s.getCheckpointTimes(ctx, bounds)
+	if err != nil {
+		return nil, err
+	}
+	for firstIndex, index := 0, 1; index < len(bounds); index++ {
+		if times[index]-times[firstIndex] >= minRetention.Microseconds() || times[firstIndex] == 0 && times[index] != 0 {
+			firstIndex = index
+			continue
 		}
-		if records[1].Timestamp-records[0].Timestamp < minRetention.Microseconds() {
-			maxBound = minBound
+		// No event after bounds[firstIndex] can have expired by bounds[index].
+		maps.Copy(searches[bounds[firstIndex]], searches[bounds[index]])
+		delete(searches, bounds[index])
+	}
+	return searches, nil
+}
+
+// getCheckpointTimes returns, for each of the ascending positions, the timestamp of the latest
+// checkpoint from positions[0] up to it, or 0 if there is none. Replicas evict no checkpoint.
+func (s *shardView) getCheckpointTimes(ctx context.Context, positions []uint64) ([]int64, error) {
+	checkpoints, err := s.source.FindPositions(ctx, entry.KindCheckpoint, positions[0], positions[len(positions)-1])
+	if err != nil {
+		return nil, err
+	}
+	var latestCheckpoints []uint64
+	for _, position := range positions {
+		if count, _ := slices.BinarySearch(checkpoints, position+1); count != 0 {
+			latestCheckpoints = append(latestCheckpoints, checkpoints[count-1])
 		}
 	}
-	isExpired := map[entry.KeyHash]bool{}
-	err := s.visitKeyRecords(ctx, keys, maxBound, func(record *client.Record, part keysByHash) {
-		for index := range record.Entry.Events {
-			keyHash := record.Entry.Events[index].KeyHash
-			if key, found := part[keyHash]; found && record.Position <= rows[key].getExpiredBound() {
-				isExpired[keyHash] = true
-			}
+	times := make([]int64, len(positions))
+	if latestCheckpoints = slices.Compact(latestCheckpoints); len(latestCheckpoints) == 0 {
+		return times, nil
+	}
+	records, err := s.source.GetRecords(ctx, latestCheckpoints)
+	if err != nil {
+		return nil, err
+	}
+	for index, position := range positions {
+		if count, _ := slices.BinarySearch(latestCheckpoints, position+1); count != 0 {
+			times[index] = records[count-1].Timestamp
 		}
-	})
-	maps.DeleteFunc(keys, func(keyHash entry.KeyHash, _ string) bool { return !isExpired[keyHash] })
-	return err
+	}
+	return times, nil
 }
 
 // getExpiredBound returns the last position that can hold an event of an expired row of the key.

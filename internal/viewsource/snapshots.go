@@ -47,6 +47,17 @@ func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uin
 	return records, nil
 }
 
+// FindPositions implements Source.
+func (c *Cluster) FindPositions(ctx context.Context, kind entry.Kind, from, to uint64) (positions []uint64, _ error) {
+	for list, err := range c.Client.FindPositions(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to}) {
+		if err != nil {
+			return nil, err
+		}
+		positions = append(positions, list.Positions...)
+	}
+	return positions, nil
+}
+
 // EnsureCheckpoint implements Source.
 func (c *Cluster) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (uint64, error) {
 	receipt, err := c.Client.EnsureCheckpoint(ctx, c.Shard, afterPosition)

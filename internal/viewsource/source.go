@@ -45,6 +45,9 @@ type Source interface {
 	// FindRecords returns the entries of a kind other than events from one position to
 	// another, inclusive. Their signatures are valid; their authority is not checked.
 	FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error)
+	// FindPositions returns the ascending positions of the accepted entries of a kind other than events,
+	// from one position to another, inclusive. A majority confirms that none is omitted.
+	FindPositions(ctx context.Context, kind entry.Kind, from, to uint64) ([]uint64, error)
 	// GetManifest returns the manifest that has the given hash.
 	GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.Manifest, error)
 	// EnsureCheckpoint returns the position of a checkpoint after afterPosition, and has one appended if there is none.

@@ -19,8 +19,12 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 	if err != nil {
 		return hold, true, err
 	}
-	if len(deadlines) == 1 && len(epcis.ListSpellings(hold.Key)) == 1 {
-		return hold, true, nil
+	holdQuery := bounds[hold.Shard]
+	holdQuery.From = hold.Position
+	if len(deadlines) == 1 {
+		if found, err := hasEntriesOfOtherSpellings(ctx, logClient, holdQuery, hold); err != nil || !found {
+			return hold, true, err
+		}
 	}
 	shardID, err := logClient.GetShardID(ctx, hold.Shard)
 	if err != nil {
@@ -30,6 +34,7 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 	for shard := range deadlines {
 		queries[shard] = bounds[shard]
 	}
+	queries[hold.Shard] = holdQuery
 	keyHash, lastOpeningTime := entry.HashKey(shardID, []byte(hold.Key)), hold.Time.UnixMicro()
 	resolved, isOpen = hold, true
 	for event, err := range ReadHistory(ctx, logClient, queries, hold.Key) {
@@ -51,6 +56,22 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 		}
 	}
 	return resolved, isOpen, nil
+}
+
+// hasEntriesOfOtherSpellings searches hold.Shard within the bounds of query. It reads no record, since those may be evicted.
+func hasEntriesOfOtherSpellings(ctx context.Context, logClient *client.Client, query client.Query, hold custody.Hold) (bool, error) {
+	for _, spelling := range epcis.ListSpellings(hold.Key)[1:] {
+		query.Keys = append(query.Keys, []byte(spelling))
+	}
+	if len(query.Keys) == 0 {
+		return false, nil
+	}
+	for list, err := range logClient.FindPositions(ctx, hold.Shard, query) {
+		if err != nil || len(list.Positions) != 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // getReleaseDeadlines returns each shard of bounds whose releases can lift hold, with the log time of the latest opening that they lift.

@@ -33,6 +33,14 @@ func (s *Source) FindRecords(_ context.Context, kind entry.Kind, from, to uint64
 	return s.findRecords(kind, from, to), nil
 }
 
+// FindPositions implements viewsource.Source.
+func (s *Source) FindPositions(_ context.Context, kind entry.Kind, from, to uint64) (positions []uint64, _ error) {
+	for _, record := range s.findRecords(kind, from, to) {
+		positions = append(positions, record.Position)
+	}
+	return positions, nil
+}
+
 // GetManifest implements viewsource.Source.
 func (s *Source) GetManifest(_ context.Context, hash entry.Hash) (*snapshot.Manifest, error) {
 	data, err := s.GetBlob(hash)

@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	store := filepath.Join(t.TempDir(), "store")
+	cluster := harness.StartCluster(t, devcluster.Options{
+		Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+	})
+	writer := cluster.Client.NewWriter("nl", client.WriterOptions{})
+	defer writer.Close()
+	appendEvent := func(eventType, key string) uint64 {
+		return testutil.Must(writer.Append(t.Context(), entry.NewEvent(eventType, []byte(key), nil))).Position
+	}
+	openHold := func(key string) custody.Hold {
+		return custody.Hold{Shard: "nl", Key: key, Position: appendEvent("customs_hold", key)}
+	}
+	const linkPrefix = "https://id.gs1.org/01/04012345123456/21/"
+	appendEvent("gate_in", linkPrefix+"recent")
+	appendEvent("gate_in", linkPrefix+"released")
+	evictedHold := openHold(linkPrefix + "evicted")
+	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
+	cluster.MustRun("", "checkpoint", "nl")
+	cluster.MustRun("", "compact", "nl")
+	harness.WaitUntil(t, "the first segment is evicted", func() bool {
+		return len(testutil.Must(filepath.Glob(cluster.Nodes[0].DataDirectory+"/storage/shards/nl/*/0000000000000001.records"))) == 0
+	})
+	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
+
+	recentHold, releasedHold := openHold(linkPrefix+"recent"), openHold(linkPrefix+"released")
+	appendEvent("customs_release", "urn:epc:id:sgtin:4012345.012345.released")
+	for _, hold := range []custody.Hold{recentHold, releasedHold, evictedHold} {
+		_, isOpen, err := shipments.ResolveHold(t.Context(), cluster.Client, map[entry.ShardName]client.Query{"nl": {}}, hold)
+		if expected := hold.Key != releasedHold.Key; err != nil || isOpen != expected {
+			t.Fatalf("ResolveHold of %s = %t, %v; expected %t", hold.Key, isOpen, err, expected)
+		}
+	}
+}
