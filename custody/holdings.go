@@ -289,6 +289,18 @@ func (s *holdingsScan) updatePage(rows *shardRows, normalizedKey string, row vie
 			key, shipment = merged.addresses[0].Key, &merged.state
 		}
 	}
+	// The spelling of the last event can change between two pages, so a candidate is paged by its normalized key.
+	if s.listsCandidates {
+		s.updateKey(rows, normalizedKey, normalizedKey, shipment, row)
+	}
+	// Another shard may find an expired row under an unlisted spelling only by that spelling.
+	if !s.listsCandidates || key != normalizedKey && isUnlistedSpelling(key) {
+		s.updateKey(rows, key, normalizedKey, shipment, row)
+	}
+}
+
+// updateKey adds or removes key, a spelling of normalizedKey. It reads row only if shipment is nil.
+func (s *holdingsScan) updateKey(rows *shardRows, key, normalizedKey string, shipment *state, row view.Row) {
 	if key <= s.afterKey || s.endKey != "" && key >= s.endKey {
 		return
 	}

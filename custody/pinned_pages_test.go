@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
@@ -40,5 +41,23 @@ func TestIndexedKeysAreThoseAtMinPosition(t *testing.T) {
 	}
 	if !slices.Equal(page.CandidateKeys, []string{"crate"}) {
 		t.Errorf("CandidateKeys = %v, expected crate", page.CandidateKeys)
+	}
+}
+
+func TestPagesKeepCandidateThatGetsAnotherSpellingBetweenThem(t *testing.T) {
+	const linkPrefix, urn = "https://id.gs1.org/01/04012345123456/21/", "urn:epc:id:sgtin:4012345.012345.3"
+	for _, spelling := range []string{linkPrefix + "3", "https://brand.example/01/04012345123456/21/3"} {
+		for _, firstPageCount := range []int{1, 2} {
+			c := newTester(t)
+			c.Append(linkPrefix+"2", "received", `{"holder":"carrier"}`)
+			c.Append(linkPrefix+"4", "received", `{"holder":"carrier"}`)
+			position := c.Append(urn, "received", `{"holder":"carrier"}`)
+			first := testutil.Must(ListCandidatesAfter(t.Context(), c.View, viewtest.Shard, "carrier", "", position, firstPageCount))
+			testutil.Must(c.View.Get(t.Context(), viewtest.Shard, nil, c.Append(spelling, "scanned", `{}`)))
+			second := testutil.Must(ListCandidatesAfter(t.Context(), c.View, viewtest.Shard, "carrier", first.Keys[firstPageCount-1], first.Position, 10))
+			if keys := slices.Concat(first.Keys, second.Keys); !slices.ContainsFunc(keys, func(key string) bool { return epcis.NormalizeIdentifier(key) == linkPrefix+"3" }) {
+				t.Errorf("the pages have %v after a scan of %s, expected a spelling of it", keys, spelling)
+			}
+		}
 	}
 }
