@@ -34,6 +34,7 @@ func NewDefinition() view.Definition {
 		Reduce:       reduceEvent,
 		ReduceErased: true,
 		GetRetention: getRetention,
+		MinRetention: EndedRetention,
 		NewIndex:     func() view.Index { return &index{} },
 	}
 }

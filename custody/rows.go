@@ -3,6 +3,7 @@ package custody
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -10,6 +11,10 @@ import (
 
 // listAliases returns the other spellings of a normalized key that have a row, in ascending order.
 func listAliases(reader *view.Reader, shard entry.ShardName, key string) (aliases []string) {
+	// Only a Digital Link has aliases, and GetKeyIndex can wait.
+	if !strings.HasPrefix(key, "https://") {
+		return nil
+	}
 	for hash := range reader.GetKeyIndex(shard).(*index).ListKeyHashes(aliasPrefix + key) {
 		aliases = append(aliases, string(reader.GetByKeyHash(shard, hash).Key))
 	}

@@ -231,7 +231,7 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 	normalized := epcis.NormalizeIdentifier(key)
 	s.spellings[key] = append(listAliases(reader, s.shard, normalized), normalized)
 	hasUnlistedRow := slices.ContainsFunc(s.spellings[key], isUnlistedSpelling)
-	keyIndex := reader.GetKeyIndex(s.shard).(*index)
+	keyIndex := reader.GetPartialIndex(s.shard).(*index)
 	if keyIndex.keylessHoldCount != 0 {
 		for _, spelling := range epcis.ListSpellings(key) {
 			if !slices.Contains(s.spellings[key], spelling) && reader.Get(s.shard, []byte(spelling)).Found {
@@ -268,7 +268,7 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 func (s *rowSet) addRow(reader *view.Reader, spelling string) {
 	row, needsHistory := reader.Get(s.shard, []byte(spelling)), s.options.HasAllFacts
 	if position := s.options.MinPosition; s.options.IsExactPosition {
-		keyIndex, keyHash := reader.GetKeyIndex(s.shard).(*index), entry.HashKey(reader.GetShardID(s.shard), []byte(spelling))
+		keyIndex, keyHash := reader.GetPartialIndex(s.shard).(*index), entry.HashKey(reader.GetShardID(s.shard), []byte(spelling))
 		// Merger.AddRows reports a state that does not decode.
 		switch decoded, _ := decodeState(row.State); {
 		case row.FirstPosition > position:

@@ -38,6 +38,9 @@ type Definition struct {
 	// event. It returns 0 to keep the row. It needs ReduceErased, and its result must be the
 	// same whichever events are erased, or views of a compacted log remove other rows.
 	GetRetention func(state []byte, eventType string) time.Duration
+	// MinRetention replaces a shorter positive result of GetRetention. For that long after a key's latest
+	// event, a start need not wait for the history of a key that an erasure has removed from the snapshot.
+	MinRetention time.Duration
 	// NewIndex, if set, returns an empty secondary index for one shard.
 	NewIndex func() Index
 }
@@ -127,7 +130,9 @@ func (d *Definition) hasExpiry() bool { return len(d.Expiry) != 0 || d.GetRetent
 func (d *Definition) getExpiry(state []byte, eventType string, timestamp int64) uint32 {
 	duration := d.Expiry[eventType]
 	if d.GetRetention != nil {
-		duration = d.GetRetention(state, eventType)
+		if duration = d.GetRetention(state, eventType); duration > 0 {
+			duration = max(duration, d.MinRetention)
+		}
 	}
 	if duration <= 0 {
 		return 0

@@ -16,8 +16,7 @@ import (
 const maxConcurrentRebuilds = 8
 
 // applyTombstone stages the removal of every row that the tombstone matches, or starts its rebuild.
-// It waits only for those of a snapshot's stubs, which have no state to continue from.
-func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *entry.Tombstone) error {
+func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *entry.Tombstone) {
 	eventTargets := map[entry.KeyHash][]entry.Target{}
 	for _, target := range tombstone.Targets {
 		if target.Position == 0 {
@@ -27,15 +26,12 @@ func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *
 			eventTargets[target.KeyHash] = append(eventTargets[target.KeyHash], target)
 		}
 	}
-	var rebuilds []*rowRebuild
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRebuilds)
 	for keyHash, targets := range eventTargets {
 		var row snapshot.Row
 		if !t.store.GetRow(keyHash, &row) {
 			continue
 		}
-		rebuild := &rowRebuild{table: t, stubs: &t.stubs, position: position, targets: targets, expected: row}
+		rebuild := &rowRebuild{table: t, position: position, targets: targets, expected: row}
 		matches := t.builder.addTombstone(&rebuild.expected, position, targets)
 		if matches == nil {
 			continue
@@ -46,34 +42,36 @@ func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *
 		}
 		rebuild.lastPosition, rebuild.erased = row.LastPosition, map[eventAddress]bool{}
 		rebuild.addErased(matches)
-		if !row.IsStub() {
-			t.stubs.forgetKey(keyHash)
-			t.startRebuild(ctx, rebuild)
-			continue
+		t.stubs.forgetKey(keyHash)
+		t.startRebuild(ctx, rebuild)
+	}
+	t.builder.clearBuffers()
+}
+
+// rebuildExpiringStubs replaces each of changedStubs that a checkpoint with the given timestamp may
+// remove by the row that a replay of the log would have. Definition.GetRetention needs its state.
+func (t *table) rebuildExpiringStubs(ctx context.Context, timestamp int64) error {
+	var rebuilds []*rowRebuild
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRebuilds)
+	for keyHash := range t.changedStubs {
+		var row snapshot.Row
+		if !t.store.GetRow(keyHash, &row) || !row.IsStub() {
+			delete(t.changedStubs, keyHash)
+		} else if row.Expiry <= convertToUnixSeconds(timestamp) {
+			rebuild := t.newRowRebuild(row, &t.stubs)
+			rebuilds = append(rebuilds, rebuild)
+			group.Go(func() error { return rebuild.fetchAndReduce(ctx) })
 		}
-		rebuilds = append(rebuilds, rebuild)
-		group.Go(func() error { return rebuild.fetchAndReduce(groupContext) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	for _, rebuild := range rebuilds {
 		t.store.StageRow(&rebuild.row, 0)
+		t.endRebuild(rebuild.row.KeyHash)
 		rebuild.trackLaterStubs()
 	}
-	t.builder.clearBuffers()
-	return nil
-}
-
-// rebuildStub replaces a snapshot's stub by the row that a replay of the log would have.
-// Definition.GetRetention needs its state before the tombstone is reached.
-func (t *table) rebuildStub(ctx context.Context, row *snapshot.Row) error {
-	rebuild := t.newRowRebuild(*row, &t.stubs)
-	if err := rebuild.fetchAndReduce(ctx); err != nil {
-		return err
-	}
-	*row = rebuild.row
-	rebuild.trackLaterStubs()
 	return nil
 }
 

@@ -236,7 +236,15 @@ func (r *Reader) GetIndex(shard entry.ShardName) Index {
 // GetKeyIndex is GetIndex for what the index derives from keys alone. [View.ReadRows] does not wait
 // for it, so a key that is being reduced again is listed as before the erasure, and one that has
 // just expired may be listed: get each row that it names.
-func (r *Reader) GetKeyIndex(shard entry.ShardName) Index { return r.getShard(shard).table.index }
+// It does wait for a row that an erasure has removed from the view's snapshot, whose key is unknown.
+func (r *Reader) GetKeyIndex(shard entry.ShardName) Index {
+	frozen := r.getShard(shard)
+	r.addDependency(frozen, frozen.table.hiddenStubs.findAny())
+	return frozen.table.index
+}
+
+// GetPartialIndex is GetKeyIndex that never waits, so the index may lack any row that is being reduced again.
+func (r *Reader) GetPartialIndex(shard entry.ShardName) Index { return r.getShard(shard).table.index }
 
 // GetShardID returns the ID with which entry.HashKey gives the shard's key hashes.
 func (r *Reader) GetShardID(shard entry.ShardName) entry.Hash { return r.getShard(shard).id }

@@ -66,8 +66,8 @@ func (t *table) startRebuild(ctx context.Context, step *rowRebuild) {
 	keyHash := step.expected.KeyHash
 	if previous := q.rows[keyHash]; previous != nil {
 		q.stopRow(previous)
-	} else {
-		t.hidden.hideRow(keyHash)
+	} else if t.hidden.hideRow(keyHash); step.expected.IsStub() {
+		t.hiddenStubs.hideRow(keyHash)
 	}
 	pending := &pendingRow{expected: step.expected, step: step}
 	pending.ctx, pending.cancel = context.WithCancel(q.ctx)
@@ -102,6 +102,9 @@ func (t *table) endRebuild(keyHash entry.KeyHash) {
 		t.rebuilds.stopRow(pending)
 		delete(t.rebuilds.rows, keyHash)
 		t.hidden.markRebuilt(keyHash)
+		if t.hiddenStubs.findRow(keyHash) != nil {
+			t.hiddenStubs.markRebuilt(keyHash)
+		}
 	}
 }
 

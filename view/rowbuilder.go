@@ -57,6 +57,11 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 		}
 		b.reduceEvent(row)
 	}
+	if row.IsStub() && b.definition.GetRetention != nil {
+		// This is a lower bound, since a stub has no state. See table.rebuildExpiringStubs.
+		row.Expiry = convertToUnixSeconds(record.Timestamp + max(b.definition.MinRetention, time.Second).Microseconds())
+		return
+	}
 	row.Expiry = b.definition.getExpiry(row.State, source.Type, record.Timestamp)
 }
 

@@ -26,8 +26,10 @@ type table struct {
 	writer     writerToken
 	rebuilds   rebuildQueue
 	hidden     hiddenRows
-	sweep      expirySweep
-	expirySpan expirySpan
+	// hiddenStubs are those of hidden that are stubs of a snapshot. The index lacks their keys.
+	hiddenStubs hiddenRows
+	sweep       expirySweep
+	expirySpan  expirySpan
 	// changes is nil unless the state is being saved.
 	changes *changeLog
 	// onCommit is called after each commit with the served position.
@@ -50,6 +52,8 @@ type table struct {
 	isServing bool
 	stubs     stubTracker
 	row       snapshot.Row
+	// changedStubs has the stubs that have had an event, if Definition.GetRetention is set.
+	changedStubs map[entry.KeyHash]bool
 	// rejectedTombstones has the positions of the rejected entries that stubs have cited. A reset keeps them.
 	rejectedTombstones sync.Map
 }
@@ -63,9 +67,10 @@ func (t *table) resetRows() {
 	t.store.Clear()
 	t.sweep.markDone()
 	t.hidden.showRebuilt()
+	t.hiddenStubs.showRebuilt()
 	t.builder.clearBuffers()
 	t.servedPosition, t.position, t.eventCount, t.isServing, t.stubs = 0, 0, 0, false, stubTracker{}
-	t.expiredThrough, t.erasedKeyHashes = 0, nil
+	t.expiredThrough, t.erasedKeyHashes, t.changedStubs = 0, nil, map[entry.KeyHash]bool{}
 	if t.definition.NewIndex != nil {
 		t.index = t.definition.NewIndex()
 	}
@@ -81,17 +86,13 @@ func (t *table) applyRecord(ctx context.Context, record *client.Record) error {
 	switch {
 	case record.Rejected != nil:
 	case record.Entry.Kind == entry.KindEvents:
-		if err := t.applyEvents(ctx, record); err != nil {
-			return err
-		}
+		t.applyEvents(record)
 	case record.Entry.Kind == entry.KindGenesis:
 		t.expirySpan.genesisTime.Store(record.Timestamp)
 	case record.Entry.Kind == entry.KindTombstone:
 		// A tombstone can take long, so publish what is complete first.
 		t.commitRows()
-		if err := t.applyTombstone(ctx, record.Position, record.Entry.Tombstone); err != nil {
-			return err
-		}
+		t.applyTombstone(ctx, record.Position, record.Entry.Tombstone)
 		t.stubs.resolveTombstone(record.Position)
 		if _, isObserver := t.index.(ErasureObserver); isObserver {
 			for _, target := range record.Entry.Tombstone.Targets {
@@ -99,6 +100,9 @@ func (t *table) applyRecord(ctx context.Context, record *client.Record) error {
 			}
 		}
 	case record.Entry.Kind == entry.KindCheckpoint && t.definition.hasExpiry():
+		if err := t.rebuildExpiringStubs(ctx, record.Timestamp); err != nil {
+			return err
+		}
 		t.commitRows()
 		t.position = record.Position
 		t.expireRows(record.Timestamp)
@@ -131,16 +135,14 @@ func (t *table) prefetchRows(records []client.Record) (recordCount int) {
 	return recordCount
 }
 
-func (t *table) applyEvents(ctx context.Context, record *client.Record) error {
+func (t *table) applyEvents(record *client.Record) {
 	page, row := uint32(t.eventCount/eventsPerPage), &t.row
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
 		if !t.store.GetRow(event.KeyHash, row) {
 			*row = snapshot.Row{KeyHash: event.KeyHash, FirstPosition: record.Position}
 		} else if row.IsStub() && t.definition.GetRetention != nil {
-			if err := t.rebuildStub(ctx, row); err != nil {
-				return err
-			}
+			t.changedStubs[event.KeyHash] = true
 		}
 		if event.ErasedBy != 0 {
 			t.stubs.addEvent(eventAddress{event.KeyHash, record.Position, index}, event.ErasedBy)
@@ -153,7 +155,6 @@ func (t *table) applyEvents(ctx context.Context, record *client.Record) error {
 		t.bufferEvents(record)
 	}
 	t.eventCount += uint64(len(record.Entry.Events))
-	return nil
 }
 
 // loadRows adds rows, whose stubs the caller has checked, to a table that has applied no record. pages
@@ -223,6 +224,7 @@ func (t *table) changeRows(servedPosition uint64, change func(servedPosition uin
 	change(servedPosition)
 	t.servedPosition = servedPosition
 	t.hidden.showRebuilt()
+	t.hiddenStubs.showRebuilt()
 }
 
 func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
