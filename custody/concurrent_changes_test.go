@@ -73,3 +73,34 @@ func TestHoldingsCoverReusedKeysThatChangeDuringTheCall(t *testing.T) {
 		})
 	}
 }
+
+func TestChildKeysKeepAParentThatExpiresDuringTheRefresh(t *testing.T) {
+	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t))}
+	source.Log.AdvanceClock(2 * day)
+	source.Log.AppendCheckpoint()
+	for _, keys := range [][]string{{"container", "pallet"}, {"pallet", "item"}} {
+		for _, key := range keys {
+			source.Log.Admin.AppendEvent("packing", key, `{"eventTime":"2020-01-01T00:00:00Z",`+formatPacking("ADD", keys[0], keys[1])+`}`)
+		}
+	}
+	position := source.Log.Admin.AppendEvent("delivered", "pallet", `{}`)
+	source.Publish()
+	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+		view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	source.onSearch = sync.OnceFunc(func() {
+		source.Log.AdvanceClock(2 * day)
+		checkpoint := source.Log.AppendCheckpoint()
+		source.Publish()
+		testutil.Must(v.ReadAt(t.Context(), view.Positions{viewtest.Shard: checkpoint}, func(*view.Reader) error { return nil }))
+	})
+	expireRows := source.onSearch
+	source.onSearch = func() {}
+	testutil.Must(refreshHistory(t.Context(), v, viewtest.Shard, position))
+	source.onSearch, position = expireRows, source.Log.Admin.AppendEvent("scanned", "unrelated", `{}`)
+	source.Publish()
+	stored, _, _, err := ReadStoredRows(t.Context(), v, viewtest.Shard, []string{"container"}, ReadOptions{MinPosition: position, IsExactPosition: true, ListsChildren: true}, 1)
+	if testutil.RequireNoError(t, err); fmt.Sprintf("%s", stored.Rows[0].ChildKeys) != "[pallet]" {
+		t.Errorf("ChildKeys = %s, expected pallet", stored.Rows[0].ChildKeys)
+	}
+}

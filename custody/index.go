@@ -43,6 +43,8 @@ type index struct {
 	// scanMutex guards scans, which concurrent readers change.
 	scanMutex sync.Mutex
 	scans     []*holdingsScan
+	// removalCount rises when events of a key with children or another spelling leave memory.
+	removalCount uint64
 }
 
 func (i *index) addScan(scan *holdingsScan) {
@@ -59,6 +61,9 @@ func (i *index) removeScan(scan *holdingsScan) {
 
 // notifyScans reports a change of key. isRemoval means that some of its events have left memory.
 func (i *index) notifyScans(key []byte, isRemoval bool) {
+	if isRemoval && i.hasRelatives(string(key)) {
+		i.removalCount++
+	}
 	i.scanMutex.Lock()
 	defer i.scanMutex.Unlock()
 	for _, scan := range i.scans {
@@ -67,6 +72,11 @@ func (i *index) notifyScans(key []byte, isRemoval bool) {
 			scan.removedKeys = append(scan.removedKeys, string(key))
 		}
 	}
+}
+
+// hasRelatives reports whether key is an alias, or has a child or an alias.
+func (i *index) hasRelatives(key string) bool {
+	return key != epcis.NormalizeIdentifier(key) || len(i.appendListed(i.appendListed(nil, nil, aliasPrefix+key), i.history.Load(), parentPrefix+key)) != 0
 }
 
 // termList holds the terms of one state.

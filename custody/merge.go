@@ -3,6 +3,7 @@ package custody
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -98,6 +99,24 @@ func (m *Merger) CompleteAnswers(answer func(), read func(keys []string, hasAllF
 			return err
 		}
 	}
+}
+
+// HasAncestorLevels reports whether one of keys may have a chain of levelCount distinct ancestors, past or present.
+func (m *Merger) HasAncestorLevels(keys []string, levelCount int) bool {
+	ancestors := map[string]bool{}
+	for range levelCount {
+		parents := map[string]bool{}
+		for _, key := range keys {
+			for f := range m.getState(key).facts.visitFacts {
+				if f.startsLink() {
+					parents[string(f.getValue())] = true
+				}
+			}
+		}
+		maps.Copy(ancestors, parents)
+		keys = slices.Collect(maps.Keys(parents))
+	}
+	return len(keys) != 0 && len(ancestors) >= levelCount
 }
 
 func (m *Merger) markLoaded(key string) (wasLoaded bool) {

@@ -42,11 +42,46 @@ type ReadOptions struct {
 // ReadStoredRows returns the rows of every spelling of the first keyCount keys, and their position.
 // It stops after the key with which they reach maxBytes. It waits and fails like [GetShipment].
 func ReadStoredRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions, maxBytes int) (result StoredRows, keyCount int, position uint64, err error) {
-	if options.ListsChildren {
-		if _, err := refreshHistory(ctx, v, shard, options.MinPosition); err != nil {
-			return result, 0, 0, err
+	if !options.ListsChildren {
+		return readCurrentRows(ctx, v, shard, keys, options, maxBytes)
+	}
+	// A child that expires after the refresh is in neither index until the next one.
+	for {
+		before, err := getIndexVersion(ctx, v, shard, options.MinPosition)
+		if err == nil {
+			_, err = refreshHistory(ctx, v, shard, options.MinPosition)
+		}
+		if err == nil {
+			result, keyCount, position, err = readCurrentRows(ctx, v, shard, keys, options, maxBytes)
+		}
+		if err != nil {
+			return StoredRows{}, 0, 0, err
+		}
+		if after, err := getIndexVersion(ctx, v, shard, options.MinPosition); err != nil || after == before {
+			return result, keyCount, position, err
+		} else if ctx.Err() != nil {
+			return StoredRows{}, 0, 0, ErrIndexIncomplete
 		}
 	}
+}
+
+// indexVersion changes whenever a shard's index may have lost a key that the next refresh restores.
+type indexVersion struct {
+	index        *index
+	removalCount uint64
+}
+
+func getIndexVersion(ctx context.Context, v *view.View, shard entry.ShardName, minPosition uint64) (version indexVersion, err error) {
+	_, err = v.ReadAt(ctx, view.Positions{shard: minPosition}, func(reader *view.Reader) error {
+		current := reader.GetIndex(shard).(*index)
+		version = indexVersion{current, current.removalCount}
+		return nil
+	})
+	return version, err
+}
+
+// readCurrentRows is ReadStoredRows without a refresh of the history index.
+func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions, maxBytes int) (result StoredRows, keyCount int, position uint64, err error) {
 	rows := &rowSet{shard: shard, options: options}
 	listLeadingRows := func(keys []string, prepareKey func(key string)) {
 		result, keyCount = StoredRows{Shard: shard}, 0

@@ -31,7 +31,11 @@ func (h handler) GetRows(ctx context.Context, request *connect.Request[api.GetRo
 			MinPosition: request.Msg.Query.MinPosition, IsExactPosition: request.Msg.ExactPosition, HasAllFacts: request.Msg.AllFacts, ListsChildren: request.Msg.ListsChildren,
 		}
 		stored, keyCount, position, err := custody.ReadStoredRows(ctx, h.view, shard, keys, options, maxRowStateBytes)
-		response := &api.GetRowsResponse{Position: position, ViewVersion: custody.Version, KeyCount: uint32(keyCount)}
+		if err != nil {
+			return nil, err
+		}
+		latest, err := h.view.Get(ctx, shard, nil, position)
+		response := &api.GetRowsResponse{Position: position, LatestPosition: latest.Position, ViewVersion: custody.Version, KeyCount: uint32(keyCount)}
 		for _, row := range stored.Rows {
 			response.Rows = append(response.Rows, &api.StoredRow{Key: []byte(row.Key), State: row.State, Expired: row.IsExpired, ChildKeys: row.ChildKeys})
 		}
@@ -66,6 +70,7 @@ func (c *Client) GetRows(ctx context.Context, query *Query, keys []string, lists
 		}
 		keys = keys[response.KeyCount:]
 		query.PinPosition(response.Position)
+		query.PinPosition(response.LatestPosition)
 	}
 	return result, nil
 }
@@ -84,10 +89,17 @@ func (h handler) ListIndexedKeys(ctx context.Context, request *connect.Request[a
 	})
 }
 
-// ListIndexedKeys is custody.ListIndexedKeys on a view.
+// ListIndexedKeys is custody.ListIndexedKeys on a view that has reached query.LatestPosition.
 func (c *Client) ListIndexedKeys(ctx context.Context, query *Query, afterPosition uint64) (*api.ListIndexedKeysResponse, error) {
-	response, err := CallViews(ctx, c, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListIndexedKeysResponse], error) {
-		return service.ListIndexedKeys(ctx, connect.NewRequest(&api.ListIndexedKeysRequest{Query: query, AfterPosition: afterPosition}))
+	response, err := CallViews(ctx, c, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, viewQuery *api.ViewQuery) (*connect.Response[api.ListIndexedKeysResponse], error) {
+		// The request's min_position bounds the listed rows, so a separate one waits for the later position.
+		if query.LatestPosition > query.MinPosition {
+			latestQuery := &api.ViewQuery{Shard: viewQuery.Shard, MinPosition: query.LatestPosition, WaitMs: viewQuery.WaitMs}
+			if _, err := service.GetRows(ctx, connect.NewRequest(&api.GetRowsRequest{Query: latestQuery})); err != nil {
+				return nil, err
+			}
+		}
+		return service.ListIndexedKeys(ctx, connect.NewRequest(&api.ListIndexedKeysRequest{Query: viewQuery, AfterPosition: afterPosition}))
 	})
 	if err != nil {
 		return nil, err

@@ -499,9 +499,11 @@ type GetRowsResponse struct {
 	ViewVersion uint32       `protobuf:"varint,2,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
 	Rows        []*StoredRow `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The number of leading keys that rows covers. Ask again for the rest.
-	KeyCount      uint32 `protobuf:"varint,5,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyCount uint32 `protobuf:"varint,5,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// The position that the view had reached. An expiry or erasure up to it may have removed child_keys.
+	LatestPosition uint64 `protobuf:"varint,6,opt,name=latest_position,json=latestPosition,proto3" json:"latest_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRowsResponse) Reset() {
@@ -558,6 +560,13 @@ func (x *GetRowsResponse) GetRows() []*StoredRow {
 func (x *GetRowsResponse) GetKeyCount() uint32 {
 	if x != nil {
 		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *GetRowsResponse) GetLatestPosition() uint64 {
+	if x != nil {
+		return x.LatestPosition
 	}
 	return 0
 }
@@ -1251,12 +1260,13 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
 	"\x0elists_children\x18\x03 \x01(\bR\rlistsChildren\x12%\n" +
 	"\x0eexact_position\x18\x04 \x01(\bR\rexactPosition\x12\x1b\n" +
-	"\tall_facts\x18\x05 \x01(\bR\ballFacts\"\x9f\x01\n" +
+	"\tall_facts\x18\x05 \x01(\bR\ballFacts\"\xc8\x01\n" +
 	"\x0fGetRowsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fview_version\x18\x02 \x01(\rR\vviewVersion\x12*\n" +
 	"\x04rows\x18\x04 \x03(\v2\x16.chainlog.v1.StoredRowR\x04rows\x12\x1b\n" +
-	"\tkey_count\x18\x05 \x01(\rR\bkeyCountJ\x04\b\x03\x10\x04\"l\n" +
+	"\tkey_count\x18\x05 \x01(\rR\bkeyCount\x12'\n" +
+	"\x0flatest_position\x18\x06 \x01(\x04R\x0elatestPositionJ\x04\b\x03\x10\x04\"l\n" +
 	"\tStoredRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x1d\n" +

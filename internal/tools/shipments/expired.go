@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
@@ -19,10 +20,38 @@ import (
 // maxConcurrentSearches bounds the searches in one shard's history.
 const maxConcurrentSearches = 4
 
+// loadCandidates adds to merger the rows of candidates, of the unindexed keys, and of their relatives.
+//
+// Views list candidates and children from their current indexes, which lose keys after the pinned positions.
+// So while a view has advanced, each round is followed by one for the keys that have left an index.
+func (r *Reader) loadCandidates(ctx context.Context, merger *custody.Merger, candidates []string) error {
+	searchedKeys := make([]map[string]bool, len(r.Queries))
+	for index := range searchedKeys {
+		searchedKeys[index] = map[string]bool{}
+	}
+	for round := 0; ; round, candidates = round+1, nil {
+		unindexedKeys, err := r.findUnindexedKeys(ctx, searchedKeys)
+		if err != nil {
+			return err
+		}
+		var loadedKeys []string
+		err = merger.LoadKeys(append(candidates, unindexedKeys...), func(keys []string) ([]custody.StoredRows, error) {
+			loadedKeys = append(loadedKeys, keys...)
+			return r.readRows(ctx, keys, true, false)
+		})
+		hasAdvanced := slices.ContainsFunc(r.Queries, func(query viewservice.Query) bool { return query.LatestPosition > query.MinPosition })
+		// Round 1 completes the candidates, and each later one a level of their contents. A key that is
+		// still missing is below one that this round has loaded, on that level or a deeper one.
+		if err != nil || !hasAdvanced || round != 0 && !merger.HasAncestorLevels(loadedKeys, round-1) {
+			return err
+		}
+	}
+}
+
 // findUnindexedKeys returns the keys that one shard's view has in memory, and of which another shard
 // has only expired rows. No view can tell that alone, so it searches each shard's history for the
-// keys of the others. The nodes receive only their hashes.
-func (r *Reader) findUnindexedKeys(ctx context.Context) ([]string, error) {
+// keys of the others. The nodes receive only their hashes. It skips and extends each shard's searchedKeys.
+func (r *Reader) findUnindexedKeys(ctx context.Context, searchedKeys []map[string]bool) ([]string, error) {
 	if len(r.Queries) == 1 {
 		return nil, nil
 	}
@@ -49,7 +78,11 @@ func (r *Reader) findUnindexedKeys(ctx context.Context) ([]string, error) {
 		if !mayHaveExpired[index] {
 			return nil, nil
 		}
-		return r.findKeysWithEvents(ctx, query, slices.DeleteFunc(slices.Collect(maps.Keys(allKeys)), func(key string) bool { return keySets[index].keys[key] }))
+		keys := slices.DeleteFunc(slices.Collect(maps.Keys(allKeys)), func(key string) bool { return keySets[index].keys[key] || searchedKeys[index][key] })
+		for _, key := range keys {
+			searchedKeys[index][key] = true
+		}
+		return r.findKeysWithEvents(ctx, query, keys)
 	})
 	return append(slices.Concat(found...), candidates...), err
 }

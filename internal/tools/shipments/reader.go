@@ -203,13 +203,9 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 	for _, list := range lists {
 		candidates = append(candidates, list.Keys...)
 	}
-	expiredKeys, err := r.findUnindexedKeys(ctx)
-	if err != nil {
-		return Holdings{}, err
-	}
 	// Another row can have a later hand-over of a candidate, or the contents of one that is a container.
 	merger := new(custody.Merger)
-	err = merger.LoadKeys(append(candidates, expiredKeys...), func(keys []string) ([]custody.StoredRows, error) { return r.readRows(ctx, keys, true, false) })
+	err = r.loadCandidates(ctx, merger, candidates)
 	if err == nil {
 		err = r.completeAnswers(ctx, merger, true, func() { holdings.Keys = merger.ListHeldKeys(party) })
 	}
