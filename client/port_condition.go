@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -24,21 +26,52 @@ func (c *Client) ResolveCondition(ctx context.Context, shard entry.ShardName, ke
 	if predecessor == "" {
 		return lastPosition, nil
 	}
-	response, err := CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*connect.Response[api.ResolveConditionResponse], error) {
+	resolution := c.fetchResolutions(ctx, shard, predecessor, []*api.ResolveConditionRequest{{Shard: string(shard), Key: key, IfLastPosition: lastPosition}})[0]
+	return resolution.lastPosition, resolution.err
+}
+
+// fetchResolutions returns the result of each of requests, which must not be empty. A replica gets the others only after
+// it has answered one, because concurrent requests without an open connection would each dial their own.
+func (c *Client) fetchResolutions(ctx context.Context, shard, predecessor entry.ShardName, requests []*api.ResolveConditionRequest) []conditionResolution {
+	responses := make([]atomic.Pointer[api.ResolveConditionResponse], len(requests))
+	_, err := CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
 		service := apiconnect.NewConditionServiceClient(endpoint.HTTPClient, endpoint.URL, transport.ClientOptions)
-		response, err := service.ResolveCondition(ctx, connect.NewRequest(&api.ResolveConditionRequest{Shard: string(shard), Key: key, IfLastPosition: lastPosition}))
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			err = entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not serve ConditionService; upgrade it", endpoint.Node.Name)
+		var group errgroup.Group
+		isConnected := false
+		for index, request := range requests {
+			if responses[index].Load() != nil {
+				continue
+			}
+			group.Go(func() error {
+				response, err := service.ResolveCondition(ctx, connect.NewRequest(request))
+				if err == nil {
+					responses[index].CompareAndSwap(nil, response.Msg)
+				} else if connect.CodeOf(err) == connect.CodeUnimplemented {
+					err = entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not serve ConditionService; upgrade it", endpoint.Node.Name)
+				}
+				return err
+			})
+			if isConnected = isConnected || group.Wait() == nil; !isConnected {
+				break
+			}
 		}
-		return response, err
+		return struct{}{}, group.Wait()
 	})
 	if failure := entry.AsError(err); failure != nil {
-		return 0, entry.Errorf(failure.Code, "check the condition in shards %s and %s: %s", shard, predecessor, failure.Message)
+		err = entry.Errorf(failure.Code, "check the condition in shards %s and %s: %s", shard, predecessor, failure.Message)
 	}
-	if failure := response.Msg.GetError(); failure != nil {
-		return 0, transport.DecodeError(failure)
+	resolutions := make([]conditionResolution, len(requests))
+	for index := range resolutions {
+		switch response := responses[index].Load(); {
+		case response == nil:
+			resolutions[index].err = err
+		case response.GetError() != nil:
+			resolutions[index].err = transport.DecodeError(response.GetError())
+		default:
+			resolutions[index].lastPosition = response.GetIfLastPosition()
+		}
 	}
-	return response.Msg.GetIfLastPosition(), nil
+	return resolutions
 }
 
 // findPredecessor returns the country's shard that took the earlier events of shard, or an empty name.

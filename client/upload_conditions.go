@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
 // impossiblePosition is a condition that always fails.
@@ -22,20 +23,23 @@ type conditionResolution struct {
 }
 
 // resolvePortConditions returns an element for each leading entry of batch, up to maxResolutionsPerSubmission conditions.
-func (u *upload) resolvePortConditions(ctx context.Context, batch []queuedEntry) []conditionResolution {
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	resolutions, requestCount := make([]conditionResolution, len(batch)), 0
+func (u *upload) resolvePortConditions(ctx context.Context, predecessor entry.ShardName, batch []queuedEntry) []conditionResolution {
+	var requests []*api.ResolveConditionRequest
+	var batchIndexes []int
+	resolutions := make([]conditionResolution, len(batch))
 	for index, queued := range batch {
 		if queued.record.condition == nil {
 			continue
 		}
-		if requestCount++; requestCount > maxResolutionsPerSubmission {
-			return resolutions[:index]
+		if len(requests) == maxResolutionsPerSubmission {
+			resolutions = resolutions[:index]
+			break
 		}
-		requests.Go(func() {
-			resolutions[index].lastPosition, resolutions[index].err = u.client.ResolveCondition(ctx, u.shard, queued.content.Events[0].Key, queued.record.condition.lastPosition)
-		})
+		requests = append(requests, &api.ResolveConditionRequest{Shard: string(u.shard), Key: queued.content.Events[0].Key, IfLastPosition: queued.record.condition.lastPosition})
+		batchIndexes = append(batchIndexes, index)
+	}
+	for index, resolution := range u.client.fetchResolutions(ctx, u.shard, predecessor, requests) {
+		resolutions[batchIndexes[index]] = resolution
 	}
 	return resolutions
 }
@@ -61,7 +65,7 @@ func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, b
 			return resolvedBatch{err: err}
 		}
 		if predecessor != "" {
-			resolutions = u.resolvePortConditions(ctx, batch)
+			resolutions = u.resolvePortConditions(ctx, predecessor, batch)
 			batch = batch[:len(resolutions)]
 		}
 	}
