@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 )
 
 func newSubmitCommand(app *application) *cobra.Command {
@@ -30,6 +32,9 @@ a shard of their wildcard or port, or a grant of their key.`,
 			if err != nil {
 				return err
 			}
+			if err := checkProposedAttesters(command.Context(), logClient, proposal.Entries); err != nil {
+				return fmt.Errorf("this run sent no entry: %w", err)
+			}
 			var tally resultTally
 			for index, result := range logClient.SubmitProposal(command.Context(), proposal) {
 				app.printResultLine(proposal.Entries[index].Shard, result, &tally)
@@ -46,6 +51,32 @@ a shard of their wildcard or port, or a grant of their key.`,
 			return nil
 		},
 	}
+}
+
+// checkProposedAttesters repeats the check of --prepare for the attesters' grants that an earlier submission has not saved.
+func checkProposedAttesters(ctx context.Context, logClient *client.Client, entries []client.ProposedEntry) error {
+	grantsByShard := map[entry.ShardName][]client.GrantRequest{}
+	for _, proposed := range entries {
+		grant := proposed.Entry.NewGrant
+		if grant == nil || !grant.Permissions.Contains(entry.PermissionAttest) || grant.CanDelegate() {
+			continue
+		}
+		held, err := logClient.ListGrants(ctx, proposed.Shard, grant.PublicKey)
+		if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+			return err
+		}
+		if !slices.ContainsFunc(held, func(other client.HeldGrant) bool {
+			return other.Parent == proposed.Entry.Grant && reflect.DeepEqual(other.Grant, *grant)
+		}) {
+			grantsByShard[proposed.Shard] = append(grantsByShard[proposed.Shard], client.GrantRequest{Grant: *grant})
+		}
+	}
+	for shard, grants := range grantsByShard {
+		if err := operator.CheckNewAttesters(ctx, logClient, shard, grants); err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkProposalScope fails if a grant or a shard within scope was added after the proposal was prepared.

@@ -33,3 +33,26 @@ func TestRenewalGivesNoHolderASecondAttester(t *testing.T) {
 	f.issueGrant("admin", "nl", "non-reader", "attest,grant")
 	f.issueGrant("non-reader", "nl", "third", "attest")
 }
+
+func TestRenewalInALaterPortGivesNoHolderASecondAttester(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "attester", "read,attest", "--expires", "30d")
+	rotated := f.issueGrant("admin", "nl", "attester", "read,attest", "--expires", "60d")
+	f.runAs("attester", "rotate", "nl", "--grant", fmt.Sprint(rotated), "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.requireRefusal(f.getKey("attester"), "admin", "grant", "nl/ams", "--public-key", f.getKey("second"), "--subject", "attester", "--allow", "read,attest")
+	f.issueGrant("admin", "nl/ams", "attester", "read,attest")
+}
+
+func TestSubmitGivesNoHolderASecondAttester(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "attester", "read,attest", "--expires", "30d")
+	f.runAs("attester", "rotate", "nl", "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
+	signRenewal := func(name string) string {
+		return f.signAsRoot("grant", "nl", "--public-key", f.getKey(name), "--subject", "attester", "--allow", "read,attest")
+	}
+	first, second := signRenewal("attester"), signRenewal("second")
+	f.MustRun("", "submit", first)
+	f.requireRefusal(f.getKey("attester"), "admin", "submit", second)
+	f.MustRun("", "submit", first)
+}

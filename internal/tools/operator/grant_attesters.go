@@ -68,7 +68,8 @@ func (s *GrantSelection) limitAttesters(ctx context.Context, logClient *client.C
 }
 
 // CheckNewAttesters fails with entry.CodeAlreadyExists if grants would make attesters of two keys that rotations in
-// shard link, so that views would count one holder twice. It needs the read permission.
+// shard or its predecessor link, so that views would count one holder twice. It needs the read permission in shard,
+// and omits a predecessor that the key cannot read.
 func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entry.ShardName, grants []client.GrantRequest) error {
 	isRequested := map[entry.PublicKey]bool{}
 	for i := range grants {
@@ -83,7 +84,20 @@ func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entr
 	if err != nil {
 		return err
 	}
-	links := slices.DeleteFunc(slices.Collect(maps.Values(rotated)), func(grant *pastGrant) bool { return !grant.isAttester })
+	shards, err := logClient.AddPredecessors(ctx, []entry.ShardName{shard})
+	if err != nil {
+		return err
+	}
+	links := slices.Collect(maps.Values(rotated))
+	// A port's copies of grants lack their originals' rotations.
+	for _, predecessor := range shards[1:] {
+		originals, err := fetchRotatedGrants(ctx, logClient, predecessor)
+		if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+			return err
+		}
+		links = slices.AppendSeq(links, maps.Values(originals))
+	}
+	links = slices.DeleteFunc(links, func(grant *pastGrant) bool { return !grant.isAttester })
 	for key := range isRequested {
 		linkedKeys := findLinkedKeys(links, key)
 		delete(linkedKeys, key)
@@ -96,7 +110,7 @@ func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entr
 			if isRequested[linkedKey] || slices.ContainsFunc(held, func(grant client.HeldGrant) bool {
 				return isAttester(&grant.Grant) && (rotated[grant.Position] == nil || !slices.Contains(rotated[grant.Position].keys, key))
 			}) {
-				return entry.Errorf(entry.CodeAlreadyExists, "rotations of attesters' grants in %s link key %s to key %s, so one holder could attest twice; revoke the latter's grants, or use a new key", shard, key, linkedKey)
+				return entry.Errorf(entry.CodeAlreadyExists, "rotations of attesters' grants in %s link key %s to key %s, so one holder could attest twice; revoke the latter's grants, or use a new key", shards, key, linkedKey)
 			}
 		}
 	}
