@@ -7,11 +7,4 @@
 - **Test:** `TestPortsPositionFromGetCoversEarlierEventsInCountryShard`.
 - **Cost:** For each level of containers, such a `get` takes one more head and one more round trip to the view. Without a majority of the country's shard, each of those heads takes up to 3 s.
 
-## Open: a port whose clocks are ahead
-
-If the port's log time is ahead of the country's, a hold that is saved in `nl` after the read can have an earlier time than the port's event, and the condition passes.
-The read and the hold must both fall within that difference. `TestConditionOfPortWithFastClocksCoversLaterEventInCountryShard` is the expected failure.
-
-No rule on one position can fix that. With right clocks, the order hold, scan, read, condition must succeed. With the port's clocks ahead for a while, the order
-scan, read, hold, condition gives the same two logs and the same request, because shards have no common order. Only a condition that also names the position
-that was read in the country's shard tells them apart. It would protect only callers that send it, and requiring it would refuse every present program's conditions on such keys. That is untried.
+Clocks that differ caused the same symptom, until [conditions became sums](port-position-lifts-country-hold.md).

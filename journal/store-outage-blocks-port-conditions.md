@@ -24,6 +24,4 @@
 
 **Cost.** One search in place of each such read, and up to two more reads for a key with events in both shards.
 
-**Open.** If the country's event follows its last checkpoint before the port opened, those bounds may not order the two events, and the node needs the evicted record.
-Closer bounds would only narrow that: for two events between the same local records, only the object store has the order. Guessing it would pass a false condition or refuse a true one.
-Log times in the local index would close it; that change of format is untried. The second test has the expected failure.
+Those bounds could not order all events. [Conditions are now sums](port-position-lifts-country-hold.md), and need no event's record.

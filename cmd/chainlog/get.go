@@ -22,6 +22,8 @@ type getResult struct {
 	State *shipmentState       `json:"state"`
 	Rows  []custody.RowAddress `json:"rows,omitempty"`
 	Note  string               `json:"note,omitempty"`
+	// IfLastPosition is the condition that the answer is still current. It is nil unless SHARDS names one shard.
+	IfLastPosition *uint64 `json:"if_last_position,omitempty"`
 }
 
 // openHold is a custody.Hold.
@@ -63,13 +65,23 @@ func newGetCommand(app *application) *cobra.Command {
 			if key == "" || len(key) > entry.MaxKeyBytes || !utf8.ValidString(key) {
 				return newUsageError("KEY has %d bytes; it must be 1 to %d bytes of UTF-8", len(key), entry.MaxKeyBytes)
 			}
-			reader, err := app.newShipmentReader(command, arguments[0])
+			named, covered, err := app.resolveReadShards(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			reader, err := app.newReaderOfShards(command, named, covered)
 			if err != nil {
 				return err
 			}
 			shipment, err := reader.GetShipment(command.Context(), key)
+			var condition *uint64
+			if err == nil && len(named) == 1 {
+				if condition = new(uint64); shipment != nil {
+					*condition, err = reader.GetCondition(command.Context(), key, shipment)
+				}
+			}
 			if err == nil {
-				app.printShipment(key, shipment, newAnswerPositions(reader))
+				app.printShipment(key, shipment, newAnswerPositions(reader), condition)
 			}
 			return err
 		},
@@ -78,9 +90,9 @@ func newGetCommand(app *application) *cobra.Command {
 	return command
 }
 
-func (app *application) printShipment(key string, shipment *custody.Shipment, positions answerPositions) {
+func (app *application) printShipment(key string, shipment *custody.Shipment, positions answerPositions, condition *uint64) {
 	if shipment == nil {
-		app.printResult(getResult{answerPositions: positions, Note: missingRowNote}, "%s has no row at %s: %s", quoteUnprintable(key), positions.text, missingRowNote)
+		app.printResult(getResult{answerPositions: positions, Note: missingRowNote, IfLastPosition: condition}, "%s has no row at %s: %s", quoteUnprintable(key), positions.text, missingRowNote)
 		return
 	}
 	state := &shipmentState{
@@ -107,9 +119,12 @@ func (app *application) printShipment(key string, shipment *custody.Shipment, po
 		{"  last event", fmt.Sprintf("%s at position %d of %s", quoteUnprintable(state.LastType), state.LastPosition, state.LastShard)},
 		{"  last payload", quoteUnprintable(string(shipment.LastPayload))},
 	}...)
+	if condition != nil && *condition != state.LastPosition {
+		table = append(table, []string{"  if_last_position", strconv.FormatUint(*condition, 10)})
+	}
 	for _, row := range shipment.Rows {
 		table = append(table, []string{"  stored in " + string(row.Shard), quoteUnprintable(row.Key)})
 	}
-	app.printResult(getResult{answerPositions: positions, Found: true, State: state, Rows: shipment.Rows}, "%s at %s", quoteUnprintable(key), positions.text)
+	app.printResult(getResult{answerPositions: positions, Found: true, State: state, Rows: shipment.Rows, IfLastPosition: condition}, "%s at %s", quoteUnprintable(key), positions.text)
 	app.printTable(table)
 }

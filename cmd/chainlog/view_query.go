@@ -57,7 +57,8 @@ func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardNa
 
 // assignMinPosition handles a --min-position that may be from the receipt of a port, or of its predecessor,
 // which takes the events of writers that started before the port had a shard. It is in all queries, and
-// remains in those that can have issued it. The first namedCount queries are not those of predecessors.
+// remains in those that can have issued it. It may also be the sum of two positions, from a failed condition.
+// The first namedCount queries are not those of predecessors.
 func (app *application) assignMinPosition(ctx context.Context, queries []viewservice.Query, namedCount int) error {
 	for index := namedCount; index < len(queries); index++ {
 		predecessor := &queries[index]
@@ -65,18 +66,27 @@ func (app *application) assignMinPosition(ctx context.Context, queries []viewser
 		if err != nil {
 			return err
 		}
-		if head.Size < predecessor.MinPosition {
+		isBeyondPredecessor := head.Size < predecessor.MinPosition
+		if isBeyondPredecessor {
 			predecessor.MinPosition = 0
-			continue
 		}
 		for portIndex, port := range queries[:namedCount] {
 			if port.Shard.GetCountry() != predecessor.Shard.GetCountry() {
 				continue
 			}
-			if head, err = app.logClient.GetConfirmedHead(ctx, port.Shard, 0); err != nil {
-				return err
+			if !isBeyondPredecessor {
+				portHead, err := app.logClient.GetConfirmedHead(ctx, port.Shard, 0)
+				if err != nil {
+					return err
+				}
+				queries[portIndex].MinPosition = min(port.MinPosition, portHead.Size)
+				continue
 			}
-			queries[portIndex].MinPosition = min(port.MinPosition, head.Size)
+			// Without a confirmed head the position remains the port's, which its view may have reached.
+			portHead, isConfirmed, err := app.logClient.GetHead(ctx, port.Shard, 0)
+			if err == nil && isConfirmed && portHead.Size < port.MinPosition && port.MinPosition <= portHead.Size+head.Size {
+				queries[portIndex].MinPosition, predecessor.MinPosition = portHead.Size, head.Size
+			}
 		}
 	}
 	return nil
@@ -100,6 +110,11 @@ func (app *application) newShipmentReader(command *cobra.Command, patterns strin
 	if err != nil {
 		return nil, err
 	}
+	return app.newReaderOfShards(command, named, covered)
+}
+
+// newReaderOfShards is newShipmentReader for the results of resolveReadShards.
+func (app *application) newReaderOfShards(command *cobra.Command, named, covered []entry.ShardName) (_ *shipments.Reader, err error) {
 	reader := &shipments.Reader{Views: cmp.Or(app.sharedViewClient, app.newViewClient()), Queries: make([]viewservice.Query, len(covered))}
 	for index, shard := range covered {
 		if reader.Queries[index], err = app.newViewQuery(command, shard); err != nil {

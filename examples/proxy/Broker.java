@@ -44,7 +44,7 @@ public class Broker {
     // If another event has followed the row, such as a hold, this gets status 412 and is not saved.
     String release = """
         {"key": "MSKU9070323", "type": "customs_release", "if_last_position": %s}"""
-        .formatted(row.replaceFirst(".*?\"last_position\":(\\d+).*", "$1"));
+        .formatted(row.replaceFirst(".*?\"if_last_position\":(\\d+).*", "$1"));
     System.out.println(readFirstLine(buildRequest(directory, "append?shard=nl/rtm").POST(HttpRequest.BodyPublishers.ofString(release))));
 
     // A real subscriber reads every line, stores its position, and reconnects from the next one.

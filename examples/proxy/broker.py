@@ -33,7 +33,7 @@ if row["state"]["customs_hold"]:
     sys.exit(f"{event['key']} has an open hold; no release was sent")
 
 # If another event has followed the row, such as a hold, this gets status 412 and is not saved.
-release = {"key": event["key"], "type": "customs_release", "if_last_position": row["state"]["last_position"]}
+release = {"key": event["key"], "type": "customs_release", "if_last_position": row["if_last_position"]}
 with call_proxy("append", json.dumps(release).encode(), shard="nl/rtm") as response:
     print(json.dumps(json.load(response)))
 

@@ -41,7 +41,7 @@ func TestConditionOfPortWhileTheStoreIsDown(t *testing.T) {
 	_, countryErr := cluster.Client.ResolveCondition(ctx, "nl/ams", []byte("box"), countryPosition)
 	testutil.RequireNoError(t, countryErr)
 
-	writer, claim, position := cluster.Client.NewWriter("nl/ams", client.WriterOptions{}), entry.NewEvent("claimed", []byte("box"), nil), appendScan()
+	writer, claim, position := cluster.Client.NewWriter("nl/ams", client.WriterOptions{}), entry.NewEvent("claimed", []byte("box"), nil), countryPosition+appendScan()
 	defer writer.Close()
 	_, err := writer.AppendIf(t.Context(), position, claim)
 	testutil.RequireNoError(t, err)
@@ -60,14 +60,13 @@ func TestConditionOfPortWithEvictedEventsInBothShards(t *testing.T) {
 		return harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"type":"scan","key":"`+key+`"}`, "append", shard)).Position
 	}
 	cluster.MustRun(harness.FormatEvents("earlier", 100), "append", "nl")
-	appendScan("nl", "box")
+	countryPosition := appendScan("nl", "box")
 	positions := map[string]uint64{"erased": appendScan("nl", "erased")}
 	cluster.MustRun("", "erase", "nl", "--key", "erased")
 	cluster.MustRun("", "checkpoint", "nl")
 	cluster.MustRun("", "shard", "create", "nl/ams")
-	positions["box"] = appendScan("nl/ams", "box")
-	appendScan("nl", "late")
-	latePosition := appendScan("nl/ams", "late")
+	positions["box"] = countryPosition + appendScan("nl/ams", "box")
+	latePosition := appendScan("nl", "late") + appendScan("nl/ams", "late")
 	for shard, directory := range map[string]string{"nl": "nl", "nl/ams": "nl.ams"} {
 		cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", shard)
 		cluster.MustRun("", "checkpoint", shard)
@@ -88,8 +87,5 @@ func TestConditionOfPortWithEvictedEventsInBothShards(t *testing.T) {
 		}
 		testutil.Must(writer.AppendIf(t.Context(), position, claim))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", []byte("late"), latePosition)
-	testutil.ExpectFailure(t, "check the condition in shards nl/ams and nl", err)
+	testutil.Must(cluster.Client.ResolveCondition(t.Context(), "nl/ams", []byte("late"), latePosition))
 }

@@ -90,7 +90,7 @@ func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 		cluster.MustRun("", "shard", "create", "nl/ams")
 		appendRelease(0).RequireExitCode(t, 3)
 		appendRelease(countryHold).RequireExitCode(t, 0)
-		appendRelease(appendHold("nl/ams")).RequireExitCode(t, 0)
+		appendRelease(countryHold+appendHold("nl/ams")).RequireExitCode(t, 0)
 	}
 }
 

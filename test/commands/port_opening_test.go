@@ -3,8 +3,10 @@ package commands
 import (
 	"bufio"
 	"fmt"
+	"maps"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -115,7 +117,7 @@ func TestConditionAtPositionOfEventsInPortAndCountryIsRefused(t *testing.T) {
 	}
 	cluster.Run(formatRelease(position), "append", "NLAMS").RequireExitCode(t, 3)
 	position = harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(holds+holds, "append", "NLAMS"))[99].Position
-	cluster.MustRun(formatRelease(position), "append", "NLAMS")
+	cluster.MustRun(formatRelease(slices.Max(slices.Collect(maps.Keys(isCountryPosition)))+position), "append", "NLAMS")
 }
 
 func TestConditionsCoverWriterThatStartedBeforePortOpened(t *testing.T) {
@@ -179,7 +181,7 @@ func TestConditionAtCountryPositionIsRefusedOncePortHasEvent(t *testing.T) {
 	if result := cluster.Run(formatRelease(position), "append", "NLAMS"); harness.DecodeLine[harness.ResultLine](t, result).Code != entry.CodeConditionFailed {
 		t.Fatalf("append returned %v, expected condition_failed", result)
 	}
-	position = harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(scan, "append", "NLAMS")).Position
+	position += harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(scan, "append", "NLAMS")).Position
 	cluster.MustRun(formatRelease(position), "append", "NLAMS")
 }
 
@@ -207,4 +209,26 @@ func TestOutboxSavesEntriesBeforeItResolvesAllConditions(t *testing.T) {
 	if savedCount != len(entries)-1 {
 		t.Errorf("%d entries are saved, expected %d", savedCount, len(entries)-1)
 	}
+}
+
+func TestGetAndFailedConditionGiveTheSumOfBothLastPositions(t *testing.T) {
+	t.Parallel()
+	cluster, countryPosition := openPortAfterHold(t)
+	type conditionLine struct {
+		IfLastPosition uint64 `json:"if_last_position"`
+		LastPosition   uint64 `json:"last_position"`
+	}
+	lastPositions, previous := map[string]uint64{"nl": countryPosition}, countryPosition
+	for _, shard := range []string{"nl", "nl/ams", "nl", "nl/ams"} {
+		lastPositions[shard] = harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"box","type":"gate_in"}`, "append", shard)).Position
+		expected := lastPositions["nl"] + lastPositions["nl/ams"]
+		refusal := harness.DecodeLine[conditionLine](t, cluster.Run(formatRelease(previous), "append", "nl/ams").RequireExitCode(t, 3))
+		answer := harness.DecodeLine[conditionLine](t, cluster.MustRun("", "get", "nl/ams", "box", "--min-position", fmt.Sprint(expected)))
+		if refusal.LastPosition != expected || answer.IfLastPosition != expected {
+			t.Fatalf("after an event in %s, the refusal has %d and get has %d, expected %d", shard, refusal.LastPosition, answer.IfLastPosition, expected)
+		}
+		previous = expected
+	}
+	cluster.MustRun("", "history", "nl/ams", "box", "--min-position", fmt.Sprint(previous))
+	cluster.MustRun(formatRelease(previous), "append", "nl/ams")
 }

@@ -29,9 +29,7 @@ func TestConditionOfPortWithFastClocksCoversLaterEventInCountryShard(t *testing.
 	scan := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/ams"))
 	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl")
 	result := cluster.Run(fmt.Sprintf(`{"key":"box","type":"customs_release","if_last_position":%d}`, scan.Position), "append", "nl/ams")
-	var err error
 	if line := harness.DecodeLine[harness.ResultLine](t, result); line.Code != entry.CodeConditionFailed {
-		err = fmt.Errorf("the outcome is %s with code %q, expected condition_failed", line.Outcome, line.Code)
+		t.Errorf("the outcome is %s with code %q, expected condition_failed", line.Outcome, line.Code)
 	}
-	testutil.ExpectFailure(t, "the outcome is saved", err)
 }

@@ -26,7 +26,7 @@ type ResolveConditionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The position of the key's latest event in either shard, or 0.
+	// The sum of the positions of the key's latest events in the two shards, with 0 for none.
 	IfLastPosition uint64 `protobuf:"varint,3,opt,name=if_last_position,json=ifLastPosition,proto3" json:"if_last_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -1,9 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -38,77 +36,29 @@ func (s *conditionService) ResolveCondition(ctx context.Context, request *connec
 	return newResponse(&api.ResolveConditionResponse{IfLastPosition: position}, err)
 }
 
-// resolveCondition returns the result of client.Client.ResolveCondition.
+// resolveCondition returns the result of client.Client.ResolveCondition. Shards have no common order. But a key's last
+// position never falls in either, so an earlier read has the present sum only if it has both present positions.
 func resolveCondition(ctx context.Context, logClient *client.Client, port entry.ShardName, key []byte, lastPosition uint64) (uint64, error) {
 	shards, err := logClient.AddPredecessors(ctx, []entry.ShardName{port})
 	if err != nil || len(shards) == 1 {
 		return lastPosition, err
 	}
-	inCountry, err := findLastEvent(ctx, logClient, shards[1], client.Query{Key: key}, lastPosition)
-	if err != nil || inCountry.position == 0 {
+	countryPosition, err := findLastEvent(ctx, logClient, shards[1], client.Query{Key: key})
+	if err != nil || countryPosition == 0 {
 		return lastPosition, err
 	}
-	inPort, err := findLastEvent(ctx, logClient, port, client.Query{Key: key, From: lastPosition}, lastPosition)
-	if err == nil && inPort.position == 0 && lastPosition != 0 {
-		inPort, err = findLastEvent(ctx, logClient, port, client.Query{Key: key}, lastPosition)
+	expectedPortPosition := lastPosition - min(lastPosition, countryPosition)
+	portPosition, err := findLastEvent(ctx, logClient, port, client.Query{Key: key, From: expectedPortPosition})
+	if err == nil && portPosition == 0 && expectedPortPosition != 0 {
+		portPosition, err = findLastEvent(ctx, logClient, port, client.Query{Key: key})
 	}
-	isPortLater := false
-	if err == nil && inPort.position != 0 {
-		isPortLater, err = isPortEventLater(ctx, logClient, inPort, inCountry)
+	if err != nil || countryPosition+portPosition == lastPosition {
+		return portPosition, err
 	}
-	if err != nil {
-		return 0, err
-	}
-	latest, other := inCountry, inPort
-	if isPortLater {
-		latest, other = inPort, inCountry
-	}
-	var failure *entry.Error
-	switch {
-	case latest.position != lastPosition:
-		failure = entry.Errorf(entry.CodeConditionFailed, "the key's latest event is at position %d of %s; if_last_position is %d", latest.position, latest.shard, lastPosition)
-	case other.hasEventAtCondition:
-		failure = entry.Errorf(entry.CodeConditionFailed, "if_last_position %d is ambiguous, because both %s and %s have an event of the key there; append any event of the key without a condition, and read it again", lastPosition, port, shards[1])
-	case latest.shard != port && inPort.position != 0:
-		failure = entry.Errorf(entry.CodeConditionFailed, "if_last_position %d is in %s, and does not show whether the key's event at position %d of %s was read; append any event of the key without a condition, and read it again", lastPosition, shards[1], inPort.position, port)
-	default:
-		return inPort.position, nil
-	}
-	failure.LastPosition = latest.position
+	failure := entry.Errorf(entry.CodeConditionFailed, "the key's last position is %d in %s and %d in %s; if_last_position is %d, expected their sum",
+		countryPosition, shards[1], portPosition, port, lastPosition)
+	failure.LastPosition = countryPosition + portPosition
 	return 0, failure
-}
-
-// lastEvent describes the last entry with events that a query selects. Without one, position is 0.
-type lastEvent struct {
-	shard    entry.ShardName
-	position uint64
-	// hasEventAtCondition reports that this or an earlier selected entry is at the condition's position.
-	hasEventAtCondition bool
-}
-
-// isPortEventLater compares two events in the order in which custody.Merger selects a shipment's last one. They may be
-// in an unreachable object store, so it first bounds their times by a genesis and a checkpoint, which stay local.
-func isPortEventLater(ctx context.Context, logClient *client.Client, inPort, inCountry lastEvent) (bool, error) {
-	checkpointPosition, err := findNextPosition(ctx, logClient, inCountry.shard, entry.KindCheckpoint, inCountry.position)
-	if err != nil {
-		return false, err
-	}
-	maxCountryTimestamp := int64(math.MaxInt64)
-	if checkpointPosition != 0 {
-		checkpoint, err := logClient.GetRecord(ctx, inCountry.shard, checkpointPosition)
-		if err != nil {
-			return false, err
-		}
-		maxCountryTimestamp = checkpoint.Timestamp
-	}
-	var portRecord client.Record
-	for _, position := range []uint64{entry.GenesisPosition, inPort.position} {
-		if portRecord, err = logClient.GetRecord(ctx, inPort.shard, position); err != nil || portRecord.Timestamp > maxCountryTimestamp {
-			return err == nil, err
-		}
-	}
-	countryRecord, err := logClient.GetRecord(ctx, inCountry.shard, inCountry.position)
-	return cmp.Or(cmp.Compare(portRecord.Timestamp, countryRecord.Timestamp), cmp.Compare(inPort.position, inCountry.position)) >= 0, err
 }
 
 // findNextPosition returns the first position of an entry of kind at or after fromPosition, or 0.
@@ -148,28 +98,18 @@ func listPositions(ctx context.Context, logClient *client.Client, shard entry.Sh
 	return slices.Compact(positions), nil
 }
 
-// findLastEvent reads only position lists, which need no object store.
-func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, conditionPosition uint64) (last lastEvent, _ error) {
+// findLastEvent returns the position of the last entry with events that query selects, or 0. It reads only position
+// lists, which need no object store.
+func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
 	positions, err := listPositions(ctx, logClient, shard, query)
 	if err != nil {
-		return lastEvent{}, err
+		return 0, err
 	}
 	// The list includes tombstones.
 	for _, position := range slices.Backward(positions) {
-		if last.position != 0 && position != conditionPosition {
-			continue
+		if tombstonePosition, err := findNextPosition(ctx, logClient, shard, entry.KindTombstone, position); err != nil || tombstonePosition != position {
+			return position, err
 		}
-		tombstonePosition, err := findNextPosition(ctx, logClient, shard, entry.KindTombstone, position)
-		if err != nil {
-			return lastEvent{}, err
-		}
-		if tombstonePosition == position {
-			continue
-		}
-		if last.position == 0 {
-			last = lastEvent{shard: shard, position: position}
-		}
-		last.hasEventAtCondition = position == conditionPosition
 	}
-	return last, nil
+	return 0, nil
 }
