@@ -105,12 +105,20 @@ const MAX_GRANT_PAGES = 512;
 
 type WriterGrant = Response<"AppendService/GetWriterState">["grants"][number] & { nextSequence: bigint };
 
+interface Header {
+  grant: bigint;
+  stream: number;
+  sequence: bigint;
+}
+
 /** Appends to one stream of a shard, one entry at a time and in the order of the calls. */
 export class Writer {
   /** The grant of the latest entry. The node then lists no grant from an unrelated issuer, even after that one is pruned. */
   private previousGrant = 0n;
   /** The key's accepted grants that may append, oldest first. It is undefined after any outcome that uses no sequence number. */
   private grants: WriterGrant[] | undefined;
+  /** The header of the latest entry whose outcome is unknown. */
+  private unsettled: Header | undefined;
   private lastAppend: Promise<unknown> = Promise.resolve();
   private queueLength = 0;
 
@@ -181,6 +189,8 @@ export class Writer {
     try {
       const registry = await this.country.getRegistry(this.shard, signal);
       const grant = await this.selectGrant(events, signal);
+      const shardId = registry.getShard(this.shard).id;
+      await this.fenceUnsettled(shardId, grant.position, signal);
       if (lastPosition !== undefined && registry.hasPredecessor(this.shard)) {
         const { ifLastPosition, error } = await this.resolveCondition(events, lastPosition, signal);
         if (error) {
@@ -191,7 +201,6 @@ export class Writer {
       }
       this.previousGrant = grant.position;
       const header = { grant: grant.position, stream: this.stream, sequence: grant.nextSequence };
-      const shardId = registry.getShard(this.shard).id;
       // Without a random session, the fallbacks of two writers with one sequence number would be the same entry.
       const session = randomBytes(4).readUInt32BE();
       const signEntry = (bodies: EventBody[]) =>
@@ -200,11 +209,29 @@ export class Writer {
       const data = lastPosition === undefined ? entry : packEntry(entry, { lastPosition, fallback: signEntry([]) });
       const result = await submitEntry(this.country, this.shard, data, signal);
       if (hasUsedSequence(result)) grant.nextSequence++;
+      if (result.outcome === "unknown") this.unsettled = header;
       return result;
     } catch (error) {
       if (!(error instanceof ChainlogError)) throw error;
       return { outcome: "refused", error };
     }
+  }
+
+  /**
+   * Takes the sequence number of an unknown entry with an empty one, so that it cannot follow an entry under
+   * `nextGrant`. Under the same grant, the next entry takes that number itself.
+   */
+  private async fenceUnsettled(shardId: Buffer, nextGrant: bigint, signal: AbortSignal): Promise<void> {
+    const header = this.unsettled;
+    const grant = this.grants?.find(({ position }) => position === header?.grant);
+    if (!header || header.grant === nextGrant || grant?.nextSequence !== header.sequence) return;
+    const entry = signEvents(this.key, shardId, { ...header, session: 0, continues: false }, []);
+    const result = await submitEntry(this.country, this.shard, entry, signal);
+    if (result.outcome === "unknown" && !isStaleStateRefusal(result.error)) {
+      throw new ChainlogError("unavailable", `an earlier entry is unresolved: ${result.error.message}`);
+    }
+    if (result.outcome !== "saved") throw result.error;
+    grant.nextSequence++;
   }
 
   /** Converts a condition on a port and its country's shard into one on the port alone. */

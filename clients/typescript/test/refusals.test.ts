@@ -49,3 +49,23 @@ test("a new writer continues under a renewal if its grant ends after the query",
   const writer = cluster.createClient({ key }).createWriter(SHARD);
   getReceipt(await writer.appendEvents([{ type: "gate_in", key: "box", payload: "{}" }]));
 });
+
+test("an unknown entry is not saved after a later one under another grant", async (context) => {
+  const { key } = await cluster.createGrantedKey("officer", "append", "--types", "customs_release");
+  const holder = ["--public-key", key.publicKey.toString("hex"), "--subject", "officer"];
+  await cluster.appendByCommand("grant", ...holder, "--allow", "append", "--types", "customs_hold");
+  const client = cluster.createClient({ key });
+  const writer = client.createWriter(SHARD);
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  async function dropAppends(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+    if (call[0] === "AppendService/Append") throw new ChainlogError("unavailable", "the request is delayed");
+    return callMethod.apply(this, call);
+  }
+  const mock = context.mock.method(Endpoint.prototype, "callMethod", dropAppends);
+  const release = await writer.appendEvents([{ type: "customs_release", key: "held", payload: "{}" }]);
+  mock.mock.restore();
+  assert.ok(release.outcome === "unknown");
+  getReceipt(await writer.appendEvents([{ type: "customs_hold", key: "held", payload: "{}" }]));
+  const delayed = await client.submitEntry(SHARD, release.entry);
+  assert.equal(delayed.outcome === "saved" ? "saved" : delayed.error.code, "sequence_conflict");
+});
