@@ -54,6 +54,8 @@ type auditor struct {
 
 	// unsignedConflicts are the failures that the kept heads without valid signatures can cause.
 	unsignedConflicts []Failure
+	// unsignedHeads are those heads. The progress file omits them, since a later run trusts its heads.
+	unsignedHeads []proof.Head
 
 	mutex sync.Mutex
 	// heads must all match the log. They are in ascending order of size, and the last is the target.
@@ -167,6 +169,7 @@ func (a *auditor) checkFirstPosition(ctx context.Context, head proof.Head) error
 func (a *auditor) addKeptHead(ctx context.Context, kept, head proof.Head) error {
 	if err := a.source.VerifyHead(ctx, kept); entry.GetCode(err) == entry.CodeInvalidHead {
 		a.unsignedConflicts = append(a.unsignedConflicts, *newForkFailure(kept), *newTruncationFailure(kept, head))
+		a.unsignedHeads = append(a.unsignedHeads, kept)
 	} else if err != nil {
 		return err
 	}

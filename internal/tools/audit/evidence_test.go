@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -89,4 +90,18 @@ func TestUnconfirmedHeadShowsNoAbsence(t *testing.T) {
 			testutil.RequireCode(t, err, entry.CodeNoQuorum)
 		})
 	}
+}
+
+func TestUnsignedKeptHeadDoesNotFailALaterAudit(t *testing.T) {
+	log := buildLog(t)
+	damaged := log.SignHead(log.GetPosition())
+	damaged.Root[0] ^= 1
+	options := audit.Options{ProgressFile: filepath.Join(t.TempDir(), "progress.json"), KeptHeads: []proof.Head{damaged}}
+	for range 2 {
+		report := runAudit(t, audittest.NewSource(log), options)
+		testutil.RequireCode(t, report.GetError(), entry.CodeInvalidHead)
+	}
+	options.KeptHeads = nil
+	report := runAudit(t, audittest.NewSource(log), options)
+	testutil.RequireNoError(t, report.GetError())
 }

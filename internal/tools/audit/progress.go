@@ -45,9 +45,12 @@ func (a *auditor) saveProgress() error {
 	if !a.options.Filter.isEmpty() && !a.hasMatch {
 		a.beforeFirstMatch = &resumePoint{Findings{a.report.Counts, slices.Clone(a.report.Failures)}, state}
 	}
+	heads := slices.DeleteFunc(a.listHeads(0, math.MaxUint64), func(head proof.Head) bool {
+		return slices.ContainsFunc(a.unsignedHeads, func(unsigned proof.Head) bool { return reflect.DeepEqual(unsigned, head) })
+	})
 	data, err := fileutil.EncodeCheckedJSON(progress{
 		Version: progressVersion, FirstPosition: a.report.FirstPosition, Filter: a.options.Filter,
-		Findings: a.report.Findings, Heads: a.listHeads(0, math.MaxUint64), State: state, BeforeFirstMatch: a.beforeFirstMatch,
+		Findings: a.report.Findings, Heads: heads, State: state, BeforeFirstMatch: a.beforeFirstMatch,
 	})
 	if err != nil {
 		return err
