@@ -37,7 +37,7 @@ func newGrantsCommand(app *application) *cobra.Command {
 		Use:   "grants SHARD",
 		Short: "Print the delegation tree",
 		Long: `Prints a shard's grants, each below its issuer. A revoked or expired grant is listed until the next
-checkpoint; 'chainlog read' shows the whole history.`,
+checkpoint; 'chainlog read' shows the whole history. 'nl/*' includes the registry.`,
 		Example: "  chainlog grants nl/rtm",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -45,6 +45,9 @@ checkpoint; 'chainlog read' shows the whole history.`,
 			shards, err := app.resolveShards(ctx, arguments[0])
 			if err != nil {
 				return err
+			}
+			if country, isWildcard := parseWildcard(arguments[0]); isWildcard {
+				shards = append(shards, entry.GetRegistryName(country))
 			}
 			for _, shard := range shards {
 				// This warns, or refuses, if the shard has no majority.
