@@ -6,4 +6,4 @@
 - **Fix:** The condition is the sum of the key's last positions in both. Neither ever falls, so a read has the present sum only if it has both present positions. `get` prints it as `if_last_position`. No message or file changes its format, and the node reads no event, so an outage of the object store no longer delays it.
 - **Test:** `TestConditionOfPortWithFastClocksCoversLaterEventInCountryShard`, `TestGetAndFailedConditionGiveTheSumOfBothLastPositions` and `TestConditionOfPortWithEvictedEventsInBothShards`.
 - **Cost:** For a key with events in both shards, a receipt's position or `state.last_position` fails, with the sum as the actual position, and `get` takes one more round trip to the view. `--min-position` of such a port always asks for the port's head.
-- **Unchanged:** An unconditional release in the port lifts a hold in the country's shard if the hold's log time precedes the port's creation, which still compares two shards' clocks.
+- **Open:** A port's release lifts the holds of the country's shard from before the port opened, and log times still decide which those are. Recording that shard's size with the port's creation would replace them; that change of format is untried. `TestReleaseInPortWithFastClocksLeavesLaterHoldInCountryShard` is the expected failure.

@@ -3,6 +3,7 @@ package promises
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -32,4 +33,28 @@ func TestConditionOfPortWithFastClocksCoversLaterEventInCountryShard(t *testing.
 	if line := harness.DecodeLine[harness.ResultLine](t, result); line.Code != entry.CodeConditionFailed {
 		t.Errorf("the outcome is %s with code %q, expected condition_failed", line.Outcome, line.Code)
 	}
+}
+
+func TestReleaseInPortWithFastClocksLeavesLaterHoldInCountryShard(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 3, ReplicaCount: 1, ViewCount: 1})
+	registry := testutil.Must(cluster.Client.GetCachedRegistry(harness.NewContext(t), "nl"))
+	name := registry.ListReplicaNodes(entry.GetRegistryName("nl"))[0].Name
+	if name == registry.ListReplicaNodes("nl")[0].Name {
+		t.Fatalf("node %s has both the registry and nl", name)
+	}
+	portNode := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(process *devcluster.Process) bool { return process.Name == name })]
+	portNode.Kill()
+	portNode.Command = slices.Concat([]string{"env", "DEFECT=clocks-ahead", getInstrumentedExecutable(t)}, portNode.Command[1:])
+	cluster.MustStart(portNode)
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", name)
+
+	cluster.MustRun(`{"key":"box","type":"customs_release"}`, "append", "nl/ams")
+	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl")
+	var err error
+	if answer := cluster.MustRun("", "get", "nl/ams", "box").Stdout; !strings.Contains(answer, `"customs_hold":true`) {
+		err = fmt.Errorf("get printed %s, expected an open hold", answer)
+	}
+	testutil.ExpectFailure(t, `"customs_hold":false`, err)
 }
