@@ -117,6 +117,7 @@ func (app *application) wrapCommand(command *cobra.Command) {
 		app.wrapCommand(child)
 	}
 	command.Flags().VisitAll(requireDecimalValue)
+	command.Flags().VisitAll(requireSingleText)
 	run := command.RunE
 	if run == nil {
 		run = requireSubcommand
@@ -126,6 +127,9 @@ func (app *application) wrapCommand(command *cobra.Command) {
 		app.hasTimeoutFlag = command.Flags().Changed("timeout")
 		if app.timeout <= 0 {
 			return newUsageError("--timeout is %s; it must be positive, such as 10s", app.timeout)
+		}
+		if err := refuseEmptyFlags(command.Flags()); err != nil {
+			return err
 		}
 		keepHeapHeadroom(command.Name())
 		return app.checkWildcardCoverage(command, run(command, arguments))
