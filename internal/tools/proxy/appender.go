@@ -79,7 +79,13 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 		if code := entry.GetCode(err); idempotencyKey == "" || code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
 			return newRefusal(err)
 		}
-		return newUnknownResult(err)
+		a.mutex.Lock()
+		target := a.uploaders[shard]
+		a.mutex.Unlock()
+		if target == nil {
+			return newUnqueuedRefusal(err)
+		}
+		return target.getUnqueuedResult(idempotencyKey, err)
 	}
 	if idempotencyKey == "" {
 		receipt, err := content.appendTo(ctx, a.getWriter(shard))
@@ -125,6 +131,10 @@ func (a *Appender) getUploader(shard entry.ShardName) (*uploader, error) {
 }
 
 func newRefusal(cause error) client.Result { return client.Result{Outcome: client.Refused, Err: cause} }
+
+func newUnqueuedRefusal(cause error) client.Result {
+	return newRefusal(entry.Errorf(entry.CodeUnavailable, "the entry was not queued: %v; repeat the request", cause))
+}
 
 // newUnknownResult is for a request of which this or an earlier attempt may be saved.
 func newUnknownResult(cause error) client.Result {

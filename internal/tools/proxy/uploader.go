@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -36,6 +38,10 @@ type uploader struct {
 type request struct {
 	client.OutboxEntry
 	result chan client.Result
+	// isClaimed is set by whichever comes first: runUploads, which then stores the request, or the end of its context.
+	isClaimed atomic.Bool
+	// enqueued is closed once Enqueue has returned.
+	enqueued chan struct{}
 }
 
 func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, content Content) client.Result {
@@ -46,12 +52,15 @@ func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, conten
 	if content.IfLastPosition != nil {
 		hash.Write(binary.BigEndian.AppendUint64(nil, *content.IfLastPosition))
 	}
-	pending := &request{client.OutboxEntry{ID: hash.Sum(codec.AppendBytes(nil, idempotencyKey)), Events: content.Events, IfLastPosition: content.IfLastPosition}, make(chan client.Result, 1)}
+	pending := &request{
+		OutboxEntry: client.OutboxEntry{ID: hash.Sum(codec.AppendBytes(nil, idempotencyKey)), Events: content.Events, IfLastPosition: content.IfLastPosition},
+		result:      make(chan client.Result, 1), enqueued: make(chan struct{}),
+	}
 	// A queued condition that cannot be resolved now would delay all later requests.
 	if _, err := u.outbox.GetResult(pending.ID); content.IfLastPosition != nil && len(content.Events) > 0 && entry.GetCode(err) == entry.CodeNotFound {
 		_, err := u.client.ResolveCondition(ctx, u.shard, content.Events[0].Key, *content.IfLastPosition)
 		if code := entry.GetCode(err); retry.IsRetriable(code) || code == entry.CodeUnsupportedVersion {
-			return newUnknownResult(err)
+			return u.getUnqueuedResult(idempotencyKey, err)
 		}
 	}
 	select {
@@ -62,8 +71,25 @@ func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, conten
 	case result := <-pending.result:
 		return result
 	case <-ctx.Done():
+	}
+	if !pending.isClaimed.Swap(true) {
+		return u.getUnqueuedResult(idempotencyKey, ctx.Err())
+	}
+	select {
+	case result := <-pending.result:
+		return result
+	case <-pending.enqueued:
 		return newUnknownResult(ctx.Err())
 	}
+}
+
+// getUnqueuedResult returns the result of a request that cause kept out of the outbox. It is
+// unknown only if an earlier request has stored idempotencyKey.
+func (u *uploader) getUnqueuedResult(idempotencyKey string, cause error) client.Result {
+	if id, err := u.outbox.FindID(codec.AppendBytes(nil, idempotencyKey)); id != nil || err != nil {
+		return newUnknownResult(cause)
+	}
+	return newUnqueuedRefusal(cause)
 }
 
 // runUploads closes the outbox when ctx ends.
@@ -77,6 +103,7 @@ func (u *uploader) runUploads(ctx context.Context) {
 			for range len(u.requests) {
 				batch = append(batch, <-u.requests)
 			}
+			batch = slices.DeleteFunc(batch, func(pending *request) bool { return pending.isClaimed.Swap(true) })
 			u.uploadBatch(ctx, u.refuseReusedKeys(batch))
 		case now := <-ticks:
 			if count, _ := u.outbox.CountQueued(); count > 0 {
@@ -124,6 +151,9 @@ func (u *uploader) uploadBatch(ctx context.Context, batch []*request) {
 		entries[index] = pending.OutboxEntry
 	}
 	enqueueErr := u.outbox.Enqueue(entries...)
+	for _, pending := range batch {
+		close(pending.enqueued)
+	}
 	uploadErr := u.outbox.Upload(ctx, u.client, nil)
 	for _, pending := range batch {
 		stored, err := u.outbox.GetResult(pending.ID)

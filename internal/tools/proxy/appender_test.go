@@ -1,0 +1,44 @@
+package proxy
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestOnlyAStoredRequestIsUnknown(t *testing.T) {
+	cluster, directory := fakecluster.Start(t, 1), t.TempDir()
+	signer := cluster.Log.AddWriter("scanner", entry.PermissionAppend).Signers[0]
+	appender := testutil.Must(OpenAppender(cluster.NewClient(signer), directory, time.Hour))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	checkOutcome := func(idempotencyKey string, expected client.Outcome) {
+		t.Helper()
+		content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
+		if result := appender.AppendEvents(ctx, cluster.Log.Name, idempotencyKey, content); result.Outcome != expected {
+			t.Errorf("request %q is %s (%v), expected %s", idempotencyKey, result.Outcome, result.Err, expected)
+		}
+	}
+	// The upload of the first request ends ctx, and gets no answer.
+	cluster.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, func([]byte) *api.AppendResult) *api.AppendResult {
+		cancel()
+		<-t.Context().Done()
+		return nil
+	}})
+	checkOutcome("stored", client.Unknown)
+	checkOutcome("behind an upload", client.Refused)
+	checkOutcome("stored", client.Unknown)
+	appender.Close()
+
+	cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+	appender = testutil.Must(OpenAppender(cluster.NewClient(signer), directory, time.Hour))
+	defer appender.Close()
+	checkOutcome("without a registry", client.Refused)
+	checkOutcome("stored", client.Unknown)
+}
