@@ -76,7 +76,8 @@ func readManifest(directory string) (found manifest, err error) {
 		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s has no version", manifestName, directory)
 	}
 	if found.Version != formatVersion {
-		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads version %d", directory, found.Version, formatVersion)
+		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads version %d. If no later release wrote it, %s is damaged: remove it, and backup or restore writes it again",
+			directory, found.Version, formatVersion, manifestName)
 	}
 	return found, nil
 }
@@ -102,10 +103,10 @@ func Create(directory, country string, registryID entry.Hash, logger *slog.Logge
 	return Open(directory, country, registryID, logger)
 }
 
-// Open opens and locks the backup of the country whose registry has registryID. It repairs a damaged manifest.
+// Open opens and locks the backup of the country whose registry has registryID. It repairs a damaged or lost manifest.
 func Open(directory, country string, registryID entry.Hash, logger *slog.Logger) (*Backup, error) {
 	found, manifestErr := readManifest(directory)
-	if manifestErr != nil && entry.GetCode(manifestErr) != entry.CodeCorruptData {
+	if code := entry.GetCode(manifestErr); manifestErr != nil && code != entry.CodeCorruptData && code != entry.CodeInvalidArgument {
 		return nil, manifestErr
 	}
 	if manifestErr == nil && (found.RegistryID != registryID || found.Country != country) {

@@ -30,3 +30,22 @@ func TestOpenRepairsADamagedManifestOnlyForTheStoredRegistry(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenRepairsALostManifestOnlyForTheStoredRegistry(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	_, err := Open(directory, "nl", log.Country.Registry.ID, slog.Default())
+	testutil.RequireCode(t, err, entry.CodeInvalidArgument)
+	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
+	path := filepath.Join(directory, manifestName)
+	expected := testutil.Must(os.ReadFile(path))
+	testutil.RequireNoError(t, os.Remove(path))
+	if _, err := Open(directory, "nl", entry.Hash{1}, slog.Default()); err == nil {
+		t.Fatal("Open accepted another registry ID")
+	}
+	b, err := Open(directory, "nl", log.Country.Registry.ID, slog.Default())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, b.Close())
+	if actual := testutil.Must(os.ReadFile(path)); !bytes.Equal(actual, expected) {
+		t.Fatalf("the manifest is %s, expected %s", actual, expected)
+	}
+}
