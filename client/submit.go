@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"time"
 
 	"connectrpc.com/connect"
@@ -44,17 +45,26 @@ type submission struct {
 // An entry on which the shard gives no verdict is Unknown, even if no node was reached, because an earlier call may
 // have sent it. Unlike a Writer's entries, these still exist after a refusal, and can be saved if submitted later.
 func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[]byte) []Result {
-	signed := make([]signedEntry, len(entries))
+	signed, isAmbiguous, unknownHashes := make([]signedEntry, len(entries)), make([]bool, len(entries)), &c.cluster.getShard(shard).unknownSubmissions
 	for i, data := range entries {
 		signed[i].data = data
+		_, isAmbiguous[i] = unknownHashes.Load(sha256.Sum256(data))
 	}
-	return c.submitEntries(ctx, shard, signed, false)
+	results := c.submitEntries(ctx, shard, signed, isAmbiguous, false)
+	for i, data := range entries {
+		if results[i].Outcome == Unknown {
+			unknownHashes.Store(sha256.Sum256(data), true)
+		} else if isAmbiguous[i] {
+			unknownHashes.Delete(sha256.Sum256(data))
+		}
+	}
+	return results
 }
 
 // submitEntries is Submit. If isOutbox, it sets Result.Proof, and a failure covers only the attempts of this call:
 // an Outbox keeps an entry without a verdict queued, and fences one that a rotation could validate.
-func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isOutbox bool) []Result {
-	s := submission{client: c, keepProofs: isOutbox, shard: shard, entries: entries, isAmbiguous: make([]bool, len(entries)), receipts: map[int]Result{}}
+func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isAmbiguous []bool, isOutbox bool) []Result {
+	s := submission{client: c, keepProofs: isOutbox, shard: shard, entries: entries, isAmbiguous: isAmbiguous, receipts: map[int]Result{}}
 	var err error
 	for maxBytes := minRequestBytes; len(s.results) < len(entries) && err == nil && s.refusal == nil; {
 		end, sizeBytes := s.findBatchEnd(maxBytes)

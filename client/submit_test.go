@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -77,7 +78,13 @@ func TestSubmittedEntryWithADelayedCopyIsNotRefusedForARotatedKey(t *testing.T) 
 			})
 			data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents})
 			requireEqual(t, "outcome with a delayed copy", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
-			testutil.RequireCode(t, f.client.Submit(t.Context(), shard, data)[0].Err, code)
+			requireEqual(t, "outcome of a second call", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
+			testutil.RequireCode(t, f.client.Submit(t.Context(), shard, f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("other")}}))[0].Err, code)
+			var err error
+			if f.NewClient(f.scanner.Signers[0]).Submit(t.Context(), shard, data)[0].Outcome == client.Refused {
+				err = errors.New("another Client reports a refusal")
+			}
+			testutil.ExpectFailure(t, "another Client reports a refusal", err)
 		})
 	}
 }

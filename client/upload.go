@@ -228,7 +228,7 @@ func (o *Outbox) mayRefuse(id []byte) bool {
 func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
 	shard := batch[0].record.getShard(u.shard)
 	resolved := u.resolveConditions(ctx, shard, batch)
-	results := u.client.submitEntries(ctx, shard, resolved.entries, true)
+	results := u.client.submitEntries(ctx, shard, resolved.entries, make([]bool, len(resolved.entries)), true)
 	failedIndex := slices.IndexFunc(results, func(result Result) bool { return !result.hasUsedSequence() })
 	if failedIndex >= 0 && endsSession(entry.GetCode(results[failedIndex].Err)) {
 		confirmed := u.client.confirmRefusal(ctx, shard, resolved.entries[failedIndex], true)

@@ -6,8 +6,11 @@
 
 **Cause.** `Client.Submit` took `wrong_key` and `threshold_not_met` for final verdicts.
 
-**Fix.** After an unanswered attempt, they give an unknown outcome.
+**Fix.** After an unanswered attempt, they give an unknown outcome. A further review repeated the fault with the attempts in two calls, so a Client remembers its unknown entries.
+
+**Open.** Another Client or process cannot know of the attempt, and has no key to take the entry's sequence number. It would have to call every such verdict unknown,
+including that on a proposal with too few signatures. The same test shows it.
 
 **Test.** `TestSubmittedEntryWithADelayedCopyIsNotRefusedForARotatedKey`.
 
-**Cost.** None.
+**Cost.** One hash in memory for each entry that stays unknown.
