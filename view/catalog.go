@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -34,17 +33,13 @@ type snapshotOffer struct {
 	attestations []client.Record
 }
 
-func addHeldKeys(ctx context.Context, held snapshot.HeldKeys, source viewsource.Source, grant *entry.GrantState) error {
-	return held.AddGrant(grant, func(positions []uint64) ([]entry.Record, error) { return source.GetRecords(ctx, positions) })
-}
-
 // listDistinctGrants returns the grants of the attestations that count: those that checkGrant
-// accepts, and of which no two were ever held by one key.
-func (o *snapshotOffer) listDistinctGrants(held snapshot.HeldKeys, checkGrant func(position uint64) error) (grants []uint64) {
+// accepts, and of which no two have a common key in links.
+func (o *snapshotOffer) listDistinctGrants(links *attesterLinks, checkGrant func(position uint64) error) (grants []uint64) {
 	isCounted := map[entry.PublicKey]bool{}
 	for _, record := range o.attestations {
 		grant := record.Entry.Grant
-		keys := append([]entry.PublicKey{record.Entry.Signatures[0].PublicKey}, held[grant]...)
+		keys := append([]entry.PublicKey{record.Entry.Signatures[0].PublicKey}, links.listKeys(grant)...)
 		if slices.Contains(grants, grant) || slices.ContainsFunc(keys, func(key entry.PublicKey) bool { return isCounted[key] }) || checkGrant(grant) != nil {
 			continue
 		}
@@ -113,15 +108,15 @@ type snapshotCatalog struct {
 	// invalidGrants and invalidManifests hold what a start has refused for good, with the reasons.
 	invalidGrants    map[uint64]error
 	invalidManifests map[entry.Hash]error
-	// heldKeys covers the attesters that a start has traced.
-	heldKeys snapshot.HeldKeys
+	// links covers the attesters that a start has traced.
+	links attesterLinks
 }
 
 // searchUpTo adds the attestations between the last search and head.
 func (c *snapshotCatalog) searchUpTo(ctx context.Context, head uint64) error {
 	if c.searchedTo == 0 {
 		c.searchedAfter, c.searchedTo = head, head
-		c.invalidGrants, c.invalidManifests, c.heldKeys = map[uint64]error{}, map[entry.Hash]error{}, snapshot.HeldKeys{}
+		c.invalidGrants, c.invalidManifests = map[uint64]error{}, map[entry.Hash]error{}
 	}
 	if head > c.searchedTo {
 		if err := c.searchRange(ctx, c.searchedTo, head); err != nil {
@@ -167,7 +162,7 @@ func (c *snapshotCatalog) checkOffer(offer *snapshotOffer, minAttestationCount i
 		return err
 	}
 	var reasons strings.Builder
-	grants := offer.listDistinctGrants(c.heldKeys, func(grant uint64) error {
+	grants := offer.listDistinctGrants(&c.links, func(grant uint64) error {
 		err := c.invalidGrants[grant]
 		if err != nil {
 			fmt.Fprintf(&reasons, "; one under grant %d does not count: %v", grant, err)
@@ -201,7 +196,7 @@ func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Str
 		if verdict == nil {
 			authorityRecords, err := s.source.GetRecords(ctx, positions)
 			if err == nil {
-				err = addHeldKeys(ctx, s.catalog.heldKeys, s.source, &grant.GrantState)
+				err = s.catalog.links.addGrant(ctx, s.source, &grant.GrantState)
 			}
 			if err != nil && !entry.GetCode(err).IsIntegrityFailure() {
 				return err

@@ -152,7 +152,10 @@ type earlySource struct {
 
 func (s earlySource) GetHeadPosition(context.Context) (uint64, error) { return 1, nil }
 
-func (s earlySource) FindRecords(ctx context.Context, _ entry.Kind, _, _ uint64) ([]client.Record, error) {
+func (s earlySource) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
+	if kind == entry.KindRotate {
+		return s.Source.FindRecords(ctx, kind, from, to)
+	}
 	records, err := s.Source.FindRecords(ctx, entry.KindAttest, 1, s.Log.GetPosition())
 	return slices.DeleteFunc(records, func(record client.Record) bool { return record.Entry.Attest.Checkpoint != s.checkpoint }), err
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -94,11 +93,11 @@ type snapshotLister struct {
 	filter     SnapshotFilter
 	searchedTo uint64
 	offers     offerList
-	heldKeys   snapshot.HeldKeys
+	links      attesterLinks
 }
 
 func newSnapshotLister(c *client.Client, shard entry.ShardName, filter SnapshotFilter) *snapshotLister {
-	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint, heldKeys: snapshot.HeldKeys{}}
+	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint}
 }
 
 func (l *snapshotLister) updateOffers(ctx context.Context) (hasChanged bool, err error) {
@@ -170,9 +169,9 @@ func (l *snapshotLister) describeOffers(ctx context.Context) ([]Snapshot, error)
 func (l *snapshotLister) listCountedGrants(ctx context.Context, state *verifier.Verifier, offer *snapshotOffer) ([]uint64, error) {
 	for _, record := range offer.attestations {
 		grant, _ := state.GetGrant(record.Entry.Grant)
-		if err := addHeldKeys(ctx, l.heldKeys, l.source, &grant.GrantState); err != nil {
+		if err := l.links.addGrant(ctx, l.source, &grant.GrantState); err != nil {
 			return nil, err
 		}
 	}
-	return offer.listDistinctGrants(l.heldKeys, func(grant uint64) error { return checkAttesterGrant(state, grant) }), nil
+	return offer.listDistinctGrants(&l.links, func(grant uint64) error { return checkAttesterGrant(state, grant) }), nil
 }

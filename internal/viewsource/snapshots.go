@@ -35,7 +35,8 @@ func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClie
 }
 
 // FindRecords implements Source. The result is complete unless the shard has no majority: a view
-// must start then too, and an omitted attestation or checkpoint cannot change its rows.
+// must start then too, and an omitted attestation or checkpoint cannot change its rows. An omitted
+// rotation can hide a link between two attesters.
 func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
 	var records []client.Record
 	for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to, AllowIncomplete: c.lacksMajority.Load()}) {
