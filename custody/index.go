@@ -45,6 +45,8 @@ type index struct {
 	scans     []*holdingsScan
 	// removalCount rises when events of a key with children or another spelling leave memory.
 	removalCount uint64
+	// keyRestoredAt maps each row that got an event after all its earlier ones were erased to a position at or after that event.
+	keyRestoredAt map[entry.KeyHash]uint64
 }
 
 func (i *index) addScan(scan *holdingsScan) {
@@ -179,6 +181,12 @@ func (i *index) OnChange(change view.Change) {
 	if hadKey != hasKey {
 		normalizedKey = epcis.NormalizeIdentifier(string(change.Key))
 		i.updateAlias(change, normalizedKey, hasKey)
+		if delete(i.keyRestoredAt, change.KeyHash); hasKey && len(change.OldState) != 0 {
+			if i.keyRestoredAt == nil {
+				i.keyRestoredAt = map[entry.KeyHash]uint64{}
+			}
+			i.keyRestoredAt[change.KeyHash] = newState.lastPosition
+		}
 	}
 	i.notifyScans(change.Key, hadKey && !hasKey)
 	addsParent := i.updateTerms(change.KeyHash, &oldState, &newState)

@@ -16,8 +16,8 @@ type IndexedKeys struct {
 	Position uint64
 	// Keys are normalized and in no order. Other pages may repeat some.
 	Keys []string
-	// CandidateKeys are the parents in packings that were withdrawn after minPosition. They may have been
-	// ancestors there, so the caller must read their rows in every shard.
+	// CandidateKeys are the parents in packings that were withdrawn after minPosition, and the keys whose rows
+	// had only erased events there. The caller must read their rows in every shard.
 	CandidateKeys []string
 	// NextPosition is the afterPosition of the next page, or 0 if there is none.
 	NextPosition uint64
@@ -52,7 +52,8 @@ func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, a
 	}
 	var creations []view.Creation
 	runStep := func(reader *view.Reader) error {
-		rows := &shardRows{reader: reader, shard: shard, history: reader.GetIndex(shard).(*index).history.Load()}
+		current := reader.GetIndex(shard).(*index)
+		rows := &shardRows{reader: reader, shard: shard, history: current.history.Load()}
 		defer rows.history.lockForReading()()
 		if len(creations) == 0 {
 			if creations = reader.ListCreationsAfter(shard, page.NextPosition); len(creations) == 0 {
@@ -65,7 +66,10 @@ func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, a
 				page.NextPosition = 0
 				break
 			}
-			addKey(rows, epcis.NormalizeIdentifier(string(reader.GetByKeyHash(shard, creations[0].KeyHash).Key)))
+			key := epcis.NormalizeIdentifier(string(reader.GetByKeyHash(shard, creations[0].KeyHash).Key))
+			if addKey(rows, key); current.keyRestoredAt[creations[0].KeyHash] > maxPosition {
+				page.CandidateKeys, byteCount = append(page.CandidateKeys, key), byteCount+len(key)
+			}
 			page.NextPosition, creations = creations[0].Position, creations[1:]
 		}
 		return rows.err

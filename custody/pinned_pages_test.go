@@ -61,3 +61,18 @@ func TestPagesKeepCandidateThatGetsAnotherSpellingBetweenThem(t *testing.T) {
 		}
 	}
 }
+
+func TestRowThatGetsItsKeyAgainAfterMinPositionIsACandidate(t *testing.T) {
+	c := newTester(t)
+	for _, key := range []string{"earlier", "later"} {
+		c.EraseEvent(key, c.Append(key, "customs_release", `{}`), 0)
+	}
+	position := c.Append("earlier", "scanned", `{}`)
+	c.requireHoldings("carrier")
+	c.Append("earlier", "scanned", `{}`)
+	testutil.Must(c.View.Get(t.Context(), viewtest.Shard, nil, c.Append("later", "scanned", `{}`)))
+	page := testutil.Must(ListIndexedKeys(t.Context(), c.View, viewtest.Shard, 0, position, 1000))
+	if !slices.Equal(page.CandidateKeys, []string{"later"}) {
+		t.Errorf("CandidateKeys = %v, expected later", page.CandidateKeys)
+	}
+}
