@@ -37,6 +37,11 @@ type Merger struct {
 type mergedRow struct {
 	state
 	openHolds []Hold
+	// isAdded has the addresses, once there was a second call of addState.
+	isAdded map[RowAddress]bool
+	// unmergedFacts are those that addState has received since the last finishMerge, which needsMerge reports.
+	unmergedFacts factList
+	needsMerge    bool
 	// addresses starts with the row of the last event.
 	addresses []RowAddress
 	// isInMemory reports that a Merger has added a row whose IsExpired is false.
@@ -127,6 +132,12 @@ func (m *Merger) markLoaded(key string) (wasLoaded bool) {
 // AddRows adds those of rows that it does not have.
 func (m *Merger) AddRows(rows StoredRows) error {
 	m.resolver = resolver{}
+	var changedRows []*mergedRow
+	defer func() {
+		for _, merged := range changedRows {
+			merged.finishMerge()
+		}
+	}()
 	for _, row := range rows.Rows {
 		added, err := decodeStoredRow(rows.Shard, row)
 		if err != nil {
@@ -143,6 +154,7 @@ func (m *Merger) AddRows(rows StoredRows) error {
 		if len(row.State) > 0 {
 			merged := m.getOrCreateRow(epcis.NormalizeIdentifier(row.Key))
 			merged.addState(RowAddress{rows.Shard, row.Key}, added)
+			changedRows = append(changedRows, merged)
 			merged.isInMemory = merged.isInMemory || !row.IsExpired
 		}
 	}
@@ -167,9 +179,16 @@ func (m *Merger) getOrCreateRow(key string) *mergedRow {
 	return m.shipments[key]
 }
 
+// addState adds a row. Call finishMerge after the last.
 func (r *mergedRow) addState(address RowAddress, added state) {
-	if slices.Contains(r.addresses, address) {
-		return
+	if len(r.addresses) != 0 {
+		if r.isAdded == nil {
+			r.isAdded = map[RowAddress]bool{r.addresses[0]: true}
+		}
+		if r.isAdded[address] {
+			return
+		}
+		r.isAdded[address] = true
 	}
 	// No index lists an alias whose events are all erased, so only some queries would see its erasedEvent.
 	if added.eventCount == 0 && address.Key != epcis.NormalizeIdentifier(address.Key) {
@@ -190,7 +209,13 @@ func (r *mergedRow) addState(address RowAddress, added state) {
 		r.state, added = added, r.state
 		r.addresses[0], r.addresses[len(r.addresses)-1] = address, r.addresses[0]
 	}
-	r.eventCount, r.facts = r.eventCount+added.eventCount, mergeFacts(r.facts, added.facts)
+	r.eventCount, r.unmergedFacts, r.needsMerge = r.eventCount+added.eventCount, append(r.unmergedFacts, added.facts...), true
+}
+
+func (r *mergedRow) finishMerge() {
+	if r.needsMerge {
+		r.facts, r.unmergedFacts, r.needsMerge = mergeFacts(r.facts, r.unmergedFacts), nil, false
+	}
 }
 
 func (l factList) isWellFormed() bool {

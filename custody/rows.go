@@ -52,6 +52,7 @@ func (r *shardRows) mergeAliases(key string) *mergedRow {
 			merged.addState(RowAddress{r.shard, spelling}, *r.decodeRow(row))
 		}
 	}
+	merged.finishMerge()
 	return merged
 }
 

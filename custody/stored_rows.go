@@ -200,10 +200,14 @@ func replaceState(row view.Row, encoded []byte) view.Row {
 	return row
 }
 
-// addSpellings adds those of key that the index does not list, such as one whose row has expired.
+// addSpellings adds those of key that the index does not list, such as one whose row has expired. spellings has no duplicates.
 func (s *rowSet) addSpellings(key string, spellings []string) {
+	isAdded := map[string]bool{}
+	for _, spelling := range s.spellings[key] {
+		isAdded[spelling] = true
+	}
 	for _, spelling := range spellings {
-		if !slices.Contains(s.spellings[key], spelling) {
+		if !isAdded[spelling] {
 			s.spellings[key] = append(s.spellings[key], spelling)
 		}
 	}
