@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
@@ -32,6 +34,9 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	const linkPrefix = "https://id.gs1.org/01/04012345123456/21/"
 	appendEvent("gate_in", linkPrefix+"recent")
 	appendEvent("gate_in", linkPrefix+"released")
+	const erasedSpelling = "https://brand.example/01/04012345123456/21/erased"
+	appendEvent("gate_in", erasedSpelling)
+	cluster.MustRun("", "erase", "nl", "--key", erasedSpelling)
 	evictedHold := openHold(linkPrefix + "evicted")
 	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
 	cluster.MustRun("", "checkpoint", "nl")
@@ -49,4 +54,9 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 			t.Fatalf("ResolveHold of %s = %t, %v; expected %t", hold.Key, isOpen, err, expected)
 		}
 	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := cluster.Client.FindUnlistedSpellings(ctx, "nl", []string{linkPrefix + "erased"}, client.Query{})
+	testutil.ExpectFailure(t, "cannot read the old records", err)
 }
