@@ -104,3 +104,34 @@ func TestChildKeysKeepAParentThatExpiresDuringTheRefresh(t *testing.T) {
 		t.Errorf("ChildKeys = %s, expected pallet", stored.Rows[0].ChildKeys)
 	}
 }
+
+func TestChildKeysKeepAChildWhoseEventsAreErasedDuringEveryRefresh(t *testing.T) {
+	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t)), onSearch: func() {}}
+	admin := source.Log.Admin
+	for _, key := range []string{"container", "item"} {
+		admin.AppendEvent("packing", key, `{"eventTime":"2020-01-01T00:00:00Z",`+formatPacking("ADD", "container", "item")+`}`)
+	}
+	admin.AppendEvent("delivered", "item", `{}`)
+	source.Log.AdvanceClock(2 * day)
+	source.Log.AppendCheckpoint()
+	position := admin.AppendEvent("scanned", "item", `{}`)
+	source.Publish()
+	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+		view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	testutil.Must(refreshHistory(t.Context(), v, viewtest.Shard, position))
+	var mutex sync.Mutex
+	source.onSearch = func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		tombstone := admin.EraseEvent("item", admin.AppendEvent("customs_release", "item", `{}`), 0)
+		source.Publish()
+		testutil.Must(v.Get(t.Context(), viewtest.Shard, []byte("item"), tombstone))
+	}
+	position = admin.AppendEvent("scanned", "unrelated", `{}`)
+	source.Publish()
+	stored, _, _, err := ReadStoredRows(t.Context(), v, viewtest.Shard, []string{"container"}, ReadOptions{MinPosition: position, IsExactPosition: true, ListsChildren: true}, 1)
+	if testutil.RequireNoError(t, err); fmt.Sprintf("%s", stored.Rows[0].ChildKeys) != "[item]" {
+		t.Errorf("ChildKeys = %s, expected item", stored.Rows[0].ChildKeys)
+	}
+}

@@ -136,6 +136,8 @@ type holdingsScan struct {
 	// index is nil while the scan is stopped. It appends to changedKeys and removedKeys, never during a step.
 	index                    *index
 	changedKeys, removedKeys []string
+	// unlinkedKeys are those of index.notifyUnlinked. Only ReadStoredRows uses them.
+	unlinkedKeys []string
 	// history is nil if no row can have expired. Otherwise it covers every change before those.
 	history *historyIndex
 	// changed has the normalized keys whose holders history may not give, because they or their ancestors

@@ -43,8 +43,6 @@ type index struct {
 	// scanMutex guards scans, which concurrent readers change.
 	scanMutex sync.Mutex
 	scans     []*holdingsScan
-	// removalCount rises when events of a key with children or another spelling leave memory.
-	removalCount uint64
 	// keyRestoredAt maps each row that got an event after all its earlier ones were erased to a position at or after that event.
 	keyRestoredAt map[entry.KeyHash]uint64
 }
@@ -63,9 +61,6 @@ func (i *index) removeScan(scan *holdingsScan) {
 
 // notifyScans reports a change of key. isRemoval means that some of its events have left memory.
 func (i *index) notifyScans(key []byte, isRemoval bool) {
-	if isRemoval && i.hasRelatives(string(key)) {
-		i.removalCount++
-	}
 	i.scanMutex.Lock()
 	defer i.scanMutex.Unlock()
 	for _, scan := range i.scans {
@@ -73,6 +68,15 @@ func (i *index) notifyScans(key []byte, isRemoval bool) {
 		if isRemoval && scan.history != nil {
 			scan.removedKeys = append(scan.removedKeys, string(key))
 		}
+	}
+}
+
+// notifyUnlinked reports a key whose links may be in neither index until the next refresh, although a row in memory depends on them.
+func (i *index) notifyUnlinked(key string) {
+	i.scanMutex.Lock()
+	defer i.scanMutex.Unlock()
+	for _, scan := range i.scans {
+		scan.unlinkedKeys = append(scan.unlinkedKeys, key)
 	}
 }
 
@@ -189,6 +193,9 @@ func (i *index) OnChange(change view.Change) {
 		}
 	}
 	i.notifyScans(change.Key, hadKey && !hasKey)
+	if hadKey && !hasKey && i.hasRelatives(string(change.Key)) {
+		i.notifyUnlinked(normalizedKey)
+	}
 	addsParent := i.updateTerms(change.KeyHash, &oldState, &newState)
 	switch {
 	case history == nil:
@@ -227,6 +234,7 @@ func (i *index) OnErase(keyHash entry.KeyHash) {
 	if history := i.history.Load(); history != nil {
 		if key := history.recordErasure(keyHash); key != "" {
 			i.notifyScans([]byte(key), true)
+			i.notifyUnlinked(key)
 		}
 	}
 }

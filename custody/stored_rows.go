@@ -43,45 +43,40 @@ type ReadOptions struct {
 // It stops after the key with which they reach maxBytes. It waits and fails like [GetShipment].
 func ReadStoredRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions, maxBytes int) (result StoredRows, keyCount int, position uint64, err error) {
 	if !options.ListsChildren {
-		return readCurrentRows(ctx, v, shard, keys, options, maxBytes)
+		return readCurrentRows(ctx, v, shard, keys, options, maxBytes, nil)
 	}
-	// A child that expires after the refresh is in neither index until the next one.
 	for {
-		before, err := getIndexVersion(ctx, v, shard, options.MinPosition)
-		if err == nil {
-			_, err = refreshHistory(ctx, v, shard, options.MinPosition)
-		}
-		if err == nil {
-			result, keyCount, position, err = readCurrentRows(ctx, v, shard, keys, options, maxBytes)
-		}
-		if err != nil {
+		subscription := &holdingsScan{}
+		if subscription.index, err = getCurrentIndex(ctx, v, shard, options.MinPosition); err != nil {
 			return StoredRows{}, 0, 0, err
 		}
-		if after, err := getIndexVersion(ctx, v, shard, options.MinPosition); err != nil || after == before {
+		subscribed := subscription.index
+		subscribed.addScan(subscription)
+		history, err := refreshHistory(ctx, v, shard, options.MinPosition)
+		if err == nil {
+			result, keyCount, position, err = readCurrentRows(ctx, v, shard, keys, options, maxBytes, subscription)
+		}
+		if subscription.stopScan(); err != nil {
+			return StoredRows{}, 0, 0, err
+		}
+		// A view that starts afresh has a new index.
+		if current, err := getCurrentIndex(ctx, v, shard, options.MinPosition); err != nil || current == subscribed && (history == nil || history == current.history.Load()) {
 			return result, keyCount, position, err
-		} else if ctx.Err() != nil {
-			return StoredRows{}, 0, 0, ErrIndexIncomplete
 		}
 	}
 }
 
-// indexVersion changes whenever a shard's index may have lost a key that the next refresh restores.
-type indexVersion struct {
-	index        *index
-	removalCount uint64
-}
-
-func getIndexVersion(ctx context.Context, v *view.View, shard entry.ShardName, minPosition uint64) (version indexVersion, err error) {
-	_, err = v.ReadAt(ctx, view.Positions{shard: minPosition}, func(reader *view.Reader) error {
-		current := reader.GetIndex(shard).(*index)
-		version = indexVersion{current, current.removalCount}
+func getCurrentIndex(ctx context.Context, v *view.View, shard entry.ShardName, minPosition uint64) (current *index, err error) {
+	_, err = v.ReadRows(ctx, view.Positions{shard: minPosition}, func(reader *view.Reader) error {
+		current = reader.GetPartialIndex(shard).(*index)
 		return nil
 	})
-	return version, err
+	return current, err
 }
 
-// readCurrentRows is ReadStoredRows without a refresh of the history index.
-func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions, maxBytes int) (result StoredRows, keyCount int, position uint64, err error) {
+// readCurrentRows is ReadStoredRows without a refresh of the history index. With options.ListsChildren,
+// subscription must have started before the last refresh.
+func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions, maxBytes int, subscription *holdingsScan) (result StoredRows, keyCount int, position uint64, err error) {
 	rows := &rowSet{shard: shard, options: options}
 	listLeadingRows := func(keys []string, prepareKey func(key string)) {
 		result, keyCount = StoredRows{Shard: shard}, 0
@@ -99,6 +94,10 @@ func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, k
 		listLeadingRows(keys, func(key string) { rows.addKey(reader, key) })
 		return nil
 	})
+	if err == nil && subscription != nil {
+		subscription.stopScan()
+		err = rows.addUnlinkedChildren(ctx, v, subscription.unlinkedKeys)
+	}
 	if err == nil && rows.isFromHistory {
 		listLeadingRows(keys[:keyCount], func(string) {})
 	}
@@ -166,6 +165,25 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.R
 	}
 	s.isFromHistory = true
 	return s.readHistories(ctx, v)
+}
+
+// addUnlinkedChildren adds to childKeys the links of keys and of their ancestors, from their histories.
+func (s *rowSet) addUnlinkedChildren(ctx context.Context, v *view.View, keys []string) error {
+	slices.Sort(keys)
+	for part := range slices.Chunk(slices.Compact(keys), rowsPerStep) {
+		merger, _, err := loadShipments(ctx, v, s.shard, part, ReadOptions{MinPosition: s.position})
+		if err != nil {
+			return err
+		}
+		for child, row := range merger.shipments {
+			for f := range row.facts.visitFacts {
+				if children, isAdded := s.childKeys[string(f.getValue())]; isAdded && f.startsLink() {
+					s.childKeys[string(f.getValue())], s.isFromHistory = append(children, []byte(child)), true
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // readHistories replaces the states of historySpellings.
