@@ -187,7 +187,7 @@ func newGrantChange(shards []entry.ShardName, grants []client.GrantRequest, prep
 		shards: shards, preparePath: preparePath,
 		planEntries: func(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entries []entry.Entry, err error) {
 			// Issuing a grant needs no read permission.
-			if err := operator.CheckNewAttesters(ctx, logClient, shard, grants); err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+			if err := operator.CheckNewAttesters(ctx, logClient, shard, grants); operator.IgnoreReadRefusal(err) != nil {
 				return nil, err
 			}
 			var issuers []client.HeldGrant

@@ -62,7 +62,7 @@ func checkProposedAttesters(ctx context.Context, logClient *client.Client, entri
 			continue
 		}
 		held, err := logClient.ListGrants(ctx, proposed.Shard, grant.PublicKey)
-		if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+		if operator.IgnoreReadRefusal(err) != nil {
 			return err
 		}
 		if !slices.ContainsFunc(held, func(other client.HeldGrant) bool {
@@ -72,7 +72,7 @@ func checkProposedAttesters(ctx context.Context, logClient *client.Client, entri
 		}
 	}
 	for shard, grants := range grantsByShard {
-		if err := operator.CheckNewAttesters(ctx, logClient, shard, grants); err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+		if err := operator.CheckNewAttesters(ctx, logClient, shard, grants); operator.IgnoreReadRefusal(err) != nil {
 			return err
 		}
 	}

@@ -68,8 +68,8 @@ func (s *GrantSelection) limitAttesters(ctx context.Context, logClient *client.C
 }
 
 // CheckNewAttesters fails with entry.CodeAlreadyExists if grants would make attesters of two keys that rotations in
-// shard or its predecessor link, so that views would count one holder twice. It needs the read permission in shard,
-// and omits a predecessor that the key cannot read.
+// shard or its predecessor link, so that views would count one holder twice. Issuing a grant needs no access
+// to records, so it omits a shard that the client cannot read.
 func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entry.ShardName, grants []client.GrantRequest) error {
 	isRequested := map[entry.PublicKey]bool{}
 	for i := range grants {
@@ -82,7 +82,7 @@ func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entr
 	}
 	rotated, err := fetchRotatedGrants(ctx, logClient, shard)
 	if err != nil {
-		return err
+		return IgnoreReadRefusal(err)
 	}
 	shards, err := logClient.AddPredecessors(ctx, []entry.ShardName{shard})
 	if err != nil {
@@ -92,7 +92,7 @@ func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entr
 	// A port's copies of grants lack their originals' rotations.
 	for _, predecessor := range shards[1:] {
 		originals, err := fetchRotatedGrants(ctx, logClient, predecessor)
-		if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
+		if IgnoreReadRefusal(err) != nil {
 			return err
 		}
 		links = slices.AppendSeq(links, maps.Values(originals))
@@ -115,6 +115,14 @@ func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entr
 		}
 	}
 	return nil
+}
+
+// IgnoreReadRefusal returns err, or nil if it says that the key or its address may not read records.
+func IgnoreReadRefusal(err error) error {
+	if code := entry.GetCode(err); code == entry.CodePermissionDenied || code == entry.CodeNetworkNotAllowed {
+		return nil
+	}
+	return err
 }
 
 // findLinkedKeys returns key, and each key that a chain of grants connects to it.
