@@ -93,8 +93,10 @@ type GetStatusResponse struct {
 	// True from a start on a new or damaged disk until a majority of the registry
 	// has answered. The node cannot found a shard that is created meanwhile.
 	IsAwaitingRegistry bool `protobuf:"varint,9,opt,name=is_awaiting_registry,json=isAwaitingRegistry,proto3" json:"is_awaiting_registry,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node can apply conditions that cover several spellings of a key.
+	SupportsSpellings bool `protobuf:"varint,10,opt,name=supports_spellings,json=supportsSpellings,proto3" json:"supports_spellings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -190,6 +192,13 @@ func (x *GetStatusResponse) GetIsAwaitingRegistry() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetSupportsSpellings() bool {
+	if x != nil {
+		return x.SupportsSpellings
+	}
+	return false
+}
+
 // ShardStatus is one node's knowledge of one shard.
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -222,8 +231,10 @@ type ShardStatus struct {
 	// The last record that the store has set aside after damage, or 0. A node that omits this field
 	// ignores its peers' salvaged records in a recovery.
 	SalvagedPosition *uint64 `protobuf:"varint,16,opt,name=salvaged_position,json=salvagedPosition,proto3,oneof" json:"salvaged_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The shard adds no replica on a node without supports_spellings.
+	NeedsSpellings bool `protobuf:"varint,17,opt,name=needs_spellings,json=needsSpellings,proto3" json:"needs_spellings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -366,6 +377,13 @@ func (x *ShardStatus) GetSalvagedPosition() uint64 {
 		return *x.SalvagedPosition
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetNeedsSpellings() bool {
+	if x != nil {
+		return x.NeedsSpellings
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -1023,7 +1041,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xf3\x02\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xa2\x03\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12\x19\n" +
@@ -1035,7 +1053,9 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\a \x01(\x04R\tsentBytes\x12#\n" +
 	"\rstored_shards\x18\b \x03(\tR\fstoredShards\x120\n" +
-	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\"\xec\x04\n" +
+	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\x12-\n" +
+	"\x12supports_spellings\x18\n" +
+	" \x01(\bR\x11supportsSpellings\"\x95\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1054,7 +1074,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x06voters\x18\r \x03(\tR\x06voters\x120\n" +
 	"\x14is_copying_snapshots\x18\x0e \x01(\bR\x12isCopyingSnapshots\x12)\n" +
 	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\x120\n" +
-	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01B\x14\n" +
+	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01\x12'\n" +
+	"\x0fneeds_spellings\x18\x11 \x01(\bR\x0eneedsSpellingsB\x14\n" +
 	"\x12_salvaged_position\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -78,7 +78,7 @@ func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api
 	response := &api.GetStatusResponse{
 		NodeName: n.config.Name, RegistryPosition: version.Size, IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
 		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
-		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(),
+		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(), SupportsSpellings: true,
 	}
 	if request.Msg.ListStoredShards {
 		stored, err := n.env.Store.ListShards()

@@ -183,13 +183,18 @@ func (s *clusterState) planMembers(shard registry.ShardDefinition, move Move) (m
 	remaining := removeNode(current, from)
 	if move.To == "" {
 		placer := s.newPlacer()
-		placer.Nodes = removeNode(placer.Nodes, from)
+		placer.Nodes = s.selectSupportedNodes(shard, removeNode(placer.Nodes, from))
 		members, err = placer.Place(remaining, len(current))
 	} else {
 		var to entry.Node
 		if to, err = s.findAvailableNode(move.To, current); err == nil {
 			members = slices.Concat(remaining, []entry.Node{to})
 			err = provision.CheckPlacement(members)
+		}
+	}
+	for _, member := range members {
+		if err == nil && !containsNode(current, member) {
+			err = s.checkNodeSupport(shard, member)
 		}
 	}
 	if err != nil {
@@ -200,6 +205,25 @@ func (s *clusterState) planMembers(shard registry.ShardDefinition, move Move) (m
 		return nil, false, entry.Errorf(entry.CodeNoQuorum, "%s has no leader with a majority, so its replicas cannot change; see 'chainlog status %s'", shard.Name, shard.Name)
 	}
 	return members, false, nil
+}
+
+// checkNodeSupport fails if node answers and runs a release that the shard's leader would never add.
+func (s *clusterState) checkNodeSupport(shard registry.ShardDefinition, node entry.Node) error {
+	if report := s.reports[node.Number]; report == nil || report.SupportsSpellings ||
+		!slices.ContainsFunc(s.getShardStatus(shard).Replicas, func(replica ReplicaStatus) bool { return replica.report.GetNeedsSpellings() }) {
+		return nil
+	}
+	return entry.Errorf(entry.CodeUnsupportedVersion, "node %s runs an earlier release than the replicas of %s; upgrade it", node.Name, shard.Name)
+}
+
+// selectSupportedNodes returns those of nodes that pass checkNodeSupport. If none does, it returns all, so that the
+// move's error names one to upgrade.
+func (s *clusterState) selectSupportedNodes(shard registry.ShardDefinition, nodes []entry.Node) []entry.Node {
+	supported := slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return s.checkNodeSupport(shard, node) != nil })
+	if slices.ContainsFunc(supported, func(node entry.Node) bool { return !shard.HasReplicaOn(node.Number) }) {
+		return supported
+	}
+	return nodes
 }
 
 // findAvailableNode returns the named node if it can take a new replica beside members.
@@ -242,6 +266,9 @@ func (o *Operator) tryFinishOpenMove(ctx context.Context, cluster *clusterState,
 		return fmt.Sprintf("the endorsement of the new replica set of %s", name), o.endorseOpenMove(ctx, name)
 	}
 	if missing := status.findMissingStep(move, openSets[1]); missing != "" {
+		if err := cluster.checkNodeSupport(shard, status.findReplica(move.To).node); err != nil {
+			missing += fmt.Sprintf(" (%v)", err)
+		}
 		return missing, nil
 	}
 	// The positions above may precede a replica's switch to the new set. These follow it, so

@@ -35,3 +35,21 @@ func TestMoveChoosesNoNodeWithAFullDisk(t *testing.T) {
 	_, _, err := cluster.planMembers(shard, Move{Shard: shard.Name, From: "n3", To: "n4"})
 	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
 }
+
+func TestMoveChoosesNoNodeThatTheShardCannotAdd(t *testing.T) {
+	cluster := newClusterState(t, 0, "a", "b", "c", "d", "e")
+	shard := cluster.registry.ListShards()[0]
+	move := Move{Shard: shard.Name, From: "n3", To: "n4"}
+	_, _, err := cluster.planMembers(shard, move)
+	testutil.RequireNoError(t, err)
+
+	cluster.reports[1].Shards[0].NeedsSpellings, cluster.reports[5].SupportsSpellings = true, true
+	_, _, err = cluster.planMembers(shard, move)
+	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)
+	if members, _, err := cluster.planMembers(shard, Move{Shard: shard.Name, From: "n3"}); err != nil || members[2].Name != "n5" {
+		t.Errorf("the members are %v with error %v, expected n5 in place of n3", listNames(members), err)
+	}
+	if moves, _, err := cluster.planDrain(testutil.Must(FindNode(cluster.registry, "n3")), ""); err != nil || moves[0].To != "n5" {
+		t.Errorf("the drain has moves %v with error %v, expected one to n5", moves, err)
+	}
+}

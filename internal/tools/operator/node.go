@@ -111,7 +111,7 @@ func checkDrained(state *registry.State, node entry.Node) error {
 // planDrain also returns the shards with an open move that cannot finish because its new node is down.
 func (s *clusterState) planDrain(node entry.Node, successor string) (moves []Move, abandonedShards []entry.ShardName, err error) {
 	placer := s.newPlacer()
-	placer.Nodes = removeNode(placer.Nodes, node)
+	candidates := removeNode(placer.Nodes, node)
 	for _, shard := range s.registry.ListShards() {
 		openMove, isOpen := findOpenMove(s.registry, shard)
 		destination, _ := s.registry.FindNodeByName(openMove.To)
@@ -131,6 +131,7 @@ func (s *clusterState) planDrain(node entry.Node, successor string) (moves []Mov
 			move := Move{shard.Name, node.Name, successor}
 			if successor == "" {
 				current := listMembers(s.registry, shard)
+				placer.Nodes = s.selectSupportedNodes(shard, candidates)
 				members, err := placer.Place(removeNode(current, node), len(current))
 				if err != nil {
 					return nil, nil, fmt.Errorf("move %s from %s: %w", shard.Name, node.Name, err)
