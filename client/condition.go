@@ -38,6 +38,7 @@ func (w *Writer) prepareConditionalEntry(ctx context.Context, lastPosition uint6
 	ctx, cancel := joinContexts(ctx, w.ctx, startTime.Add(w.options.Timeout))
 	defer cancel()
 	resolved, err := w.client.ResolveCondition(ctx, w.shard, pending.content.Events[0].Key, lastPosition)
+	pending.countryPosition = lastPosition - min(lastPosition, resolved)
 	if pending.ifLastPosition, pending.preparationTime = &resolved, time.Since(startTime); err != nil {
 		pending.result = newFailedResult(entry.AsError(err), false)
 	}
@@ -59,6 +60,8 @@ type signedCondition struct {
 	lastPosition      uint64
 	fallbackSignature entry.Signature
 	fallbackDigest    entry.Hash
+	// countryPosition is what ResolveCondition subtracted from the caller's condition. No outbox stores it.
+	countryPosition uint64
 }
 
 // signCondition returns the condition for conditional, which has its header.

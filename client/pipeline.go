@@ -20,8 +20,9 @@ type pendingEntry struct {
 	// content has no header and no signature. Only the sender accesses it.
 	content entry.Entry
 	// ifLastPosition is nil unless content has a condition.
-	ifLastPosition *uint64
-	sizeBytes      int
+	ifLastPosition  *uint64
+	countryPosition uint64
+	sizeBytes       int
 	// preparationTime is the part of the timeout that passed before queueTime.
 	preparationTime time.Duration
 	// queueTime is the time of the call, and sendTime that of the latest attempt.
@@ -158,7 +159,7 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 		if pending.hasResult() && !pending.isSequenceUsed {
 			pending.content, pending.ifLastPosition = entry.Entry{Kind: entry.KindEvents}, nil
 		}
-		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition})
+		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition, pending.countryPosition})
 		pending.isInFlight, pending.sendTime = true, now
 		maxBytes -= pending.sizeBytes
 		p.sendIndex++

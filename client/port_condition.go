@@ -16,6 +16,7 @@ import (
 // ResolveCondition converts a condition on key in a port, and in the country's shard that took the port's earlier
 // events, into one on the port alone. For any other shard it returns lastPosition. It fails with
 // entry.CodeConditionFailed if it finds that lastPosition is not the sum of the key's last positions in both.
+// The port checks the rest; its refusal lacks the difference between lastPosition and the result.
 //
 // A Writer and an Outbox call it themselves, so give them the original condition.
 func (c *Client) ResolveCondition(ctx context.Context, shard entry.ShardName, key []byte, lastPosition uint64) (uint64, error) {

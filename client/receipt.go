@@ -47,6 +47,12 @@ func (c *Client) verifyResponse(ctx context.Context, shard *sharedShard, respons
 			if condition == nil {
 				return nil, entry.Errorf(entry.CodeInvalidProof, "the result for id %d is a failed condition, and the entry has none", message.GetId())
 			}
+			if condition.countryPosition != 0 {
+				failure := *entry.AsError(results[i].Err)
+				failure.LastPosition += condition.countryPosition
+				failure.Message += fmt.Sprintf("; both exclude position %d of the country's shard", condition.countryPosition)
+				results[i].Err = &failure
+			}
 			// The fallback is verified like any entry, but its receipt goes to no caller.
 			claim.sent, claim.result = sentEntry{digest: condition.fallbackDigest, signatures: []entry.Signature{condition.fallbackSignature}}, new(Result)
 		}

@@ -57,7 +57,8 @@ type idleSession struct {
 // outgoingEntry is an entry with its header, and its condition or nil.
 type outgoingEntry struct {
 	entry.Entry
-	ifLastPosition *uint64
+	ifLastPosition  *uint64
+	countryPosition uint64
 }
 
 func (s *sender) run() {
@@ -376,6 +377,7 @@ func signEntries(shardID entry.Hash, signer *entry.Signer, entries []outgoingEnt
 			signed[i] = sentEntry{digest: digest, signatures: entries[i].Signatures}
 			if lastPosition := entries[i].ifLastPosition; lastPosition != nil {
 				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, *lastPosition)
+				signed[i].condition.countryPosition = entries[i].countryPosition
 			}
 		}
 	}

@@ -79,6 +79,7 @@ func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, b
 				if entry.GetCode(err) == entry.CodeConditionFailed {
 					failure, err = err, nil
 				}
+				condition.countryPosition = max(queued.record.condition.lastPosition, condition.lastPosition) - condition.lastPosition
 			} else if shard != u.shard {
 				var writeShard entry.ShardName
 				if writeShard, err = getWriteShard(); writeShard != shard {

@@ -232,3 +232,26 @@ func TestGetAndFailedConditionGiveTheSumOfBothLastPositions(t *testing.T) {
 	cluster.MustRun("", "history", "nl/ams", "box", "--min-position", fmt.Sprint(previous))
 	cluster.MustRun(formatRelease(previous), "append", "nl/ams")
 }
+
+func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
+	t.Parallel()
+	cluster, _ := openPortAfterHold(t)
+	ctx, release := harness.NewContext(t), entry.NewEvent("customs_release", []byte("https://id.gs1.org/00/195212340000000010"), nil)
+	countryPosition := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(fmt.Sprintf(`{"key":%q,"type":"gate_in"}`, release.Key), "append", "nl")).Position
+	writer := cluster.Client.NewWriter("nl/ams", client.WriterOptions{Timeout: harness.Timeout})
+	defer writer.Close()
+	sum := countryPosition + testutil.Must(writer.Append(ctx, entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))).Position
+	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", release.Key, countryPosition)
+	testutil.RequireNoError(t, err)
+	for _, lastPosition := range []uint64{0, countryPosition, sum + 1} {
+		_, err := writer.AppendIf(ctx, lastPosition, release)
+		if testutil.RequireCode(t, err, entry.CodeConditionFailed); entry.AsError(err).LastPosition != sum {
+			t.Errorf("condition %d failed with position %d, expected %d", lastPosition, entry.AsError(err).LastPosition, sum)
+		}
+		line := fmt.Sprintf(`{"key":%q,"type":"customs_release","if_last_position":%d}`, release.Key, lastPosition)
+		if result := cluster.Run(line, "append", "nl/ams", "--outbox-directory", t.TempDir()); !strings.Contains(result.Stdout, fmt.Sprintf(`"last_position":%d,`, sum)) {
+			t.Errorf("expected a refusal with position %d: %s", sum, result)
+		}
+	}
+	testutil.Must(writer.AppendIf(ctx, sum, release))
+}

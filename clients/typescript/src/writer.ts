@@ -191,12 +191,14 @@ export class Writer {
       const grant = await this.selectGrant(events, signal);
       const shardId = registry.getShard(this.shard).id;
       await this.fenceUnsettled(shardId, grant.position, signal);
+      let countryPosition = 0n;
       if (lastPosition !== undefined && registry.hasPredecessor(this.shard)) {
         const { ifLastPosition, error } = await this.resolveCondition(events, lastPosition, signal);
         if (error) {
           const failure = new ChainlogError("condition_failed", error.message);
           return { outcome: "refused", error: failure, lastPosition: error.lastPosition };
         }
+        if (lastPosition > ifLastPosition) countryPosition = lastPosition - ifLastPosition;
         lastPosition = ifLastPosition;
       }
       this.previousGrant = grant.position;
@@ -209,6 +211,7 @@ export class Writer {
       const data = lastPosition === undefined ? entry : packEntry(entry, { lastPosition, fallback: signEntry([]) });
       const result = await submitEntry(this.country, this.shard, data, signal);
       if (hasUsedSequence(result)) grant.nextSequence++;
+      if (result.outcome === "refused" && result.lastPosition !== undefined) result.lastPosition += countryPosition;
       if (result.outcome === "unknown") this.unsettled = header;
       return result;
     } catch (error) {

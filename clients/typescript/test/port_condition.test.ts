@@ -16,6 +16,9 @@ test("a condition on a port covers its earlier events in the country's shard", a
   const stale = await writer.appendEvents(createEvents("customs_release"), { ifLastPosition: 0n });
   assert.equal(stale.outcome, "refused");
   assert.deepEqual([stale.error.code, stale.lastPosition], ["condition_failed", hold.position]);
+  const excessive = await writer.appendEvents(createEvents("customs_release"), { ifLastPosition: hold.position + 1n });
+  assert.equal(excessive.outcome, "refused");
+  assert.equal(excessive.lastPosition, hold.position);
   getReceipt(await writer.appendEvents(createEvents("customs_release"), { ifLastPosition: hold.position }));
   // This port is older than the country's shard.
   getReceipt(await client.createWriter(SHARD).appendEvents(createEvents("claimed"), { ifLastPosition: 0n }));

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -47,13 +48,18 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	if err != nil || countryPosition == 0 {
 		return lastPosition, err
 	}
-	expectedPortPosition := lastPosition - min(lastPosition, countryPosition)
-	portPosition, err := findLastEvent(ctx, logClient, port, client.Query{Key: key, From: expectedPortPosition})
-	if err == nil && portPosition == 0 && expectedPortPosition != 0 {
-		portPosition, err = findLastEvent(ctx, logClient, port, client.Query{Key: key})
+	// Replicas can know different events under unlisted spellings. If this node and the one that admits the entry
+	// both judged those, they could refuse every position.
+	if lastPosition >= countryPosition {
+		expected := lastPosition - countryPosition
+		listed, err := findLastListedEvent(ctx, logClient, port, client.Query{Key: key, From: expected})
+		if err != nil || listed <= expected {
+			return expected, err
+		}
 	}
-	if err != nil || countryPosition+portPosition == lastPosition {
-		return portPosition, err
+	portPosition, err := findLastEvent(ctx, logClient, port, client.Query{Key: key})
+	if err != nil {
+		return 0, err
 	}
 	failure := entry.Errorf(entry.CodeConditionFailed, "the key's last position is %d in %s and %d in %s; if_last_position is %d, expected their sum",
 		countryPosition, shards[1], portPosition, port, lastPosition)
@@ -61,55 +67,69 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	return 0, failure
 }
 
-// findNextPosition returns the first position of an entry of kind at or after fromPosition, or 0.
-func findNextPosition(ctx context.Context, logClient *client.Client, shard entry.ShardName, kind entry.Kind, fromPosition uint64) (uint64, error) {
-	for list, err := range logClient.FindPositions(ctx, shard, client.Query{Kind: kind, From: fromPosition}) {
+// findLastEvent returns the position of the last entry with an event of any spelling of query.Key, or 0. It reads
+// only position lists, which need no object store.
+func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
+	listed, err := findLastListedEvent(ctx, logClient, shard, query)
+	if err != nil {
+		return 0, err
+	}
+	var positions []uint64
+	for unlisted, err := range logClient.FindUnlistedPositions(ctx, shard, []string{string(query.Key)}, query) {
 		if err != nil {
 			return 0, err
 		}
-		if len(list.Positions) > 0 {
-			return list.Positions[0], nil
-		}
-	}
-	return 0, nil
-}
-
-// listPositions returns the matches of query for each spelling of its Key that a condition covers.
-func listPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (positions []uint64, _ error) {
-	for unlisted, err := range logClient.FindUnlistedPositions(ctx, shard, []string{string(query.Key)}, query) {
-		if err != nil {
-			return nil, err
-		}
 		positions = append(positions, unlisted...)
 	}
+	slices.Sort(positions)
+	unlisted, err := selectLastEvent(ctx, logClient, shard, positions)
+	return max(listed, unlisted), err
+}
+
+// findLastListedEvent is findLastEvent for the spellings of epcis.ListSpellings, on which all replicas agree.
+func findLastListedEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
 	if spellings := epcis.ListSpellings(string(query.Key)); len(spellings) > 1 {
 		query.Key = nil
 		for _, spelling := range spellings {
 			query.Keys = append(query.Keys, []byte(spelling))
 		}
 	}
+	positions, err := listPositions(ctx, logClient, shard, query, math.MaxUint64)
+	if err != nil {
+		return 0, err
+	}
+	return selectLastEvent(ctx, logClient, shard, positions)
+}
+
+// listPositions returns the matches of query up to at least lastPosition. An old query.To would need the object store for its tree's root.
+func listPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, lastPosition uint64) (positions []uint64, _ error) {
 	for list, err := range logClient.FindPositions(ctx, shard, query) {
 		if err != nil {
 			return nil, err
 		}
-		positions = append(positions, list.Positions...)
+		if positions = append(positions, list.Positions...); list.LastPosition >= lastPosition {
+			break
+		}
 	}
-	slices.Sort(positions)
-	return slices.Compact(positions), nil
+	return positions, nil
 }
 
-// findLastEvent returns the position of the last entry with events that query selects, or 0. It reads only position
-// lists, which need no object store.
-func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
-	positions, err := listPositions(ctx, logClient, shard, query)
-	if err != nil {
-		return 0, err
-	}
-	// The list includes tombstones.
-	for _, position := range slices.Backward(positions) {
-		if tombstonePosition, err := findNextPosition(ctx, logClient, shard, entry.KindTombstone, position); err != nil || tombstonePosition != position {
-			return position, err
+// selectLastEvent returns the last of positions, which ascend, that is not a tombstone, or 0. It searches ranges
+// of growing length, because the whole range can have very many tombstones of other keys.
+func selectLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, positions []uint64) (uint64, error) {
+	const growthFactor = 16
+	for count := 1; len(positions) > 0; count *= growthFactor {
+		startIndex := max(len(positions)-count, 0)
+		tombstones, err := listPositions(ctx, logClient, shard, client.Query{Kind: entry.KindTombstone, From: positions[startIndex]}, positions[len(positions)-1])
+		if err != nil {
+			return 0, err
 		}
+		for _, position := range slices.Backward(positions[startIndex:]) {
+			if _, isTombstone := slices.BinarySearch(tombstones, position); !isTombstone {
+				return position, nil
+			}
+		}
+		positions = positions[:startIndex]
 	}
 	return 0, nil
 }
