@@ -76,3 +76,19 @@ func TestRowThatGetsItsKeyAgainAfterMinPositionIsACandidate(t *testing.T) {
 		t.Errorf("CandidateKeys = %v, expected later", page.CandidateKeys)
 	}
 }
+
+func TestReadAtAnEarlierPositionCachesNoStateWithoutALaterHold(t *testing.T) {
+	c := newTester(t)
+	earlierPosition := c.Append("box", "loaded", `{"holder":"carrier"}`)
+	c.EraseEvent("box", c.Append("box", "customs_hold", `{}`), 0)
+	latestPosition := testutil.Must(c.View.Get(t.Context(), viewtest.Shard, nil, c.Append("other", "scanned", `{}`))).Position
+	var stored StoredRows
+	for _, position := range []uint64{earlierPosition, latestPosition} {
+		var err error
+		stored, _, _, err = ReadStoredRows(t.Context(), c.View, viewtest.Shard, []string{"box"}, ReadOptions{MinPosition: position, IsExactPosition: true, HasAllFacts: true}, 1)
+		testutil.RequireNoError(t, err)
+	}
+	if !hasOpenHold(stored.Rows[0].State) {
+		t.Errorf("the row at position %d has no hold, expected one", latestPosition)
+	}
+}

@@ -164,7 +164,7 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.R
 		return err
 	}
 	s.isFromHistory = true
-	return s.readHistories(ctx, v)
+	return s.readHistories(ctx, v, positions[s.shard])
 }
 
 // addUnlinkedChildren adds to childKeys the links of keys and of their ancestors, from their histories.
@@ -186,11 +186,19 @@ func (s *rowSet) addUnlinkedChildren(ctx context.Context, v *view.View, keys []s
 	return nil
 }
 
-// readHistories replaces the states of historySpellings.
-func (s *rowSet) readHistories(ctx context.Context, v *view.View) error {
+// readHistories replaces the states of historySpellings. The rows were copied at frozenPosition.
+func (s *rowSet) readHistories(ctx context.Context, v *view.View, frozenPosition uint64) error {
+	// A cached state must cover all that its row does, which can include erased events and tombstones after s.position.
+	isCached := func(spelling string) bool { return s.cacheMisses[spelling] != nil }
+	cached := slices.DeleteFunc(slices.Clone(s.historySpellings), func(spelling string) bool { return !isCached(spelling) })
+	uncached := slices.DeleteFunc(slices.Clone(s.historySpellings), isCached)
 	hasProgress, hasLostProgress := false, false
-	for spellings := range slices.Chunk(s.historySpellings, rowsPerStep) {
-		reducers, err := view.ReadHistories(ctx, v, s.shard, spellings, s.position, func() *historyReducer {
+	for _, spellings := range slices.AppendSeq(slices.Collect(slices.Chunk(cached, rowsPerStep)), slices.Chunk(uncached, rowsPerStep)) {
+		position := s.position
+		if isCached(spellings[0]) {
+			position = frozenPosition
+		}
+		reducers, err := view.ReadHistories(ctx, v, s.shard, spellings, position, func() *historyReducer {
 			return &historyReducer{keepsAllFacts: s.options.HasAllFacts}
 		})
 		if err != nil && ctx.Err() != nil && hasProgress && !hasLostProgress {
