@@ -203,7 +203,7 @@ func (i *index) OnChange(change view.Change) {
 	case hadKey && !hasKey:
 		history.recordRemoval(change, normalizedKey, oldState.facts)
 	case hasKey && len(change.OldState) != 0:
-		history.recordChange(change.KeyHash, addsParent || !hadKey)
+		history.recordChange(change.KeyHash, addsParent || !hadKey || addsWithdrawnParent(oldState.facts, newState.facts))
 	}
 	if len(history.dirty)+len(history.concurrentChanges) > maxDirtyCount {
 		i.history.Store(nil)
@@ -225,6 +225,25 @@ func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *state) (a
 		}
 	}
 	return addsParent
+}
+
+// addsWithdrawnParent reports whether newFacts link to a parent that oldFacts name only in a withdrawal, which has the same term.
+func addsWithdrawnParent(oldFacts, newFacts factList) bool {
+	for f := range oldFacts.listFacts(withdrawal) {
+		if newFacts.hasLinkTo(f.getValue()) && !oldFacts.hasLinkTo(f.getValue()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l factList) hasLinkTo(parent []byte) bool {
+	for f := range l.visitFacts {
+		if f.startsLink() && bytes.Equal(f.getValue(), parent) {
+			return true
+		}
+	}
+	return false
 }
 
 // OnErase implements view.ErasureObserver.
