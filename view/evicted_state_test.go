@@ -1,0 +1,31 @@
+package view
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func (s evictedRecordSource) GetChainHash(ctx context.Context, position uint64) (entry.Hash, error) {
+	if s.isEvicted[position] {
+		return entry.Hash{}, errRecordEvicted
+	}
+	return s.Source.GetChainHash(ctx, position)
+}
+
+func TestSnapshotReplacesASavedStateAtAnEvictedPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
+		savedPosition := f.admin.AppendEvent("plain", "k", "e1")
+		v := f.openView(f.Source, options)
+		v.requireState("e1;")
+		testutil.RequireNoError(t, v.Close())
+		checkpoint := f.appendSnapshot(f.openAttesters()...)
+		v = f.openView(evictedRecordSource{f.Source, map[uint64]bool{savedPosition: true}}, options)
+		_, err := v.Get(t.Context(), testShard, []byte("k"), checkpoint)
+		testutil.ExpectFailure(t, "the record is evicted", err)
+	})
+}
