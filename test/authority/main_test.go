@@ -2,6 +2,7 @@ package authority
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -69,7 +70,10 @@ func (f *fixture) signAsRoot(arguments ...string) string {
 // issueGrant returns the position in the last receipt.
 func (f *fixture) issueGrant(issuer, pattern, holder, permissions string, flags ...string) uint64 {
 	f.t.Helper()
-	arguments := append([]string{"grant", pattern, "--public-key", f.getKey(holder), "--subject", holder, "--allow", permissions}, flags...)
+	arguments := append([]string{"grant", pattern, "--public-key", f.getKey(holder), "--allow", permissions}, flags...)
+	if !slices.Contains(flags, "--subject") {
+		arguments = append(arguments, "--subject", holder)
+	}
 	lines := harness.DecodeLines[harness.ResultLine](f.t, f.runAs(issuer, arguments...).RequireExitCode(f.t, 0))
 	return lines[len(lines)-1].Position
 }
