@@ -45,10 +45,10 @@ func (c *Client) fetchResolutions(ctx context.Context, shard, predecessor entry.
 			}
 			group.Go(func() error {
 				response, err := service.ResolveCondition(ctx, connect.NewRequest(request))
-				if err == nil {
+				if err == nil && response.Msg.GetSupportsSum() {
 					responses[index].CompareAndSwap(nil, response.Msg)
-				} else if connect.CodeOf(err) == connect.CodeUnimplemented {
-					err = entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not serve ConditionService; upgrade it", endpoint.Node.Name)
+				} else if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
+					err = entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not resolve a sum of positions; upgrade it", endpoint.Node.Name)
 				}
 				return err
 			})

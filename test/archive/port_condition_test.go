@@ -87,5 +87,8 @@ func TestConditionOfPortWithEvictedEventsInBothShards(t *testing.T) {
 		}
 		testutil.Must(writer.AppendIf(t.Context(), position, claim))
 	}
-	testutil.Must(cluster.Client.ResolveCondition(t.Context(), "nl/ams", []byte("late"), latePosition))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", []byte("late"), latePosition)
+	testutil.RequireNoError(t, err)
 }

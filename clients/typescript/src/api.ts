@@ -57,6 +57,7 @@ export const responseSchemas = {
   }),
   "ConditionService/ResolveCondition": z.object({
     ifLastPosition: uint64,
+    supportsSum: z.boolean().default(false),
     error: z.object({ message: text, lastPosition: uint64 }).optional(),
   }),
   "ReadService/GetHead": z.object({ head: note, confirmed: z.boolean().default(false), registryPosition: uint64 }),

@@ -240,9 +240,12 @@ export class Writer {
   /** Converts a condition on a port and its country's shard into one on the port alone. */
   private async resolveCondition(events: EventBody[], ifLastPosition: bigint, signal: AbortSignal) {
     const request = { shard: this.shard, key: events[0]?.key.toString("base64"), ifLastPosition };
-    return this.country.callReplicas(this.shard, signal, async (endpoint) =>
-      endpoint.callMethod("ConditionService/ResolveCondition", request, signal),
-    );
+    return this.country.callReplicas(this.shard, signal, async (endpoint) => {
+      const response = await endpoint.callMethod("ConditionService/ResolveCondition", request, signal);
+      const detail = `a replica of ${this.shard} does not resolve a sum of positions; upgrade it`;
+      ensure(response.supportsSum, "unsupported_version", detail);
+      return response;
+    });
   }
 
   private async selectGrant(events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {

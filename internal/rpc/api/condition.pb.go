@@ -88,7 +88,9 @@ type ResolveConditionResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	IfLastPosition uint64                 `protobuf:"varint,1,opt,name=if_last_position,json=ifLastPosition,proto3" json:"if_last_position,omitempty"`
 	// It has the code condition_failed.
-	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Always true. A node of release 174df3d omits it, and takes the request's sum for a position.
+	SupportsSum   bool `protobuf:"varint,3,opt,name=supports_sum,json=supportsSum,proto3" json:"supports_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *ResolveConditionResponse) GetError() *Error {
 	return nil
 }
 
+func (x *ResolveConditionResponse) GetSupportsSum() bool {
+	if x != nil {
+		return x.SupportsSum
+	}
+	return false
+}
+
 var File_chainlog_v1_condition_proto protoreflect.FileDescriptor
 
 const file_chainlog_v1_condition_proto_rawDesc = "" +
@@ -145,10 +154,11 @@ const file_chainlog_v1_condition_proto_rawDesc = "" +
 	"\x17ResolveConditionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x10if_last_position\x18\x03 \x01(\x04R\x0eifLastPosition\"n\n" +
+	"\x10if_last_position\x18\x03 \x01(\x04R\x0eifLastPosition\"\x91\x01\n" +
 	"\x18ResolveConditionResponse\x12(\n" +
 	"\x10if_last_position\x18\x01 \x01(\x04R\x0eifLastPosition\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.chainlog.v1.ErrorR\x05error2s\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.chainlog.v1.ErrorR\x05error\x12!\n" +
+	"\fsupports_sum\x18\x03 \x01(\bR\vsupportsSum2s\n" +
 	"\x10ConditionService\x12_\n" +
 	"\x10ResolveCondition\x12$.chainlog.v1.ResolveConditionRequest\x1a%.chainlog.v1.ResolveConditionResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 

@@ -32,9 +32,9 @@ func (s *conditionService) ResolveCondition(ctx context.Context, request *connec
 	}
 	position, err := resolveCondition(ctx, logClient, entry.ShardName(request.Msg.Shard), request.Msg.Key, request.Msg.IfLastPosition)
 	if entry.GetCode(err) == entry.CodeConditionFailed {
-		return newResponse(&api.ResolveConditionResponse{Error: transport.EncodeError(err)}, nil)
+		return newResponse(&api.ResolveConditionResponse{Error: transport.EncodeError(err), SupportsSum: true}, nil)
 	}
-	return newResponse(&api.ResolveConditionResponse{IfLastPosition: position}, err)
+	return newResponse(&api.ResolveConditionResponse{IfLastPosition: position, SupportsSum: true}, err)
 }
 
 // resolveCondition returns the result of client.Client.ResolveCondition. Shards have no common order. But a key's last
