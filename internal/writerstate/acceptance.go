@@ -74,7 +74,7 @@ func (q *Query) findAccepted(history History) ([]bool, error) {
 	for i, candidate := range held {
 		if q.allowsEntries(q.held[i]) {
 			isAccepted[i] = used.acceptsTenure(candidate)
-			mayContinueSubject = mayContinueSubject && !isAccepted[i]
+			mayContinueSubject = mayContinueSubject && !isAccepted[i] && !used.hasSubjectAssigner(candidate)
 		} else {
 			isAccepted[i] = slices.ContainsFunc(used.tenures, candidate.isTrustedBy)
 		}

@@ -63,6 +63,8 @@ func (g *modelGrant) trustsSigner(other *modelGrant) bool {
 type acceptanceModel struct {
 	grants []*modelGrant
 	latest *modelGrant
+	// uses has the grant of each entry.
+	uses []*modelGrant
 }
 
 func (m *acceptanceModel) hasChosenSigner(grant *modelGrant, subject string, endIndex int) bool {
@@ -84,6 +86,7 @@ func (m *acceptanceModel) isTrusted(grant *modelGrant) bool {
 		}
 		isCurrent := used == m.latest || slices.Contains(grant.liveGrants, used) || slices.Index(m.grants, used) >= slices.Index(m.grants, grant)
 		if used.subject == grant.subject {
+			isCurrent = isCurrent || slices.Contains(m.uses[slices.Index(m.uses, m.latest):], used)
 			isSubjectCurrent, isSubjectIssuer = isSubjectCurrent || isCurrent, isSubjectIssuer || used.trustsSigner(grant)
 		} else if isCurrent && used.trustsSigner(grant) && m.hasChosenSigner(grant, used.subject, len(m.grants)) {
 			return true
@@ -97,7 +100,9 @@ func (m *acceptanceModel) listLiveGrants() []*modelGrant {
 }
 
 func (m *acceptanceModel) listAcceptedGrants() (positions []uint64) {
-	hasTrustedGrant := slices.ContainsFunc(m.listLiveGrants(), m.isTrusted)
+	hasTrustedGrant := slices.ContainsFunc(m.listLiveGrants(), func(grant *modelGrant) bool {
+		return m.isTrusted(grant) || slices.ContainsFunc(m.uses, func(used *modelGrant) bool { return used.subject == grant.subject && used.trustsSigner(grant) })
+	})
 	for _, grant := range m.listLiveGrants() {
 		if m.isTrusted(grant) || (!hasTrustedGrant && grant.subject == m.latest.subject) {
 			positions = append(positions, grant.writer.Grant)
@@ -145,6 +150,7 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 				continue
 			case operation == "append":
 				grant.writer.Stream, grant.isUsed, model.latest = uint8(random.IntN(3)), true, grant
+				model.uses = append(model.uses, grant)
 				grant.writer.AppendEvent("scan", "box", "")
 			case operation == "revoke":
 				grant.isEnded = true

@@ -58,17 +58,23 @@ func (u *usedTenures) hasChosenSigner(candidate *assignedTenure, subject string)
 }
 
 // acceptsTenure reports whether candidate renews or renames a current tenure: one that is used and has
-// the key's latest entry, or had not ended when candidate began.
+// the key's latest entry, or had not ended when candidate began. For a renewal, any entry since the first under u.latest suffices.
 func (u *usedTenures) acceptsTenure(candidate *assignedTenure) bool {
-	isSubjectCurrent, isSubjectAssigner := false, false
+	isSubjectCurrent := false
 	for _, used := range u.tenures {
 		isConcurrent := !used.hasEndedBefore(candidate)
 		if used.issued.subject == candidate.issued.subject {
-			isSubjectCurrent = isSubjectCurrent || isConcurrent || used == u.latest
-			isSubjectAssigner = isSubjectAssigner || candidate.isTrustedBy(used)
+			isSubjectCurrent = isSubjectCurrent || isConcurrent || used.lastPosition >= u.latest.firstPosition
 		} else if (isConcurrent || (used == u.latest && u.isLatestKnown)) && candidate.isTrustedBy(used) && u.hasChosenSigner(candidate, used.issued.subject) {
 			return true
 		}
 	}
-	return isSubjectCurrent && isSubjectAssigner
+	return isSubjectCurrent && u.hasSubjectAssigner(candidate)
+}
+
+// hasSubjectAssigner reports whether a used tenure with the subject of candidate trusts its signer.
+func (u *usedTenures) hasSubjectAssigner(candidate *assignedTenure) bool {
+	return slices.ContainsFunc(u.tenures, func(used *assignedTenure) bool {
+		return used.issued.subject == candidate.issued.subject && candidate.isTrustedBy(used)
+	})
 }

@@ -3,6 +3,11 @@ package authority
 import (
 	"fmt"
 	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
 // useAndPruneGrant has issuer give scanner a grant with subject, which ends after one event.
@@ -43,4 +48,30 @@ func TestRenewedAndRotatedBrokerCanChangeTheSubject(t *testing.T) {
 	f.useAndPruneGrant("broker", "gate-1")
 	f.MustRun("", "rotate", "nl", "--grant", fmt.Sprint(second), "--new-public-key", f.getKey("rotated"))
 	f.useAndPruneGrant("rotated", "gate-2")
+}
+
+func TestLateRenewalOfOneSubjectPrecedesAStrangersGrantWithTheOther(t *testing.T) {
+	f := startFixture(t)
+	for _, issuer := range []string{"terminal", "customs", "stranger"} {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+	}
+	for name, order := range map[string][]int{"alternating": {0, 1, 0, 1}, "consecutive": {0, 1}} {
+		grants := []uint64{f.issueGrant("terminal", "nl", name, "append", "--subject", "terminal"), f.issueGrant("customs", "nl", name, "append", "--subject", "customs")}
+		device := testutil.Must(f.Client.WithKey(f.getSigner(name)))
+		for _, index := range order {
+			writer := device.NewWriter("nl", client.WriterOptions{Grant: grants[index], Timeout: harness.Timeout})
+			testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("scan", []byte("box"), nil)))
+			writer.Close()
+		}
+		device.Close()
+		f.issueGrant("stranger", "nl", name, "append", "--subject", "customs")
+		for _, position := range grants {
+			f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
+		}
+		if renewal := f.issueGrant("terminal", "nl", name, "append", "--subject", "terminal"); name == "alternating" {
+			f.requireGrantUsed(name, renewal)
+		} else {
+			f.requireRefusal(fmt.Sprintf("grant %d (subject", renewal), name, "append", "nl")
+		}
+	}
 }
