@@ -32,10 +32,15 @@ a shard of their wildcard or port, or a grant of their key.`,
 			if err != nil {
 				return err
 			}
-			if err := checkProposedAttesters(command.Context(), logClient, proposal.Entries); err != nil {
-				return fmt.Errorf("this run sent no entry: %w", err)
-			}
 			var tally resultTally
+			if err := checkProposedAttesters(command.Context(), logClient, proposal.Entries); entry.GetCode(err) == entry.CodeAlreadyExists {
+				return fmt.Errorf("this run sent no entry: %w", err)
+			} else if err != nil {
+				for _, proposed := range proposal.Entries {
+					app.printResultLine(proposed.Shard, client.Result{Outcome: client.Unknown, Err: err}, &tally)
+				}
+				return tally.getError("This run sent no entry, but an earlier one may have. Submit the file again.")
+			}
 			for index, result := range logClient.SubmitProposal(command.Context(), proposal) {
 				app.printResultLine(proposal.Entries[index].Shard, result, &tally)
 			}

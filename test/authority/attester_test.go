@@ -56,3 +56,13 @@ func TestSubmitGivesNoHolderASecondAttester(t *testing.T) {
 	f.requireRefusal(f.getKey("attester"), "admin", "submit", second)
 	f.MustRun("", "submit", first)
 }
+
+func TestSubmitOfAnAttesterWithoutAMajorityIsUnknown(t *testing.T) {
+	f := startFixture(t)
+	path := f.signAsRoot("grant", "nl", "--public-key", f.getKey("attester"), "--subject", "attester", "--allow", "read,attest")
+	f.MustRun("", "submit", path)
+	for _, process := range f.Nodes {
+		process.Kill()
+	}
+	f.Run("", "submit", path, "--timeout", "1s").RequireExitCode(t, 4)
+}
