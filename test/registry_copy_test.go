@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -46,6 +47,11 @@ func TestRecoverResumesWhenNoNodeHasASignedHeadOfTheRegistry(t *testing.T) {
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/_registry=0", "nl/*", "--timeout", "2s")
+	harness.WaitUntil(t, "the key of the node with the most recent log resumes the registry", func() bool {
+		return slices.ContainsFunc(cluster.Nodes, func(process *devcluster.Process) bool {
+			return cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=0", "--key-file", filepath.Join(cluster.Directory, "nl", process.Name, "node.key")).ExitCode == 0
+		})
+	})
 	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
 		return cluster.Run("", "recover", "nl/*", "--timeout", "15s", "--accept-loss-after", fmt.Sprint("nl/_registry=0,nl/rtm=", position)).ExitCode == 0
 	})
@@ -53,4 +59,19 @@ func TestRecoverResumesWhenNoNodeHasASignedHeadOfTheRegistry(t *testing.T) {
 		t.Errorf("the next receipt has position %d, expected %d", next, position+1)
 	}
 	cluster.MustRun("", "audit", "nl/rtm")
+}
+
+func TestRefusedRecoverDoesNotRestartALostRegistry(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.TempDir()
+	cluster.MustRun("", "shard", "create", "nl/vli", "--nodes", "nl-1")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	wipeNodes(t, cluster.Nodes...)
+	cluster.MustStart(cluster.Nodes...)
+	for _, pattern := range []string{"nl/*", "nl/_registry"} {
+		waitForRecoverRefusal(t, cluster, "restore a", pattern, "--accept-loss-after", "nl/_registry=0", "--timeout", "2s",
+			"--head", filepath.Join(directory, "heads", "nl.vli.head"), "--key-file", filepath.Join(cluster.Directory, "nl", "nl-1", "node.key"))
+	}
+	cluster.Nodes[0].Stop()
+	restoreOnNode(cluster, cluster.Nodes[0], directory)
 }

@@ -52,8 +52,9 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 				}
 				return options
 			}
-			recoveredRegistry, err := app.recoverUnreadableRegistry(command.Context(), arguments[0], getOptions, isDryRun)
-			if err != nil {
+			// Flags for other shards cannot be checked without the registry.
+			hasOtherShardFlags := hasOtherKey(heads, entry.ShardName(arguments[0])) || hasOtherKey(acceptedPositions, arguments[0])
+			if isRecovered, err := app.recoverUnreadableRegistry(command.Context(), arguments[0], getOptions, !isDryRun && !hasOtherShardFlags); isRecovered || err != nil {
 				return err
 			}
 			if err := app.checkHeadOrigins(command.Context(), arguments[0], heads, true); err != nil {
@@ -70,9 +71,6 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
 				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
-					if shard == recoveredRegistry {
-						return nil
-					}
 					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard), isDryRun)
 				})...)
 			})
@@ -108,31 +106,36 @@ func (app *application) recoverShard(ctx context.Context, countryOperator *opera
 	return err
 }
 
-// recoverUnreadableRegistry resumes a registry that no seed serves, if pattern includes it and its loss is accepted, and returns
-// its name. It returns "" if the registry of pattern's country is readable, or pattern is invalid.
-func (app *application) recoverUnreadableRegistry(ctx context.Context, pattern string, getOptions func(entry.ShardName) operator.RecoveryOptions, isDryRun bool) (entry.ShardName, error) {
-	country, includesRegistry := parseWildcard(pattern)
+func hasOtherKey[K comparable, V any](values map[K]V, key K) bool {
+	_, hasKey := values[key]
+	return len(values) > 1 || len(values) == 1 && !hasKey
+}
+
+// recoverUnreadableRegistry resumes a registry that no seed serves, if mayResume is set, pattern is its name and its loss
+// is accepted. It returns false and nil if the registry of pattern's country is readable, or pattern is invalid.
+func (app *application) recoverUnreadableRegistry(ctx context.Context, pattern string, getOptions func(entry.ShardName) operator.RecoveryOptions, mayResume bool) (isRecovered bool, _ error) {
+	country, isWildcard := parseWildcard(pattern)
 	if shard, err := entry.ParseShardName(pattern); err == nil {
-		country, includesRegistry = shard.GetCountry(), shard.IsRegistry()
-	} else if !includesRegistry {
-		return "", nil
+		country = shard.GetCountry()
+	} else if !isWildcard {
+		return false, nil
 	}
 	logClient, err := app.openClient()
 	if err != nil {
-		return "", err
+		return false, err
 	}
 	name, countryOperator := entry.GetRegistryName(country), &operator.Operator{Client: logClient, Country: country}
 	options := getOptions(name)
-	if includesRegistry && !isDryRun && options.AcceptLossAfter != nil && operator.SeedsLackRegistry(ctx, options.SeedAddresses) {
+	if mayResume && pattern == string(name) && options.AcceptLossAfter != nil && operator.SeedsLackRegistry(ctx, options.SeedAddresses) {
 		nodeName, err := countryOperator.RecoverRegistryOnSeeds(ctx, options)
 		if err == nil {
 			app.printResult(map[string]any{"shard": name, "recovered": true, "node": nodeName}, "%s continues from the log on %s; repeat its lost changes", name, nodeName)
 		}
-		return name, err
+		return err == nil, err
 	}
 	if _, err = logClient.GetCachedRegistry(ctx, country); err != nil && operator.SeedsLackRegistry(ctx, options.SeedAddresses) {
-		return "", entry.Errorf(entry.CodeNotReady, "no seed that answers has a signed head of %[1]s; start a node that has one or restore a backup, "+
-			"or accept the loss of all its changes with 'chainlog recover %[1]s --accept-loss-after %[1]s=0'", name)
+		return false, entry.Errorf(entry.CodeNotReady, "no seed that answers has a signed head of %[1]s; start a node that has one or restore a backup, "+
+			"or accept the loss of all its changes with 'chainlog recover %[1]s --accept-loss-after %[1]s=0 --key-file NODE_KEY_FILE', without flags for other shards", name)
 	}
-	return "", err
+	return false, err
 }

@@ -50,8 +50,6 @@ func (s *adminService) authorizeRecovery(ctx context.Context, name string) (*hos
 	case hosted == nil || err == nil:
 	case key == s.credentials.signer.GetPublicKey():
 		err = hosted.CheckNetwork(transport.GetPeer(ctx))
-	case (*Node)(s).mayRecoverWithoutRegistryCopy(hosted, key):
-		err = nil
 	case entry.GetCode(err) == entry.CodePermissionDenied:
 		err = entry.Errorf(entry.CodePermissionDenied, "%s, or if the registry has no leader give the key_file of node %s as --key-file", entry.AsError(err).Message, s.config.Name)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
@@ -102,19 +101,4 @@ func (n *Node) recoverRegistry(ctx context.Context, hosted *hostedShard, request
 	}
 	_, err = hosted.Recover(ctx, request)
 	return err
-}
-
-// mayRecoverWithoutRegistryCopy reports whether hosted is the registry, the node's copy is empty, and key
-// holds `configure` in the replica's records, or without any in the genesis.
-func (n *Node) mayRecoverWithoutRegistryCopy(hosted *hostedShard, key entry.PublicKey) bool {
-	version := n.registry.GetVersion()
-	if version.Size > 0 || !hosted.GetName().IsRegistry() {
-		return false
-	}
-	if hosted.GetApplied().Position > 0 {
-		return hosted.HasPermission(key, entry.PermissionConfigure)
-	}
-	definition, _ := version.GetShard(version.GetName())
-	state, err := registrycopy.VerifyGenesis(definition.Genesis)
-	return err == nil && state.HasPermission(key, entry.PermissionConfigure, n.env.RegistryClock.GetLatestTime())
 }

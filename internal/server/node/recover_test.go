@@ -38,7 +38,7 @@ func TestRecoverWaitsForAFormerReplicaThatIsStoredButNotOpen(t *testing.T) {
 	testutil.RequireNoError(t, recoverShard(former.Name))
 }
 
-func TestOnlyAnOperatorOfTheGenesisRecoversALostRegistry(t *testing.T) {
+func TestOnlyTheNodeKeyRecoversALostRegistry(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	only, name := c.nodes[0], c.nodes[0].running.registry.GetVersion().GetName()
 	c.stopNodes(only)
@@ -50,7 +50,8 @@ func TestOnlyAnOperatorOfTheGenesisRecoversALostRegistry(t *testing.T) {
 	}
 	testutil.RequireCode(t, requestRecovery(entry.GenerateSigner(), name), entry.CodePermissionDenied)
 	testutil.RequireCode(t, requestRecovery(c.admin, testShard), entry.CodePermissionDenied)
-	testutil.RequireNoError(t, requestRecovery(c.admin, name))
+	testutil.RequireCode(t, requestRecovery(c.admin, name), entry.CodePermissionDenied) // a lost entry may have retired this key
+	testutil.RequireNoError(t, requestRecovery(only.running.credentials.signer, name))
 }
 
 func TestNodeKeyStartsNoRecoveryOnAnotherNode(t *testing.T) {

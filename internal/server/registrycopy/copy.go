@@ -67,15 +67,6 @@ func IsStorageName(name, registryName entry.ShardName) bool {
 
 // DecodeGenesis verifies a registry's encoded genesis entry and returns the state that it defines.
 func DecodeGenesis(genesis []byte) (*registry.State, error) {
-	state, err := VerifyGenesis(genesis)
-	if err != nil {
-		return nil, err
-	}
-	return state.GetRegistry(), nil
-}
-
-// VerifyGenesis returns the verifier after a registry's encoded genesis entry.
-func VerifyGenesis(genesis []byte) (*verifier.Verifier, error) {
 	id := entry.ComputeShardID(genesis)
 	state := verifier.New(id)
 	if verdict := state.Apply(&verifier.Prepare(id, [][]byte{genesis})[0], 0); verdict.Err != nil {
@@ -84,7 +75,7 @@ func VerifyGenesis(genesis []byte) (*verifier.Verifier, error) {
 	if state.GetRegistry() == nil {
 		return nil, entry.Errorf(entry.CodeInvalidGenesis, "the genesis is that of shard %s, not of a registry", state.GetShardName())
 	}
-	return state, nil
+	return state.GetRegistry(), nil
 }
 
 // Open verifies the stored copy of the registry whose genesis defines initial. A damaged copy is

@@ -33,7 +33,7 @@ func SeedsLackRegistry(ctx context.Context, addresses []string) bool {
 }
 
 // RecoverRegistryOnSeeds is RecoverShard for a registry that the Client cannot read. Without it the seeds
-// cannot be authenticated, so only a signed head shows success.
+// cannot be authenticated, so only a signed head shows success. A seed then accepts only its own key.
 func (o *Operator) RecoverRegistryOnSeeds(ctx context.Context, options RecoveryOptions) (nodeName string, err error) {
 	name, statuses := entry.GetRegistryName(o.Country), fetchSeedStatuses(ctx, options.SeedAddresses)
 	for index, address := range options.SeedAddresses {
@@ -47,8 +47,8 @@ func (o *Operator) RecoverRegistryOnSeeds(ctx context.Context, options RecoveryO
 			continue
 		}
 		nodeName, err = statuses[index].NodeName, o.recoverOnSeed(ctx, address, options.buildRequest(name))
-		// These codes come from a seed without the most recent log, or without a replica.
-		if code := entry.GetCode(err); code != entry.CodeNotLeader && code != entry.CodeUnavailable {
+		// These codes come from a seed with another key than the Client's, or without a replica.
+		if code := entry.GetCode(err); code != entry.CodePermissionDenied && code != entry.CodeUnavailable {
 			break
 		}
 	}
