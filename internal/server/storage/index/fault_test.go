@@ -87,3 +87,27 @@ func TestDatabaseOpensWithoutSpaceAndResumesWriting(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedSyncOfTheDirectoryAtOpenIsAnError(t *testing.T) {
+	for failingCount := int32(1); ; failingCount++ {
+		var syncCount atomic.Int32
+		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Path == "/index" && operation.Kind == errorfs.OpFileSync && syncCount.Add(1) == failingCount {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		// Open would return before a panic in its goroutine.
+		database := &Database{fileSystem: newSpaceWaitingFileSystem(fileSystem, new(fileutil.WriteMonitor)), directory: "/index", logger: slog.New(slog.DiscardHandler)}
+		err := database.openPebble(false)
+		if err == nil {
+			err = errors.Join(database.GetFailure(), database.Close())
+		}
+		if syncCount.Load() < failingCount && failingCount > 1 {
+			return
+		}
+		if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("with EIO at sync %d, the error is %v", failingCount, err)
+		}
+	}
+}
