@@ -66,6 +66,8 @@ type Config struct {
 type Scheduler struct {
 	config      Config
 	confirmedAt atomic.Int64
+	// monotonicConfirmedAt is confirmedAt by the monotonic clock, which cannot be set back.
+	monotonicConfirmedAt atomic.Pointer[time.Time]
 	// isReturning is set until a restarted replica has tried to catch up.
 	isReturning                      atomic.Bool
 	confirmRequests, compactRequests wait.Signal
@@ -77,6 +79,7 @@ type Scheduler struct {
 func NewScheduler(config Config) *Scheduler {
 	s := &Scheduler{config: config, confirmRequests: wait.NewSignal(), compactRequests: wait.NewSignal(), compactSlot: semaphore.NewWeighted(1)}
 	s.confirmedAt.Store(config.ConfirmedAt)
+	s.monotonicConfirmedAt.Store(new(time.Now().Add(min(0, time.Until(time.UnixMicro(config.ConfirmedAt))))))
 	s.isReturning.Store(config.HasRecords && !config.Shard.IsRegistry())
 	return s
 }
@@ -87,7 +90,7 @@ func (s *Scheduler) GetConfirmedAt() int64 { return s.confirmedAt.Load() }
 
 // GetUnconfirmedDuration returns the age of the oldest tombstone that the replica may have missed.
 func (s *Scheduler) GetUnconfirmedDuration() time.Duration {
-	return time.Since(time.UnixMicro(s.GetConfirmedAt()))
+	return max(time.Since(time.UnixMicro(s.GetConfirmedAt())), time.Since(*s.monotonicConfirmedAt.Load()))
 }
 
 // IsOverdue reports whether a tombstone older than the deadline may be unknown to the replica.
@@ -141,7 +144,7 @@ func (s *Scheduler) runCycle(ctx context.Context) (isConfirmed bool) {
 	leaderContext, cancel := context.WithTimeout(ctx, retryDelay)
 	defer cancel()
 	isConfirmed = s.config.Replica.WaitUntilLed(leaderContext)
-	startedAt := time.Now().UnixMicro()
+	startedAt := time.Now()
 	if isConfirmed {
 		_, err := s.config.Replica.ConfirmPosition(ctx)
 		isConfirmed = err == nil
@@ -151,7 +154,8 @@ func (s *Scheduler) runCycle(ctx context.Context) (isConfirmed bool) {
 		s.compactBeforeServing(ctx)
 	}
 	if isConfirmed {
-		s.confirmedAt.Store(startedAt)
+		s.confirmedAt.Store(startedAt.UnixMicro())
+		s.monotonicConfirmedAt.Store(&startedAt)
 		s.config.OnConfirmed()
 	}
 	s.isReturning.Store(false)

@@ -120,3 +120,13 @@ func TestLongCompactionDelaysAnOverdueReplicaOnlyByTheBound(t *testing.T) {
 		}
 	})
 }
+
+func TestWallClockBehindTheConfirmationDoesNotExtendTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica := &fakeReplica{}
+		replica.lacksMajority.Store(true)
+		s := startSchedulerAfter(t, replica, -10*testDeadline)
+		time.Sleep(testDeadline + retryDelay/2)
+		testutil.RequireCode(t, s.CheckServing(), entry.CodeNotReady)
+	})
+}

@@ -216,3 +216,12 @@ func TestCatchUpSkipsEvictedRecordsWithOnePeer(t *testing.T) {
 		t.Fatalf("the catch-up returned hasSkipped %t and %v", hasSkipped, err)
 	}
 }
+
+func TestScrubThatEndedInTheFutureIsDue(t *testing.T) {
+	for offset, isDue := range map[time.Duration]bool{-2 * time.Hour: true, -time.Minute: false, 720 * time.Hour: true} {
+		repairer := NewRepairer(RepairConfig{ScrubInterval: time.Hour}, ScrubProgress{CompletedAt: time.Now().Add(offset).UnixMicro()})
+		if delay := repairer.getTimeUntilScrub(); (delay <= 0) != isDue {
+			t.Errorf("with CompletedAt at an offset of %s the delay is %s, expected isDue = %t", offset, delay, isDue)
+		}
+	}
+}

@@ -106,7 +106,12 @@ func (r *Repairer) Run(ctx context.Context) {
 }
 
 func (r *Repairer) getTimeUntilScrub() time.Duration {
-	return r.config.ScrubInterval - time.Since(time.UnixMicro(r.GetScrubProgress().CompletedAt))
+	age := time.Since(time.UnixMicro(r.GetScrubProgress().CompletedAt))
+	if age < 0 {
+		// The clock was ahead, so the last scrub's age is unknown.
+		return 0
+	}
+	return r.config.ScrubInterval - age
 }
 
 // performStep does the most urgent piece of work, if there is any.
