@@ -97,10 +97,10 @@ func (d *Database) openPebble(isReadOnly bool) (err error) {
 	options.TargetFileSizes[0] = memTableBytes / 2
 	// Pages are packed hashes and varints, which do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Open panics after a failed sync of the directory, and in its cleanup after some other I/O errors.
+	// Open can panic in its cleanup after an I/O error.
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = errors.Join(fmt.Errorf("pebble: %v", cause), d.GetFailure())
+			err = fmt.Errorf("pebble: %v", cause)
 		}
 	}()
 	d.pebble, err = pebble.Open(d.directory, options)

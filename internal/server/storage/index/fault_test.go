@@ -88,26 +88,28 @@ func TestDatabaseOpensWithoutSpaceAndResumesWriting(t *testing.T) {
 	}
 }
 
-func TestFailedSyncOfTheDirectoryAtOpenIsAnError(t *testing.T) {
-	for failingCount := int32(1); ; failingCount++ {
-		var syncCount atomic.Int32
-		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Path == "/index" && operation.Kind == errorfs.OpFileSync && syncCount.Add(1) == failingCount {
-				return syscall.EIO
+func TestFailedOperationAtOpenCausesNoPanic(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpRename} {
+		for failingCount, hasFailed := int32(1), true; hasFailed; failingCount++ {
+			memory := vfs.NewMem()
+			database := openTestDatabase(t, memory, "/index")
+			x := testutil.Must(database.OpenIndex(1, 0, 0))
+			addPosting(x, Term{})
+			testutil.RequireNoError(t, errors.Join(x.Sync(), x.Close(), database.Close()))
+
+			var operationCount atomic.Int32
+			database, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == kind && (kind == errorfs.OpRename || operation.Path == "/index") && operationCount.Add(1) == failingCount {
+					return syscall.EIO
+				}
+				return nil
+			})), "/index", new(fileutil.WriteMonitor), slog.New(slog.DiscardHandler))
+			if err == nil {
+				err = database.Close()
 			}
-			return nil
-		}))
-		// Open would return before a panic in its goroutine.
-		database := &Database{fileSystem: newSpaceWaitingFileSystem(fileSystem, new(fileutil.WriteMonitor)), directory: "/index", logger: slog.New(slog.DiscardHandler)}
-		err := database.openPebble(false)
-		if err == nil {
-			err = errors.Join(database.GetFailure(), database.Close())
-		}
-		if syncCount.Load() < failingCount && failingCount > 1 {
-			return
-		}
-		if !errors.Is(err, syscall.EIO) {
-			t.Fatalf("with EIO at sync %d, the error is %v", failingCount, err)
+			if hasFailed = operationCount.Load() >= failingCount; hasFailed && !errors.Is(err, ErrFailed) {
+				t.Fatalf("with EIO at operation %d of kind %v, the error is %v, expected ErrFailed", failingCount, kind, err)
+			}
 		}
 	}
 }
