@@ -135,3 +135,45 @@ func TestChildKeysKeepAChildWhoseEventsAreErasedDuringEveryRefresh(t *testing.T)
 		t.Errorf("ChildKeys = %s, expected item", stored.Rows[0].ChildKeys)
 	}
 }
+
+func TestPagesCoverAChildOfAnExpiredParentThatReturnsDuringTheFirst(t *testing.T) {
+	const childCount = 10
+	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t))}
+	admin := source.Log.Admin
+	for number := range childCount {
+		parent, child := fmt.Sprint("a", number), fmt.Sprint("z", number)
+		for _, key := range []string{parent, child} {
+			admin.AppendEvent("delivered", key, `{"eventTime":"2020-01-01T00:00:00Z",`+formatPacking("ADD", parent, child)+`}`)
+		}
+		admin.AppendEvent("delivered", parent, `{"holder":"carrier"}`)
+	}
+	source.Log.AdvanceClock(2 * day)
+	source.Log.AppendCheckpoint()
+	for number := range 2 * childCount {
+		admin.AppendEvent("loaded", fmt.Sprint("m", number), `{"holder":"carrier"}`)
+	}
+	source.Publish()
+	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+		view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	var mutex sync.Mutex
+	returnedCount := 0
+	source.onSearch = func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if returnedCount < childCount {
+			position := admin.AppendEvent("scanned", fmt.Sprint("z", returnedCount), `{}`)
+			returnedCount++
+			source.Publish()
+			testutil.Must(v.Get(t.Context(), viewtest.Shard, nil, position))
+		}
+	}
+	first := testutil.Must(ListCandidatesAfter(t.Context(), v, viewtest.Shard, "carrier", "", source.Log.GetPosition(), childCount+1))
+	source.onSearch = func() {}
+	second := testutil.Must(ListCandidatesAfter(t.Context(), v, viewtest.Shard, "carrier", first.Keys[childCount], first.Position, 4*childCount))
+	for number := range returnedCount {
+		if keys := slices.Concat(first.Keys, second.Keys); !slices.Contains(keys, fmt.Sprint("a", number)) && !slices.Contains(keys, fmt.Sprint("z", number)) {
+			t.Errorf("the pages have %v, expected z%d or its parent", keys, number)
+		}
+	}
+}

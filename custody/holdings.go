@@ -341,6 +341,12 @@ func (s *holdingsScan) findPossession(rows *shardRows, key string, shipment *sta
 			return possession{}, true
 		}
 	}
+	// The history index may have lacked an expired parent during that parent's page.
+	for f := range shipment.facts.visitFacts {
+		if s.isLaterCandidatePage() && f.startsLink() && s.history.findShipment(string(f.getValue())) != nil {
+			return possession{}, true
+		}
+	}
 	return possession{}, shipment.facts.getEvictedKinds() != 0
 }
 
