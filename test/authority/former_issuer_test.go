@@ -1,7 +1,9 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -74,4 +76,25 @@ func TestLateRenewalOfOneSubjectPrecedesAStrangersGrantWithTheOther(t *testing.T
 			f.requireRefusal(fmt.Sprintf("grant %d (subject", renewal), name, "append", "nl")
 		}
 	}
+}
+
+func TestStrangersPrunedGrantsBlockNoChangeOfSubject(t *testing.T) {
+	f := startFixture(t)
+	stranger, first := f.issueGrant("admin", "nl", "stranger", "append,grant"), f.issueGrant("admin", "nl", "scanner", "append")
+	f.requireGrantUsed("scanner", first)
+	var lines strings.Builder
+	for index := range 140 {
+		fmt.Fprintf(&lines, "{\"subject\":\"other-%d\"}\n", index)
+	}
+	f.MustRun(lines.String(), "grant", "nl", "--from-file", "-", "--public-key", f.getKey("scanner"), "--allow", "append", "--key-file", f.getKeyPath("stranger"))
+	for _, position := range []uint64{stranger, first} {
+		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
+	}
+	f.MustRun("", "checkpoint", "nl")
+	renamed := f.issueGrant("admin", "nl", "scanner", "append", "--subject", "renamed")
+	var err error
+	if result := f.runAs("scanner", "append", "nl"); result.ExitCode != 0 {
+		err = errors.New(result.String())
+	}
+	testutil.ExpectFailure(t, fmt.Sprintf("grant %d (subject", renamed), err)
 }
