@@ -3,11 +3,15 @@ package test
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -74,4 +78,24 @@ func TestRefusedRecoverDoesNotRestartALostRegistry(t *testing.T) {
 	}
 	cluster.Nodes[0].Stop()
 	restoreOnNode(cluster, cluster.Nodes[0], directory)
+}
+
+func TestNodeRunsWithTheFilesOfAnEarlierShardOfTheSameName(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	process := cluster.Nodes[0]
+	process.Stop()
+	store := testutil.Must(storage.Open(filepath.Join(process.DataDirectory, "storage"), storage.Options{Logger: slog.New(slog.DiscardHandler)}))
+	testutil.RequireNoError(t, testutil.Must(store.OpenShard("nl/vli", entry.Hash{1})).Close())
+	testutil.RequireNoError(t, store.Close())
+	cluster.MustStart(process)
+	cluster.MustRun("", "status", "--wait")
+	harness.WaitUntil(t, "status reports the files of the earlier shard", func() bool {
+		cluster.Run("", "shard", "create", "nl/vli", "--timeout", "2s") // waits for the replica that cannot open
+		return strings.Contains(cluster.Run("", "status").Stdout, "belong to shard ID")
+	})
+	directory := filepath.Join(process.DataDirectory, "storage", "shards", "nl.vli")
+	testutil.RequireNoError(t, os.Rename(directory, filepath.Join(cluster.Directory, "earlier-shard")))
+	cluster.MustRun("", "status", "--wait")
+	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/vli")
 }

@@ -59,7 +59,7 @@ var remedies = map[string]string{
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
 	problemRegistryFork:        "this node applies no change of the registry; if the registry was recovered without this node, save this disk and replace it",
-	problemReplicaNotOpen:      "free space in data_directory, or repair the object store; the node retries by itself",
+	problemReplicaNotOpen:      "free space in data_directory, repair the object store, or remove the files of another shard ID; the node retries by itself",
 	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/witnesses.md",
 	problemWitnessRejected:     "configure the witness for this shard (`chainlog witness origin` prints its keys), or correct or remove it with `chainlog witness`",
 }

@@ -169,6 +169,7 @@ func (f *registryFollower) placeShards() error {
 	var openGroup errgroup.Group
 	openGroup.SetLimit(4 * runtime.GOMAXPROCS(0))
 	opened := make([]*hostedShard, len(f.version.Creations))
+	nameConflicts := make([]error, len(opened))
 	for i, placement := range computePlacements(f.version) {
 		name := f.version.Creations[i]
 		definition, _ := f.version.GetShard(name)
@@ -180,6 +181,10 @@ func (f *registryFollower) placeShards() error {
 		} else if definition.HasReplicaOn(f.env.Self) || slices.Contains(stored, name) || f.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
 			openGroup.Go(func() (err error) {
 				opened[i], err = f.openShard(definition, placement, f.isNewShard(definition))
+				// A recovery of the registry may have lost the creation of the stored shard.
+				if errors.Is(err, storage.ErrWrongShard) && !name.IsRegistry() {
+					nameConflicts[i], err = err, nil
+				}
 				return err
 			})
 		}
@@ -196,11 +201,13 @@ func (f *registryFollower) placeShards() error {
 		}
 	}
 	f.recordFormerShards(f.version.State)
-	f.health.recordProblem(f.logger, problemReplicaNotOpen, err)
+	nameConflict := errors.Join(nameConflicts...)
+	f.health.recordProblem(f.logger, problemReplicaNotOpen, errors.Join(err, nameConflict))
 	// A replica needs the object store to open only if it has lost its index.
 	if f.isIncomplete = errors.Is(err, storage.ErrNoSpace) || errors.Is(err, storage.ErrObjectStore); f.isIncomplete {
 		return nil
 	}
+	f.isIncomplete = nameConflict != nil
 	return err
 }
 

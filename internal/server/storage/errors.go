@@ -13,6 +13,8 @@ var (
 	// ErrNotStored means that an answer needs positions that this replica does not
 	// hold: above GetPosition, or below GetFirstPosition. Another replica may hold them.
 	ErrNotStored = errors.New("not stored on this replica")
+	// ErrWrongShard means that a shard's directory holds another shard of that name.
+	ErrWrongShard = errors.New("another shard has this name")
 	// ErrNoSpace means that the disk is full. Nothing is lost, and the operation
 	// can be repeated when there is space.
 	ErrNoSpace error = syscall.ENOSPC

@@ -133,7 +133,7 @@ func openShard(store *Store, name entry.ShardName, shardID entry.Hash) (*ShardSt
 }
 
 func (s *ShardStore) newWrongShardError(storedID entry.Hash) error {
-	return fmt.Errorf("the files in %s belong to shard ID %s, expected %s", s.directory, storedID, s.id)
+	return fmt.Errorf("the files in %s belong to shard ID %s, expected %s: %w", s.directory, storedID, s.id, ErrWrongShard)
 }
 
 // openLogs opens the logs that state, which is in the state file, lists, and deletes all others.
