@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -337,4 +338,137 @@ func TestRecoverRepairsTheLastReplicaOfTheRegistryFromTheCopyOfItsNode(t *testin
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/_registry=1", "nl/_registry")
 	requireRecoveryAfterReceipts(t, cluster, receipts)
+}
+
+func TestRecoverRepairsThePrefixOfADamagedLastCopyFromALaggingPeer(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", directory)
+	receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
+	cluster.MustRun(`{"key":"`+damagedKey+`","type":"gate_out"}`, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	damageLastReplica(t, cluster)
+	restoreOnNode(cluster, cluster.Nodes[1], directory)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=8", "nl/rtm")
+	requireRecoveryAfterReceipts(t, cluster, receipts)
+}
+
+func TestRecoverRepairsTheGenesisOfTheLastCopyFromTheRegistry(t *testing.T) {
+	t.Parallel()
+	for _, isSalvaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSalvaged=", isSalvaged), func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, devcluster.Options{})
+			receipts := appendForReceipts(t, cluster, 3)
+			damageLastReplica(t, cluster)
+			corruptRecordsOfKey(t, cluster.Nodes[0], "nl/rtm") // only the genesis holds the shard's name
+			if isSalvaged {
+				damageStateFiles(t, cluster.Nodes[0])
+			}
+			cluster.MustStart(cluster.Nodes...)
+			waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=4", "nl/rtm")
+			requireRecoveryAfterReceipts(t, cluster, receipts)
+		})
+	}
+}
+
+func TestRecoverRefillsASalvagedStoreFromItsWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 3)
+	stopLastReplicaAt(t, cluster, 4)
+	damageStateFiles(t, cluster.Nodes[0])
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=4", "nl/rtm")
+	requireRecoveryAfterReceipts(t, cluster, receipts)
+}
+
+func waitForPositionOnFirstNode(t *testing.T, cluster *harness.Cluster, shard entry.ShardName, position uint64) {
+	t.Helper()
+	harness.WaitUntil(t, "the first node has applied the position", func() bool {
+		status, err := operator.GetShardStatus(harness.NewContext(t), cluster.Client, shard)
+		return err == nil && status.Position == position && slices.ContainsFunc(status.Replicas, func(replica operator.ReplicaStatus) bool {
+			return replica.Name == cluster.Nodes[0].Name && replica.Lag == 0 && (replica.State == operator.StateLeader || replica.State == operator.StateFollower)
+		})
+	})
+}
+
+// stopLastReplicaAt stops the first node once it has applied position of nl/rtm, and wipes the others.
+func stopLastReplicaAt(t *testing.T, cluster *harness.Cluster, position uint64) {
+	t.Helper()
+	waitForPositionOnFirstNode(t, cluster, "nl/rtm", position)
+	cluster.Nodes[0].Stop()
+	wipeNodes(t, cluster.Nodes[1:]...)
+}
+
+func TestRecoverRepairsTheLastCopyFromItsWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	appendForReceipts(t, cluster, 1)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	stopLastReplicaAt(t, cluster, 6)
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	cluster.MustStart(cluster.Nodes...)
+	var result harness.Result
+	harness.WaitUntil(t, "recover offers a position", func() bool {
+		result = cluster.Run("", "recover", "nl/rtm")
+		return strings.Contains(result.Stderr, "--accept-loss-after")
+	})
+	var err error
+	if !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=6") {
+		err = fmt.Errorf("expected an offer of position 6: %s", result)
+	}
+	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=2", err)
+}
+
+func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 10)
+	damageLastReplica(t, cluster)
+	corruptRecordsOfKey(t, cluster.Nodes[0], "nl/rtm")
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=0", "nl/rtm")
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=0")
+	appendForReceipts(t, cluster, 1)
+	var err error
+	harness.WaitUntil(t, "compact succeeds or names its cause", func() bool {
+		result := cluster.Run("", "compact", "nl/rtm", "--timeout", "3s")
+		if err = nil; result.ExitCode != 0 {
+			err = errors.New(result.String())
+		}
+		return err == nil || strings.Contains(result.Stderr, "still fetching the records after position 0")
+	})
+	testutil.ExpectFailure(t, "still fetching the records after position 0", err)
+}
+
+func TestReplicasWithADamagedRecordAndADamagedPublicKeyRepairEachOther(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	appendForReceipts(t, cluster, 3)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	for _, process := range cluster.Nodes {
+		process.Stop()
+	}
+	wipeNodes(t, cluster.Nodes[2])
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	path := testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[1].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.signers")))[0]
+	signers := testutil.Must(os.ReadFile(path))
+	signers[0] ^= 4
+	testutil.RequireNoError(t, os.WriteFile(path, signers, 0o600))
+	cluster.MustStart(cluster.Nodes...)
+	waitForProblem(t, cluster, "corrupt_data", "nl/rtm")
+	var err error
+	if result := cluster.Run("", "status", "nl/rtm", "--wait", "--timeout", "5s"); result.ExitCode != 0 {
+		waitForProblem(t, cluster, "corrupt_data", "nl/rtm")
+		err = fmt.Errorf("the replicas still report damage: %s", result)
+	}
+	testutil.ExpectFailure(t, "the replicas still report damage", err)
 }

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -62,4 +64,23 @@ func checkRecoveryThatLosesAnErasure(t *testing.T, appendEvents func(*testing.T,
 	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
 	cluster.MustRun("", "audit", shard)
 	cluster.Run("", "erase", shard, "--position", "1", "--index", "0", "--key-hash", strings.Repeat("0", 32)).RequireExitCode(t, 3)
+}
+
+func TestRecoverRepairsTheLastCopyFromTheObjectStore(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 << 30 }})
+	appendSegment(t, cluster)
+	survivor := cluster.Nodes[0]
+	findSegmentFiles := func(suffix string) []string {
+		return testutil.Must(filepath.Glob(survivor.DataDirectory + "/storage/shards/nl.rtm/*/0000000000000001" + suffix))
+	}
+	harness.WaitUntil(t, "the segment is uploaded", func() bool { return len(findSegmentFiles(".object")) > 0 })
+	survivor.Stop()
+	testutil.RequireNoError(t, errors.Join(cluster.Nodes[1].Wipe(), cluster.Nodes[2].Wipe()))
+	path := findSegmentFiles(".records")[0]
+	testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte("MARKER-kept"), []byte("MARKER-KEPT")), 0o600))
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
+	cluster.MustRun("", "status", shard, "--wait")
+	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
 }

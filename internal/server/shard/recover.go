@@ -25,17 +25,21 @@ func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, l
 		if result.plan == nil {
 			return request.Review, err
 		}
-		applier, err := s.cloneApplier()
-		if err == nil {
-			request.Review, err = applier.ReviewRecovery(result.plan, request, storedHistory{s.store})
-		}
-		if err == nil {
+		if request.Review, err = s.reviewPlan(result.plan, request); err == nil {
 			err = s.checkLastCopies(ctx, result.plan, request, localCopies)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+func (s *Runner) reviewPlan(plan *replica.RecoveryPlan, request replica.RecoveryRequest) (*replica.RecoveryReview, error) {
+	applier, err := s.cloneApplier()
+	if err != nil {
+		return nil, err
+	}
+	return applier.ReviewRecovery(plan, request, storedHistory{s.store})
 }
 
 // cloneApplier returns a copy of the applier at a position that the store has reached.
@@ -64,8 +68,17 @@ func (s *Runner) RestoreRegistry(ctx context.Context, review *replica.RecoveryRe
 }
 
 // resumeSalvagedPrefix makes the replica a restored one at the result of findAcceptedPrefix. That deletes
-// the later salvaged records, so it fails first if the recovery would be refused.
+// the later salvaged records, so it fails first if the recovery would be refused. It does nothing if the Raft log reproduces them all.
 func (s *Runner) resumeSalvagedPrefix(ctx context.Context, request replica.RecoveryRequest) error {
+	if salvaged := s.store.GetSalvagedPosition(); salvaged > s.GetApplied().Position && s.status.Load().LastIndex > 0 {
+		result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, request) })
+		if err != nil {
+			return err
+		}
+		if review, err := s.reviewPlan(result.plan, request); err != nil || review.EndPosition >= salvaged {
+			return err
+		}
+	}
 	state, err := s.findAcceptedPrefix(ctx, request)
 	if state != nil && state.GetPosition() < s.store.GetSalvagedPosition() {
 		if err := s.checkRecoveryFromPrefix(ctx, request, state); err != nil {

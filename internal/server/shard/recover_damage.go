@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 // ErrSalvageRequested is the result of a Recover that has accepted the loss of stored records. The node
@@ -28,6 +29,10 @@ func (s *Runner) checkLastCopies(ctx context.Context, plan *replica.RecoveryPlan
 		return nil
 	}
 	damagedPosition, err := s.store.RepairRecordsAfter(ctx, plan.GetPeerPosition(request), s.listRepairRotations(localCopies...)...)
+	if s.failIfFatal(err); damagedPosition != 0 && plan.GetPeerPosition(request) > 0 {
+		// VerifyPrefix also needs the records that a peer has applied.
+		damagedPosition, err = s.store.RepairRecordsAfter(ctx, 0, s.listRepairRotations(localCopies...)...)
+	}
 	if s.failIfFatal(err); damagedPosition == 0 {
 		return err
 	}
@@ -38,6 +43,9 @@ func (s *Runner) checkLastCopies(ctx context.Context, plan *replica.RecoveryPlan
 			return nil
 		}
 		alternative = fmt.Sprintf(", or keep the later records, of which the other replicas can copy only those from the last checkpoint on, by giving position %d", end)
+	}
+	if errors.Is(err, storage.ErrObjectStore) {
+		alternative += "; first repair the object store, which failed to send that record"
 	}
 	state, err := s.store.VerifyPrefix(ctx, damagedPosition-1)
 	if err != nil {
@@ -72,5 +80,6 @@ func (s *Runner) listRepairRotations(copies ...batch.Copy) []batch.PageSource {
 	for _, peer := range s.listRepairSources() {
 		copies = append(copies, peer)
 	}
-	return batch.ListRotations(copies)
+	definition, _ := s.env.GetRegistry().GetShard(s.name)
+	return batch.ListRotations(append(copies, storage.RedundantCopy{Records: s.store, Genesis: definition.Genesis}))
 }
