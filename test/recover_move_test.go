@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -35,4 +36,24 @@ func TestDelayedEndOfAMoveInvalidatesNoHeadOfARecovery(t *testing.T) {
 	cluster.MustRun("", "shard", "move", "nl/rtm")
 	harness.AppendAndGetPosition(t, cluster, 1)
 	cluster.MustRun("", "audit", "nl/rtm")
+}
+
+func TestRecoverCancelsAMoveWhoseNewSetHasAnEmptyReplica(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), harness.NewContext(t)
+	spare := addNode(t, cluster)
+	openMove(t, cluster, "nl/rtm", 1, "nl-1", "nl-2", spare.Name)
+	position := harness.AppendAndGetPosition(t, cluster, 1)
+	registryPosition := testutil.Must(cluster.Client.GetConfirmedHead(ctx, "nl/_registry", 0)).Size
+	acceptance := fmt.Sprint("nl/_registry=", registryPosition, ",nl/rtm=", position)
+	waitForPositionOnFirstNode(t, cluster, "nl/_registry", registryPosition)
+	stopLastReplicaAt(t, cluster, position)
+	for _, name := range []string{"nl-1", "nl-2", "nl-3"} {
+		cluster.MustStart(cluster.GetNode(name))
+	}
+	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--lost-node", spare.Name, "--accept-loss-after", acceptance).ExitCode == 0
+	})
+	_, err := cluster.Client.Configure(ctx, "nl", entry.EndReplicaSet{Shard: "nl/rtm", EndPosition: position})
+	testutil.RequireCode(t, err, entry.CodeInvalidConfiguration)
 }

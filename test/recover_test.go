@@ -165,6 +165,10 @@ func TestCountryResumesFromABackupThatPredatesTheOperatorKey(t *testing.T) {
 	cluster.MustStart(cluster.Nodes...)
 	heads := filepath.Join(directory, "heads")
 	waitForRecoverRefusal(t, cluster, "the key_file of node", "nl/_registry", "--head", heads, "--key-file", keyFile)
+	harness.WaitUntil(t, "a dry run with the key of an empty node names the restored one", func() bool {
+		result := cluster.Run("", "recover", "nl/rtm", "--dry-run", "--key-file", filepath.Join(cluster.Directory, "nl", "nl-1", "node.key"))
+		return result.ExitCode != 0 && strings.Contains(result.Stderr, "node nl-2 has applied more records")
+	})
 	harness.WaitUntil(t, "the country resumes", func() bool {
 		return cluster.Run("", "recover", "nl/*", "--head", heads, "--key-file", filepath.Join(cluster.Directory, "nl", "nl-2", "node.key")).ExitCode == 0
 	})

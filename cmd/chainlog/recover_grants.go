@@ -19,8 +19,12 @@ type reviewedGrant struct {
 }
 
 // reviewGrants names, on standard error, the grants with which a shard without a leader would resume.
-func (app *application) reviewGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName) (grants []reviewedGrant, _ error) {
+func (app *application) reviewGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, isDryRun bool) (grants []reviewedGrant, _ error) {
 	review, err := countryOperator.ReviewGrants(ctx, shard)
+	// Without isDryRun, the node itself refuses unless its log is the most recent.
+	if isDryRun && review.AdvancedNode != "" {
+		return nil, entry.Errorf(entry.CodeNotLeader, "node %s has applied more records of %s; to list their grants, give its key_file as --key-file", review.AdvancedNode, shard)
+	}
 	if err != nil || len(review.Grants) == 0 {
 		return []reviewedGrant{}, err
 	}

@@ -59,6 +59,7 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 	if err != nil {
 		return "", err
 	}
+	candidates = o.selectAuthorizingCandidates(candidates)
 	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
 	// The other replicas take one with a damaged store for empty, so it is asked first, and its refusal is kept.
 	nodeName, damage := o.recoverFromDamagedStore(ctx, name, candidates, options)
@@ -92,7 +93,7 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 	return nodeName, nil
 }
 
-// rollBackMoveToLostNodes starts the rollback of an open move if lostNodes leave only its old set a majority. The recovered
+// rollBackMoveToLostNodes starts the rollback of an open move if lostNodes and empty replicas leave only its old set a majority. The recovered
 // shard signs heads with the nodes of that set, and a command that saw the new set active may still be about to end it.
 func (o *Operator) rollBackMoveToLostNodes(ctx context.Context, status ShardStatus, lostNodes []string) error {
 	state, err := o.Client.GetCachedRegistry(ctx, o.Country)
@@ -109,7 +110,8 @@ func (o *Operator) rollBackMoveToLostNodes(ctx context.Context, status ShardStat
 		if replica.report != nil && slices.Contains(openSets[0].Nodes, replica.node.Number) {
 			answeringOldCount++
 		}
-		if replica.report == nil && slices.Contains(lostNodes, replica.Name) && slices.Contains(openSets[1].Nodes, replica.node.Number) {
+		isEmpty := replica.report != nil && replica.report.GetPosition() == 0
+		if (isEmpty || slices.Contains(lostNodes, replica.Name)) && slices.Contains(openSets[1].Nodes, replica.node.Number) {
 			remainingNewCount--
 		}
 	}
@@ -154,7 +156,6 @@ func excludeUnsafeCandidates(candidates []ReplicaStatus, lostNodes []string) (sa
 }
 
 // listRecoveryCandidates returns status.Replicas, followed by the former replicas that their nodes still hold.
-// If the Client has the key of one of those nodes, which no other accepts, it returns only that one.
 func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatus) ([]ReplicaStatus, error) {
 	state, err := o.Client.GetCachedRegistry(ctx, o.Country)
 	if err != nil {
@@ -168,12 +169,17 @@ func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatu
 			candidates = append(candidates, ReplicaStatus{Name: node.Name, State: report.State, node: node, report: report})
 		}
 	}
+	return candidates, nil
+}
+
+// selectAuthorizingCandidates returns the candidate whose node key the Client has, which no other accepts, or else all.
+func (o *Operator) selectAuthorizingCandidates(candidates []ReplicaStatus) []ReplicaStatus {
 	if signer := o.Client.GetSigner(); signer != nil {
 		if index := slices.IndexFunc(candidates, func(candidate ReplicaStatus) bool { return candidate.node.PublicKey == signer.GetPublicKey() }); index >= 0 {
-			return candidates[index : index+1], nil
+			return candidates[index : index+1]
 		}
 	}
-	return candidates, nil
+	return candidates
 }
 
 func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, options RecoveryOptions) error {

@@ -18,6 +18,8 @@ type GrantReview struct {
 	Position uint64
 	// Grants are live at Position. The root keys come first.
 	Grants []entry.GrantState
+	// AdvancedNode, if not empty, has applied more records than the reviewed node, whose key the Client has.
+	AdvancedNode string
 }
 
 // ReviewGrants asks the most advanced replica that answers. It returns no grants if the shard has a leader.
@@ -30,7 +32,11 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 	if err != nil {
 		return review, err
 	}
-	best := slices.MaxFunc(candidates, func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) })
+	comparePositions := func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) }
+	best := slices.MaxFunc(o.selectAuthorizingCandidates(candidates), comparePositions)
+	if advanced := slices.MaxFunc(candidates, comparePositions); comparePositions(advanced, best) > 0 {
+		review.AdvancedNode = advanced.Name
+	}
 	service, err := getAdminService(ctx, o.Client, o.Country, best.Name)
 	if err != nil || best.report == nil {
 		return review, err
