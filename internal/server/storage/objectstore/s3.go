@@ -76,15 +76,17 @@ func (b *s3Bucket) Put(ctx context.Context, name string, write func(io.Writer) e
 		if err != nil {
 			return err
 		}
-		size := int64(len(firstPart))
-		if size == partBytes {
-			size, content = -1, io.MultiReader(bytes.NewReader(firstPart), content)
-		} else {
-			content = bytes.NewReader(firstPart)
+		if len(firstPart) == partBytes {
+			return b.putMultipart(ctx, name, io.MultiReader(bytes.NewReader(firstPart), content))
 		}
-		_, err = b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true})
-		return err
+		return b.putObject(ctx, name, bytes.NewReader(firstPart), int64(len(firstPart)))
 	})
+}
+
+// putObject uses a multipart upload if size is -1.
+func (b *s3Bucket) putObject(ctx context.Context, name string, content io.Reader, size int64) error {
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true})
+	return err
 }
 
 func (b *s3Bucket) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
@@ -157,20 +159,6 @@ func (b *s3Bucket) Delete(ctx context.Context, name string) error {
 		info.VersionID = ""
 	}
 	return b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{VersionID: info.VersionID})
-}
-
-func (b *s3Bucket) AbortUploads(ctx context.Context, prefix string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for {
-		page, err := b.client.ListMultipartUploads(ctx, b.bucket, b.prefix+prefix, "", "", "", 0)
-		for _, upload := range page.Uploads {
-			err = cmp.Or(err, ignoreCode(b.client.AbortMultipartUpload(ctx, b.bucket, upload.Key, upload.UploadID), "NoSuchUpload"))
-		}
-		if err != nil || !page.IsTruncated {
-			return ignoreCode(err, "NoSuchUpload")
-		}
-	}
 }
 
 func (b *s3Bucket) CheckDeletion(ctx context.Context) error {
