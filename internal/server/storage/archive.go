@@ -284,6 +284,11 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	if err := a.shard.checkStore(ctx); err != nil {
 		return err
 	}
+	// An upload that completes between the two listings is in the second.
+	uploadNames, err := l.store.options.Objects.ListUploads(ctx, a.shard.directory+"-")
+	if err != nil {
+		return fmt.Errorf("%w: list the uploads of %s: %w", ErrObjectStore, a.shard.directory, err)
+	}
 	listing, err := l.listStorePrefix(ctx, a.shard.directory+"-")
 	if err == nil && a.listedAt.IsZero() {
 		err = l.removeEvictedFiles()
@@ -324,6 +329,9 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 			l.objects.addPending(name.First)
 		}
 	}
+	if err := a.abortLostUploads(ctx, uploadNames, end, hasCaughtUp); err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.listedAt, a.listedRequestCount, a.unknownNames, a.firstUnknown, a.formerNames = time.Now(), requestCount, unknownNames, firstUnknown, listing.formerNames
@@ -337,10 +345,15 @@ func (l *recordLog) isOfAnotherHistory(listed sealed.Name, hasCaughtUp func() bo
 		return true
 	}
 	if source.last > l.getPosition() {
-		return hasCaughtUp() && source.last > l.getPosition()
+		return l.endsAfterCommittedRecords(source, hasCaughtUp)
 	}
 	expected, err := l.getChainHash(source.last)
 	return err == nil && expected != listed.LastChainHash
+}
+
+// endsAfterCommittedRecords reads the position again after hasCaughtUp, which may advance it.
+func (l *recordLog) endsAfterCommittedRecords(source segment, hasCaughtUp func() bool) bool {
+	return source.last > l.getPosition() && hasCaughtUp() && source.last > l.getPosition()
 }
 
 func (r *Reference) isListedAs(listed Object) bool {

@@ -97,6 +97,8 @@ func (b *memoryBucket) Delete(_ context.Context, name string) error {
 	})
 }
 
+func (*memoryBucket) ListUploads(context.Context, string) ([]string, error) { return nil, nil }
+
 func (*memoryBucket) AbortUploads(context.Context, string) error { return nil }
 
 func (b *memoryBucket) CheckDeletion(context.Context) error { return b.deletionError }

@@ -156,12 +156,20 @@ func (d directory) Delete(ctx context.Context, name string) error {
 	return err
 }
 
-func (d directory) AbortUploads(ctx context.Context, prefix string) error {
+func (d directory) ListUploads(ctx context.Context, prefix string) (names []string, _ error) {
 	files, err := d.listFiles(ctx, prefix)
 	for _, file := range files {
-		if err == nil && isPartial(file) {
-			err = d.Delete(ctx, file.Name)
+		if isPartial(file) {
+			names = append(names, file.Name)
 		}
+	}
+	return names, err
+}
+
+func (d directory) AbortUploads(ctx context.Context, prefix string) error {
+	names, err := d.ListUploads(ctx, prefix)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = d.Delete(ctx, names[i])
 	}
 	return err
 }

@@ -29,6 +29,9 @@ type Bucket interface {
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
+	// ListUploads returns a name for each unfinished call of Put under prefix. It is in the directory of
+	// that call's object, and is a valid prefix for AbortUploads.
+	ListUploads(ctx context.Context, prefix string) ([]string, error)
 	// AbortUploads removes what unfinished calls of Put have stored under prefix, and makes them fail.
 	AbortUploads(ctx context.Context, prefix string) error
 	// CheckDeletion fails if the bucket would keep a copy of a deleted object.

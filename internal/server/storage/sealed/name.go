@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -38,6 +39,12 @@ func (n Name) String() string {
 
 // GetSegmentPrefix returns the start that the names of n's segment share.
 func (n Name) GetSegmentPrefix() string { return strings.SplitAfter(n.String(), "/")[0] }
+
+// ParseSegmentDirectory reverses Name.GetSegmentPrefix, without its slash.
+func ParseSegmentDirectory(text string) (first uint64, isValid bool) {
+	first, err := strconv.ParseUint(text, 10, 64)
+	return first, err == nil
+}
 
 // ParseName reverses Name.String.
 func ParseName(text string) (name Name, isValid bool) {

@@ -147,6 +147,8 @@ func (c connection) List(ctx context.Context, prefix string) (objects []objectst
 	return objects, nil
 }
 
+func (connection) ListUploads(context.Context, string) ([]string, error) { return nil, nil }
+
 func (connection) AbortUploads(context.Context, string) error { return nil }
 
 func (connection) CheckDeletion(context.Context) error { return nil }
