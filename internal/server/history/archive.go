@@ -190,7 +190,7 @@ func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
 	if names := a.GetStatus().FormerNames; len(names) > 0 {
 		return entry.Errorf(entry.CodeAlreadyExists, "%d objects, such as %s, are of a lost shard with this name, and may hold erased content; move or delete them", len(names), names[0])
 	}
-	if unknown := a.GetStatus().FirstUnknown; unknown != nil && unknown.First < position {
+	if unknown := a.GetStatus().FirstUnknown; unknown != nil {
 		return entry.Errorf(entry.CodeAlreadyExists, "object %s is not of this shard's history, and may hold erased content; move or delete it", unknown)
 	}
 	return nil

@@ -298,7 +298,11 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	}
 	var firstUnknown *sealed.Name
 	unknownNames := slices.Concat(listing.otherNames, listing.formerNames)
-	objectsBySegment, hasCaughtUp := map[uint64][]Object{}, sync.OnceValue(func() bool { return a.config.HasCaughtUp(ctx) })
+	objectsBySegment, isBehind := map[uint64][]Object{}, false
+	hasCaughtUp := sync.OnceValue(func() bool {
+		isBehind = !a.config.HasCaughtUp(ctx)
+		return !isBehind
+	})
 	for _, object := range listing.objects {
 		if object.First > 0 && object.First <= l.base {
 			continue
@@ -334,6 +338,10 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if isBehind {
+		// What follows this replica's records may be of a lost history, so the listing answers no RequestListing.
+		requestCount = a.listedRequestCount
+	}
 	a.listedAt, a.listedRequestCount, a.unknownNames, a.firstUnknown, a.formerNames = time.Now(), requestCount, unknownNames, firstUnknown, listing.formerNames
 	return nil
 }

@@ -179,3 +179,20 @@ func TestDamagedReferenceIsRewrittenDespiteADamagedNextRecord(t *testing.T) {
 	testutil.RequireNoError(t, replica.Repair(t.Context(), damage, listSources(h.getCopy())...))
 	h.checkShard(t, replica.ShardStore)
 }
+
+func TestRequestedListingWaitsUntilLaterObjectsAreClassified(t *testing.T) {
+	h := newHistory(t, 34).extend(200)
+	f := newArchiveFixture(t, h, 1, 200)
+	f.checkSettled()
+	restored := f.openReplica(vfs.NewMem(), f.bucket)
+	testutil.RequireNoError(t, h.syncTo(restored.ShardStore, 10))
+	restored.archiver.RequestListing()
+	if testutil.Must(restored.archiver.RunStep(t.Context())); restored.archiver.HasErasedThrough(10) {
+		t.Fatal("HasErasedThrough is true before a majority has confirmed the end of the log")
+	}
+	f.replicas[0] = restored
+	testutil.Must(restored.archiver.RunStep(t.Context()))
+	if status := restored.archiver.GetStatus(); !status.HasListed || status.FirstUnknown == nil {
+		t.Fatalf("the archiver has status %+v, expected unknown objects", status)
+	}
+}
