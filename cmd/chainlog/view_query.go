@@ -128,6 +128,7 @@ func (app *application) newReaderOfShards(command *cobra.Command, named, covered
 			reader.Predecessors = append(reader.Predecessors, shards[1:]...)
 		}
 	}
+	reader.RequiresCurrentRows = !command.Flags().Changed("min-position")
 	if command.Flags().Changed("min-position") && reader.Queries[0].MinPosition != 0 {
 		err = app.assignMinPosition(command.Context(), reader.Queries, len(named))
 	}

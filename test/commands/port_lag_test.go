@@ -69,3 +69,35 @@ func TestPortsPositionFromGetCoversEarlierEventsInCountryShard(t *testing.T) {
 		}
 	}
 }
+
+func TestGetShowsAHoldThatMovesFromCountryShardToPortDuringTheRead(t *testing.T) {
+	t.Parallel()
+	cluster, _ := openPortAfterHold(t)
+	appendEvent := func(shard entry.ShardName, eventType string) error {
+		return cluster.Client.AppendEntries(t.Context(), shard, entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{entry.NewEvent(eventType, []byte("box"), nil)}})[0].Err
+	}
+	// At least one hold is open at every instant.
+	moveHold := sync.OnceValue(func() error {
+		if err := appendEvent("nl/ams", "customs_hold"); err != nil {
+			return err
+		}
+		return appendEvent("nl", "customs_release")
+	})
+	// The view is current in nl, and lags in the port as far as the request allows.
+	address := startViewProxy(t, cluster, func(request *api.GetRowsRequest) error {
+		if request.Query.Shard != "nl" || request.ExactPosition {
+			request.ExactPosition = true
+			return nil
+		}
+		if err := moveHold(); err != nil {
+			return err
+		}
+		head, err := cluster.Client.GetConfirmedHead(t.Context(), "nl", 0)
+		request.Query.MinPosition = head.Size
+		return err
+	})
+	result := cluster.MustRun("", "get", "NLAMS", "box", "--view", address)
+	if !harness.DecodeLine[custodyAnswer](t, result).State.CustomsHold {
+		t.Errorf("expected an open hold: %s", result)
+	}
+}

@@ -7,7 +7,9 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"reflect"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -34,6 +36,8 @@ type Reader struct {
 	// Predecessors are the shards of Queries that GetShipment reads last, from a head that it fetches after
 	// reading the others. So a condition on a port's event covers no earlier event that the answer lacks.
 	Predecessors []entry.ShardName
+	// RequiresCurrentRows makes GetShipment merge only rows of a port and its predecessor that were current at one instant.
+	RequiresCurrentRows bool
 }
 
 // queryShards returns the result of read for each shard.
@@ -56,29 +60,50 @@ func (r *Reader) readRows(ctx context.Context, keys []string, listsChildren, has
 	})
 }
 
-// readPredecessorsLast is readRows for unpinned queries, in the order that Reader.Predecessors requires.
+// readPredecessorsLast is readRows at new positions, in the order that Reader.Predecessors requires.
+// With RequiresCurrentRows, it alternates between the predecessors and the other shards until the rows of
+// one group are unchanged. Those were then current during the intervening read of the other group.
 func (r *Reader) readPredecessorsLast(ctx context.Context, keys []string) ([]custody.StoredRows, error) {
-	var results []custody.StoredRows
+	groups := map[bool][]custody.StoredRows{}
 	for _, isPredecessor := range []bool{false, true} {
-		rows, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
-			if slices.Contains(r.Predecessors, query.Shard) != isPredecessor {
-				return custody.StoredRows{}, nil
-			}
-			if isPredecessor {
-				head, _, err := r.Views.Log.GetHead(ctx, query.Shard, 0)
-				if err != nil {
-					return custody.StoredRows{}, err
-				}
-				query.MinPosition = max(query.MinPosition, head.Size)
-			}
-			return r.Views.GetRows(ctx, query, keys, false, false)
-		})
+		rows, err := r.readShardGroup(ctx, keys, isPredecessor, isPredecessor)
 		if err != nil {
 			return nil, err
 		}
-		results = append(results, rows...)
+		groups[isPredecessor] = rows
 	}
-	return results, nil
+	needsValidation := r.RequiresCurrentRows && slices.ContainsFunc(groups[true], func(rows custody.StoredRows) bool { return len(rows.Rows) != 0 })
+	deadline := time.Now().Add(r.Views.Timeout)
+	for isPredecessor := false; needsValidation; isPredecessor = !isPredecessor {
+		if time.Now().After(deadline) {
+			return nil, entry.Errorf(entry.CodeNotReady, "the rows of key %q changed in both a port and its country's shard during every read for %s; try again", keys[0], r.Views.Timeout)
+		}
+		latest, err := r.readShardGroup(ctx, keys, isPredecessor, true)
+		if err != nil {
+			return nil, err
+		}
+		needsValidation = !reflect.DeepEqual(latest, groups[isPredecessor])
+		groups[isPredecessor] = latest
+	}
+	return slices.Concat(groups[false], groups[true]), nil
+}
+
+// readShardGroup reads, at new positions, either the shards of Predecessors or the others.
+// With fetchesHeads, each position is at least that of a head that it fetches.
+func (r *Reader) readShardGroup(ctx context.Context, keys []string, isPredecessor, fetchesHeads bool) ([]custody.StoredRows, error) {
+	return queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
+		if slices.Contains(r.Predecessors, query.Shard) != isPredecessor {
+			return custody.StoredRows{}, nil
+		}
+		if query.IsPinned = false; fetchesHeads {
+			head, _, err := r.Views.Log.GetHead(ctx, query.Shard, 0)
+			if err != nil {
+				return custody.StoredRows{}, err
+			}
+			query.MinPosition = max(query.MinPosition, head.Size)
+		}
+		return r.Views.GetRows(ctx, query, keys, false, false)
+	})
 }
 
 func (r *Reader) unpinPositions() {
