@@ -18,3 +18,13 @@ A stub has only the hash of its key's bytes, so the new posting cannot be derive
 - Replicas can differ in these postings, so only the admitting replica uses them for a condition. An event after its lookup does not count (`TestConditionCoversSpellingsThatFollowItsLookup`).
 
 A view does not search for a shipment that has such a spelling in memory, since each `get` would read all of that row's events. It then misses a second, expired one (`TestExpiredRowUnderAnotherHostsLinkCounts`).
+
+## Attempts that were reverted
+
+Each removed the expected failure of its test.
+
+| Case | Change | Result |
+|---|---|---|
+| A concurrent event | Put `HashUnlisted` into the proposal's `SpellingHashes`, and normalize the proposal's own events. | **Replicas diverge.** After the lookup came a hold under another host's link, its erasure, and then the conditional release. An Applier whose lookup had the body failed the condition, one whose lookup had only the stub saved the release, and their roots differed. A safe fix needs recent normalized hashes in the replicated state, and so another state format. |
+| A second spelling | Search even if such a spelling has a row in memory. | The search took 20 ms for a key with 500 events and 0.7 s with 20,500, on a loaded machine, and each `get` would repeat it. It also fails on an evicted event while the object store is down (`TestHoldsResolveWhileTheStoreIsDown`), which would extend to shipments that are wholly in memory. |
+| A rebuilt index | Derive an evicted segment's postings from its records in place of its object's postings. | A rebuild then downloads all evicted history, and lookups wait for it. The index of an earlier release would need that same rebuild at the upgrade. Erased events stay missing either way. |

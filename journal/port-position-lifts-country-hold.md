@@ -6,4 +6,8 @@
 - **Fix:** The condition is the sum of the key's last positions in both. Neither ever falls, so a read has the present sum only if it has both present positions. `get` prints it as `if_last_position`. No message or file changes its format, and the node reads no event, so an outage of the object store no longer delays it.
 - **Test:** `TestConditionOfPortWithFastClocksCoversLaterEventInCountryShard`, `TestGetAndFailedConditionGiveTheSumOfBothLastPositions` and `TestConditionOfPortWithEvictedEventsInBothShards`.
 - **Cost:** For a key with events in both shards, a receipt's position or `state.last_position` fails, with the sum as the actual position, and `get` takes one more round trip to the view. `--min-position` of such a port always asks for the port's head.
-- **Open:** A port's release lifts the holds of the country's shard from before the port opened, and log times still decide which those are. Recording that shard's size with the port's creation would replace them; that change of format is untried. `TestReleaseInPortWithFastClocksLeavesLaterHoldInCountryShard` is the expected failure.
+- **Open:** A port's release lifts the holds of the country's shard from before the port opened, and log times still decide which those are. `TestReleaseInPortWithFastClocksLeavesLaterHoldInCountryShard` is the expected failure.
+- **Attempts:** Both were reverted.
+  - A port's release that lifts no hold of the country's shard passes that test. But an earlier hold then stays open after the port's release, and `TestConditionOfPortCoversCountryShard` fails.
+  - With a field for that shard's size in `CreateShard`, `read` of 174df3d fails with `chain_mismatch`. Every client and node decodes the registry, so all would have to be upgraded before a port opens.
+    It would not help an existing port: no entry of the registry or the port names a position of the country's shard, so only the clocks order them.
