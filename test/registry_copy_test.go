@@ -51,14 +51,16 @@ func TestRecoverResumesWhenNoNodeHasASignedHeadOfTheRegistry(t *testing.T) {
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/_registry=0", "nl/*", "--timeout", "2s")
-	harness.WaitUntil(t, "the key of the node with the most recent log resumes the registry", func() bool {
+	var keyFile string
+	harness.WaitUntil(t, "the node with the most recent log refuses a position that it lacks", func() bool {
 		return slices.ContainsFunc(cluster.Nodes, func(process *devcluster.Process) bool {
-			return cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=0", "--key-file", filepath.Join(cluster.Directory, "nl", process.Name, "node.key")).ExitCode == 0
+			keyFile = filepath.Join(cluster.Directory, "nl", process.Name, "node.key")
+			return strings.Contains(cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=1000", "--key-file", keyFile).Stderr, "lacks positions")
 		})
 	})
-	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
-		return cluster.Run("", "recover", "nl/*", "--timeout", "15s", "--accept-loss-after", fmt.Sprint("nl/_registry=0,nl/rtm=", position)).ExitCode == 0
-	})
+	cluster.MustRun("", "recover", "nl/_registry", "--timeout", "15s", "--accept-loss-after", "nl/_registry=0", "--key-file", keyFile)
+	waitForRecoverRefusal(t, cluster, fmt.Sprint("--accept-loss-after nl/rtm=", position), "nl/rtm")
+	cluster.MustRun("", "recover", "nl/*", "--timeout", "15s", "--accept-loss-after", fmt.Sprint("nl/_registry=0,nl/rtm=", position))
 	if next := harness.AppendAndGetPosition(t, cluster, 1); next != position+1 {
 		t.Errorf("the next receipt has position %d, expected %d", next, position+1)
 	}
