@@ -97,7 +97,7 @@ func (d *Database) openPebble(isReadOnly bool) (err error) {
 	options.TargetFileSizes[0] = memTableBytes / 2
 	// Pages are packed hashes and varints, which do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Open can panic in its cleanup after an I/O error.
+	// Open panics after a failed sync of the directory, and can panic in its cleanup after another I/O error.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("pebble: %v", cause)

@@ -88,34 +88,11 @@ func (s *spaceWaitingFileSystem) ReuseForWrite(oldName, newName string, category
 }
 
 func (s *spaceWaitingFileSystem) OpenDir(name string) (vfs.File, error) {
-	file, err := s.openFile(func() (vfs.File, error) { return s.FS.OpenDir(name) })
-	if err != nil {
-		return nil, err
-	}
-	return blockingDirectory{file, s}, nil
-}
-
-// blockAfterFailure records err, which the Database's calls then return, and keeps it from Pebble. After a
-// failed rename or sync of a directory, Pebble panics in a goroutine of its own.
-func (s *spaceWaitingFileSystem) blockAfterFailure(err error) {
-	if s.recordFailure(err) != nil {
-		select {}
-	}
+	return s.openFile(func() (vfs.File, error) { return s.FS.OpenDir(name) })
 }
 
 func (s *spaceWaitingFileSystem) Rename(oldName, newName string) error {
-	s.blockAfterFailure(s.retry(func() error { return s.FS.Rename(oldName, newName) }))
-	return nil
-}
-
-type blockingDirectory struct {
-	vfs.File
-	fileSystem *spaceWaitingFileSystem
-}
-
-func (d blockingDirectory) Sync() error {
-	d.fileSystem.blockAfterFailure(d.File.Sync())
-	return nil
+	return s.retry(func() error { return s.FS.Rename(oldName, newName) })
 }
 
 type spaceWaitingFile struct {

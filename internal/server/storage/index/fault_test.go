@@ -2,13 +2,17 @@ package index
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -88,28 +92,34 @@ func TestDatabaseOpensWithoutSpaceAndResumesWriting(t *testing.T) {
 	}
 }
 
-func TestFailedOperationAtOpenCausesNoPanic(t *testing.T) {
-	for _, kind := range []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpRename} {
-		for failingCount, hasFailed := int32(1), true; hasFailed; failingCount++ {
-			memory := vfs.NewMem()
-			database := openTestDatabase(t, memory, "/index")
-			x := testutil.Must(database.OpenIndex(1, 0, 0))
-			addPosting(x, Term{})
-			testutil.RequireNoError(t, errors.Join(x.Sync(), x.Close(), database.Close()))
-
-			var operationCount atomic.Int32
-			database, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == kind && (kind == errorfs.OpRename || operation.Path == "/index") && operationCount.Add(1) == failingCount {
-					return syscall.EIO
-				}
-				return nil
-			})), "/index", new(fileutil.WriteMonitor), slog.New(slog.DiscardHandler))
-			if err == nil {
-				err = database.Close()
-			}
-			if hasFailed = operationCount.Load() >= failingCount; hasFailed && !errors.Is(err, ErrFailed) {
-				t.Fatalf("with EIO at operation %d of kind %v, the error is %v, expected ErrFailed", failingCount, kind, err)
-			}
-		}
+func TestFailedSyncOfTheDirectoryAtOpenIsAnError(t *testing.T) {
+	fileSystem, isFaulty := newFaultyFileSystem("/index", syscall.EIO, errorfs.OpFileSync)
+	isFaulty.Store(true)
+	// Open would return before a panic in its goroutine.
+	database := &Database{fileSystem: newSpaceWaitingFileSystem(fileSystem, new(fileutil.WriteMonitor)), directory: "/index", logger: slog.New(slog.DiscardHandler)}
+	if err := database.openPebble(false); err == nil || !errors.Is(database.GetFailure(), ErrFailed) {
+		t.Fatalf("openPebble returned %v, and the failure is %v", err, database.GetFailure())
 	}
+}
+
+func TestFailedSyncOfTheDirectoryInAFlushCausesNoPanic(t *testing.T) {
+	const childVariable = "CHAINLOG_TEST_FAILED_SYNC"
+	if os.Getenv(childVariable) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), childVariable+"=1")
+		output, err := command.CombinedOutput()
+		if err != nil {
+			err = fmt.Errorf("%w: %s", err, output)
+		}
+		testutil.ExpectFailure(t, "panic: input/output error", err)
+		return
+	}
+	fileSystem, isFaulty := newFaultyFileSystem("/index", syscall.EIO, errorfs.OpFileSync)
+	// With this size, the flush replaces the manifest.
+	database := testutil.Must(pebble.Open("/index", &pebble.Options{FS: newSpaceWaitingFileSystem(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isFaulty.CompareAndSwap(false, strings.Contains(operation.Path, "marker.manifest.000002"))
+		return nil
+	})), new(fileutil.WriteMonitor)), MaxManifestFileSize: 1}))
+	testutil.RequireNoError(t, database.Set([]byte("key"), nil, pebble.Sync))
+	testutil.RequireNoError(t, database.Flush())
 }
