@@ -79,13 +79,7 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 		if code := entry.GetCode(err); idempotencyKey == "" || code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
 			return newRefusal(err)
 		}
-		a.mutex.Lock()
-		target := a.uploaders[shard]
-		a.mutex.Unlock()
-		if target == nil {
-			return newUnqueuedRefusal(err)
-		}
-		return target.getUnqueuedResult(idempotencyKey, err)
+		return a.getUnsentResult(shard, newRequest(idempotencyKey, content), err)
 	}
 	if idempotencyKey == "" {
 		receipt, err := content.appendTo(ctx, a.getWriter(shard))
@@ -93,9 +87,20 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 	}
 	target, err := a.getUploader(shard)
 	if err != nil {
-		return newUnknownResult(err)
+		return a.getUnsentResult(shard, newRequest(idempotencyKey, content), err)
 	}
-	return target.appendOnce(ctx, idempotencyKey, content)
+	return target.appendOnce(ctx, newRequest(idempotencyKey, content))
+}
+
+// getUnsentResult returns the result of a request that cause kept from the shard's uploader.
+func (a *Appender) getUnsentResult(shard entry.ShardName, pending *request, cause error) client.Result {
+	a.mutex.Lock()
+	target := a.uploaders[shard]
+	a.mutex.Unlock()
+	if target == nil {
+		return newUnqueuedRefusal(cause)
+	}
+	return target.getUnansweredResult(pending, cause)
 }
 
 func (c Content) appendTo(ctx context.Context, writer *client.Writer) (client.Receipt, error) {

@@ -42,3 +42,18 @@ func TestOnlyAStoredRequestIsUnknown(t *testing.T) {
 	checkOutcome("without a registry", client.Refused)
 	checkOutcome("stored", client.Unknown)
 }
+
+func TestRepeatOfARefusedRequestIsNotUnknownInAnOutage(t *testing.T) {
+	cluster, directory := fakecluster.Start(t, 1), t.TempDir()
+	signer := cluster.Log.Admin.Delegate(entry.Grant{Subject: "gate", Permissions: entry.PermissionAppend, TypePrefixes: []string{"gate_"}}).Signers[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, expected := range []entry.Code{entry.CodeTypeNotAllowed, entry.CodeUnavailable} {
+		appender := testutil.Must(OpenAppender(cluster.NewClient(signer), directory, time.Hour))
+		result := appender.AppendEvents(ctx, cluster.Log.Name, "key", Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}})
+		appender.Close()
+		testutil.RequireCode(t, result.Err, expected)
+		cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+		cancel()
+	}
+}

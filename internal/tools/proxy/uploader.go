@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,19 +33,19 @@ type uploader struct {
 	outbox    *client.Outbox
 	retention time.Duration
 	requests  chan *request
+	// enqueueMutex is held from the check of request.isAbandoned until the outbox shows the request.
+	enqueueMutex sync.Mutex
 }
 
 // request has an ID that is the encoded idempotency key, followed by the SHA-256 of the content.
 type request struct {
 	client.OutboxEntry
 	result chan client.Result
-	// isClaimed is set by whichever comes first: runUploads, which then stores the request, or the end of its context.
-	isClaimed atomic.Bool
-	// enqueued is closed once Enqueue has returned.
-	enqueued chan struct{}
+	// isAbandoned keeps a request that has its answer from being queued.
+	isAbandoned atomic.Bool
 }
 
-func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, content Content) client.Result {
+func newRequest(idempotencyKey string, content Content) *request {
 	hash := sha256.New()
 	for _, event := range content.Events {
 		hash.Write(codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(nil, event.Type), event.Key), event.Payload))
@@ -52,15 +53,18 @@ func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, conten
 	if content.IfLastPosition != nil {
 		hash.Write(binary.BigEndian.AppendUint64(nil, *content.IfLastPosition))
 	}
-	pending := &request{
+	return &request{
 		OutboxEntry: client.OutboxEntry{ID: hash.Sum(codec.AppendBytes(nil, idempotencyKey)), Events: content.Events, IfLastPosition: content.IfLastPosition},
-		result:      make(chan client.Result, 1), enqueued: make(chan struct{}),
+		result:      make(chan client.Result, 1),
 	}
+}
+
+func (u *uploader) appendOnce(ctx context.Context, pending *request) client.Result {
 	// A queued condition that cannot be resolved now would delay all later requests.
-	if _, err := u.outbox.GetResult(pending.ID); content.IfLastPosition != nil && len(content.Events) > 0 && entry.GetCode(err) == entry.CodeNotFound {
-		_, err := u.client.ResolveCondition(ctx, u.shard, content.Events[0].Key, *content.IfLastPosition)
+	if _, err := u.outbox.GetResult(pending.ID); pending.IfLastPosition != nil && len(pending.Events) > 0 && entry.GetCode(err) == entry.CodeNotFound {
+		_, err := u.client.ResolveCondition(ctx, u.shard, pending.Events[0].Key, *pending.IfLastPosition)
 		if code := entry.GetCode(err); retry.IsRetriable(code) || code == entry.CodeUnsupportedVersion {
-			return u.getUnqueuedResult(idempotencyKey, err)
+			return u.getUnansweredResult(pending, err)
 		}
 	}
 	select {
@@ -72,24 +76,19 @@ func (u *uploader) appendOnce(ctx context.Context, idempotencyKey string, conten
 		return result
 	case <-ctx.Done():
 	}
-	if !pending.isClaimed.Swap(true) {
-		return u.getUnqueuedResult(idempotencyKey, ctx.Err())
-	}
-	select {
-	case result := <-pending.result:
-		return result
-	case <-pending.enqueued:
-		return newUnknownResult(ctx.Err())
-	}
+	pending.isAbandoned.Store(true)
+	return u.getUnansweredResult(pending, ctx.Err())
 }
 
-// getUnqueuedResult returns the result of a request that cause kept out of the outbox. It is
-// unknown only if an earlier request has stored idempotencyKey.
-func (u *uploader) getUnqueuedResult(idempotencyKey string, cause error) client.Result {
-	if id, err := u.outbox.FindID(codec.AppendBytes(nil, idempotencyKey)); id != nil || err != nil {
-		return newUnknownResult(cause)
+// getUnansweredResult returns the result of a request that cause has ended. It is unknown only if
+// this or an earlier attempt is queued or saved.
+func (u *uploader) getUnansweredResult(pending *request, cause error) client.Result {
+	u.enqueueMutex.Lock()
+	defer u.enqueueMutex.Unlock()
+	if stored, err := u.outbox.GetResult(pending.ID); entry.GetCode(err) == entry.CodeNotFound || stored.Outcome == client.Refused {
+		return newUnqueuedRefusal(cause)
 	}
-	return newUnqueuedRefusal(cause)
+	return newUnknownResult(cause)
 }
 
 // runUploads closes the outbox when ctx ends.
@@ -103,8 +102,7 @@ func (u *uploader) runUploads(ctx context.Context) {
 			for range len(u.requests) {
 				batch = append(batch, <-u.requests)
 			}
-			batch = slices.DeleteFunc(batch, func(pending *request) bool { return pending.isClaimed.Swap(true) })
-			u.uploadBatch(ctx, u.refuseReusedKeys(batch))
+			u.uploadBatch(ctx, batch)
 		case now := <-ticks:
 			if count, _ := u.outbox.CountQueued(); count > 0 {
 				logFailure("upload queued entries", u.outbox.Upload(ctx, u.client, nil))
@@ -146,18 +144,20 @@ func (u *uploader) refuseReusedKeys(batch []*request) (accepted []*request) {
 }
 
 func (u *uploader) uploadBatch(ctx context.Context, batch []*request) {
+	u.enqueueMutex.Lock()
+	batch = u.refuseReusedKeys(slices.DeleteFunc(batch, func(pending *request) bool { return pending.isAbandoned.Load() }))
 	entries := make([]client.OutboxEntry, len(batch))
 	for index, pending := range batch {
 		entries[index] = pending.OutboxEntry
 	}
 	enqueueErr := u.outbox.Enqueue(entries...)
-	for _, pending := range batch {
-		close(pending.enqueued)
-	}
+	u.enqueueMutex.Unlock()
 	uploadErr := u.outbox.Upload(ctx, u.client, nil)
 	for _, pending := range batch {
 		stored, err := u.outbox.GetResult(pending.ID)
-		if err != nil || stored.Outcome == client.Unknown || !u.outbox.AreReceiptsConfirmed() {
+		if enqueueErr != nil && stored.Outcome != client.Saved {
+			stored.Result = u.getUnansweredResult(pending, enqueueErr)
+		} else if err != nil || stored.Outcome == client.Unknown || !u.outbox.AreReceiptsConfirmed() {
 			stored.Result = newUnknownResult(cmp.Or(enqueueErr, uploadErr, err))
 		}
 		pending.result <- stored.Result
