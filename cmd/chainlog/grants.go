@@ -50,6 +50,9 @@ checkpoint; 'chainlog read' shows the whole history. 'nl/*' includes the registr
 				shards = append(shards, entry.GetRegistryName(country))
 			}
 			for _, shard := range shards {
+				if shard.IsRegistry() && len(shards) > 1 {
+					minPosition = 0 // It is a position in the data shards, which precede the registry.
+				}
 				// This warns, or refuses, if the shard has no majority.
 				if _, err := app.getCurrentHead(ctx, shard, minPosition); err != nil {
 					return err

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 )
@@ -23,9 +25,27 @@ func (v *singleTextValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
+// singleLineValue makes a comma-separated list refuse a line break, after which pflag ignores the rest.
+type singleLineValue struct {
+	pflag.Value
+	pflag.SliceValue
+}
+
+// Set implements pflag.Value.
+func (v singleLineValue) Set(text string) error {
+	if strings.Contains(strings.TrimRight(text, "\r\n"), "\n") {
+		return errors.New("the list has a line break; separate its elements with commas")
+	}
+	return v.Value.Set(text)
+}
+
 func requireSingleText(flag *pflag.Flag) {
-	if flag.Value.Type() == "string" {
+	switch flag.Value.Type() {
+	case "string":
 		flag.Value = &singleTextValue{Value: flag.Value}
+	case "stringSlice":
+		flag.Value = singleLineValue{flag.Value, flag.Value.(pflag.SliceValue)}
+		flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // pflag hides that default only for its own types.
 	}
 }
 

@@ -17,9 +17,10 @@ func TestEmptyAndRepeatedTextFlagsAreRefused(t *testing.T) {
 		"recover nl --head=":                                "--head is empty",
 		"revoke nl --public-key=a --public-key=b":           `takes one value, and is already "a"`,
 		"erase nl --from-file=a --from-file=b":              `takes one value, and is already "a"`,
+		"shard create nl/ams --nodes=a\nb":                  "has a line break",
 	} {
 		var stderr strings.Builder
-		if code := runCommandLine(t.Context(), strings.Fields(commandLine), strings.NewReader(""), io.Discard, &stderr); code != 2 || !strings.Contains(stderr.String(), expected) {
+		if code := runCommandLine(t.Context(), strings.Split(commandLine, " "), strings.NewReader(""), io.Discard, &stderr); code != 2 || !strings.Contains(stderr.String(), expected) {
 			t.Errorf("%s exited with %d and printed %q, expected 2 and %q", commandLine, code, stderr.String(), expected)
 		}
 	}
