@@ -89,12 +89,14 @@ func (h handler) ListIndexedKeys(ctx context.Context, request *connect.Request[a
 	})
 }
 
-// ListIndexedKeys is custody.ListIndexedKeys on a view that has reached query.LatestPosition.
+// ListIndexedKeys is custody.ListIndexedKeys on a view that has reached query.LatestPosition, which it raises to the view's.
 func (c *Client) ListIndexedKeys(ctx context.Context, query *Query, afterPosition uint64) (*api.ListIndexedKeysResponse, error) {
+	// A hedged call can outlast CallViews, so it must not read query.
+	latestPosition := query.LatestPosition
 	response, err := CallViews(ctx, c, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, viewQuery *api.ViewQuery) (*connect.Response[api.ListIndexedKeysResponse], error) {
 		// The request's min_position bounds the listed rows, so a separate one waits for the later position.
-		if query.LatestPosition > query.MinPosition {
-			latestQuery := &api.ViewQuery{Shard: viewQuery.Shard, MinPosition: query.LatestPosition, WaitMs: viewQuery.WaitMs}
+		if latestPosition > viewQuery.MinPosition {
+			latestQuery := &api.ViewQuery{Shard: viewQuery.Shard, MinPosition: latestPosition, WaitMs: viewQuery.WaitMs}
 			if _, err := service.GetRows(ctx, connect.NewRequest(&api.GetRowsRequest{Query: latestQuery})); err != nil {
 				return nil, err
 			}
@@ -107,5 +109,6 @@ func (c *Client) ListIndexedKeys(ctx context.Context, query *Query, afterPositio
 	if response.NextPosition != 0 && response.NextPosition <= afterPosition {
 		return nil, entry.Errorf(entry.CodeMalformedFrame, "a view of shard %s returned next_position %d for after_position %d", query.Shard, response.NextPosition, afterPosition)
 	}
+	query.PinPosition(response.Position)
 	return response, nil
 }

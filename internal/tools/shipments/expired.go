@@ -22,14 +22,15 @@ const maxConcurrentSearches = 4
 
 // loadCandidates adds to merger the rows of candidates, of the unindexed keys, and of their relatives.
 //
-// Views list candidates and children from their current indexes, which lose keys after the pinned positions.
-// So while a view has advanced, each round is followed by one for the keys that have left an index.
-func (r *Reader) loadCandidates(ctx context.Context, merger *custody.Merger, candidates []string) error {
+// Views list candidates, indexed keys and children from their current indexes, so a change after a pinned position
+// can move a key from a list that is still to be read to one that was read. So while a view has advanced,
+// each round is followed by one that reads all three lists at or after every position that a view has reported.
+func (r *Reader) loadCandidates(ctx context.Context, merger *custody.Merger, party string, candidates []string) error {
 	searchedKeys := make([]map[string]bool, len(r.Queries))
 	for index := range searchedKeys {
 		searchedKeys[index] = map[string]bool{}
 	}
-	for round := 0; ; round, candidates = round+1, nil {
+	for round := 0; ; round++ {
 		unindexedKeys, err := r.findUnindexedKeys(ctx, searchedKeys)
 		if err != nil {
 			return err
@@ -45,7 +46,24 @@ func (r *Reader) loadCandidates(ctx context.Context, merger *custody.Merger, can
 		if err != nil || !hasAdvanced || round != 0 && !merger.HasAncestorLevels(loadedKeys, round-1) {
 			return err
 		}
+		if candidates, err = r.listLatestCandidates(ctx, party); err != nil {
+			return err
+		}
 	}
+}
+
+// listLatestCandidates returns the candidates of each shard that has advanced, at or after its LatestPosition.
+func (r *Reader) listLatestCandidates(ctx context.Context, party string) ([]string, error) {
+	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
+		if query.LatestPosition == query.MinPosition {
+			return nil, nil
+		}
+		latestQuery := viewservice.Query{Addresses: query.Addresses, Shard: query.Shard, MinPosition: query.LatestPosition}
+		candidates, err := r.listShardKeys(ctx, &latestQuery, party, "", 0, true)
+		query.PinPosition(latestQuery.LatestPosition)
+		return candidates.Keys, err
+	})
+	return slices.Concat(lists...), err
 }
 
 // findUnindexedKeys returns the keys that one shard's view has in memory, and of which another shard

@@ -25,7 +25,6 @@ func TestHoldingsKeepContentsWhoseRowsExpireInOneShardDuringTheCall(t *testing.T
 		t.Run(fmt.Sprint(expiryCount), func(t *testing.T) {
 			cluster := fakecluster.Start(t, 3)
 			packingLog, otherLog := cluster.Log, cluster.CreateShard("nl/ams")
-			logClient := cluster.NewClient(cluster.Country.AdminSigner)
 			for _, keys := range [][]string{{"container", "pallet"}, {"pallet", "item"}} {
 				for _, key := range keys {
 					packingLog.Admin.AppendEvent("packing", key,
@@ -48,27 +47,107 @@ func TestHoldingsKeepContentsWhoseRowsExpireInOneShardDuringTheCall(t *testing.T
 					testutil.Must(v.Get(t.Context(), "nl/rtm", nil, packingLog.AppendCheckpoint()))
 				}
 			}
-			reader := &Reader{Views: &viewservice.Client{Log: logClient, Timeout: time.Minute}}
-			for shard, log := range map[entry.ShardName]*logtest.Log{"nl/rtm": packingLog, "nl/ams": otherLog} {
-				listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
-				v := testutil.Must(view.Open(t.Context(), logClient, custody.NewDefinition(), []entry.ShardName{shard}, view.Options{
-					Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute, Listener: listener, NewHandler: func(v *view.View) http.Handler {
-						handler := viewservice.NewHandler(logClient, v)
-						return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-							if log == packingLog && strings.HasSuffix(request.URL.Path, "/GetRows") {
-								expireRows(v)
-							}
-							handler.ServeHTTP(writer, request)
-						})
-					},
-				}))
-				t.Cleanup(func() { _ = v.Close() })
-				reader.Queries = append(reader.Queries, viewservice.Query{Shard: shard, Addresses: []string{listener.Addr().String()}, MinPosition: log.GetPosition()})
-			}
+			reader := startReader(t, cluster, otherLog, "GetRows", func(v *view.View) *view.View {
+				expireRows(v)
+				return v
+			})
 			holdings, err := reader.ListHoldings(t.Context(), "carrier", "", 0)
 			if expected := []string{"container", "item", "pallet"}; err != nil || !slices.Equal(holdings.Keys, expected) {
 				t.Errorf("ListHoldings = %v, %v; expected %v", holdings.Keys, err, expected)
 			}
 		})
 	}
+}
+
+// startReader serves views of nl/rtm and nl/ams. selectView precedes each call of method on the former, and returns the view that answers.
+func startReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, selectView func(*view.View) *view.View) *Reader {
+	logClient := cluster.NewClient(cluster.Country.AdminSigner)
+	reader := &Reader{Views: &viewservice.Client{Log: logClient, Timeout: time.Minute}}
+	for shard, log := range map[entry.ShardName]*logtest.Log{"nl/rtm": cluster.Log, "nl/ams": otherLog} {
+		listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+		v := testutil.Must(view.Open(t.Context(), logClient, custody.NewDefinition(), []entry.ShardName{shard}, view.Options{
+			Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute, Listener: listener, NewHandler: func(v *view.View) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					selected := v
+					if log == cluster.Log && strings.HasSuffix(request.URL.Path, "/"+method) {
+						selected = selectView(v)
+					}
+					viewservice.NewHandler(logClient, selected).ServeHTTP(writer, request)
+				})
+			},
+		}))
+		t.Cleanup(func() { _ = v.Close() })
+		reader.Queries = append(reader.Queries, viewservice.Query{Shard: shard, Addresses: []string{listener.Addr().String()}, MinPosition: log.GetPosition()})
+	}
+	return reader
+}
+
+// requireHoldingsDuringChange checks the holdings of carrier. change is the selectView of startReader, but runs only once.
+func requireHoldingsDuringChange(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, change func(*view.View) *view.View, expected ...string) {
+	t.Helper()
+	var once sync.Once
+	var selected *view.View
+	reader := startReader(t, cluster, otherLog, method, func(v *view.View) *view.View {
+		once.Do(func() { selected = change(v) })
+		return selected
+	})
+	if holdings, err := reader.ListHoldings(t.Context(), "carrier", "", 0); err != nil || !slices.Equal(holdings.Keys, expected) {
+		t.Errorf("ListHoldings = %v, %v; expected %v", holdings.Keys, err, expected)
+	}
+	once.Do(func() { t.Errorf("ListHoldings did not call %s", method) })
+}
+
+func appendPacking(log *logtest.Log, parent string, minute int, members string) (position uint64) {
+	const child = "pallet"
+	for _, key := range []string{parent, child} {
+		position = log.Admin.AppendEvent("packing", key,
+			fmt.Sprintf(`{"eventTime":"2020-01-01T00:%02d:00Z","type":"AggregationEvent","action":"ADD","parentID":%q,"childEPCs":[%q]%s}`, minute, parent, child, members))
+	}
+	return position
+}
+
+func TestHoldingsKeepChildThatEvictsItsPackingDuringTheCall(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	appendPacking(cluster.Log, "container", 0, "")
+	cluster.Log.Admin.AppendEvent("received", "container", `{"holder":"carrier","eventTime":"2020-01-01T00:00:30Z"}`)
+	for minute := 1; minute < 32; minute++ {
+		appendPacking(cluster.Log, fmt.Sprint("tote", minute%2), minute, "")
+	}
+	requireHoldingsDuringChange(t, cluster, cluster.CreateShard("nl/ams"), "GetRows", func(v *view.View) *view.View {
+		testutil.Must(v.Get(t.Context(), "nl/rtm", nil, appendPacking(cluster.Log, "crate", 40, "")))
+		return v
+	}, "container", "pallet")
+}
+
+// expireHandOver gives container a hand-over in an expired row of nl/rtm and a row in nl/ams, whose log it returns.
+func expireHandOver(cluster *fakecluster.Cluster) *logtest.Log {
+	cluster.Log.Admin.AppendEvent("delivered", "container", `{"holder":"carrier"}`)
+	otherLog := cluster.CreateShard("nl/ams")
+	otherLog.Admin.AppendEvent("scanned", "container", `{}`)
+	cluster.Log.AdvanceClock(2 * custody.EndedRetention)
+	cluster.Log.AppendCheckpoint()
+	return otherLog
+}
+
+func TestHoldingsKeepExpiredParentWhosePackingIsRevivedDuringTheCall(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	appendPacking(cluster.Log, "container", 0, "")
+	position := appendPacking(cluster.Log, "container", 0, `,"errorDeclaration":{"declarationTime":"2020-01-02T00:00:00Z"}`)
+	requireHoldingsDuringChange(t, cluster, expireHandOver(cluster), "ListIndexedKeys", func(v *view.View) *view.View {
+		testutil.Must(v.Get(t.Context(), "nl/rtm", nil, cluster.Log.Admin.EraseEvent("pallet", position, 0)))
+		return v
+	}, "container")
+}
+
+func TestHoldingsKeepKeyThatReturnsBeforeAnotherViewAnswers(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	otherLog, logClient := expireHandOver(cluster), cluster.NewClient(cluster.Country.AdminSigner)
+	cluster.Log.Admin.EraseEvent("container", cluster.Log.Admin.AppendEvent("customs_release", "container", `{}`), 0)
+	requireHoldingsDuringChange(t, cluster, otherLog, "ListIndexedKeys", func(*view.View) *view.View {
+		position := cluster.Log.Admin.AppendEvent("scanned", "container", `{}`)
+		v := testutil.Must(view.Open(t.Context(), logClient, custody.NewDefinition(), []entry.ShardName{"nl/rtm"}, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+		t.Cleanup(func() { _ = v.Close() })
+		testutil.Must(v.Get(t.Context(), "nl/rtm", nil, position))
+		return v
+	}, "container")
 }

@@ -230,7 +230,7 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 	}
 	// Another row can have a later hand-over of a candidate, or the contents of one that is a container.
 	merger := new(custody.Merger)
-	err = r.loadCandidates(ctx, merger, candidates)
+	err = r.loadCandidates(ctx, merger, party, candidates)
 	if err == nil {
 		err = r.completeAnswers(ctx, merger, true, func() { holdings.Keys = merger.ListHeldKeys(party) })
 	}
