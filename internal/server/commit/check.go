@@ -67,7 +67,8 @@ func isFromIssuerOf(state *verifier.Verifier, grant, used *verifier.Grant) bool 
 	hasPresentKeySigned := renewer.GetAssignedAt() < grant.Position
 	return grant.Parent == entry.RootGrant || slices.ContainsFunc(used.Issuers, func(issuer entry.Issuer) bool {
 		ancestor, _ := state.GetGrant(issuer.Grant)
-		return issuer.Grant == grant.Parent || hasPresentKeySigned && ancestor.PublicKey == renewer.PublicKey
+		renewsAncestor := renewer.Parent == ancestor.Parent && renewer.Subject == ancestor.Subject
+		return issuer.Grant == grant.Parent || (hasPresentKeySigned || renewsAncestor) && ancestor.PublicKey == renewer.PublicKey
 	})
 }
 

@@ -32,6 +32,12 @@ func TestRenewalOfADisputedGrantDependsOnItsSigner(t *testing.T) {
 	}{
 		"the issuer's ancestor":     {func(log *logtest.Log, _ *logtest.Writer) { log.Admin.Delegate(renewal) }, true},
 		"the issuer's second grant": {func(log *logtest.Log, _ *logtest.Writer) { addBroker(log, "broker").Delegate(renewal) }, true},
+		"the issuer's second grant, before a rotation of both": {func(log *logtest.Log, broker *logtest.Writer) {
+			second, signer := addBroker(log, "broker"), entry.GenerateSigner()
+			second.Delegate(renewal)
+			broker.Rotate(broker, signer)
+			second.Rotate(second, signer)
+		}, true},
 		"a stranger who then rotates to the issuer's key": {func(log *logtest.Log, broker *logtest.Writer) {
 			stranger := addBroker(log, "stranger")
 			stranger.Delegate(renewal)
