@@ -72,11 +72,12 @@ func (q *Query) findAccepted(history History) ([]bool, error) {
 	}
 	isAccepted, mayContinueSubject := make([]bool, len(held)), used.isLatestKnown
 	for i, candidate := range held {
+		hasKnownAssigner := slices.ContainsFunc(used.tenures, candidate.isTrustedBy)
 		if q.allowsEntries(q.held[i]) {
 			isAccepted[i] = used.acceptsTenure(candidate)
-			mayContinueSubject = mayContinueSubject && !isAccepted[i] && !used.hasSubjectAssigner(candidate)
+			mayContinueSubject = mayContinueSubject && !hasKnownAssigner
 		} else {
-			isAccepted[i] = slices.ContainsFunc(used.tenures, candidate.isTrustedBy)
+			isAccepted[i] = hasKnownAssigner
 		}
 	}
 	// Another issuer may continue a subject whose grants have ended without a renewal, as when a scanner changes brokers.

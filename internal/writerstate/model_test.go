@@ -53,6 +53,8 @@ type modelGrant struct {
 	// isInitial reports that the key had not used subject at the assignment, and liveGrants are those that it then held.
 	isInitial  bool
 	liveGrants []*modelGrant
+	// earlierUses has the grant of each entry before the assignment.
+	earlierUses []*modelGrant
 }
 
 func (g *modelGrant) trustsSigner(other *modelGrant) bool {
@@ -78,6 +80,22 @@ func (m *acceptanceModel) hasChosenSigner(grant *modelGrant, subject string, end
 	})
 }
 
+func (m *acceptanceModel) listRenewableUses(grant *modelGrant) []*modelGrant {
+	for _, previous := range slices.Backward(m.uses) {
+		if !slices.Contains(grant.earlierUses, previous) {
+			continue
+		}
+		uses := m.uses[slices.Index(m.uses, previous):]
+		if slices.ContainsFunc(uses, func(used *modelGrant) bool {
+			return used.subject == m.latest.subject && slices.Contains(grant.earlierUses, used)
+		}) {
+			return uses
+		}
+		break
+	}
+	return m.uses[slices.Index(m.uses, m.latest):]
+}
+
 func (m *acceptanceModel) isTrusted(grant *modelGrant) bool {
 	isSubjectCurrent, isSubjectIssuer := false, false
 	for _, used := range m.grants {
@@ -86,7 +104,7 @@ func (m *acceptanceModel) isTrusted(grant *modelGrant) bool {
 		}
 		isCurrent := used == m.latest || slices.Contains(grant.liveGrants, used) || slices.Index(m.grants, used) >= slices.Index(m.grants, grant)
 		if used.subject == grant.subject {
-			isCurrent = isCurrent || slices.Contains(m.uses[slices.Index(m.uses, m.latest):], used)
+			isCurrent = isCurrent || slices.Contains(m.listRenewableUses(grant), used)
 			isSubjectCurrent, isSubjectIssuer = isSubjectCurrent || isCurrent, isSubjectIssuer || used.trustsSigner(grant)
 		} else if isCurrent && used.trustsSigner(grant) && m.hasChosenSigner(grant, used.subject, len(m.grants)) {
 			return true
@@ -101,7 +119,7 @@ func (m *acceptanceModel) listLiveGrants() []*modelGrant {
 
 func (m *acceptanceModel) listAcceptedGrants() (positions []uint64) {
 	hasTrustedGrant := slices.ContainsFunc(m.listLiveGrants(), func(grant *modelGrant) bool {
-		return m.isTrusted(grant) || slices.ContainsFunc(m.uses, func(used *modelGrant) bool { return used.subject == grant.subject && used.trustsSigner(grant) })
+		return slices.ContainsFunc(m.uses, func(used *modelGrant) bool { return used.trustsSigner(grant) })
 	})
 	for _, grant := range m.listLiveGrants() {
 		if m.isTrusted(grant) || (!hasTrustedGrant && grant.subject == m.latest.subject) {
@@ -132,7 +150,7 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 			case operation == "checkpoint":
 				log.AppendCheckpoint()
 			case operation == "issue" || operation == "rotate in":
-				grant = &modelGrant{issuer: issuer, signer: issuer, subject: fmt.Sprint("company-", random.IntN(3)), hasExpiry: random.IntN(2) == 0, liveGrants: liveGrants}
+				grant = &modelGrant{issuer: issuer, signer: issuer, subject: fmt.Sprint("company-", random.IntN(3)), hasExpiry: random.IntN(2) == 0, liveGrants: liveGrants, earlierUses: model.uses}
 				grant.isInitial = !slices.ContainsFunc(model.grants, func(other *modelGrant) bool { return other.isUsed && other.subject == grant.subject })
 				holder := key
 				if operation == "rotate in" {

@@ -98,3 +98,40 @@ func TestStrangersPrunedGrantsBlockNoChangeOfSubject(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, fmt.Sprintf("grant %d (subject", renamed), err)
 }
+
+func TestBrokersChangeOfSubjectExcludesAStrangersGrant(t *testing.T) {
+	f := startFixture(t)
+	for _, issuer := range []string{"former", "present", "stranger"} {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+	}
+	f.useAndPruneGrant("former", "gate-1")
+	f.useAndPruneGrant("present", "gate-1")
+	f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "gate-1")
+	renamed := f.issueGrant("present", "nl", "scanner", "append", "--subject", "gate-2")
+	f.requireRefusal(fmt.Sprintf("grant %d (subject", renamed), "scanner", "append", "nl")
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renamed)).RequireExitCode(t, 0)
+	f.requireGrantUsed("scanner", renamed)
+}
+
+func TestUseOfOneLateRenewalKeepsTheOtherAccepted(t *testing.T) {
+	f := startFixture(t)
+	issuers := []string{"terminal", "customs"}
+	var grants []uint64
+	for _, issuer := range issuers {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+		position := f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer)
+		f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(position)).RequireExitCode(t, 0)
+		grants = append(grants, position)
+	}
+	appendBothTypes := func() {
+		for _, issuer := range issuers {
+			f.MustRun(fmt.Sprintf("{\"key\":\"box\",\"type\":%q}\n", issuer), "append", "nl", "--key-file", f.getKeyPath("scanner"))
+		}
+	}
+	appendBothTypes()
+	for index, issuer := range issuers {
+		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(grants[index]))
+		f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer)
+	}
+	appendBothTypes()
+}
