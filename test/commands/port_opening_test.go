@@ -255,3 +255,14 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 	}
 	testutil.Must(writer.AppendIf(ctx, sum, release))
 }
+
+func TestConditionFromGetCountsAnErasedEventOfTheCountryShard(t *testing.T) {
+	t.Parallel()
+	cluster, _ := openPortAfterHold(t)
+	cluster.MustRun("", "erase", "nl", "--key", "box")
+	cluster.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/ams")
+	answer := harness.DecodeLine[struct {
+		IfLastPosition uint64 `json:"if_last_position"`
+	}](t, cluster.MustRun("", "get", "nl/ams", "box"))
+	cluster.MustRun(formatRelease(answer.IfLastPosition), "append", "nl/ams")
+}

@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"math"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
@@ -44,7 +42,7 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	if err != nil || len(shards) == 1 {
 		return lastPosition, err
 	}
-	countryPosition, err := findLastEvent(ctx, logClient, shards[1], client.Query{Key: key})
+	countryPosition, err := lastevent.FindLastEvent(ctx, logClient, shards[1], client.Query{Key: key})
 	if err != nil || countryPosition == 0 {
 		return lastPosition, err
 	}
@@ -52,12 +50,12 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	// both judged those, they could refuse every position.
 	if lastPosition >= countryPosition {
 		expected := lastPosition - countryPosition
-		listed, err := findLastListedEvent(ctx, logClient, port, client.Query{Key: key, From: expected})
+		listed, err := lastevent.FindLastListedEvent(ctx, logClient, port, client.Query{Key: key, From: expected})
 		if err != nil || listed <= expected {
 			return expected, err
 		}
 	}
-	portPosition, err := findLastEvent(ctx, logClient, port, client.Query{Key: key})
+	portPosition, err := lastevent.FindLastEvent(ctx, logClient, port, client.Query{Key: key})
 	if err != nil {
 		return 0, err
 	}
@@ -65,71 +63,4 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 		countryPosition, shards[1], portPosition, port, lastPosition)
 	failure.LastPosition = countryPosition + portPosition
 	return 0, failure
-}
-
-// findLastEvent returns the position of the last entry with an event of any spelling of query.Key, or 0. It reads
-// only position lists, which need no object store.
-func findLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
-	listed, err := findLastListedEvent(ctx, logClient, shard, query)
-	if err != nil {
-		return 0, err
-	}
-	var positions []uint64
-	for unlisted, err := range logClient.FindUnlistedPositions(ctx, shard, []string{string(query.Key)}, query) {
-		if err != nil {
-			return 0, err
-		}
-		positions = append(positions, unlisted...)
-	}
-	slices.Sort(positions)
-	unlisted, err := selectLastEvent(ctx, logClient, shard, positions)
-	return max(listed, unlisted), err
-}
-
-// findLastListedEvent is findLastEvent for the spellings of epcis.ListSpellings, on which all replicas agree.
-func findLastListedEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
-	if spellings := epcis.ListSpellings(string(query.Key)); len(spellings) > 1 {
-		query.Key = nil
-		for _, spelling := range spellings {
-			query.Keys = append(query.Keys, []byte(spelling))
-		}
-	}
-	positions, err := listPositions(ctx, logClient, shard, query, math.MaxUint64)
-	if err != nil {
-		return 0, err
-	}
-	return selectLastEvent(ctx, logClient, shard, positions)
-}
-
-// listPositions returns the matches of query up to at least lastPosition. An old query.To would need the object store for its tree's root.
-func listPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query, lastPosition uint64) (positions []uint64, _ error) {
-	for list, err := range logClient.FindPositions(ctx, shard, query) {
-		if err != nil {
-			return nil, err
-		}
-		if positions = append(positions, list.Positions...); list.LastPosition >= lastPosition {
-			break
-		}
-	}
-	return positions, nil
-}
-
-// selectLastEvent returns the last of positions, which ascend, that is not a tombstone, or 0. It searches ranges
-// of growing length, because the whole range can have very many tombstones of other keys.
-func selectLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, positions []uint64) (uint64, error) {
-	const growthFactor = 16
-	for count := 1; len(positions) > 0; count *= growthFactor {
-		startIndex := max(len(positions)-count, 0)
-		tombstones, err := listPositions(ctx, logClient, shard, client.Query{Kind: entry.KindTombstone, From: positions[startIndex]}, positions[len(positions)-1])
-		if err != nil {
-			return 0, err
-		}
-		for _, position := range slices.Backward(positions[startIndex:]) {
-			if _, isTombstone := slices.BinarySearch(tombstones, position); !isTombstone {
-				return position, nil
-			}
-		}
-		positions = positions[:startIndex]
-	}
-	return 0, nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -21,7 +22,7 @@ func TestFindLastEventNeedsNoRequestForEachTombstone(t *testing.T) {
 	}
 	var requestCount atomic.Int32
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotFirstResponseByte: func() { requestCount.Add(1) }})
-	actual := testutil.Must(findLastEvent(ctx, cluster.NewClient(log.Admin.Signers[0]), "nl", client.Query{Key: []byte("box")}))
+	actual := testutil.Must(lastevent.FindLastEvent(ctx, cluster.NewClient(log.Admin.Signers[0]), "nl", client.Query{Key: []byte("box")}))
 	if actual != positions[99] || requestCount.Load() > 20 {
 		t.Errorf("%d requests gave position %d, expected at most 20 and position %d", requestCount.Load(), actual, positions[99])
 	}

@@ -4,25 +4,48 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
 )
 
 // GetCondition returns the sum of the key's last positions in the shards of shipment, which must be the latest result
 // of GetShipment. For a port and its predecessor, that is the condition that the answer is still current.
 func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody.Shipment) (sum uint64, _ error) {
-	if !slices.ContainsFunc(shipment.Rows, func(row custody.RowAddress) bool { return row.Shard != shipment.Shard }) {
-		return shipment.LastPosition, nil
-	}
-	results, err := r.readRows(ctx, []string{key}, false, false)
+	positions, err := r.findRowPositions(ctx, key, shipment)
 	if err != nil {
 		return 0, err
 	}
-	for _, rows := range results {
-		lastPosition, err := rows.FindLastPosition(key)
-		if err != nil {
-			return 0, err
+	for _, query := range r.Queries {
+		position := positions[query.Shard]
+		if slices.Contains(r.Predecessors, query.Shard) {
+			// Rows lack erased and expired events. If the lookup fails, the answer is still valid, and a sum
+			// that is too low is refused with the actual one.
+			last, err := lastevent.FindLastEvent(ctx, r.Views.Log, query.Shard, client.Query{Key: []byte(key), From: position})
+			if err == nil && last <= query.MinPosition {
+				position = max(position, last)
+			}
 		}
-		sum += lastPosition
+		sum += position
 	}
 	return sum, nil
+}
+
+// findRowPositions returns, by shard, the last position in the rows of key.
+func (r *Reader) findRowPositions(ctx context.Context, key string, shipment *custody.Shipment) (map[entry.ShardName]uint64, error) {
+	if !slices.ContainsFunc(shipment.Rows, func(row custody.RowAddress) bool { return row.Shard != shipment.Shard }) {
+		return map[entry.ShardName]uint64{shipment.Shard: shipment.LastPosition}, nil
+	}
+	results, err := r.readRows(ctx, []string{key}, false, false)
+	if err != nil {
+		return nil, err
+	}
+	positions := map[entry.ShardName]uint64{}
+	for _, rows := range results {
+		if positions[rows.Shard], err = rows.FindLastPosition(key); err != nil {
+			return nil, err
+		}
+	}
+	return positions, nil
 }
