@@ -141,7 +141,8 @@ export class Country {
           return result;
         } catch (error) {
           if (!(error instanceof ChainlogError)) throw error;
-          if (FAULTY_SOURCE_CODES.has(error.code)) {
+          // During an upgrade, another replica may support the call.
+          if (FAULTY_SOURCE_CODES.has(error.code) || error.code === "unsupported_version") {
             faultyNodes.add(node.name);
             integrityError = error;
           } else if (!TRANSIENT_CODES.has(error.code)) throw error;

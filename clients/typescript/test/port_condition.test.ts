@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { Endpoint } from "../src/transport.js";
 import { Cluster, getReceipt, SHARD } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -22,4 +23,24 @@ test("a condition on a port covers its earlier events in the country's shard", a
   getReceipt(await writer.appendEvents(createEvents("customs_release"), { ifLastPosition: hold.position }));
   // This port is older than the country's shard.
   getReceipt(await client.createWriter(SHARD).appendEvents(createEvents("claimed"), { ifLastPosition: 0n }));
+});
+
+test("a condition on a port skips replicas that do not resolve sums", async (context) => {
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  const earlierEndpoints = new Set<Endpoint>();
+  let earlierCount = 2;
+  async function callEarlierVersion(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+    const response = await callMethod.apply(this, call);
+    if (call[0] !== "ConditionService/ResolveCondition") return response;
+    if (earlierEndpoints.size < earlierCount) earlierEndpoints.add(this);
+    return earlierEndpoints.has(this) ? { ...response, supportsSum: false } : response;
+  }
+  context.mock.method(Endpoint.prototype, "callMethod", callEarlierVersion);
+  const writer = cluster.createClient().createWriter("nl/ams");
+  const claimKey = (key: string) =>
+    writer.appendEvents([{ type: "claimed", key, payload: "null" }], { ifLastPosition: 0n });
+  getReceipt(await claimKey("drum"));
+  earlierCount = Infinity;
+  const result = await claimKey("crate");
+  assert.equal(result.outcome === "refused" && result.error.code, "unsupported_version");
 });
