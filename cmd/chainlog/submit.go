@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -66,13 +65,11 @@ func checkProposedAttesters(ctx context.Context, logClient *client.Client, entri
 		if grant == nil || !grant.Permissions.Contains(entry.PermissionAttest) || grant.CanDelegate() {
 			continue
 		}
-		held, err := logClient.ListGrants(ctx, proposed.Shard, grant.PublicKey)
+		isUsed, err := logClient.IsSequenceUsed(ctx, proposed)
 		if operator.IgnoreReadRefusal(err) != nil {
 			return err
 		}
-		if !slices.ContainsFunc(held, func(other client.HeldGrant) bool {
-			return other.Parent == proposed.Entry.Grant && reflect.DeepEqual(other.Grant, *grant)
-		}) {
+		if !isUsed {
 			grantsByShard[proposed.Shard] = append(grantsByShard[proposed.Shard], client.GrantRequest{Grant: *grant})
 		}
 	}
