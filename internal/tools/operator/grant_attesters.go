@@ -84,7 +84,7 @@ func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entr
 	if err != nil {
 		return IgnoreReadRefusal(err)
 	}
-	shards, err := logClient.AddPredecessors(ctx, []entry.ShardName{shard})
+	shards, err := listRotationShards(ctx, logClient, shard, isRequested)
 	if err != nil {
 		return err
 	}
@@ -115,6 +115,22 @@ func CheckNewAttesters(ctx context.Context, logClient *client.Client, shard entr
 		}
 	}
 	return nil
+}
+
+// listRotationShards returns shard, and its predecessor unless all of keys already attest in shard.
+// Their renewal adds no attester, so it must not need another shard's majority.
+func listRotationShards(ctx context.Context, logClient *client.Client, shard entry.ShardName, keys map[entry.PublicKey]bool) ([]entry.ShardName, error) {
+	shards, err := logClient.AddPredecessors(ctx, []entry.ShardName{shard})
+	if err != nil || len(shards) == 1 {
+		return shards, err
+	}
+	for key := range keys {
+		held, err := logClient.ListGrants(ctx, shard, key)
+		if err != nil || !slices.ContainsFunc(held, func(grant client.HeldGrant) bool { return isAttester(&grant.Grant) }) {
+			return shards, err
+		}
+	}
+	return shards[:1], nil
 }
 
 // IgnoreReadRefusal returns err, or nil if it says that the key or its address may not read records.
