@@ -135,3 +135,29 @@ func TestUseOfOneLateRenewalKeepsTheOtherAccepted(t *testing.T) {
 	}
 	appendBothTypes()
 }
+
+func TestLateRenewalIsAcceptedAfterTheUseOfAnother(t *testing.T) {
+	f := startFixture(t)
+	var grants []uint64
+	for _, issuer := range []string{"terminal", "customs"} {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+		position := f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer)
+		f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(position)).RequireExitCode(t, 0)
+		grants = append(grants, position)
+	}
+	appendEvent := func(eventType string) harness.Result {
+		return f.Run(fmt.Sprintf(`{"key":"box","type":%q}`, eventType), "append", "nl", "--key-file", f.getKeyPath("scanner"))
+	}
+	appendEvent("terminal").RequireExitCode(t, 0)
+	for _, position := range grants {
+		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
+	}
+	f.issueGrant("terminal", "nl", "scanner", "append", "--subject", "terminal", "--types", "terminal")
+	appendEvent("terminal").RequireExitCode(t, 0)
+	f.issueGrant("customs", "nl", "scanner", "append", "--subject", "customs", "--types", "customs")
+	var err error
+	if result := appendEvent("customs"); result.ExitCode != 0 {
+		err = errors.New(result.Stdout)
+	}
+	testutil.ExpectFailure(t, "type_not_allowed", err)
+}
