@@ -144,14 +144,14 @@ func (a *attester) publishQueued() {
 		pending := a.queue[0]
 		a.queue = slices.Delete(a.queue, 0, 1)
 		a.mutex.Unlock()
-		// A failed snapshot is retried until a later checkpoint replaces it, or its rows are gone.
+		// A failed snapshot is retried until a later checkpoint replaces it, or its rows are gone or unavailable.
 		for backoff := viewsource.NewBackoff(); ; wait.Sleep(a.ctx, backoff.GetNextDelay(nil)) {
 			err := a.publishSnapshot(pending)
 			if a.wasPreempted = errors.Is(err, errPreempted); err == nil || a.wasPreempted || errors.Is(err, errSnapshotObsolete) || a.ctx.Err() != nil {
 				break
 			}
 			a.shard.logger.Warn("snapshot not published", "checkpoint", pending.manifest.Checkpoint, "error", err)
-			if a.getQueueLength() != 0 || errors.Is(err, rowstore.ErrPageReleased) {
+			if a.getQueueLength() != 0 || errors.Is(err, rowstore.ErrPageReleased) || errors.Is(err, errHistoryUnavailable) {
 				break
 			}
 		}

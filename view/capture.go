@@ -1,8 +1,10 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -44,17 +46,23 @@ func (s *shardView) captureSnapshot(record *client.Record) *pendingSnapshot {
 // errSnapshotObsolete reports that a snapshot with rebuilds was superseded, or that a tombstone after its checkpoint has erased one of their events.
 var errSnapshotObsolete = errors.New("the snapshot became obsolete before its pending rows were rebuilt")
 
+// errHistoryUnavailable ends a snapshot, because its capture would save every changed and erased row during an outage.
+var errHistoryUnavailable = errors.New("the history of a pending row is unavailable")
+
 // rebuildRows computes the pending rows as of the checkpoint. It must succeed before readPage is called.
 func (p *pendingSnapshot) rebuildRows() error {
 	if len(p.rebuilds) == 0 {
 		return nil
 	}
-	group, ctx := errgroup.WithContext(p.superseded)
+	ctx, cancel := context.WithCancelCause(p.superseded)
+	defer cancel(nil)
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRebuilds)
 	for _, rebuild := range p.rebuilds {
+		rebuild.onUnavailable = func(err error) { cancel(fmt.Errorf("%w: %w", errHistoryUnavailable, err)) }
 		group.Go(func() error {
 			if err := rebuild.fetchAndReduce(ctx); err != nil && p.superseded.Err() == nil {
-				return err
+				return cmp.Or(context.Cause(ctx), err)
 			} else if err != nil || len(rebuild.laterStubs) != 0 {
 				return errSnapshotObsolete
 			}

@@ -99,6 +99,8 @@ type rowRebuild struct {
 	expected snapshot.Row
 	// erased holds the targets of the history's tombstones that are known so far.
 	erased map[eventAddress]bool
+	// onUnavailable, if not nil, receives the error of each read of the history that gets no answer. The source retries it.
+	onUnavailable func(error)
 
 	row snapshot.Row
 	// laterStubs maps the stubs that the history's tombstones do not explain to the positions that they cite.
@@ -149,6 +151,9 @@ func (r *rowRebuild) reduceHistory(history viewsource.History) (isComplete bool,
 	var found []eventAddress
 	for record, err := range history {
 		if err != nil {
+			if r.onUnavailable != nil && !entry.GetCode(err).IsIntegrityFailure() {
+				r.onUnavailable(err)
+			}
 			return false, err
 		}
 		if record.Entry.Kind == entry.KindTombstone {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -198,4 +199,31 @@ func (s *blockedHistorySource) ReadHistory(ctx context.Context, keyHash entry.Ke
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// unavailableHistorySource fails every read of a key history, and like a viewsource.Cluster returns only when ctx ends.
+type unavailableHistorySource struct{ viewsource.Source }
+
+func (unavailableHistorySource) ReadHistory(ctx context.Context, _ entry.KeyHash, _, _ uint64, consume func(viewsource.History) error) error {
+	_ = consume(func(yield func(*client.Record, error) bool) {
+		yield(nil, entry.Errorf(entry.CodeUnavailable, "the object store is down"))
+	})
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAttesterClosesCapturesWhoseHistoryIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		v := f.openView(unavailableHistorySource{f.newAttesterSource("attester")}, Options{Attest: true})
+		f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "e1"), 0)
+		for range 3 {
+			f.Log.AppendCheckpoint()
+			v.getAtHead("other")
+			synctest.Wait()
+		}
+		if captures := reflect.ValueOf(testutil.Must(v.getShard(t.Context(), f.Log.Name)).table.store).Elem().FieldByName("captures"); captures.Len() != 0 {
+			t.Errorf("%d captures still save changed and erased rows, expected none", captures.Len())
+		}
+	})
 }
