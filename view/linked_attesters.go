@@ -16,10 +16,9 @@ type attesterLinks struct {
 	// predecessors maps a grant to its first key, and to those from which attesters' grants were
 	// rotated to that key, directly or not, before it was issued. It may be a renewal of those grants.
 	predecessors map[uint64][]entry.PublicKey
-	// The rotations are those up to searchedTo, in order.
-	rotationsByKey   map[entry.PublicKey][]grantRotation
-	rotationsByGrant map[uint64][]grantRotation
-	searchedTo       uint64
+	// rotations are those up to searchedTo, in order.
+	rotations  []grantRotation
+	searchedTo uint64
 }
 
 type grantRotation struct {
@@ -34,10 +33,7 @@ func (l *attesterLinks) listKeys(grant uint64) []entry.PublicKey {
 
 func (l *attesterLinks) addGrant(ctx context.Context, source viewsource.Source, grant *entry.GrantState) error {
 	if l.held == nil {
-		*l = attesterLinks{
-			held: snapshot.HeldKeys{}, predecessors: map[uint64][]entry.PublicKey{},
-			rotationsByKey: map[entry.PublicKey][]grantRotation{}, rotationsByGrant: map[uint64][]grantRotation{},
-		}
+		l.held, l.predecessors = snapshot.HeldKeys{}, map[uint64][]entry.PublicKey{}
 	}
 	err := l.held.AddGrant(grant, func(positions []uint64) ([]entry.Record, error) { return source.GetRecords(ctx, positions) })
 	if err != nil || l.predecessors[grant.Position] != nil {
@@ -58,17 +54,16 @@ func (l *attesterLinks) readRotations(ctx context.Context, source viewsource.Sou
 	if to <= l.searchedTo {
 		return nil
 	}
-	records, err := source.FindRecords(ctx, entry.KindRotate, l.searchedTo+1, to)
-	if err != nil {
-		return err
-	}
-	for _, record := range records {
-		if rotation := (grantRotation{record.Position, record.Entry.Rotate.Grant, record.Entry.Rotate.PublicKey}); rotation.grant != entry.RootGrant {
-			l.rotationsByKey[rotation.newKey] = append(l.rotationsByKey[rotation.newKey], rotation)
-			l.rotationsByGrant[rotation.grant] = append(l.rotationsByGrant[rotation.grant], rotation)
+	rotations := l.rotations
+	for record, err := range source.StreamRecords(ctx, entry.KindRotate, l.searchedTo+1, to) {
+		if err != nil {
+			return err
+		}
+		if rotate := record.Entry.Rotate; rotate.Grant != entry.RootGrant {
+			rotations = append(rotations, grantRotation{record.Position, rotate.Grant, rotate.PublicKey})
 		}
 	}
-	l.searchedTo = to
+	l.rotations, l.searchedTo = rotations, to
 	return nil
 }
 
@@ -80,9 +75,12 @@ func (l *attesterLinks) findPredecessors(ctx context.Context, source viewsource.
 			continue
 		}
 		isFound[keys[0]] = true
-		for _, rotation := range l.rotationsByKey[keys[0]] {
+		for index, rotation := range l.rotations {
 			if rotation.position > position {
 				break
+			}
+			if rotation.newKey != keys[0] {
+				continue
 			}
 			if issued[rotation.grant] == nil {
 				records, err := source.GetRecords(ctx, []uint64{rotation.grant})
@@ -94,9 +92,12 @@ func (l *attesterLinks) findPredecessors(ctx context.Context, source viewsource.
 				}
 			}
 			if decoded := issued[rotation.grant]; decoded.Kind == entry.KindGrant && isLeafAttester(*decoded.NewGrant) {
-				previousKey, rotations := decoded.NewGrant.PublicKey, l.rotationsByGrant[rotation.grant]
-				if index := slices.Index(rotations, rotation); index != 0 {
-					previousKey = rotations[index-1].newKey
+				previousKey := decoded.NewGrant.PublicKey
+				for _, earlier := range slices.Backward(l.rotations[:index]) {
+					if earlier.grant == rotation.grant {
+						previousKey = earlier.newKey
+						break
+					}
 				}
 				keys = append(keys, previousKey)
 			}

@@ -1,12 +1,17 @@
 package view
 
 import (
+	"context"
 	"fmt"
+	"iter"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
 func TestGrantsThatAThirdOnesRotationLinksCountOnce(t *testing.T) {
@@ -54,4 +59,56 @@ func TestGrantsThatARotationInAnotherShardLinksCountOnce(t *testing.T) {
 		err = fmt.Errorf("the row has state %q", row.State)
 	}
 	testutil.ExpectFailure(t, `has state "forged"`, err)
+}
+
+// rotationCounter counts the rotations that a view receives in slices and in streams.
+type rotationCounter struct {
+	viewsource.Source
+	bufferedCount, streamedCount atomic.Int64
+}
+
+func (s *rotationCounter) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
+	records, err := s.Source.FindRecords(ctx, kind, from, to)
+	if kind == entry.KindRotate {
+		s.bufferedCount.Add(int64(len(records)))
+	}
+	return records, err
+}
+
+func (s *rotationCounter) StreamRecords(ctx context.Context, kind entry.Kind, from, to uint64) iter.Seq2[client.Record, error] {
+	return func(yield func(client.Record, error) bool) {
+		for record, err := range s.Source.StreamRecords(ctx, kind, from, to) {
+			if kind == entry.KindRotate {
+				s.streamedCount.Add(1)
+			}
+			if !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+// countRotationsAtStart restores a snapshot whose attesters' grants follow a rotation of a writer's grant.
+func countRotationsAtStart(t *testing.T) *rotationCounter {
+	f, _ := newRestoreFixture(t)
+	writer := f.Log.AddWriter("scanner", entry.PermissionAppend)
+	writer.Rotate(writer, logtest.NewSigner("rotated scanner"))
+	f.attestManifest(f.forgeSnapshot(), f.Log.AddWriter("first key", entry.PermissionAttest), f.Log.AddWriter("second key", entry.PermissionAttest))
+	source := &rotationCounter{Source: f.Source}
+	f.openView(source, Options{}).requireState("forged")
+	return source
+}
+
+func TestStartBuffersNoRecordsOfRotations(t *testing.T) {
+	if count := countRotationsAtStart(t).bufferedCount.Load(); count != 0 {
+		t.Errorf("the start buffered %d records of rotations, expected none", count)
+	}
+}
+
+func TestStartReadsNoRotationsOfWriters(t *testing.T) {
+	var err error
+	if count := countRotationsAtStart(t).streamedCount.Load(); count != 0 {
+		err = fmt.Errorf("the start read %d rotations", count)
+	}
+	testutil.ExpectFailure(t, "the start read 1 rotations", err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,13 +40,18 @@ func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClie
 // rotation can hide a link between two attesters.
 func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
 	var records []client.Record
-	for record, err := range c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to, AllowIncomplete: c.lacksMajority.Load()}) {
+	for record, err := range c.StreamRecords(ctx, kind, from, to) {
 		if err != nil {
 			return nil, err
 		}
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+// StreamRecords implements Source.
+func (c *Cluster) StreamRecords(ctx context.Context, kind entry.Kind, from, to uint64) iter.Seq2[client.Record, error] {
+	return c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to, AllowIncomplete: c.lacksMajority.Load()})
 }
 
 // FindPositions implements Source.
