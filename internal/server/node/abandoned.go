@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -83,11 +84,12 @@ func (n *Node) eraseAbandoned(ctx context.Context, hosted *hostedShard) (uint64,
 	if err != nil {
 		return 0, err
 	}
+	getCommonPosition := sync.OnceValue(func() uint64 { return n.findCommonPosition(ctx, hosted, min(position, head.Size), successors) })
 	if after == 0 {
-		after = n.findCommonPosition(ctx, hosted, min(position, head.Size), successors)
+		after = getCommonPosition()
 	}
 	if after < head.Size {
-		if err := n.applyForeignTombstones(ctx, logClient, hosted, client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}); err != nil {
+		if err := n.applyForeignTombstones(ctx, logClient, hosted, client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}, getCommonPosition); err != nil {
 			return 0, err
 		}
 	}
@@ -123,7 +125,8 @@ func (n *Node) findCommonPosition(ctx context.Context, hosted *hostedShard, maxP
 }
 
 // applyForeignTombstones erases from hosted what the tombstones of query name, except those of its own history.
-func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Client, hosted *hostedShard, query client.Query) error {
+// It fails if an event that they erase by position may have a copy at another position of hosted.
+func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Client, hosted *hostedShard, query client.Query, getCommonPosition func() uint64) error {
 	store, isUnapplied := hosted.GetStore(), map[entry.KeyHash]bool{}
 	keys, isRunning := hosted.ListUnappliedKeys()
 	if !isRunning {
@@ -134,12 +137,19 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 	}
 	var targets []entry.Target
 	var unappliedErr error
+	// The keys of events that are erased by a position after the common one.
+	erasedKeyHashes := map[entry.KeyHash]struct{}{}
 	eraseTargets := func() error {
 		if len(targets) == 0 {
 			return nil
 		}
 		if slices.ContainsFunc(targets, func(target entry.Target) bool { return isUnapplied[target.KeyHash] }) {
 			unappliedErr = errors.New("its write-ahead log has an uncommitted event of an erased key; replace its disk")
+		}
+		for _, target := range targets {
+			if target.Position != 0 && target.Position > getCommonPosition() {
+				erasedKeyHashes[target.KeyHash] = struct{}{}
+			}
 		}
 		defer hosted.reads.DropCachedPages()
 		err := errors.Join(n.snapshots.RemoveShard(hosted.GetName()), store.EraseAbandoned(ctx, targets))
@@ -160,6 +170,15 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 			return err
 		}
 	}
-	err := eraseTargets()
-	return errors.Join(err, unappliedErr)
+	if err := eraseTargets(); err != nil || unappliedErr != nil {
+		return errors.Join(err, unappliedErr)
+	}
+	for keyHash := range erasedKeyHashes {
+		if position, err := store.FindLocalBody(keyHash, getCommonPosition()); err != nil {
+			return err
+		} else if position != 0 {
+			return fmt.Errorf("its abandoned record %d has the key of an event that was erased by position, and may be a copy of it; erase that key or replace its disk", position)
+		}
+	}
+	return nil
 }

@@ -24,6 +24,31 @@ func (s *ShardStore) EraseAbandoned(ctx context.Context, targets []entry.Target)
 	return log.eraseBodies(ctx, &erasures, foreignTombstone, new(CompactionStats))
 }
 
+// FindLocalBody returns the first position above after of a local, accepted record that has the body of an event with keyHash, or 0.
+func (s *ShardStore) FindLocalBody(keyHash entry.KeyHash, after uint64) (uint64, error) {
+	for position := max(after, s.GetEvictedPosition()); position < s.GetPosition(); {
+		positions, err := s.FindKey(keyHash, position+1, s.GetPosition(), 1)
+		if err != nil || len(positions) == 0 {
+			return 0, err
+		}
+		position = positions[0]
+		record, err := s.GetRecord(position)
+		if err != nil {
+			return 0, err
+		}
+		decoded, err := entry.Decode(record.Data)
+		if err != nil {
+			return 0, err
+		}
+		for _, event := range decoded.Events {
+			if !event.IsStub() && entry.HashKey(s.id, event.Key) == keyHash {
+				return position, nil
+			}
+		}
+	}
+	return 0, nil
+}
+
 // recordForeignStubs sets HasForeignStubs, and returns the shard's only log.
 func (s *ShardStore) recordForeignStubs() (*recordLog, error) {
 	s.syncMutex.Lock()
