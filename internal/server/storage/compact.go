@@ -28,7 +28,7 @@ const (
 const (
 	maxWasteDivisor = 16
 	maxJournalBytes = 16 << 20
-	// lowSpaceJournalBytes replaces maxJournalBytes once a rewrite has found no space.
+	// lowSpaceJournalBytes replaces maxJournalBytes once a rewrite or a journal has found no space.
 	lowSpaceJournalBytes = 1 << 20
 )
 
@@ -163,7 +163,10 @@ func (c *compaction) compactSegment(ctx context.Context, positions []uint64) err
 		if err != nil || len(patches) == 0 {
 			return err
 		}
-		if err := c.log.commitJournal(journal{Position: source.first, Patches: patches}); err != nil {
+		if err := c.log.commitJournal(journal{Position: source.first, Patches: patches}); errors.Is(err, ErrNoSpace) && !errors.Is(err, ErrFailed) && !isSpaceLow {
+			isSpaceLow = true
+			continue
+		} else if err != nil {
 			return err
 		}
 		writtenBytes := countPatchBytes(patches)
