@@ -48,7 +48,7 @@ func (s *shardView) requestRecentSnapshot(ctx context.Context, start *startState
 	stallTimeout := max(minStallTimeout, time.Duration(length)*stallTimePerEntry)
 	ctx, cancel := context.WithTimeout(ctx, maxStallTimeoutCount*stallTimeout)
 	defer cancel()
-	checkpoint, err := s.obtainCheckpoint(ctx, head-max(minLength, maxLength), head)
+	checkpoint, err := s.obtainCheckpoint(ctx, head-max(minLength, maxLength), head, stallTimeout)
 	if err == nil {
 		s.logger.Info("waiting for a snapshot", "checkpoint", checkpoint.Position, "avoided_entry_count", length)
 		s.updateProgress(func(progress *Progress) {
@@ -75,7 +75,7 @@ func (s *shardView) findUsableOffer(ctx context.Context, minCheckpoint uint64) (
 
 // obtainCheckpoint returns the first checkpoint after position that gets a snapshot whatever the
 // view's size, so that views which start together choose the same. Without one, it requests one.
-func (s *shardView) obtainCheckpoint(ctx context.Context, position, head uint64) (*client.Record, error) {
+func (s *shardView) obtainCheckpoint(ctx context.Context, position, head uint64, requestTimeout time.Duration) (*client.Record, error) {
 	from := position - min(position, maxCheckpointDistance) + 1
 	for isRequested := false; ; isRequested = true {
 		checkpoints, err := s.source.FindRecords(ctx, entry.KindCheckpoint, from, head)
@@ -93,7 +93,11 @@ func (s *shardView) obtainCheckpoint(ctx context.Context, position, head uint64)
 		if isRequested {
 			return nil, errors.New("the requested checkpoint gets no snapshot")
 		}
-		if head, err = s.source.EnsureCheckpoint(ctx, max(position, previous.position)); err != nil {
+		// The source retries a refusal, such as that of the readers' budget, until the deadline.
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		head, err = s.source.EnsureCheckpoint(requestContext, max(position, previous.position))
+		cancel()
+		if err != nil {
 			return nil, fmt.Errorf("request a checkpoint: %w", err)
 		}
 	}

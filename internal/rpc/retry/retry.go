@@ -63,6 +63,10 @@ func SelectFailure(previous, latest *entry.Error) *entry.Error {
 	if previous != nil && RankFailure(previous) > RankFailure(latest) {
 		return previous
 	}
+	// A follower's answer does not explain why the leader refused.
+	if previous != nil && previous.Code == entry.CodeOverloaded && latest.Code == entry.CodeNotLeader {
+		return previous
+	}
 	return latest
 }
 
