@@ -13,7 +13,7 @@ import (
 // GetCondition returns the sum of the key's last positions in the shards of shipment, which must be the latest result
 // of GetShipment. For a port and its predecessor, that is the condition that the answer is still current.
 func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody.Shipment) (sum uint64, _ error) {
-	positions, err := r.findRowPositions(ctx, key, shipment)
+	positions, err := r.findRowPositions(key, shipment)
 	if err != nil {
 		return 0, err
 	}
@@ -32,17 +32,13 @@ func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody
 	return sum, nil
 }
 
-// findRowPositions returns, by shard, the last position in the rows of key.
-func (r *Reader) findRowPositions(ctx context.Context, key string, shipment *custody.Shipment) (map[entry.ShardName]uint64, error) {
+// findRowPositions returns, by shard, the last position in the rows of key that GetShipment has read.
+func (r *Reader) findRowPositions(key string, shipment *custody.Shipment) (_ map[entry.ShardName]uint64, err error) {
 	if !slices.ContainsFunc(shipment.Rows, func(row custody.RowAddress) bool { return row.Shard != shipment.Shard }) {
 		return map[entry.ShardName]uint64{shipment.Shard: shipment.LastPosition}, nil
 	}
-	results, err := r.readRows(ctx, []string{key}, false, false)
-	if err != nil {
-		return nil, err
-	}
 	positions := map[entry.ShardName]uint64{}
-	for _, rows := range results {
+	for _, rows := range r.answerRows {
 		if positions[rows.Shard], err = rows.FindLastPosition(key); err != nil {
 			return nil, err
 		}

@@ -38,6 +38,9 @@ type Reader struct {
 	Predecessors []entry.ShardName
 	// RequiresCurrentRows makes GetShipment merge only rows of a port and its predecessor that were current at one instant.
 	RequiresCurrentRows bool
+
+	// answerRows is the latest result of readPredecessorsLast.
+	answerRows []custody.StoredRows
 }
 
 // queryShards returns the result of read for each shard.
@@ -85,7 +88,8 @@ func (r *Reader) readPredecessorsLast(ctx context.Context, keys []string) ([]cus
 		needsValidation = !reflect.DeepEqual(latest, groups[isPredecessor])
 		groups[isPredecessor] = latest
 	}
-	return slices.Concat(groups[false], groups[true]), nil
+	r.answerRows = slices.Concat(groups[false], groups[true])
+	return r.answerRows, nil
 }
 
 // readShardGroup reads, at new positions, either the shards of Predecessors or the others.
