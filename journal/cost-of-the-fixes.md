@@ -24,3 +24,14 @@ The same method, with five runs each. No cost shows, and no run had an error or 
 | `--rate 40000 --writers 2000 --duration 8s` | Ack p50, ms | 6.7 (5.6 to 8.4) | 5.9 (4.7 to 6.6) |
 | | Ack p99, ms | 19.3 (12.9 to 31.7) | 14.2 (11.2 to 21.2) |
 | `--rate 10000 --writers 500 --views 24 --duration 8s` | Visible p99, ms | 16.9 (14.7 to 20.6) | 16.9 (16.2 to 20.8) |
+
+## The fixes of spellings, conditions and holdings
+
+The same method and loads as in the last table. No cost shows, and no run had an error or a violation. The load has no conditions, erasures or `holdings`.
+
+| Measure | Before, `174df3d` | After, `e4badf3` |
+|---|---|---|
+| Events/s | 277,727 (262,844 to 290,535) | 291,030 (277,911 to 300,320) |
+| Ack p50, ms | 4.7 (4.5 to 4.9) | 4.7 (4.6 to 4.8) |
+| Ack p99, ms | 11.2 (10.6 to 13.1) | 11.7 (10.6 to 14.2) |
+| Visible p99, ms | 14.1 (13.9 to 14.5) | 13.9 (13.6 to 15.2) |
