@@ -36,7 +36,7 @@ type Cluster struct {
 	// headPosition is the highest size of a head seen so far.
 	headPosition uint64
 
-	// lacksMajority is whether the last result of GetHeadPosition was unconfirmed.
+	// lacksMajority is whether the last result of GetHeadPosition was unconfirmed, or a search has found no majority since.
 	lacksMajority atomic.Bool
 
 	tombstonesOnce sync.Once

@@ -2,7 +2,9 @@ package viewsource
 
 import (
 	"testing"
+	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -27,5 +29,22 @@ func TestOnlyAConfirmedHeadProvesThatATombstoneIsAbsent(t *testing.T) {
 		if _, err := source.GetTombstone(t.Context(), cited); entry.GetCode(err) != entry.CodeInvalidStub {
 			t.Errorf("GetTombstone(%d) returned %v, expected code %s", cited, err, entry.CodeInvalidStub)
 		}
+	}
+}
+
+func TestSearchContinuesWithOneReplicaThatHasTheHistory(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	position := cluster.Log.AppendCheckpoint()
+	options := cluster.GetClientOptions(cluster.Country.AdminSigner)
+	options.Timeout = 5 * time.Second
+	logClient := testutil.Must(client.New(options))
+	t.Cleanup(logClient.Close)
+	source := &Cluster{Client: logClient, Shard: fakecluster.Shard, ShardID: cluster.Log.ID}
+	for _, node := range cluster.Nodes[1:] {
+		node.SetBehavior(fakecluster.Behavior{IsBackfilling: true})
+	}
+	records, err := source.FindRecords(t.Context(), entry.KindCheckpoint, 1, testutil.Must(source.GetHeadPosition(t.Context())))
+	if err != nil || len(records) != 1 || records[0].Position != position {
+		t.Errorf("FindRecords returned %d records and %v, expected the checkpoint at %d", len(records), err, position)
 	}
 }

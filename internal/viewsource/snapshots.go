@@ -35,7 +35,7 @@ func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClie
 	return transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL)
 }
 
-// FindRecords implements Source. The result is complete unless the shard has no majority: a view
+// FindRecords implements Source. The result is complete unless no majority can search the range: a view
 // must start then too, and an omitted attestation or checkpoint cannot change its rows. An omitted
 // rotation can hide a link between two attesters.
 func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
@@ -51,7 +51,22 @@ func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uin
 
 // StreamRecords implements Source.
 func (c *Cluster) StreamRecords(ctx context.Context, kind entry.Kind, from, to uint64) iter.Seq2[client.Record, error] {
-	return c.Client.FindRecords(ctx, c.Shard, client.Query{Kind: kind, From: from, To: to, AllowIncomplete: c.lacksMajority.Load()})
+	return func(yield func(client.Record, error) bool) {
+		query := client.Query{Kind: kind, From: from, To: to, AllowIncomplete: c.lacksMajority.Load()}
+		for record, err := range c.Client.FindRecords(ctx, c.Shard, query) {
+			// A replica that is still copying history confirms heads, but cannot search that history.
+			if entry.GetCode(err) == entry.CodeRangeUnavailable && !query.AllowIncomplete && ctx.Err() == nil {
+				c.lacksMajority.Store(true)
+				query.AllowIncomplete = true
+				c.Client.FindRecords(ctx, c.Shard, query)(yield)
+				return
+			}
+			if !yield(record, err) {
+				return
+			}
+			query.From = record.Position + 1
+		}
+	}
 }
 
 // FindPositions implements Source.

@@ -61,6 +61,8 @@ type Behavior struct {
 	MaxRegistryPosition uint64
 	// OmittedPositions are left out of searches, checkpoint lookups and lists of grants.
 	OmittedPositions []uint64
+	// IsBackfilling fails each FindPositions with CodeRangeUnavailable.
+	IsBackfilling bool
 	// LacksGrantHistory fails each GetWriterState without IgnoreAcceptance.
 	LacksGrantHistory bool
 	// HeadSigners replace the majority that signs the heads of every shard but the registry.

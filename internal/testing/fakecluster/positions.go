@@ -44,6 +44,9 @@ func (s *readService) FindPositions(ctx context.Context, request *connect.Reques
 	if err != nil {
 		return nil, err
 	}
+	if served.behavior.IsBackfilling {
+		return nil, entry.Errorf(entry.CodeRangeUnavailable, "node %s is still copying history", s.Name)
+	}
 	list := proof.PositionList{
 		ShardID: served.ID, TreeSize: query.GetToPosition(), Root: served.SignHead(query.GetToPosition()).Root,
 		Selector: newSelector(query.GetKeyHash(), query.GetKind()), FirstPosition: query.GetFromPosition(),
