@@ -194,6 +194,32 @@ func TestStoreIsSalvagedOnlyOnceAPeerHoldsAnIntactHistory(t *testing.T) {
 	c.checkReceipts(c.nodes, writer)
 }
 
+func TestStoreIsSalvagedOnceAMajorityOfPeersReturns(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	writer := c.writers[testShard]
+	testutil.RequireNoError(t, writer.appendEvents(3))
+	c.checkReceipts(c.nodes, writer)
+	leader, followers := c.findLeader()
+	getReplica := func() *hostedShard { return followers[0].running.shards.Load().byName[testShard] }
+	original := getReplica()
+	c.stopNodes(followers[1])
+	testutil.WaitUntil(t, "one peer is live", func() bool { return len(original.ListLivePeers()) == 1 })
+	storeRecordOfAnotherHistory(t, followers[0], writer)
+	// The entry commits, but gets no receipt, because the damaged replica signs no head for it.
+	signed := writer.signEntry(newEventEntry("key", "payload"))
+	followers[0].waitForStatus(t, "finds the damage", func(status *api.ShardStatus) bool {
+		if hasProblem(status.GetProblems(), "corrupt_data") {
+			return true
+		}
+		_, _ = sendEntries(leader, testShard, signed)
+		return false
+	})
+	c.startNodes(followers[1])
+	followers[0].waitForStatus(t, "salvages its store", func(status *api.ShardStatus) bool { return status != nil && getReplica() != original })
+	c.waitUntilReady()
+	c.checkReceipts(c.nodes, writer)
+}
+
 func TestRecordOfAnotherHistoryFromACatchUpStopsNoNode(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	writer := c.writers[testShard]

@@ -20,7 +20,7 @@ func (f *registryFollower) salvageShards(ctx context.Context) error {
 			f.logger.Warn("a recovery gives up the records from a damaged one on", "shard", hosted.GetName())
 		case !hosted.NeedsSalvage():
 			continue
-		case !f.hasCopyOnPeer(ctx, hosted):
+		case !hosted.HasPeerMajority(), !f.hasCopyOnPeer(ctx, hosted):
 			f.isSalvageDeferred = true
 			continue
 		default:

@@ -58,16 +58,18 @@ func (s *Runner) requestSalvage() {
 	s.env.RequestSalvage()
 }
 
-// NeedsSalvage reports whether the replica should be rebuilt with Salvage: its store is beyond
-// repair, and the other voters are a live majority without it.
-func (s *Runner) NeedsSalvage() bool {
+// NeedsSalvage reports whether the store is beyond repair, so that only Salvage can rebuild the replica.
+func (s *Runner) NeedsSalvage() bool { return s.needsSalvage.Load() }
+
+// HasPeerMajority reports whether the other voters are a live majority without this replica.
+func (s *Runner) HasPeerMajority() bool {
 	voters, liveCount := s.status.Load().Voters, 0
 	for _, node := range voters {
 		if node != s.env.Self && s.env.Monitor.GetPeer(node).IsAlive {
 			liveCount++
 		}
 	}
-	return s.needsSalvage.Load() && liveCount > len(voters)/2
+	return liveCount > len(voters)/2
 }
 
 // Salvage empties a stopped replica. When it is opened again it rejoins under a new Raft ID, and
