@@ -69,7 +69,7 @@ func newGetCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			reader, err := app.newReaderOfShards(command, named, covered)
+			reader, err := app.newReaderOfShards(command, named, covered, key)
 			if err != nil {
 				return err
 			}

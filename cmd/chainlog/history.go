@@ -38,7 +38,7 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				minPositions[index] = viewservice.Query{Shard: shard, MinPosition: minPosition}
 			}
 			if minPosition != 0 {
-				if err := app.assignMinPosition(ctx, minPositions, len(named)); err != nil {
+				if err := app.assignMinPosition(ctx, minPositions, len(named), key); err != nil {
 					return err
 				}
 			}

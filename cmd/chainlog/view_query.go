@@ -8,7 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
@@ -57,9 +59,9 @@ func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardNa
 
 // assignMinPosition handles a --min-position that may be from the receipt of a port, or of its predecessor,
 // which takes the events of writers that started before the port had a shard. It is in all queries, and
-// remains in those that can have issued it. It may also be the sum of two positions, from a failed condition.
+// remains in those that can have issued it. It may also be the sum from a failed condition on key, unless key is empty.
 // The first namedCount queries are not those of predecessors.
-func (app *application) assignMinPosition(ctx context.Context, queries []viewservice.Query, namedCount int) error {
+func (app *application) assignMinPosition(ctx context.Context, queries []viewservice.Query, namedCount int, key string) error {
 	for index := namedCount; index < len(queries); index++ {
 		predecessor := &queries[index]
 		head, err := app.logClient.GetConfirmedHead(ctx, predecessor.Shard, 0)
@@ -84,7 +86,18 @@ func (app *application) assignMinPosition(ctx context.Context, queries []viewser
 			}
 			// Without a confirmed head the position remains the port's, which its view may have reached.
 			portHead, isConfirmed, err := app.logClient.GetHead(ctx, port.Shard, 0)
-			if err == nil && isConfirmed && portHead.Size < port.MinPosition && port.MinPosition <= portHead.Size+head.Size {
+			if key == "" || err != nil || !isConfirmed || port.MinPosition <= portHead.Size {
+				continue
+			}
+			var sum uint64
+			for _, shard := range []entry.ShardName{port.Shard, predecessor.Shard} {
+				position, err := lastevent.FindLastEvent(ctx, app.logClient, shard, client.Query{Key: []byte(key)})
+				if err != nil {
+					return err
+				}
+				sum += position
+			}
+			if port.MinPosition <= min(sum, portHead.Size+head.Size) {
 				queries[portIndex].MinPosition, predecessor.MinPosition = portHead.Size, head.Size
 			}
 		}
@@ -110,11 +123,11 @@ func (app *application) newShipmentReader(command *cobra.Command, patterns strin
 	if err != nil {
 		return nil, err
 	}
-	return app.newReaderOfShards(command, named, covered)
+	return app.newReaderOfShards(command, named, covered, "")
 }
 
-// newReaderOfShards is newShipmentReader for the results of resolveReadShards.
-func (app *application) newReaderOfShards(command *cobra.Command, named, covered []entry.ShardName) (_ *shipments.Reader, err error) {
+// newReaderOfShards is newShipmentReader for the results of resolveReadShards. key is that of assignMinPosition.
+func (app *application) newReaderOfShards(command *cobra.Command, named, covered []entry.ShardName, key string) (_ *shipments.Reader, err error) {
 	reader := &shipments.Reader{Views: cmp.Or(app.sharedViewClient, app.newViewClient()), Queries: make([]viewservice.Query, len(covered))}
 	for index, shard := range covered {
 		if reader.Queries[index], err = app.newViewQuery(command, shard); err != nil {
@@ -130,7 +143,7 @@ func (app *application) newReaderOfShards(command *cobra.Command, named, covered
 	}
 	reader.RequiresCurrentRows = !command.Flags().Changed("min-position")
 	if command.Flags().Changed("min-position") && reader.Queries[0].MinPosition != 0 {
-		err = app.assignMinPosition(command.Context(), reader.Queries, len(named))
+		err = app.assignMinPosition(command.Context(), reader.Queries, len(named), key)
 	}
 	return reader, err
 }

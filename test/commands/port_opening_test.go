@@ -266,3 +266,14 @@ func TestConditionFromGetCountsAnErasedEventOfTheCountryShard(t *testing.T) {
 	}](t, cluster.MustRun("", "get", "nl/ams", "box"))
 	cluster.MustRun(formatRelease(answer.IfLastPosition), "append", "nl/ams")
 }
+
+func TestMinPositionBeyondBothHeadsAndTheKeysSumIsNotAnswered(t *testing.T) {
+	t.Parallel()
+	cluster, countryPosition := openPortAfterHold(t)
+	cluster.MustRun(harness.FormatEvents("other", 100), "append", "nl/ams")
+	for _, command := range []string{"get", "history", "holdings"} {
+		if result := cluster.Run("", command, "nl/ams", "box", "--min-position", fmt.Sprint(countryPosition+50), "--timeout", "2s"); result.ExitCode == 0 {
+			t.Errorf("expected a failure: %s", result)
+		}
+	}
+}
