@@ -49,3 +49,33 @@ func TestCompactNamesAFormerReplicaWithTheFirstCopyOfAResentEvent(t *testing.T) 
 		t.Error("the former replica holds MARKER-resent after the erasure of its key")
 	}
 }
+
+func TestErasureByPositionKeepsTheAbandonedEventAtThatPosition(t *testing.T) {
+	t.Parallel()
+	const eventCount = 40
+	f := startMoveFixture(t)
+	appendEvents := func(prefix string) []harness.ResultLine {
+		var input strings.Builder
+		for index := range eventCount {
+			fmt.Fprintf(&input, `{"key":"box","type":"scanned","payload":"%s-%d;"}`+"\n", prefix, index)
+		}
+		return harness.DecodeLines[harness.ResultLine](t, f.MustRun(input.String(), "append", "nl/rtm"))
+	}
+	abandoned := appendEvents("MARKER-abandoned")[eventCount/2]
+	f.loseSuccessors(t)
+	f.outgoing.Stop()
+	wipeNodes(t, f.lagging)
+	f.MustStart(f.current, f.lagging, f.incoming)
+	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
+	appendEvents("MARKER-recovered")
+	f.MustStart(f.outgoing)
+	f.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(abandoned.Position))
+	endpoint := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
+	harness.WaitUntil(t, "the former replica has applied the tombstone", func() bool {
+		_, err := transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
+		return err == nil || strings.Contains(err.Error(), "erased by position")
+	})
+	if !hasFileWithText(t, f.outgoing.DataDirectory, fmt.Sprintf("MARKER-abandoned-%d;", eventCount/2)) {
+		t.Errorf("the former replica erased its own event at position %d", abandoned.Position)
+	}
+}

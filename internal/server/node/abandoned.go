@@ -140,16 +140,19 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 	// The keys of events that are erased by a position after the common one.
 	erasedKeyHashes := map[entry.KeyHash]struct{}{}
 	eraseTargets := func() error {
-		if len(targets) == 0 {
-			return nil
-		}
 		if slices.ContainsFunc(targets, func(target entry.Target) bool { return isUnapplied[target.KeyHash] }) {
 			unappliedErr = errors.New("its write-ahead log has an uncommitted event of an erased key; replace its disk")
 		}
-		for _, target := range targets {
-			if target.Position != 0 && target.Position > getCommonPosition() {
+		// After the common position, a target's position selects another event on the abandoned history.
+		targets = slices.DeleteFunc(targets, func(target entry.Target) bool {
+			isAfterCommonPosition := target.Position != 0 && target.Position > getCommonPosition()
+			if isAfterCommonPosition {
 				erasedKeyHashes[target.KeyHash] = struct{}{}
 			}
+			return isAfterCommonPosition
+		})
+		if len(targets) == 0 {
+			return nil
 		}
 		defer hosted.reads.DropCachedPages()
 		err := errors.Join(n.snapshots.RemoveShard(hosted.GetName()), store.EraseAbandoned(ctx, targets))
