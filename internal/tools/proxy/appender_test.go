@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -56,4 +57,20 @@ func TestRepeatOfARefusedRequestIsNotUnknownInAnOutage(t *testing.T) {
 		cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
 		cancel()
 	}
+}
+
+func TestOnlyARequestThatIsBeingStoredWaitsForTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stored, other := newRequest("stored", Content{}), newRequest("other", Content{})
+		u := &uploader{outbox: testutil.Must(client.OpenOutbox(t.TempDir(), "nl/rtm")), storingBatch: []*request{stored}, stored: make(chan struct{})}
+		defer u.outbox.Close()
+		for _, pending := range []*request{stored, other} {
+			go func() { pending.result <- u.getUnansweredResult(pending, context.Canceled) }()
+		}
+		if synctest.Wait(); len(stored.result) != 0 || len(other.result) != 1 {
+			t.Errorf("during the sync, the requests have %d and %d results, expected 0 and 1", len(stored.result), len(other.result))
+		}
+		close(u.stored)
+		<-stored.result
+	})
 }

@@ -33,8 +33,11 @@ type uploader struct {
 	outbox    *client.Outbox
 	retention time.Duration
 	requests  chan *request
-	// enqueueMutex is held from the check of request.isAbandoned until the outbox shows the request.
-	enqueueMutex sync.Mutex
+
+	mutex sync.Mutex // guards the fields below, and is held while request.isAbandoned is checked
+	// storingBatch is the batch in Enqueue, after which stored is closed.
+	storingBatch []*request
+	stored       chan struct{}
 }
 
 // request has an ID that is the encoded idempotency key, followed by the SHA-256 of the content.
@@ -83,8 +86,12 @@ func (u *uploader) appendOnce(ctx context.Context, pending *request) client.Resu
 // getUnansweredResult returns the result of a request that cause has ended. It is unknown only if
 // this or an earlier attempt is queued or saved.
 func (u *uploader) getUnansweredResult(pending *request, cause error) client.Result {
-	u.enqueueMutex.Lock()
-	defer u.enqueueMutex.Unlock()
+	u.mutex.Lock()
+	batch, isStored := u.storingBatch, u.stored
+	u.mutex.Unlock()
+	if slices.ContainsFunc(batch, func(other *request) bool { return bytes.Equal(other.ID, pending.ID) }) {
+		<-isStored
+	}
 	if stored, err := u.outbox.GetResult(pending.ID); entry.GetCode(err) == entry.CodeNotFound || stored.Outcome == client.Refused {
 		return newUnqueuedRefusal(cause)
 	}
@@ -144,14 +151,20 @@ func (u *uploader) refuseReusedKeys(batch []*request) (accepted []*request) {
 }
 
 func (u *uploader) uploadBatch(ctx context.Context, batch []*request) {
-	u.enqueueMutex.Lock()
-	batch = u.refuseReusedKeys(slices.DeleteFunc(batch, func(pending *request) bool { return pending.isAbandoned.Load() }))
+	u.mutex.Lock()
+	batch = slices.DeleteFunc(batch, func(pending *request) bool { return pending.isAbandoned.Load() })
+	u.storingBatch, u.stored = batch, make(chan struct{})
+	u.mutex.Unlock()
+	batch = u.refuseReusedKeys(batch)
 	entries := make([]client.OutboxEntry, len(batch))
 	for index, pending := range batch {
 		entries[index] = pending.OutboxEntry
 	}
 	enqueueErr := u.outbox.Enqueue(entries...)
-	u.enqueueMutex.Unlock()
+	close(u.stored)
+	u.mutex.Lock()
+	u.storingBatch = nil
+	u.mutex.Unlock()
 	uploadErr := u.outbox.Upload(ctx, u.client, nil)
 	for _, pending := range batch {
 		stored, err := u.outbox.GetResult(pending.ID)
