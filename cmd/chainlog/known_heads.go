@@ -62,6 +62,10 @@ func loadHead(path string) (shard entry.ShardName, _ proof.Head, _ error) {
 	if err == nil {
 		shard, _, err = proof.ParseOrigin(file.Head.Origin)
 	}
+	// A damaged origin would pass for that of a lost shard.
+	if head := file.Head; err == nil && len(head.Signatures) > 0 && !slices.ContainsFunc(head.Signatures, func(line proof.Signature) bool { return line.Name == head.Origin }) {
+		err = entry.Errorf(entry.CodeInvalidHead, "no signature names the head's origin %s", head.Origin)
+	}
 	return shard, file.Head, err
 }
 

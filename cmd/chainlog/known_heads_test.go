@@ -5,8 +5,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 func TestKnownHeadsSkipAConsumersEvidence(t *testing.T) {
@@ -26,4 +28,12 @@ func TestKnownHeadsIncludeAHeadThatIsNamedLikeEvidence(t *testing.T) {
 	if heads := testutil.Must(loadKnownHeads([]string{directory})); len(heads["nl/rtm"]) != 2 {
 		t.Errorf("%d heads of nl/rtm were loaded, expected 2", len(heads["nl/rtm"]))
 	}
+}
+
+func TestHeadWithADamagedOriginIsInvalid(t *testing.T) {
+	head, path := logtest.NewLog(t).SignHead(1), filepath.Join(t.TempDir(), "head")
+	head.Origin = proof.FormatOrigin("nl/rtm", entry.Hash{1})
+	testutil.RequireNoError(t, os.WriteFile(path, head.Encode(), 0o600))
+	_, _, err := loadHead(path)
+	testutil.RequireCode(t, err, entry.CodeInvalidHead)
 }
