@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -97,6 +98,36 @@ func TestGetShowsAHoldThatMovesFromCountryShardToPortDuringTheRead(t *testing.T)
 		return err
 	})
 	result := cluster.MustRun("", "get", "NLAMS", "box", "--view", address)
+	if !harness.DecodeLine[custodyAnswer](t, result).State.CustomsHold {
+		t.Errorf("expected an open hold: %s", result)
+	}
+}
+
+func TestGetShowsAHoldThatMovesBetweenPortsDuringTheRead(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/ams", "nl/rtm", "nl/vli"}, ReplicaCount: 1, ViewCount: 1})
+	appendEvent := func(shard entry.ShardName, eventType string) (uint64, error) {
+		result := cluster.Client.AppendEntries(t.Context(), shard, entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{entry.NewEvent(eventType, []byte("box"), nil)}})[0]
+		return result.Receipt.Position, result.Err
+	}
+	testutil.Must(appendEvent("nl/rtm", "customs_hold.a"))
+	// At least one hold is open at every instant.
+	moveHold := sync.OnceValues(func() (uint64, error) {
+		if _, err := appendEvent("nl/ams", "customs_hold.b"); err != nil {
+			return 0, err
+		}
+		return appendEvent("nl/rtm", "customs_release.a")
+	})
+	// The row in nl/rtm changes during every read. The view lags in the other ports as far as the request allows.
+	address := startViewProxy(t, cluster, func(request *api.GetRowsRequest) (err error) {
+		if request.Query.Shard != "nl/rtm" || request.ExactPosition {
+			request.ExactPosition = true
+		} else if _, err = moveHold(); err == nil {
+			request.Query.MinPosition, err = appendEvent("nl/rtm", "gate_in")
+		}
+		return err
+	})
+	result := cluster.MustRun("", "get", "nl/*", "box", "--view", address)
 	if !harness.DecodeLine[custodyAnswer](t, result).State.CustomsHold {
 		t.Errorf("expected an open hold: %s", result)
 	}

@@ -36,7 +36,7 @@ type Reader struct {
 	// Predecessors are the shards of Queries that GetShipment reads last, from a head that it fetches after
 	// reading the others. So a condition on a port's event covers no earlier event that the answer lacks.
 	Predecessors []entry.ShardName
-	// RequiresCurrentRows makes GetShipment merge only rows of a port and its predecessor that were current at one instant.
+	// RequiresCurrentRows makes GetShipment merge only rows that were current at one instant.
 	RequiresCurrentRows bool
 
 	// answerRows is the latest result of readPredecessorsLast.
@@ -64,39 +64,71 @@ func (r *Reader) readRows(ctx context.Context, keys []string, listsChildren, has
 }
 
 // readPredecessorsLast is readRows at new positions, in the order that Reader.Predecessors requires.
-// With RequiresCurrentRows, it alternates between the predecessors and the other shards until the rows of
-// one group are unchanged. Those were then current during the intervening read of the other group.
 func (r *Reader) readPredecessorsLast(ctx context.Context, keys []string) ([]custody.StoredRows, error) {
 	groups := map[bool][]custody.StoredRows{}
 	for _, isPredecessor := range []bool{false, true} {
-		rows, err := r.readShardGroup(ctx, keys, isPredecessor, isPredecessor)
+		rows, err := r.readShardGroup(ctx, keys, func(shard entry.ShardName) bool { return slices.Contains(r.Predecessors, shard) == isPredecessor }, isPredecessor)
 		if err != nil {
 			return nil, err
 		}
 		groups[isPredecessor] = rows
 	}
-	needsValidation := r.RequiresCurrentRows && slices.ContainsFunc(groups[true], func(rows custody.StoredRows) bool { return len(rows.Rows) != 0 })
-	deadline := time.Now().Add(r.Views.Timeout)
-	for isPredecessor := false; needsValidation; isPredecessor = !isPredecessor {
-		if time.Now().After(deadline) {
-			return nil, entry.Errorf(entry.CodeNotReady, "the rows of key %q changed in both a port and its country's shard during every read for %s; try again", keys[0], r.Views.Timeout)
-		}
-		latest, err := r.readShardGroup(ctx, keys, isPredecessor, true)
-		if err != nil {
+	r.answerRows = slices.Concat(groups[false], groups[true])
+	hasRows := func(rows custody.StoredRows) bool { return len(rows.Rows) != 0 }
+	needsValidation := len(r.Queries) > 1 && slices.ContainsFunc(r.answerRows, hasRows)
+	if len(r.Queries) == 2 && len(r.Predecessors) == 1 {
+		// A predecessor without rows had none during the earlier read of its port either.
+		needsValidation = slices.ContainsFunc(groups[true], hasRows)
+	}
+	if r.RequiresCurrentRows && needsValidation {
+		if err := r.validateAnswerRows(ctx, keys); err != nil {
 			return nil, err
 		}
-		needsValidation = !reflect.DeepEqual(latest, groups[isPredecessor])
-		groups[isPredecessor] = latest
 	}
-	r.answerRows = slices.Concat(groups[false], groups[true])
 	return r.answerRows, nil
 }
 
-// readShardGroup reads, at new positions, either the shards of Predecessors or the others.
+// validateAnswerRows updates answerRows until they were all current at one instant. It alternates between one
+// shard and all others until the latter's rows are unchanged, and so were current during the intervening read.
+func (r *Reader) validateAnswerRows(ctx context.Context, keys []string) error {
+	// lastShard, unless empty, was read after all other shards.
+	var lastShard entry.ShardName
+	if len(r.Predecessors) == 1 {
+		lastShard = r.Predecessors[0]
+	}
+	updateRows := func(isLast bool) (changedShard entry.ShardName, _ error) {
+		latest, err := r.readShardGroup(ctx, keys, func(shard entry.ShardName) bool { return (shard == lastShard) == isLast }, true)
+		if err != nil {
+			return "", err
+		}
+		for _, rows := range latest {
+			index := slices.IndexFunc(r.answerRows, func(previous custody.StoredRows) bool { return previous.Shard == rows.Shard })
+			if rows.Shard != "" && !reflect.DeepEqual(rows, r.answerRows[index]) {
+				r.answerRows[index], changedShard = rows, rows.Shard
+			}
+		}
+		return changedShard, nil
+	}
+	for deadline := time.Now().Add(r.Views.Timeout); !time.Now().After(deadline); {
+		changedShard, err := updateRows(false)
+		if err != nil || changedShard == "" {
+			return err
+		}
+		// Of two shards, changedShard has just been read alone.
+		if lastShard = changedShard; len(r.Queries) > 2 {
+			if _, err := updateRows(true); err != nil {
+				return err
+			}
+		}
+	}
+	return entry.Errorf(entry.CodeNotReady, "the rows of key %q changed in several shards during every read for %s; try again", keys[0], r.Views.Timeout)
+}
+
+// readShardGroup reads, at new positions, the shards for which isSelected returns true.
 // With fetchesHeads, each position is at least that of a head that it fetches.
-func (r *Reader) readShardGroup(ctx context.Context, keys []string, isPredecessor, fetchesHeads bool) ([]custody.StoredRows, error) {
+func (r *Reader) readShardGroup(ctx context.Context, keys []string, isSelected func(entry.ShardName) bool, fetchesHeads bool) ([]custody.StoredRows, error) {
 	return queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
-		if slices.Contains(r.Predecessors, query.Shard) != isPredecessor {
+		if !isSelected(query.Shard) {
 			return custody.StoredRows{}, nil
 		}
 		if query.IsPinned = false; fetchesHeads {
