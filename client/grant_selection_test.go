@@ -140,3 +140,26 @@ type deadlineContext struct {
 }
 
 func (c deadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestRotationBackSavesNoUnknownEntryAfterALaterOne(t *testing.T) {
+	f := newFixture(t, 1)
+	writer, signer := f.newWriter(client.WriterOptions{}), f.scanner.Signers[0]
+	f.Log.AddWriter("scanner", entry.PermissionAppend)
+	f.requireSaved(writer, "first")
+	var delayed atomic.Pointer[[]byte]
+	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		if delayed.CompareAndSwap(nil, new(slices.Clone(data))) {
+			return newUnknownResult()
+		}
+		return handle(data)
+	})
+	f.Log.Admin.Rotate(f.scanner, logtest.NewSigner("other"))
+	requireEqual(t, "outcome", appendAll(t, writer, "delayed")[0].Outcome, client.Unknown)
+	f.requireSaved(writer, "later")
+	f.Log.Admin.Rotate(f.scanner, signer)
+	var err error
+	if result := f.Commit(f.Log, *delayed.Load()); result.Outcome == api.Outcome_OUTCOME_SAVED {
+		err = fmt.Errorf("the delayed entry is saved at position %d", result.Position)
+	}
+	testutil.ExpectFailure(t, "the delayed entry is saved", err)
+}
