@@ -93,6 +93,9 @@ func (app *application) recoverShard(ctx context.Context, countryOperator *opera
 		return nil
 	}
 	nodeName, err := countryOperator.RecoverShard(ctx, shard, options)
+	if nodeName != "" {
+		grants = app.reviewResumedGrants(ctx, countryOperator, shard, nodeName, grants)
+	}
 	if err == nil {
 		err = countryOperator.CheckKnownHeads(ctx, shard, options.KnownHeads)
 	}

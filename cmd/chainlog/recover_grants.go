@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -28,6 +29,30 @@ func (app *application) reviewGrants(ctx context.Context, countryOperator *opera
 	if err != nil || len(review.Grants) == 0 {
 		return []reviewedGrant{}, err
 	}
+	grants, text := formatGrantReview(review)
+	app.printNotice("%s may have lost the revocations, rotations and erasures after position %d. Review these grants, which are valid there, and repeat what is missing:%s",
+		shard, review.Position, text)
+	return grants, nil
+}
+
+// reviewResumedGrants returns the grants with which shard has resumed on nodeName, and names them unless they equal
+// earlierGrants. They can differ if the recovery has discarded applied records or adopted salvaged ones.
+func (app *application) reviewResumedGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, nodeName string, earlierGrants []reviewedGrant) []reviewedGrant {
+	review, err := countryOperator.ReviewNodeGrants(ctx, shard, nodeName)
+	if err != nil {
+		app.printNotice("%[1]s has resumed, but its grants to review may be incomplete; run 'chainlog grants %[1]s': %[2]v", shard, err)
+		return earlierGrants
+	}
+	grants, text := formatGrantReview(review)
+	if len(grants) == 0 || reflect.DeepEqual(grants, earlierGrants) {
+		return earlierGrants
+	}
+	app.printNotice("%s has resumed with these grants, which are valid at position %d and replace any earlier list. Review them, and repeat lost revocations, rotations and erasures:%s",
+		shard, review.Position, text)
+	return grants
+}
+
+func formatGrantReview(review operator.GrantReview) (grants []reviewedGrant, _ string) {
 	var text strings.Builder
 	for _, grant := range review.Grants {
 		grants = append(grants, reviewedGrant{grant.Position, grant.Subject, grant.PublicKey, grant.Roots, grant.Permissions.ListNames()})
@@ -37,7 +62,5 @@ func (app *application) reviewGrants(ctx context.Context, countryOperator *opera
 			fmt.Fprintf(&text, "\n  %d: %s", grant.Position, describeGrant(&grant.Grant))
 		}
 	}
-	app.printNotice("%s may have lost the revocations, rotations and erasures after position %d. Review these grants, which are valid there, and repeat what is missing:%s",
-		shard, review.Position, text.String())
-	return grants, nil
+	return grants, text.String()
 }

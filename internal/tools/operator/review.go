@@ -34,17 +34,25 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 	}
 	comparePositions := func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) }
 	best := slices.MaxFunc(o.selectAuthorizingCandidates(candidates), comparePositions)
+	if best.report != nil {
+		review, err = o.ReviewNodeGrants(ctx, name, best.Name)
+	}
 	if advanced := slices.MaxFunc(candidates, comparePositions); comparePositions(advanced, best) > 0 {
 		review.AdvancedNode = advanced.Name
 	}
-	service, err := getAdminService(ctx, o.Client, o.Country, best.Name)
-	if err != nil || best.report == nil {
+	return review, err
+}
+
+// ReviewNodeGrants returns the grants that are live at the position that the replica on nodeName has applied.
+func (o *Operator) ReviewNodeGrants(ctx context.Context, name entry.ShardName, nodeName string) (review GrantReview, _ error) {
+	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
+	if err != nil {
 		return review, err
 	}
 	for request := (&api.ListLiveGrantsRequest{Shard: string(name)}); ; {
 		response, err := service.ListLiveGrants(ctx, connect.NewRequest(request))
 		if err != nil {
-			return review, fmt.Errorf("list the grants of %s on %s: %w", name, best.Name, err)
+			return review, fmt.Errorf("list the grants of %s on %s: %w", name, nodeName, err)
 		}
 		if review.Position = response.Msg.Position; len(response.Msg.Grants) == 0 {
 			return review, nil
@@ -52,7 +60,7 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 		for _, encoded := range response.Msg.Grants {
 			grant, err := entry.DecodeGrantState(encoded)
 			if err != nil || grant.Position < request.FromPosition {
-				return review, entry.Errorf(entry.CodeInvalidState, "node %s listed an invalid grant of %s from position %d", best.Name, name, request.FromPosition)
+				return review, entry.Errorf(entry.CodeInvalidState, "node %s listed an invalid grant of %s from position %d", nodeName, name, request.FromPosition)
 			}
 			review.Grants, request.FromPosition = append(review.Grants, grant), grant.Position+1
 		}

@@ -1,0 +1,42 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestRecoverListsAGrantWhoseRevocationItDiscards(t *testing.T) {
+	t.Parallel()
+	for _, isSalvaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSalvaged=", isSalvaged), func(t *testing.T) {
+			t.Parallel()
+			const subject = "revoked-subject"
+			cluster := harness.StartCluster(t, devcluster.Options{})
+			_, publicKey := generateKey(t)
+			cluster.MustRun("", "grant", "nl/rtm", "--public-key", publicKey, "--subject", subject, "--allow", "append")
+			cluster.MustRun(damagedEvent, "append", "nl/rtm")
+			cluster.MustRun("", "revoke", "nl/rtm", "--public-key", publicKey)
+			damageLastReplica(t, cluster)
+			if isSalvaged {
+				damageStateFiles(t, cluster.Nodes[0])
+			}
+			cluster.MustStart(cluster.Nodes...)
+			waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=2", "nl/rtm")
+			dryRun := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", "nl/rtm=2", "--dry-run")
+			result := cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=2")
+			if !strings.Contains(result.Stdout, subject) || !strings.Contains(result.Stderr, subject) {
+				t.Errorf("expected %s in grants_to_review and on standard error: %s", subject, result)
+			}
+			var err error
+			if !strings.Contains(dryRun.Stdout, subject) {
+				err = fmt.Errorf("the dry run omits the grant: %s", dryRun)
+			}
+			testutil.ExpectFailure(t, "the dry run omits the grant", err)
+		})
+	}
+}
