@@ -68,6 +68,21 @@ func checkRecoveryThatLosesAnErasure(t *testing.T, appendEvents func(*testing.T,
 
 func TestRecoverRepairsTheLastCopyFromTheObjectStore(t *testing.T) {
 	t.Parallel()
+	checkRepairFromObjectStore(t, func(records []byte) []byte {
+		return bytes.ReplaceAll(records, []byte("MARKER-kept"), []byte("MARKER-KEPT"))
+	})
+}
+
+func TestRecoverRepairsAZeroedGenesisFromTheObjectStore(t *testing.T) {
+	t.Parallel()
+	checkRepairFromObjectStore(t, func(records []byte) []byte {
+		clear(records[:4096])
+		return records
+	})
+}
+
+func checkRepairFromObjectStore(t *testing.T, corruptRecords func([]byte) []byte) {
+	t.Helper()
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 << 30 }})
 	appendSegment(t, cluster)
 	survivor := cluster.Nodes[0]
@@ -78,7 +93,7 @@ func TestRecoverRepairsTheLastCopyFromTheObjectStore(t *testing.T) {
 	survivor.Stop()
 	testutil.RequireNoError(t, errors.Join(cluster.Nodes[1].Wipe(), cluster.Nodes[2].Wipe()))
 	path := findSegmentFiles(".records")[0]
-	testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte("MARKER-kept"), []byte("MARKER-KEPT")), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, corruptRecords(testutil.Must(os.ReadFile(path))), 0o600))
 	cluster.MustStart(cluster.Nodes...)
 	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
 	cluster.MustRun("", "status", shard, "--wait")

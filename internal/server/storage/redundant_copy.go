@@ -25,23 +25,27 @@ func (c RedundantCopy) ReadPage(_ context.Context, from, to, _ uint64) (page []b
 	if prefix != nil && log.getPosition() == 0 {
 		log = prefix
 	}
+	var err error = entry.Errorf(entry.CodeUnavailable, "neither holds position %d", from)
 	if from > log.base && from <= log.getPosition() && !log.isEvicted(from) {
+		if c.Records.HasObjectStore() {
+			if reference, _ := log.getReference(log.getSegment(from)); reference != nil {
+				records, readErr := log.readObject(reference.Object, from, to)
+				for _, record := range records {
+					page = entry.AppendRecord(page, record.Record)
+				}
+				if err = readErr; err == nil {
+					return page, nil, nil
+				}
+			}
+		}
+		// The object takes precedence, because the local timestamp may be damaged.
 		if from == entry.GenesisPosition {
 			if timestamp, isReadable := log.readUncheckedTimestamp(from); isReadable {
 				return entry.AppendRecord(nil, entry.Record{Position: from, Timestamp: timestamp, Data: c.Genesis}), nil, nil
 			}
 		}
-		if c.Records.HasObjectStore() {
-			if reference, _ := log.getReference(log.getSegment(from)); reference != nil {
-				records, err := log.readObject(reference.Object, from, to)
-				for _, record := range records {
-					page = entry.AppendRecord(page, record.Record)
-				}
-				return page, nil, err
-			}
-		}
 	}
-	return nil, nil, entry.Errorf(entry.CodeUnavailable, "neither holds position %d", from)
+	return nil, nil, err
 }
 
 // ProveRecords implements batch.Copy. A repair does not call it.
