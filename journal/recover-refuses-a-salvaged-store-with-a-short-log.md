@@ -1,0 +1,7 @@
+# Recover refuses a salvaged store with a shorter write-ahead log
+
+- **Found by:** an independent model-run review of the changes to `recover`.
+- **Symptom:** With the last copy's state files, a record and the write-ahead log damaged, `recover` refuses each position that it offers. 174df3d has this too.
+- **Cause:** The Raft log ends before the salvaged records, and `BeginRestore` without a review refuses a replica that has a log.
+- **Fix:** None was attempted.
+- **Test:** `TestRecoverResumesASalvagedStoreWithAShorterWriteAheadLog`, expected to fail.

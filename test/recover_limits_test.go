@@ -1,0 +1,145 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// waitForRecoverOutcome repeats recover until it succeeds, or fails with failureText, which it returns as an error.
+func waitForRecoverOutcome(t *testing.T, cluster *harness.Cluster, failureText string, arguments ...string) (err error) {
+	t.Helper()
+	harness.WaitUntil(t, "recover succeeds or reports "+failureText, func() bool {
+		result := cluster.Run("", append([]string{"recover"}, arguments...)...)
+		if result.ExitCode != 0 && strings.Contains(result.String(), failureText) {
+			err = errors.New(result.String())
+		}
+		return result.ExitCode == 0 || err != nil
+	})
+	return err
+}
+
+// findWriteAheadFiles returns the files of the write-ahead log that contain text. process must be stopped.
+func findWriteAheadFiles(process *devcluster.Process, text string) []string {
+	return slices.DeleteFunc(testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*.wal"))), func(path string) bool {
+		return !bytes.Contains(testutil.Must(os.ReadFile(path)), []byte(text))
+	})
+}
+
+func TestNodeKeyResumesABackupWithAnOpenMove(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	openMove(t, cluster, "nl/rtm", 1, "nl-1", "nl-2", addNode(t, cluster).Name)
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", directory)
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.Nodes[0], directory)
+	cluster.MustStart(cluster.Nodes...)
+	heads, nodeKeyFile := filepath.Join(directory, "heads"), filepath.Join(cluster.Directory, "nl", "nl-1", "node.key")
+	testutil.ExpectFailure(t, "cancel its move", waitForRecoverOutcome(t, cluster, "unknown_grant", "nl/*", "--head", heads, "--key-file", nodeKeyFile))
+
+	keyFile, publicKey := generateKey(t)
+	proposal := filepath.Join(t.TempDir(), "rotation.json")
+	cluster.MustRun("", "rotate", "nl/_registry", "--grant", "1", "--new-public-key", publicKey, "--prepare", proposal, "--key-file", keyFile)
+	for _, name := range []string{"root-1.key", "root-2.key"} {
+		cluster.MustRun("", "sign", proposal, "--key-file", filepath.Join(cluster.Directory, name))
+	}
+	cluster.MustRun("", "submit", proposal, "--key-file", keyFile)
+	harness.WaitUntil(t, "the new operator key resumes the shard", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", heads, "--key-file", keyFile).ExitCode == 0
+	})
+	requireReceiptsInLog(t, cluster, receipts)
+}
+
+func TestRecoverResumesASalvagedStoreWithAShorterWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	const loggedKey, failureText = "logged-event", "changed during the recovery"
+	var cluster *harness.Cluster
+	// The periodic wipe of the write-ahead log may precede the stop.
+	harness.WaitUntil(t, "a stopped node's write-ahead log starts with the genesis", func() bool {
+		cluster = harness.StartCluster(t, devcluster.Options{})
+		appendForReceipts(t, cluster, 1)
+		for _, key := range []string{loggedKey, damagedKey} {
+			cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
+		}
+		appendForReceipts(t, cluster, 3)
+		stopLastReplicaAt(t, cluster, 7)
+		return len(findWriteAheadFiles(cluster.Nodes[0], "nl/rtm")) > 0
+	})
+	damageStateFiles(t, cluster.Nodes[0])
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	for _, path := range findWriteAheadFiles(cluster.Nodes[0], loggedKey) {
+		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(loggedKey), bytes.ToUpper([]byte(loggedKey))), 0o600))
+	}
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
+	testutil.ExpectFailure(t, failureText, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
+}
+
+func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	survivor := cluster.Nodes[0]
+	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun("", "shard", "create", "nl/vli")
+	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/vli")
+	cluster.MustRun("", "compact", "nl/vli") // wipes the write-ahead logs
+	survivor.Stop()
+	wipeNodes(t, cluster.Nodes[1:]...)
+	for _, name := range []string{"nl._registry", "zz.registry-copy"} {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "storage", "shards", name)))
+	}
+	command := cluster.Nodes[1].Command
+	cluster.MustRun("", "restore", "nl/_registry", directory, "--config", command[slices.Index(command, "--config")+1])
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(directory, "heads")).ExitCode == 0
+	})
+	cluster.MustRun("", "status", "--wait")
+	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
+	waitForPositionOnFirstNode(t, cluster, "nl/rtm", 2)
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	result := cluster.Run("", "compact", "nl/rtm", "--timeout", "5s")
+	survivor.Kill()
+	var err error
+	if paths := findWriteAheadFiles(survivor, "erased-payload"); len(paths) > 0 {
+		err = fmt.Errorf("the erased payload remains in %v: %s", paths, result)
+	}
+	testutil.ExpectFailure(t, "the erased payload remains", err)
+}
+
+func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {
+	t.Parallel()
+	const headerBytes, rowBytes, checksumBytes = 57, 40, 4
+	for _, damage := range []struct {
+		name, pattern   string
+		offset          int
+		offeredPosition int
+	}{{"row", "*.table", headerBytes + 3*rowBytes + 3, 3}, {"length of the genesis", "*.records", headerBytes + checksumBytes, 0}} {
+		t.Run(damage.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, devcluster.Options{})
+			appendForReceipts(t, cluster, 8)
+			damageLastReplica(t, cluster) // no record has damagedKey
+			path := testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", damage.pattern)))[0]
+			content := testutil.Must(os.ReadFile(path))
+			content[damage.offset] ^= 4
+			if damage.offeredPosition == 0 {
+				content[damage.offset+1] = 0x7f // the length exceeds the frame
+			}
+			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+			cluster.MustStart(cluster.Nodes...)
+			err := waitForRecoverOutcome(t, cluster, "is damaged and no peer repaired it", "nl/rtm", "--accept-loss-after", "nl/rtm=9")
+			testutil.ExpectFailure(t, fmt.Sprint("--accept-loss-after nl/rtm=", damage.offeredPosition), err)
+		})
+	}
+}
