@@ -53,8 +53,6 @@ type modelGrant struct {
 	// isInitial reports that the key had not used subject at the assignment, and liveGrants are those that it then held.
 	isInitial  bool
 	liveGrants []*modelGrant
-	// earlierUses has the grant of each entry before the assignment.
-	earlierUses []*modelGrant
 }
 
 func (g *modelGrant) trustsSigner(other *modelGrant) bool {
@@ -80,22 +78,6 @@ func (m *acceptanceModel) hasChosenSigner(grant *modelGrant, subject string, end
 	})
 }
 
-func (m *acceptanceModel) listRenewableUses(grant *modelGrant) []*modelGrant {
-	for _, previous := range slices.Backward(m.uses) {
-		if !slices.Contains(grant.earlierUses, previous) {
-			continue
-		}
-		uses := m.uses[slices.Index(m.uses, previous):]
-		if slices.ContainsFunc(uses, func(used *modelGrant) bool {
-			return used.subject == m.latest.subject && slices.Contains(grant.earlierUses, used)
-		}) {
-			return uses
-		}
-		break
-	}
-	return m.uses[slices.Index(m.uses, m.latest):]
-}
-
 func (m *acceptanceModel) isTrusted(grant *modelGrant) bool {
 	isSubjectCurrent, isSubjectIssuer := false, false
 	for _, used := range m.grants {
@@ -104,7 +86,7 @@ func (m *acceptanceModel) isTrusted(grant *modelGrant) bool {
 		}
 		isCurrent := used == m.latest || slices.Contains(grant.liveGrants, used) || slices.Index(m.grants, used) >= slices.Index(m.grants, grant)
 		if used.subject == grant.subject {
-			isCurrent = isCurrent || slices.Contains(m.listRenewableUses(grant), used)
+			isCurrent = isCurrent || slices.Contains(m.uses[slices.Index(m.uses, m.latest):], used)
 			isSubjectCurrent, isSubjectIssuer = isSubjectCurrent || isCurrent, isSubjectIssuer || used.trustsSigner(grant)
 		} else if isCurrent && used.trustsSigner(grant) && m.hasChosenSigner(grant, used.subject, len(m.grants)) {
 			return true
@@ -150,7 +132,7 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 			case operation == "checkpoint":
 				log.AppendCheckpoint()
 			case operation == "issue" || operation == "rotate in":
-				grant = &modelGrant{issuer: issuer, signer: issuer, subject: fmt.Sprint("company-", random.IntN(3)), hasExpiry: random.IntN(2) == 0, liveGrants: liveGrants, earlierUses: model.uses}
+				grant = &modelGrant{issuer: issuer, signer: issuer, subject: fmt.Sprint("company-", random.IntN(3)), hasExpiry: random.IntN(2) == 0, liveGrants: liveGrants}
 				grant.isInitial = !slices.ContainsFunc(model.grants, func(other *modelGrant) bool { return other.isUsed && other.subject == grant.subject })
 				holder := key
 				if operation == "rotate in" {

@@ -58,40 +58,18 @@ func (u *usedTenures) hasChosenSigner(candidate *assignedTenure, subject string)
 }
 
 // acceptsTenure reports whether candidate renews or renames a current tenure: one that is used and has
-// the key's latest entry, or had not ended when candidate began. For a renewal, any entry since findRenewableStart suffices.
+// the key's latest entry, or had not ended when candidate began. For a renewal, any entry since the first under u.latest suffices.
 func (u *usedTenures) acceptsTenure(candidate *assignedTenure) bool {
-	isSubjectCurrent, startPosition := false, u.findRenewableStart(candidate)
+	isSubjectCurrent := false
 	for _, used := range u.tenures {
 		isConcurrent := !used.hasEndedBefore(candidate)
 		if used.issued.subject == candidate.issued.subject {
-			isSubjectCurrent = isSubjectCurrent || isConcurrent || used.lastPosition >= startPosition
+			isSubjectCurrent = isSubjectCurrent || isConcurrent || used.lastPosition >= u.latest.firstPosition
 		} else if (isConcurrent || (used == u.latest && u.isLatestKnown)) && candidate.isTrustedBy(used) && u.hasChosenSigner(candidate, used.issued.subject) {
 			return true
 		}
 	}
 	return isSubjectCurrent && u.hasSubjectAssigner(candidate)
-}
-
-// findRenewableStart returns the position from which an entry lets candidate renew its subject: that of the first entry
-// under u.latest. A renewal that the key first used after candidate began does not advance it.
-func (u *usedTenures) findRenewableStart(candidate *assignedTenure) uint64 {
-	var previous *assignedTenure
-	var lastSubjectPosition uint64
-	for _, used := range u.tenures {
-		if used.firstPosition > candidate.assignedAt {
-			continue
-		}
-		if previous == nil || used.lastPosition > previous.lastPosition {
-			previous = used
-		}
-		if used.issued.subject == u.latest.issued.subject {
-			lastSubjectPosition = max(lastSubjectPosition, used.lastPosition)
-		}
-	}
-	if previous != nil && lastSubjectPosition >= previous.firstPosition {
-		return previous.firstPosition
-	}
-	return u.latest.firstPosition
 }
 
 // hasSubjectAssigner reports whether a used tenure with the subject of candidate trusts its signer.

@@ -113,7 +113,12 @@ func TestBrokersChangeOfSubjectExcludesAStrangersGrant(t *testing.T) {
 	f.requireGrantUsed("scanner", renamed)
 }
 
-func TestUseOfOneLateRenewalKeepsTheOtherAccepted(t *testing.T) {
+func TestUseOfOneLateRenewalKeepsTheOtherAccepted(t *testing.T) { checkTwoRenewals(t, false) }
+
+func TestUseOfATimelyRenewalKeepsALateOneAccepted(t *testing.T) { checkTwoRenewals(t, true) }
+
+// checkTwoRenewals renews both subjects of a key. With isFirstTimely, the first renewal precedes the end of its grant.
+func checkTwoRenewals(t *testing.T, isFirstTimely bool) {
 	f := startFixture(t)
 	issuers := []string{"terminal", "customs"}
 	var grants []uint64
@@ -123,17 +128,57 @@ func TestUseOfOneLateRenewalKeepsTheOtherAccepted(t *testing.T) {
 		f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(position)).RequireExitCode(t, 0)
 		grants = append(grants, position)
 	}
-	appendBothTypes := func() {
-		for _, issuer := range issuers {
-			f.MustRun(fmt.Sprintf("{\"key\":\"box\",\"type\":%q}\n", issuer), "append", "nl", "--key-file", f.getKeyPath("scanner"))
+	appendEvent := func(eventType string) error {
+		if result := f.Run(fmt.Sprintf("{\"key\":\"box\",\"type\":%q}\n", eventType), "append", "nl", "--key-file", f.getKeyPath("scanner")); result.ExitCode != 0 {
+			return fmt.Errorf("%s", result)
+		}
+		return nil
+	}
+	appendEvents := func(eventTypes ...string) {
+		for _, eventType := range eventTypes {
+			if err := appendEvent(eventType); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
-	appendBothTypes()
+	appendEvents(issuers...)
+	var renewal uint64
 	for index, issuer := range issuers {
-		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(grants[index]))
-		f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer)
+		isTimely := isFirstTimely && index == 0
+		if !isTimely {
+			f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(grants[index]))
+		}
+		renewal = f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer, "--expires", "1d")
+		if isTimely {
+			f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(grants[index]))
+		}
 	}
-	appendBothTypes()
+	appendEvents("terminal")
+	testutil.ExpectFailure(t, "type_not_allowed", appendEvent("customs"))
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renewal)).RequireExitCode(t, 0)
+	appendEvents(issuers...)
+}
+
+func TestFormerIssuersGrantDoesNotPrecedeAnAcceptedRenewal(t *testing.T) {
+	f := startFixture(t)
+	for _, issuer := range []string{"former", "present"} {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+	}
+	issueGrant := func(issuer, expiry string) uint64 {
+		return f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--expires", expiry)
+	}
+	former := issueGrant("former", "1d")
+	f.requireGrantUsed("scanner", former)
+	present := issueGrant("present", "1d")
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(present)).RequireExitCode(t, 0)
+	f.requireGrantUsed("scanner", former)
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(former))
+	f.requireGrantUsed("scanner", present)
+	issueGrant("former", "3d")
+	renewal := issueGrant("present", "2d")
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(present))
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renewal)).RequireExitCode(t, 0)
+	f.requireGrantUsed("scanner", renewal)
 }
 
 func TestLateRenewalIsAcceptedAfterTheUseOfAnother(t *testing.T) {
