@@ -19,7 +19,7 @@ func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody
 	}
 	for _, query := range r.Queries {
 		position := positions[query.Shard]
-		if slices.Contains(r.Predecessors, query.Shard) {
+		if slices.Contains(r.Predecessors, query.Shard) && r.hasMajority(ctx, query.Shard) {
 			// Rows lack erased and expired events. If the lookup fails, the answer is still valid, and a sum
 			// that is too low is refused with the actual one.
 			last, err := lastevent.FindLastEvent(ctx, r.Views.Log, query.Shard, client.Query{Key: []byte(key), From: position})
@@ -30,6 +30,12 @@ func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody
 		sum += position
 	}
 	return sum, nil
+}
+
+// hasMajority reports whether a majority confirms the head of shard. Without one, a lookup waits until its timeout.
+func (r *Reader) hasMajority(ctx context.Context, shard entry.ShardName) bool {
+	_, isConfirmed, err := r.Views.Log.GetHead(ctx, shard, 0)
+	return err == nil && isConfirmed
 }
 
 // findRowPositions returns, by shard, the last position in the rows of key that GetShipment has read.

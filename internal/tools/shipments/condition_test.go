@@ -1,0 +1,35 @@
+package shipments
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+)
+
+func TestGetConditionDoesNotWaitForThePredecessorsMajority(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	position := cluster.CreateShard("nl").Admin.AppendEvent("scanned", "box", `{}`)
+	options := cluster.GetClientOptions(cluster.Country.AdminSigner)
+	options.Timeout = time.Hour
+	logClient := testutil.Must(client.New(options))
+	t.Cleanup(logClient.Close)
+	testutil.Must(logClient.GetConfirmedHead(t.Context(), "nl", 0))
+	cluster.SetBehavior(fakecluster.Behavior{IsIsolated: true})
+
+	reader := &Reader{Views: &viewservice.Client{Log: logClient}, Queries: []viewservice.Query{{Shard: "nl/rtm"}, {Shard: "nl", MinPosition: position}}, Predecessors: []entry.ShardName{"nl"}}
+	shipment := new(custody.Shipment)
+	shipment.Shard, shipment.LastPosition = "nl", position
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	defer time.AfterFunc(30*time.Second, cancel).Stop()
+	if sum, err := reader.GetCondition(ctx, "box", shipment); sum != position || err != nil || ctx.Err() != nil {
+		t.Errorf("GetCondition = %d, %v with context error %v; expected %d before the cancellation", sum, err, ctx.Err(), position)
+	}
+}
