@@ -8,11 +8,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -150,4 +154,34 @@ func TestHoldingsKeepKeyThatReturnsBeforeAnotherViewAnswers(t *testing.T) {
 		testutil.Must(v.Get(t.Context(), "nl/rtm", nil, position))
 		return v
 	}, "container")
+}
+
+// A history with an evicted event is unavailable while the object store is down.
+func TestHoldingsReadNoHistoryOfAKeyReceivedDuringTheCall(t *testing.T) {
+	checkHistoryReads := func(holder string) error {
+		cluster := fakecluster.Start(t, 3)
+		cluster.Log.Admin.AppendEvent("received", "container", `{"holder":"carrier"}`)
+		cluster.Log.Admin.AppendEvent("received", "crate", `{"holder":"terminal"}`)
+		position := cluster.Log.Admin.AppendEvent("scanned", "drum", `{}`)
+		var searchCount atomic.Int64
+		requireHoldingsDuringChange(t, cluster, cluster.CreateShard("nl/ams"), "GetRows", func(v *view.View) *view.View {
+			cluster.Log.Admin.AppendEvent("received", "crate", fmt.Sprintf(`{"holder":%q}`, holder))
+			testutil.Must(v.Get(t.Context(), "nl/rtm", []byte("drum"), cluster.Log.Admin.EraseEvent("drum", position, 0)))
+			cluster.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+				switch message.(type) {
+				case *api.FindPositionsResponse, *api.FindRecordsResponse:
+					searchCount.Add(1)
+				}
+			}})
+			return v
+		}, "container")
+		if count := searchCount.Load(); count != 0 {
+			return fmt.Errorf("ListHoldings caused %d history searches", count)
+		}
+		return nil
+	}
+	if err := checkHistoryReads("other"); err != nil {
+		t.Fatal(err)
+	}
+	testutil.ExpectFailure(t, "history searches", checkHistoryReads("carrier"))
 }
