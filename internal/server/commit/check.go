@@ -60,6 +60,15 @@ func hasRenewal(state *verifier.Verifier, e *entry.Entry, timestamp int64) bool 
 	})
 }
 
+// hasEqualChain reports whether a and b, and their issuers up to a common one, have the same subjects and keys.
+func hasEqualChain(state *verifier.Verifier, a, b verifier.Grant) bool {
+	for a.Position != b.Position && a.Subject == b.Subject && a.PublicKey == b.PublicKey {
+		a, _ = state.GetGrant(a.Parent)
+		b, _ = state.GetGrant(b.Parent)
+	}
+	return a.Position == b.Position
+}
+
 // isFromIssuerOf reports whether grant was issued under an ancestor of used, or by the key that holds one.
 func isFromIssuerOf(state *verifier.Verifier, grant, used *verifier.Grant) bool {
 	renewer, _ := state.GetGrant(grant.Parent)
@@ -67,7 +76,7 @@ func isFromIssuerOf(state *verifier.Verifier, grant, used *verifier.Grant) bool 
 	hasPresentKeySigned := renewer.GetAssignedAt() < grant.Position
 	return grant.Parent == entry.RootGrant || slices.ContainsFunc(used.Issuers, func(issuer entry.Issuer) bool {
 		ancestor, _ := state.GetGrant(issuer.Grant)
-		renewsAncestor := renewer.Parent == ancestor.Parent && renewer.Subject == ancestor.Subject
+		renewsAncestor := hasEqualChain(state, renewer, ancestor)
 		return issuer.Grant == grant.Parent || (hasPresentKeySigned || renewsAncestor) && ancestor.PublicKey == renewer.PublicKey
 	})
 }

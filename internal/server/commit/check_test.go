@@ -20,6 +20,21 @@ func TestOnlyTheIssuersKeyRenewsADisputedGrant(t *testing.T) {
 	}
 }
 
+func TestRenewalUnderARenewedChainSurvivesARotation(t *testing.T) {
+	const expiry = 1 << 55
+	log, signer := logtest.NewLog(t), entry.GenerateSigner()
+	var scanner *logtest.Writer
+	for _, expiresAt := range []int64{0, expiry} {
+		terminal := log.Admin.Delegate(entry.Grant{Subject: "terminal", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 2})
+		broker := terminal.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+		scanner = broker.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, ExpiresAt: expiresAt})
+		broker.Rotate(broker, signer)
+	}
+	if !hasRenewal(log.CopyVerifier(), &entry.Entry{Grant: scanner.Grant}, expiry+1) {
+		t.Error("hasRenewal is false")
+	}
+}
+
 func TestRenewalOfADisputedGrantDependsOnItsSigner(t *testing.T) {
 	const expiry = 1 << 55
 	renewal := entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend}
