@@ -3,7 +3,7 @@
 - **Found by:** an independent model-run review of earlier fixes.
 - **Symptom:** After a restore and `recover --lost-node`, that node started with its disk. Then `network set` succeeded without effect, and a new shard was unknown.
 - **Cause:** The recovered registry was a prefix of the lost node's copy, whose head a majority had signed. The other nodes extended their copies from it.
-- **Fix:** `recover` appends a checkpoint after it resumes the registry with `--lost-node`. The abandoned records then fail verification, and only the lost node reports `registry_fork`.
-- **Test:** `TestLostNodeDoesNotReplaceTheRecoveredRegistry`.
-- **Cost:** One record in the registry.
-- **Limits:** The lost node must stay stopped until `recover` ends. If the command is interrupted before the checkpoint, a second run leaves the registry alone; `chainlog checkpoint` appends it. With a node's key, none is appended to a registry that ends with one.
+- **Attempt, undone:** In 01a4e1d, `recover --lost-node` appended a checkpoint, so that the abandoned records no longer verified. A further review showed that this forked the registry
+  from the newer backup that a refused `recover` asks for, and that `status` then advised new disks for every healthy node. Clients still took the lost node's copy, so `erase 'nl/*'` omitted a shard.
+- **Untried:** Extending a copy only to a head that a majority of the registry's replicas holds.
+- **Test:** `TestLostNodeDoesNotReplaceTheRecoveredRegistry`, an expected failure.

@@ -31,14 +31,7 @@ func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, optio
 	if nodeName, err = o.resumeShard(ctx, name, options); err != nil {
 		return "", err
 	}
-	if err := o.CoverPosition(ctx, name); err != nil || nodeName == "" || !name.IsRegistry() || len(options.LostNodes) == 0 {
-		return nodeName, err
-	}
-	// Until the registry has a new record, a lost node's longer copy verifies as its continuation.
-	if _, err := o.Client.CreateCheckpoint(ctx, name); err != nil {
-		return nodeName, fmt.Errorf("%[1]s has resumed; run 'chainlog checkpoint %[1]s' before a lost node starts: %[2]w", name, err)
-	}
-	return nodeName, nil
+	return nodeName, o.CoverPosition(ctx, name)
 }
 
 func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, options RecoveryOptions) (nodeName string, err error) {
