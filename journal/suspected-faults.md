@@ -13,3 +13,4 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Audit | Seen once: `audit --grant` accepted a position that is no grant. |
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
 | Views | A lagging replica could put an erased payload into the history cache. |
+| Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |

@@ -1,10 +1,12 @@
 package commit
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestOnlyTheIssuersKeyRenewsADisputedGrant(t *testing.T) {
@@ -67,4 +69,20 @@ func TestRenewalOfADisputedGrantDependsOnItsSigner(t *testing.T) {
 			t.Errorf("hasRenewal is %t after a grant from %s", actual, name)
 		}
 	}
+}
+
+func TestRotationOfAKeyWithTheIssuersSubjectForgesNoRenewal(t *testing.T) {
+	const expiry = 1 << 55
+	log := logtest.NewLog(t)
+	grant := entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1}
+	broker, other := log.Admin.Delegate(grant), log.Admin.Delegate(grant)
+	other.Rotate(other, entry.GenerateSigner())
+	scanner := broker.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, ExpiresAt: expiry})
+	other.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend})
+	other.Rotate(other, broker.Signers[0])
+	var err error
+	if hasRenewal(log.CopyVerifier(), &entry.Entry{Grant: scanner.Grant}, expiry+1) {
+		err = errors.New("the other key's grant counts as a renewal")
+	}
+	testutil.ExpectFailure(t, "counts as a renewal", err)
 }
