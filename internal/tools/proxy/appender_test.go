@@ -63,7 +63,7 @@ func TestOnlyARequestThatIsBeingStoredWaitsForTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stored, other := newRequest("stored", Content{}), newRequest("other", Content{})
 		u := &uploader{outbox: testutil.Must(client.OpenOutbox(t.TempDir(), "nl/rtm")), storingBatch: []*request{stored}, stored: make(chan struct{})}
-		defer u.outbox.Close()
+		defer func() { testutil.RequireNoError(t, u.outbox.Close()) }()
 		for _, pending := range []*request{stored, other} {
 			go func() { pending.result <- u.getUnansweredResult(pending, context.Canceled) }()
 		}
