@@ -43,3 +43,8 @@ builds and the reboot run once. The build without fsync now skips the store's sy
 
 With a load average of 150 to 190 from other work, three tests then exceeded the two minutes of their final replay. So CI runs packages with clusters
 one at a time. Each promise test has its own process, because their recorders slowed each other under the race detector.
+
+## A record that was read without the store
+
+In one CI run, `TestEvictedEventsUnderAnotherHostsLink` got a complete erasure although the store was offline, so its fault had missed. The node presumably
+still had the record in memory. The test now restarts the node when it takes the store away.

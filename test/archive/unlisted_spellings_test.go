@@ -35,7 +35,10 @@ func TestEvictedEventsUnderAnotherHostsLink(t *testing.T) {
 		return strings.Contains(cluster.MustRun("", "history", "nl/rtm", key).Stdout, "driver")
 	}
 
+	// The restart empties the node's caches, which could otherwise serve the evicted record.
+	cluster.Nodes[0].Stop()
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
+	cluster.MustStart(cluster.Nodes[0])
 	if result := cluster.Run("", "erase", "nl/rtm", "--key", linkPrefix+"A", "--timeout", "10s"); result.ExitCode == 0 || !strings.Contains(result.Stdout+result.Stderr, "may be incomplete") {
 		t.Errorf("erase returned %v without the store, expected an incomplete erasure", result)
 	}
