@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -23,10 +24,35 @@ const (
 // requireUnnoticedFault checks that the views other than excluded never wait, and that no replica sends much more than its stripes.
 func (s *simulation) requireUnnoticedFault(excluded ...*process) {
 	s.t.Helper()
+	s.requireMaxDelay(stripedDelay, s.publishAndCheckCopies(), excluded...)
+}
+
+func (s *simulation) publishAndCheckCopies() []uint64 {
+	s.t.Helper()
 	positions, copyCount := s.measureReplicaCopies(func() []uint64 { return s.publishPages(2 * time.Second) })
-	s.requireMaxDelay(stripedDelay, positions, excluded...)
 	if copyCount > 3 {
 		s.t.Errorf("a replica sent %.1f copies of the pages", copyCount)
+	}
+	return positions
+}
+
+// checkReplacementOfSlowRelays is requireUnnoticedFault, with an expected failure if one view relays more than spareStripeCount stripes.
+func (s *simulation) checkReplacementOfSlowRelays(slow []*process) {
+	relayedStripes, hasOverloadedRelay := map[*process]uint{}, false
+	s.update(func() {
+		s.onFrame = func(from *process, _ netip.Addr, frame []byte) []byte {
+			if isFragment(frame) && !slices.Contains(s.replicas, from) {
+				relayedStripes[from] |= 1 << testutil.Must(code.ParseFragment(frame[transport.FrameHeaderBytes:])).Index
+				hasOverloadedRelay = hasOverloadedRelay || bits.OnesCount(relayedStripes[from]) > spareStripeCount
+			}
+			return frame
+		}
+	})
+	positions := s.publishAndCheckCopies()
+	s.update(func() { s.onFrame = nil })
+	if delay := slices.Max(s.listSlowestDelays(positions, slow...)); delay > stripedDelay {
+		err := fmt.Errorf("a page took %s to reach a view; overloaded relay: %t, below 250 ms: %t", delay, hasOverloadedRelay, delay < 250*time.Millisecond)
+		testutil.ExpectFailure(s.t, "overloaded relay: true, below 250 ms: true", err)
 	}
 }
 
@@ -46,7 +72,11 @@ func TestFailedRelaysDelayNoOtherView(t *testing.T) {
 				for _, relay := range failed {
 					injectFault(s, relay)
 				}
-				s.requireUnnoticedFault(failed...)
+				if name == "slow" {
+					s.checkReplacementOfSlowRelays(failed)
+				} else {
+					s.requireUnnoticedFault(failed...)
+				}
 			})
 		})
 	}

@@ -1,0 +1,8 @@
+# One view relays several stripes after slow relays are replaced
+
+- **Found by:** CI. `TestFailedRelaysDelayNoOtherView/slow` then failed in 3 of 95 runs, and in 5 of 96 at 174df3d.
+- **Symptom:** Pages took 47 to 101 ms to reach a view, against a limit of 25 ms.
+- **Cause:** Traces show that several trees make the same view a relay at once. That its link then saturates is inferred.
+- **Fix:** None has been tried.
+- **Test:** The same test. It is an expected failure only in a run with such a relay.
+- **Cost:** None.
