@@ -39,7 +39,9 @@ func TestEvictedEventsUnderAnotherHostsLink(t *testing.T) {
 	cluster.Nodes[0].Stop()
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
 	cluster.MustStart(cluster.Nodes[0])
-	if result := cluster.Run("", "erase", "nl/rtm", "--key", linkPrefix+"A", "--timeout", "10s"); result.ExitCode == 0 || !strings.Contains(result.Stdout+result.Stderr, "may be incomplete") {
+	cluster.MustRun(harness.FormatEvents("restarted", 1), "append", "nl/rtm") // Its receipt shows that the node leads.
+	result := cluster.Run("", "erase", "nl/rtm", "--key", linkPrefix+"A", "--timeout", "10s")
+	if output := result.Stdout + result.Stderr; result.ExitCode == 0 || !strings.Contains(output, "may be incomplete") || !strings.Contains(output, "object store") {
 		t.Errorf("erase returned %v without the store, expected an incomplete erasure", result)
 	}
 	if record := testutil.Must(cluster.Client.GetRecord(harness.NewContext(t), "nl/rtm", local.Position)); !record.Entry.HasStubs() {
