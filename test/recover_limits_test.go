@@ -139,7 +139,20 @@ func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {
 			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 			cluster.MustStart(cluster.Nodes...)
 			err := waitForRecoverOutcome(t, cluster, "is damaged and no peer repaired it", "nl/rtm", "--accept-loss-after", "nl/rtm=9")
-			testutil.ExpectFailure(t, fmt.Sprint("--accept-loss-after nl/rtm=", damage.offeredPosition), err)
+			testutil.RequireNoError(t, err)
+			requireResumedShard(t, cluster)
 		})
 	}
+}
+
+// requireResumedShard recovers the registry, and checks that nl/rtm appends, becomes healthy and passes an audit.
+func requireResumedShard(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	harness.WaitUntil(t, "the registry resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1").ExitCode == 0
+	})
+	receipts := appendForReceipts(t, cluster, 1)
+	cluster.MustRun("", "status", "nl/rtm", "--wait")
+	requireReceiptsInLog(t, cluster, receipts)
+	cluster.MustRun("", "audit", "nl/rtm")
 }
