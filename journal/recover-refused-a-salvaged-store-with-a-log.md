@@ -6,4 +6,3 @@
 - **Fix:** If the Raft log reaches the end of the salvaged records, the recovery continues from that log.
 - **Test:** `TestRecoverRefillsASalvagedStoreFromItsWriteAheadLog`.
 - **Cost:** One more query of the peers.
-- **Not covered:** A Raft log that [ends before the salvaged records](recover-refuses-a-salvaged-store-with-a-short-log.md).

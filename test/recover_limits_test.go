@@ -62,13 +62,26 @@ func TestNodeKeyResumesABackupWithAnOpenMove(t *testing.T) {
 
 func TestRecoverResumesASalvagedStoreWithAShorterWriteAheadLog(t *testing.T) {
 	t.Parallel()
-	const loggedKey, failureText = "logged-event", "changed during the recovery"
+	checkSalvageWithShorterLog(t, loggedKey, damagedKey)
+}
+
+func TestRecoverResumesAWriteAheadLogThatEndsAfterTheSalvagedPrefix(t *testing.T) {
+	t.Parallel()
+	checkSalvageWithShorterLog(t, damagedKey, loggedKey)
+}
+
+// loggedKey is the key of the event that checkSalvageWithShorterLog damages in the write-ahead log.
+const loggedKey = "logged-event"
+
+// checkSalvageWithShorterLog appends keys at positions 3 and 4, damages one copy of each, and recovers position 3.
+func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
+	const failureText = "changed during the recovery"
 	var cluster *harness.Cluster
 	// The periodic wipe of the write-ahead log may precede the stop.
 	harness.WaitUntil(t, "a stopped node's write-ahead log starts with the genesis", func() bool {
 		cluster = harness.StartCluster(t, devcluster.Options{})
 		appendForReceipts(t, cluster, 1)
-		for _, key := range []string{loggedKey, damagedKey} {
+		for _, key := range keys {
 			cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
 		}
 		appendForReceipts(t, cluster, 3)
@@ -82,7 +95,8 @@ func TestRecoverResumesASalvagedStoreWithAShorterWriteAheadLog(t *testing.T) {
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
-	testutil.ExpectFailure(t, failureText, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
+	requireResumedShard(t, cluster)
 }
 
 func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testing.T) {

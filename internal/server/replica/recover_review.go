@@ -68,8 +68,10 @@ func (c *reportCollector) buildRecoveryPlan() *RecoveryPlan {
 type RecoveryReview struct {
 	// EndPosition is the position of the last record that the plan's log produces.
 	EndPosition uint64
-	plan        *RecoveryPlan
-	refusal     *entry.Error
+	// EndRoot is the root of the tree at EndPosition.
+	EndRoot entry.Hash
+	plan    *RecoveryPlan
+	refusal *entry.Error
 }
 
 // ReviewRecovery applies the rest of plan's log, committed or not, and compares the result with
@@ -93,7 +95,7 @@ func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, hi
 			}
 		}
 	}
-	return &RecoveryReview{EndPosition: a.point.Position, plan: plan, refusal: plan.checkLog(log, &request)}, nil
+	return &RecoveryReview{EndPosition: a.point.Position, EndRoot: a.verifier.ComputeRoot(), plan: plan, refusal: plan.checkLog(log, &request)}, nil
 }
 
 // CheckPrefix returns why the recovery would refuse a log of only the records of frontier, which history must hold.

@@ -70,32 +70,34 @@ func (s *Runner) RestoreRegistry(ctx context.Context, review *replica.RecoveryRe
 // resumeSalvagedPrefix makes the replica a restored one at the result of findAcceptedPrefix. That deletes
 // the later salvaged records, so it fails first if the recovery would be refused. It does nothing if the Raft log reproduces them all.
 func (s *Runner) resumeSalvagedPrefix(ctx context.Context, request replica.RecoveryRequest) error {
+	var review *replica.RecoveryReview // of the Raft log, if there is one
 	if salvaged := s.store.GetSalvagedPosition(); salvaged > s.GetApplied().Position && s.status.Load().LastIndex > 0 {
 		result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, request) })
 		if err != nil {
 			return err
 		}
-		if review, err := s.reviewPlan(result.plan, request); err != nil || review.EndPosition >= salvaged {
+		if review, err = s.reviewPlan(result.plan, request); err != nil || review.EndPosition >= salvaged {
 			return err
 		}
 	}
-	state, err := s.findAcceptedPrefix(ctx, request)
+	state, err := s.findAcceptedPrefix(ctx, request, review)
 	if state != nil && state.GetPosition() < s.store.GetSalvagedPosition() {
 		if err := s.checkRecoveryFromPrefix(ctx, request, state); err != nil {
 			return err
 		}
 		// A peer that has now answered may have missed the repair.
-		state, err = s.findAcceptedPrefix(ctx, request)
+		state, err = s.findAcceptedPrefix(ctx, request, review)
 	}
 	if state == nil {
 		return err
 	}
-	return s.restoreReplica(ctx, nil, state, func(snapshot replica.Snapshot) error { return s.skipToSnapshot(snapshot, state) })
+	return s.restoreReplica(ctx, review, state, func(snapshot replica.Snapshot) error { return s.skipToSnapshot(snapshot, state) })
 }
 
 // findAcceptedPrefix fails while a salvage has set aside later records than the replica's, unless request accepts the loss after the last
 // position that verifies, or all verify and reach its heads. It returns the verifier at that position, or nil if the replica has reached it.
-func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.RecoveryRequest) (*verifier.Verifier, error) {
+// The records of review, which may be nil, count as reached.
+func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.RecoveryRequest, review *replica.RecoveryReview) (*verifier.Verifier, error) {
 	applied, salvaged := s.GetApplied().Position, s.store.GetSalvagedPosition()
 	if salvaged <= applied {
 		return nil, nil
@@ -108,7 +110,22 @@ func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.Recover
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeNotLeader, "node %s cannot verify its damaged store of shard %s: %v", s.getNodeName(s.env.Self), s.name, err)
 	}
+	if review != nil {
+		applied = max(applied, review.EndPosition)
+	}
 	position := max(applied, state.GetPosition())
+	if review != nil && review.EndPosition > 0 && position > applied {
+		// The salvaged records may be those of a history that an earlier recovery abandoned.
+		if err := s.store.ReadSalvagedRecords(func(records *storage.ShardStore) error {
+			root, err := storedHistory{records}.GetRoot(review.EndPosition)
+			if root != review.EndRoot {
+				position = applied
+			}
+			return err
+		}); err != nil {
+			return nil, entry.Errorf(entry.CodeNotLeader, "node %s cannot compare its damaged store of shard %s with its write-ahead log: %v", s.getNodeName(s.env.Self), s.name, err)
+		}
+	}
 	isComplete := position == salvaged && request.AcceptsLossAfterHeads &&
 		!slices.ContainsFunc(request.Heads, func(head proof.Head) bool { return head.Size > position })
 	if !isComplete && !request.AcceptsLossAfter(position) {
