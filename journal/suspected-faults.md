@@ -9,8 +9,9 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Moves | A recovery of the registry, or during a rollback, can return to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
-| Status | Seen once: `status` counted a diverged, restored replica as a copy. |
-| Audit | Seen once: `audit --grant` accepted a position that is no grant. |
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
 | Views | A lagging replica could put an erased payload into the history cache. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
+| Recovery | Seen once each: a last copy with damaged state files, write-ahead log and rows kept 32 of 93 intact frames, and then reported `compaction_failed`; one with a damaged first row and genesis kept none; one with a damaged last row lost that record. |
+| Witnesses | Seen once: a witness that restarted after all its seeds were replaced stopped cosigning. |
+| Proofs | Seen once: `prove --output` overwrote the trust file. |
