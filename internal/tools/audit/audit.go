@@ -86,6 +86,11 @@ func (a *auditor) run(ctx context.Context) (*Report, error) {
 	}
 	a.report.Head = a.getTarget()
 	a.reclassifyUnsignedConflicts()
+	if grant := a.options.Filter.Grant; grant != nil && !a.hasMatch && a.report.GetError() == nil {
+		if err := a.checkIsGrant(ctx, *grant); err != nil {
+			return nil, err
+		}
+	}
 	return &a.report, nil
 }
 
@@ -116,6 +121,11 @@ func (a *auditor) start(ctx context.Context) error {
 	earlierHeads, err := a.loadProgress()
 	if err != nil {
 		return err
+	}
+	if a.export != nil && len(earlierHeads) == 0 {
+		if err := a.checkExtendsManifest(ctx, head); err != nil {
+			return err
+		}
 	}
 	a.doneCount = a.report.LastPosition + 1 - a.report.FirstPosition
 	for _, earlier := range slices.Concat(a.options.KeptHeads, earlierHeads) {

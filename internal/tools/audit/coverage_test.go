@@ -98,3 +98,40 @@ func TestFailedExportKeepsTheEarlierOneValid(t *testing.T) {
 		requirePassed(t, report, err)
 	}
 }
+
+func TestExportWithoutItsProgressFileKeepsAContradictingHistory(t *testing.T) {
+	log := buildLog(t)
+	rewritten := log.Fork(3)
+	for rewritten.GetPosition() < 25 {
+		rewritten.Admin.AppendEvent("scan", "rewritten", "")
+	}
+	for code, source := range map[entry.Code]*audittest.Source{
+		entry.CodeTruncated: audittest.NewSource(log.Fork(15)), entry.CodeForkDetected: audittest.NewSource(rewritten),
+	} {
+		directory := exportLog(t, log, audit.Options{})
+		testutil.RequireNoError(t, os.Remove(filepath.Join(directory, ".progress.json")))
+		_, err := audit.Export(t.Context(), source, directory, audit.Options{})
+		testutil.RequireCode(t, err, code)
+		report, err := auditExport(t, log, directory, log.GetHead())
+		requirePassed(t, report, err)
+	}
+}
+
+func TestGrantFilterRefusesAPositionThatIsNoGrant(t *testing.T) {
+	log := buildLog(t)
+	log.Admin.Delegate(entry.Grant{Subject: "unused", Permissions: entry.PermissionAppend})
+	auditGrant := func(position, firstPosition uint64) error {
+		_, err := audit.Run(t.Context(), audittest.NewSource(log), audit.Options{
+			FirstPosition: firstPosition, Filter: audit.Filter{Grant: &position}, OnMatch: func(audit.Match) error { return nil },
+		})
+		return err
+	}
+	for _, firstPosition := range []uint64{1, 14} {
+		for _, position := range []uint64{4, 7, 17, log.GetPosition() + 1} {
+			testutil.RequireCode(t, auditGrant(position, firstPosition), entry.CodeNotFound)
+		}
+		for _, position := range []uint64{0, 1, 3, log.GetPosition()} {
+			testutil.RequireNoError(t, auditGrant(position, firstPosition))
+		}
+	}
+}

@@ -58,6 +58,41 @@ func writeManifest(directory string, registryLog verifier.RegistryLog, report *R
 	}, 0o600)
 }
 
+// checkExtendsManifest fails unless head extends the head of the export that the run would overwrite.
+func (a *auditor) checkExtendsManifest(ctx context.Context, head proof.Head) error {
+	path := a.export.getManifestPath()
+	data, err := fileutil.ReadFile(path, fileutil.MaxManifestBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var earlier manifest
+	if err := verifier.DecodeFile(data, &earlier); err != nil {
+		return entry.Errorf(entry.CodeInvalidArgument, "%s is damaged (%v): remove it, or use another directory", path, err)
+	}
+	conflict := newForkFailure(earlier.Head)
+	switch {
+	case earlier.Head.Origin != head.Origin:
+		conflict = newFailure(0, entry.AsError(a.explainOtherOrigin(earlier.Head, head)))
+	case earlier.Head.Size > head.Size:
+		if err := checkEndIsConfirmed(a.source, earlier.Head.Size); err != nil {
+			return err
+		}
+		conflict = newTruncationFailure(earlier.Head, head)
+	default:
+		if isPrefix, err := a.isPrefix(ctx, earlier.Head, head); isPrefix || err != nil {
+			return err
+		}
+	}
+	if earlier.Head.Origin == head.Origin {
+		if err := a.source.VerifyHead(ctx, earlier.Head); err != nil {
+			conflict = newFailure(0, entry.AsError(err))
+		}
+	}
+	return entry.Errorf(conflict.Code, "the log does not extend the head in %s (%s): use another directory", path, conflict.Message)
+}
+
 type exportWriter struct{ layout }
 
 func (w *exportWriter) lockDirectory() (*os.File, error) {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -18,6 +19,26 @@ type Filter struct {
 }
 
 func (f Filter) isEmpty() bool { return f.Keys == nil && f.Grant == nil }
+
+// checkIsGrant tells a grant without entries from a position that holds no grant. It follows a passed audit.
+func (a *auditor) checkIsGrant(ctx context.Context, position uint64) error {
+	// The root keys and the genesis are grants. An export may lack the records before the audit's first.
+	if _, isOnline := a.source.(OnlineSource); position <= entry.GenesisPosition || !isOnline && position < a.report.FirstPosition {
+		return nil
+	}
+	if position <= a.report.LastPosition {
+		record, err := a.source.GetRecord(ctx, position, a.report.Head)
+		if err != nil {
+			return err
+		}
+		if decoded, err := entry.Decode(record.Data); err == nil && decoded.Kind == entry.KindGrant {
+			return nil
+		}
+	} else if err := checkEndIsConfirmed(a.source, position); err != nil {
+		return err
+	}
+	return entry.Errorf(entry.CodeNotFound, "%s has no grant at position %d: 'chainlog grants' lists each shard's positions", a.report.Shard, position)
+}
 
 // Match is a verified entry that the filter selected.
 type Match struct {
