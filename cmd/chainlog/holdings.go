@@ -1,6 +1,9 @@
 package main
 
 import (
+	"encoding/base64"
+	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -10,17 +13,30 @@ import (
 
 type holdingsResult struct {
 	answerPositions
-	Keys      []string `json:"keys"`
-	Truncated bool     `json:"truncated"`
+	Keys []string `json:"keys"`
+	// KeysBase64 is set if JSON or --after cannot carry one of Keys.
+	KeysBase64 [][]byte `json:"keys_base64,omitempty"`
+	Truncated  bool     `json:"truncated"`
+}
+
+// needsBase64 reports whether key has NUL, bytes that are not UTF-8, or the U+FFFD that stands for them.
+func needsBase64(key string) bool {
+	return strings.ContainsRune(key, utf8.RuneError) || strings.ContainsRune(key, 0)
 }
 
 func newHoldingsResult(reader *shipments.Reader, holdings shipments.Holdings) holdingsResult {
-	return holdingsResult{newAnswerPositions(reader), append([]string{}, holdings.Keys...), holdings.IsTruncated}
+	result := holdingsResult{answerPositions: newAnswerPositions(reader), Keys: append([]string{}, holdings.Keys...), Truncated: holdings.IsTruncated}
+	if slices.ContainsFunc(holdings.Keys, needsBase64) {
+		for _, key := range holdings.Keys {
+			result.KeysBase64 = append(result.KeysBase64, []byte(key))
+		}
+	}
+	return result
 }
 
 func newHoldingsCommand(app *application) *cobra.Command {
 	var limit uint32
-	var afterKey string
+	var afterKey, afterBase64 string
 	command := &cobra.Command{
 		Use:     "holdings SHARDS PARTY",
 		Short:   "List the shipments that a party holds, from the custody view",
@@ -32,11 +48,15 @@ func newHoldingsCommand(app *application) *cobra.Command {
 			if party == "" || !utf8.ValidString(party) {
 				return newUsageError("PARTY is %q; it must be non-empty UTF-8", party)
 			}
+			after, err := parseAfterKey(afterKey, afterBase64)
+			if err != nil {
+				return err
+			}
 			reader, err := app.newShipmentReader(command, arguments[0])
 			if err != nil {
 				return err
 			}
-			holdings, err := reader.ListHoldings(command.Context(), party, afterKey, int(limit))
+			holdings, err := reader.ListHoldings(command.Context(), party, after, int(limit))
 			if err != nil {
 				return err
 			}
@@ -46,7 +66,11 @@ func newHoldingsCommand(app *application) *cobra.Command {
 				app.printText("  %s", quoteUnprintable(key))
 			}
 			if holdings.IsTruncated {
-				app.printNotice("the party holds more than these %d keys; continue with --after %q", len(keys), keys[len(keys)-1])
+				flag, lastKey := "after", keys[len(keys)-1]
+				if needsBase64(lastKey) {
+					flag, lastKey = "after-base64", base64.StdEncoding.EncodeToString([]byte(lastKey))
+				}
+				app.printNotice("the party holds more than these %d keys; continue with --%s %q", len(keys), flag, lastKey)
 			}
 			return nil
 		},
@@ -54,5 +78,20 @@ func newHoldingsCommand(app *application) *cobra.Command {
 	addViewQueryFlags(command)
 	command.Flags().Uint32Var(&limit, "limit", 0, "list at most `COUNT` keys (default: all)")
 	command.Flags().StringVar(&afterKey, "after", "", "list only the keys after `KEY`")
+	command.Flags().StringVar(&afterBase64, "after-base64", "", "like --after, for a `KEY` from keys_base64")
 	return command
+}
+
+// parseAfterKey returns the key that precedes a page, given as text or in base64.
+func parseAfterKey(text, encoded string) (string, error) {
+	key, err := base64.StdEncoding.DecodeString(encoded)
+	switch {
+	case err != nil:
+		return "", newUsageError("--after-base64 is %q: %v", encoded, err)
+	case text != "" && encoded != "":
+		return "", newUsageError("--after and --after-base64 exclude each other")
+	case strings.Contains(text, "\uFFFD"):
+		return "", newUsageError("--after is %q, whose U+FFFD may stand for other bytes: pass the last of keys_base64 as --after-base64", text)
+	}
+	return text + string(key), nil
 }

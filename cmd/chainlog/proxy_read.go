@@ -30,7 +30,7 @@ type readRoute struct {
 var readRoutes = map[string]readRoute{
 	"/v1/get":       {newGetCommand, []string{"shard", "key"}, []string{"min_position"}, false},
 	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position"}, false},
-	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after"}, false},
+	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after", "after_base64"}, false},
 	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "to"}, false},
 	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from"}, true},
 }

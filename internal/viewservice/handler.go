@@ -135,13 +135,16 @@ func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.
 		byteCount := 0
 		for _, key := range holdings.Keys {
 			text := replaceInvalidUTF8(key)
-			if byteCount += len(text); byteCount > maxHoldingsBytes {
+			if byteCount += max(len(text), len(key)); byteCount > maxHoldingsBytes {
 				response.Truncated = true
 				break
 			}
-			if response.NextPage = []byte(key); request.Msg.ListsCandidates {
+			switch response.NextPage = []byte(key); {
+			case request.Msg.ListsCandidates:
 				response.CandidateKeys = append(response.CandidateKeys, response.NextPage)
-			} else {
+			case request.Msg.ListsRawKeys:
+				response.RawKeys = append(response.RawKeys, response.NextPage)
+			default:
 				response.Keys = append(response.Keys, text)
 			}
 		}

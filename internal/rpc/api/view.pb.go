@@ -651,8 +651,10 @@ type ListHoldingsRequest struct {
 	Page []byte `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	// Return candidate_keys in place of keys, for a client that merges several shards.
 	ListsCandidates bool `protobuf:"varint,5,opt,name=lists_candidates,json=listsCandidates,proto3" json:"lists_candidates,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Return raw_keys in place of keys.
+	ListsRawKeys  bool `protobuf:"varint,6,opt,name=lists_raw_keys,json=listsRawKeys,proto3" json:"lists_raw_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListHoldingsRequest) Reset() {
@@ -720,10 +722,17 @@ func (x *ListHoldingsRequest) GetListsCandidates() bool {
 	return false
 }
 
+func (x *ListHoldingsRequest) GetListsRawKeys() bool {
+	if x != nil {
+		return x.ListsRawKeys
+	}
+	return false
+}
+
 type ListHoldingsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// In ascending order.
+	// In ascending order. U+FFFD replaces the bytes that are not UTF-8.
 	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The party may hold more than these; continue with next_page. A page
 	// is empty if wait_ms ends while the view reads the histories of new rows.
@@ -731,6 +740,8 @@ type ListHoldingsResponse struct {
 	NextPage  []byte `protobuf:"bytes,4,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// The keys with any hand-over to the party, in ascending order.
 	CandidateKeys [][]byte `protobuf:"bytes,5,rep,name=candidate_keys,json=candidateKeys,proto3" json:"candidate_keys,omitempty"`
+	// Like keys, without any replacement.
+	RawKeys       [][]byte `protobuf:"bytes,6,rep,name=raw_keys,json=rawKeys,proto3" json:"raw_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +807,13 @@ func (x *ListHoldingsResponse) GetNextPage() []byte {
 func (x *ListHoldingsResponse) GetCandidateKeys() [][]byte {
 	if x != nil {
 		return x.CandidateKeys
+	}
+	return nil
+}
+
+func (x *ListHoldingsResponse) GetRawKeys() [][]byte {
+	if x != nil {
+		return x.RawKeys
 	}
 	return nil
 }
@@ -1272,19 +1290,21 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x1d\n" +
 	"\n" +
 	"child_keys\x18\x03 \x03(\fR\tchildKeys\x12\x18\n" +
-	"\aexpired\x18\x04 \x01(\bR\aexpired\"\xae\x01\n" +
+	"\aexpired\x18\x04 \x01(\bR\aexpired\"\xd4\x01\n" +
 	"\x13ListHoldingsRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\tR\x05party\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\fR\x04page\x12)\n" +
-	"\x10lists_candidates\x18\x05 \x01(\bR\x0flistsCandidates\"\xa8\x01\n" +
+	"\x10lists_candidates\x18\x05 \x01(\bR\x0flistsCandidates\x12$\n" +
+	"\x0elists_raw_keys\x18\x06 \x01(\bR\flistsRawKeys\"\xc3\x01\n" +
 	"\x14ListHoldingsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12\x1b\n" +
 	"\tnext_page\x18\x04 \x01(\fR\bnextPage\x12%\n" +
-	"\x0ecandidate_keys\x18\x05 \x03(\fR\rcandidateKeys\"m\n" +
+	"\x0ecandidate_keys\x18\x05 \x03(\fR\rcandidateKeys\x12\x19\n" +
+	"\braw_keys\x18\x06 \x03(\fR\arawKeys\"m\n" +
 	"\x16ListIndexedKeysRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12%\n" +
 	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\"\xc8\x01\n" +

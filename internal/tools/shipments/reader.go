@@ -288,7 +288,7 @@ func (r *Reader) listShardKeys(ctx context.Context, query *viewservice.Query, pa
 	for maxCount = cmp.Or(maxCount, math.MaxInt); response.Truncated && len(keys) < maxCount; {
 		page, limit := response.NextPage, uint32(min(maxCount-len(keys), viewservice.MaxHoldingsLimit))
 		response, err = viewservice.CallViews(ctx, r.Views, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListHoldingsResponse], error) {
-			return service.ListHoldings(ctx, connect.NewRequest(&api.ListHoldingsRequest{Query: query, Party: party, Limit: limit, Page: page, ListsCandidates: listsCandidates}))
+			return service.ListHoldings(ctx, connect.NewRequest(&api.ListHoldingsRequest{Query: query, Party: party, Limit: limit, Page: page, ListsCandidates: listsCandidates, ListsRawKeys: true}))
 		})
 		if err != nil {
 			return Holdings{}, err
@@ -299,7 +299,7 @@ func (r *Reader) listShardKeys(ctx context.Context, query *viewservice.Query, pa
 			hasLaterPage = hasLaterPage || response.Position != query.MinPosition
 		}
 		keys = append(keys, response.Keys...)
-		for _, key := range response.CandidateKeys {
+		for _, key := range slices.Concat(response.RawKeys, response.CandidateKeys) {
 			keys = append(keys, string(key))
 		}
 	}
