@@ -9,7 +9,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Moves | A recovery of the registry, or during a rollback, can return to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
-| Status | Seen once: `status` counted a diverged, restored replica as a copy. |
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
 | Views | A lagging replica could put an erased payload into the history cache. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
