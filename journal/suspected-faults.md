@@ -13,5 +13,4 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Views | A lagging replica could put an erased payload into the history cache. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Recovery | Seen once each: a last copy with damaged state files, write-ahead log and rows kept 32 of 93 intact frames, and then reported `compaction_failed`; one with a damaged first row and genesis kept none; one with a damaged last row lost that record. |
-| Witnesses | Seen once: a witness that restarted after all its seeds were replaced stopped cosigning. |
 | Proofs | Seen once: `prove --output` overwrote the trust file. |

@@ -123,7 +123,10 @@ func (a *auditor) start(ctx context.Context) error {
 		return err
 	}
 	if a.export != nil && len(earlierHeads) == 0 {
-		if err := a.checkExtendsManifest(ctx, head); err != nil {
+		if err := a.rebuildProgressFile(ctx, head); err != nil {
+			return err
+		}
+		if earlierHeads, err = a.loadProgress(); err != nil {
 			return err
 		}
 	}

@@ -135,3 +135,32 @@ func TestGrantFilterRefusesAPositionThatIsNoGrant(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptedExportWithoutItsProgressFileKeepsTheEarlierOneValid(t *testing.T) {
+	for _, pageRecordCount := range []uint64{3, 4, 5} {
+		log := buildLog(t)
+		directory, earlierHead := exportLog(t, log, audit.Options{}), log.GetHead()
+		log.Admin.EraseKey("key-0")
+		log.Compact()
+		testutil.RequireNoError(t, os.Remove(filepath.Join(directory, ".progress.json")))
+		source := audittest.NewSource(log)
+		source.PageRecordCount = pageRecordCount
+		source.AlterRecords = func(records []entry.Record) ([]entry.Record, error) {
+			if position := records[0].Position; position > 8 {
+				return nil, entry.Errorf(entry.CodeUnavailable, "no replica serves position %d", position)
+			}
+			return records, nil
+		}
+		if report, err := audit.Export(t.Context(), source, directory, audit.Options{}); err == nil && report.GetError() == nil {
+			t.Fatalf("the interrupted export passed: %+v", report)
+		}
+		report, err := auditExport(t, log, directory, earlierHead)
+		requirePassed(t, report, err)
+
+		source.AlterRecords = nil
+		report, err = audit.Export(t.Context(), source, directory, audit.Options{})
+		requirePassed(t, report, err)
+		report, err = auditExport(t, log, directory, log.GetHead())
+		requirePassed(t, report, err)
+	}
+}

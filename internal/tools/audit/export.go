@@ -58,8 +58,9 @@ func writeManifest(directory string, registryLog verifier.RegistryLog, report *R
 	}, 0o600)
 }
 
-// checkExtendsManifest fails unless head extends the head of the export that the run would overwrite.
-func (a *auditor) checkExtendsManifest(ctx context.Context, head proof.Head) error {
+// rebuildProgressFile lets a run without a progress file extend a valid export. Copying its pages again
+// would invalidate it until the run ends, since new ones can split differently or cite later tombstones.
+func (a *auditor) rebuildProgressFile(ctx context.Context, head proof.Head) error {
 	path := a.export.getManifestPath()
 	data, err := fileutil.ReadFile(path, fileutil.MaxManifestBytes)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -71,6 +72,20 @@ func (a *auditor) checkExtendsManifest(ctx context.Context, head proof.Head) err
 	if err := verifier.DecodeFile(data, &earlier); err != nil {
 		return entry.Errorf(entry.CodeInvalidArgument, "%s is damaged (%v): remove it, or use another directory", path, err)
 	}
+	if err := a.checkExtendsManifest(ctx, earlier, head); err != nil {
+		return err
+	}
+	report, err := a.export.auditFiles(ctx, a.source, earlier.Head, Options{
+		FirstPosition: earlier.FirstPosition, WorkerCount: a.options.WorkerCount, ProgressFile: a.options.ProgressFile,
+	})
+	if err == nil && report.isComplete() || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return os.RemoveAll(a.options.ProgressFile) // The export is damaged, so the run copies all of it.
+}
+
+// checkExtendsManifest fails unless head extends the head of the export that the run would overwrite.
+func (a *auditor) checkExtendsManifest(ctx context.Context, earlier manifest, head proof.Head) error {
 	conflict := newForkFailure(earlier.Head)
 	switch {
 	case earlier.Head.Origin != head.Origin:
@@ -90,7 +105,7 @@ func (a *auditor) checkExtendsManifest(ctx context.Context, head proof.Head) err
 			conflict = newFailure(0, entry.AsError(err))
 		}
 	}
-	return entry.Errorf(conflict.Code, "the log does not extend the head in %s (%s): use another directory", path, conflict.Message)
+	return entry.Errorf(conflict.Code, "the log does not extend the head in %s (%s): use another directory", a.export.getManifestPath(), conflict.Message)
 }
 
 type exportWriter struct{ layout }
@@ -131,11 +146,14 @@ func (w *exportWriter) copyMissingStates(ctx context.Context, source Source, rep
 	return nil
 }
 
-// checkFiles audits the directory up to head, as if it had that manifest. The log has verified, so a
-// failure is the directory's and has no integrity code.
+// auditFiles audits the directory up to head, as if it had that manifest.
+func (w *exportWriter) auditFiles(ctx context.Context, source Source, head proof.Head, options Options) (*Report, error) {
+	return Run(ctx, &ExportSource{layout: w.layout, manifest: manifest{Head: head}, verifyHead: source.VerifyHead}, options)
+}
+
+// checkFiles fails unless auditFiles passes. The log has verified, so a failure is the directory's and has no integrity code.
 func (w *exportWriter) checkFiles(ctx context.Context, source Source, head proof.Head, options Options) error {
-	files := &ExportSource{layout: w.layout, manifest: manifest{Head: head}, verifyHead: source.VerifyHead}
-	report, err := Run(ctx, files, Options{FirstPosition: options.FirstPosition, WorkerCount: options.WorkerCount, OnProgress: options.OnProgress})
+	report, err := w.auditFiles(ctx, source, head, Options{FirstPosition: options.FirstPosition, WorkerCount: options.WorkerCount, OnProgress: options.OnProgress})
 	if err == nil && !report.isComplete() {
 		err = report.GetError()
 	}
