@@ -6,6 +6,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -35,9 +36,11 @@ const (
 
 // manifest identifies a directory as the backup of one country.
 type manifest struct {
-	Version    int        `json:"version"`
-	Country    string     `json:"country"`
-	RegistryID entry.Hash `json:"registry_id"`
+	Version int `json:"version"`
+	// VersionCopy repeats Version in every format after 1, which distinguishes those from a damaged Version.
+	VersionCopy int        `json:"version_copy,omitempty"`
+	Country     string     `json:"country"`
+	RegistryID  entry.Hash `json:"registry_id"`
 	// Shards lists those that a run has completed, so that the loss of all files of one shows.
 	Shards []entry.ShardName `json:"shards,omitempty"`
 }
@@ -72,12 +75,11 @@ func readManifest(directory string) (found manifest, err error) {
 	if err := json.Unmarshal(data, &found); err != nil {
 		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s does not decode: %v", manifestName, directory, err)
 	}
-	if found.Version == 0 {
-		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s has no version", manifestName, directory)
+	if expected := cmp.Or(found.VersionCopy, 1); found.Version != expected {
+		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s is damaged: version is %d, expected %d", manifestName, directory, found.Version, expected)
 	}
 	if found.Version != formatVersion {
-		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads version %d. If no later release wrote it, %s is damaged: remove it, and backup or restore writes it again",
-			directory, found.Version, formatVersion, manifestName)
+		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads version %d", directory, found.Version, formatVersion)
 	}
 	return found, nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -45,6 +46,36 @@ func TestOpenRepairsALostManifestOnlyForTheStoredRegistry(t *testing.T) {
 	b, err := Open(directory, "nl", log.Country.Registry.ID, slog.Default())
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, b.Close())
+	if actual := testutil.Must(os.ReadFile(path)); !bytes.Equal(actual, expected) {
+		t.Fatalf("the manifest is %s, expected %s", actual, expected)
+	}
+}
+
+func TestOpenRepairsADamagedManifestVersion(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
+	path, damaged := filepath.Join(directory, manifestName), testutil.Must(readManifest(directory))
+	expected := testutil.Must(os.ReadFile(path))
+	for damaged.Version = 2; damaged.Version <= 9; damaged.Version++ {
+		testutil.RequireNoError(t, fileutil.WriteJSON(path, damaged, 0o600))
+		_, _, err := Check(t.Context(), directory, nil, func(int) {})
+		testutil.RequireCode(t, err, entry.CodeCorruptData)
+		b, err := Open(directory, "nl", log.Country.Registry.ID, slog.Default())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, b.Close())
+		if actual := testutil.Must(os.ReadFile(path)); !bytes.Equal(actual, expected) {
+			t.Fatalf("after version %d, the manifest is %s, expected %s", damaged.Version, actual, expected)
+		}
+	}
+}
+
+func TestOpenLeavesTheManifestOfALaterFormatUnchanged(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
+	path, expected := filepath.Join(directory, manifestName), []byte(`{"version": 2, "version_copy": 2}`)
+	testutil.RequireNoError(t, os.WriteFile(path, expected, 0o600))
+	_, err := Open(directory, "nl", log.Country.Registry.ID, slog.Default())
+	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)
 	if actual := testutil.Must(os.ReadFile(path)); !bytes.Equal(actual, expected) {
 		t.Fatalf("the manifest is %s, expected %s", actual, expected)
 	}
