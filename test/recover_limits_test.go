@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -122,13 +121,11 @@ func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testin
 	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
 	waitForPositionOnFirstNode(t, cluster, "nl/rtm", 2)
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
-	result := cluster.Run("", "compact", "nl/rtm", "--timeout", "5s")
+	cluster.MustRun("", "compact", "nl/rtm")
 	survivor.Kill()
-	var err error
 	if paths := findWriteAheadFiles(survivor, "erased-payload"); len(paths) > 0 {
-		err = fmt.Errorf("the erased payload remains in %v: %s", paths, result)
+		t.Errorf("the erased payload remains in %v", paths)
 	}
-	testutil.ExpectFailure(t, "the erased payload remains", err)
 }
 
 func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {

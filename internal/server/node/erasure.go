@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
+	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -67,7 +68,7 @@ func (n *Node) checkDiscardedLog() error {
 // confirmDeletion returns once no file holds a record of a shard whose replica has left this node.
 func (n *Node) confirmDeletion(ctx context.Context, definition registry.ShardDefinition) error {
 	stored, err := n.env.Store.ListShards()
-	if slices.Contains(stored, definition.Name) {
+	if slices.Contains(stored, definition.Name) || n.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
 		return entry.Errorf(entry.CodeNotReady, "node %s keeps its former replica of shard %s until the successors hold the history", n.config.Name, definition.Name)
 	}
 	// The caller has no grant here, so it can cause only one wipe for each replica set.

@@ -17,7 +17,7 @@ type Group struct {
 	mutex          sync.Mutex
 	replayed       [][]byte
 	requestRelease func(needsRewrite bool)
-	// isReleaseRequested records a request that came before OpenGroup.
+	// isReleaseRequested records a pending request, while the group has no owner.
 	isReleaseRequested bool
 	// spans lists the appends that are still needed, oldest first.
 	spans []span

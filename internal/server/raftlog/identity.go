@@ -49,12 +49,18 @@ type identityRecord struct {
 	BootTime int64 `json:"boot_time,omitempty"`
 	// Restrictions are the latest that RecordRestrictions has received.
 	Restrictions *registry.Restrictions `json:"restrictions,omitempty"`
+	// GroupWithLostWrites makes this record also a loss record for that one group. Later records do not repeat it.
+	GroupWithLostWrites uint64 `json:"group_with_lost_writes,omitempty"`
+}
+
+func (r *identityRecord) encodeRecord() wal.Record {
+	encoded, _ := json.Marshal(r) // integers and prefixes always encode
+	return wal.Record{Group: identityGroup, Data: encoded}
 }
 
 // appendTo calls onDurable, unless it is nil, after a sync.
 func (r *identityRecord) appendTo(log *wal.Log, onDurable func(error)) {
-	encoded, _ := json.Marshal(r) // integers and prefixes always encode
-	log.Append([]wal.Record{{Group: identityGroup, Data: encoded}}, onDurable != nil, onDurable)
+	log.Append([]wal.Record{r.encodeRecord()}, onDurable != nil, onDurable)
 }
 
 // GetIdentity returns the log's identity, which only RenewEpoch changes.

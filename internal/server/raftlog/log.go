@@ -150,6 +150,10 @@ func (l *Log) replayRecord(sequence uint64, record wal.Record) error {
 		if l.identity.Version != identityVersion {
 			return fmt.Errorf("the write-ahead log has version %d; this program reads version %d", l.identity.Version, identityVersion)
 		}
+		if group := l.groups[l.identity.GroupWithLostWrites]; group != nil {
+			group.hasLostWrites = true
+		}
+		l.identity.GroupWithLostWrites = 0
 	case len(record.Data) == 0:
 		delete(l.groups, record.Group)
 	default:
@@ -205,6 +209,7 @@ func (l *Log) OpenGroup(number uint64, requestRelease func(needsRewrite bool)) (
 	records := group.replayed
 	group.replayed, group.requestRelease = nil, requestRelease
 	if group.isReleaseRequested {
+		group.isReleaseRequested = false
 		requestRelease(true)
 	}
 	return group, records

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -53,9 +54,10 @@ func (l *Log) Run(ctx context.Context) {
 			allowedBytes := min(int64(len(groups))*pinnedBytesPerGroup, maxPinnedBytes) / 512 * int64(256+group.number>>56)
 			oldest = min(oldest, group.checkRetention(oldest, retainedBytes+allowedBytes))
 		}
+		// A failure is fatal to the log, which reports it through wal.Options.OnFailure.
+		_ = l.copyUnopenedGroups(ctx)
 		if oldest > droppedBefore {
 			droppedBefore = oldest
-			// A failure is fatal to the log, which reports it through wal.Options.OnFailure.
 			_ = l.truncate(ctx, oldest, l.wal.Drop)
 		}
 	}
@@ -63,7 +65,7 @@ func (l *Log) Run(ctx context.Context) {
 
 // Erase returns once no file holds a byte of any record that was appended before the call. The
 // groups rewrite what they still need, so content is gone only if its replica has stored it.
-// Calls that wait at the same time share one pass.
+// An unopened group needs all its records. Calls that wait at the same time share one pass.
 func (l *Log) Erase(ctx context.Context) error {
 	startedBefore := l.startedErasureCount.Load()
 	if err := l.eraseSlot.Acquire(ctx, 1); err != nil {
@@ -89,11 +91,13 @@ func (l *Log) eraseFiles(ctx context.Context) error {
 	for _, group := range l.listGroups() {
 		group.releaseBefore(boundary)
 	}
+	var copyErr error
 	isReleased := func() bool {
-		return !slices.ContainsFunc(l.listGroups(), func(group *Group) bool { return group.needsBefore(boundary) })
+		copyErr = l.copyUnopenedGroups(ctx)
+		return copyErr != nil || !slices.ContainsFunc(l.listGroups(), func(group *Group) bool { return group.needsBefore(boundary) })
 	}
-	if err := wait.PollUntil(ctx, releasePollInterval, isReleased); err != nil {
-		return err
+	if err := wait.PollUntil(ctx, releasePollInterval, isReleased); err != nil || copyErr != nil {
+		return cmp.Or(err, copyErr)
 	}
 	return l.truncate(ctx, boundary, l.wal.Erase)
 }
@@ -133,9 +137,9 @@ func (g *Group) checkRetention(fallback uint64, allowedBytes int64) uint64 {
 	}
 	neededBytes := g.sumSpans()
 	pinnedBytes := g.log.appendedBytes.Load() - g.spans[0].offset
-	if g.idleCheckCount++; g.idleCheckCount > 1 && g.requestRelease != nil && pinnedBytes > allowedBytes+maxPinnedRatio*neededBytes {
+	if g.idleCheckCount++; g.idleCheckCount > 1 && pinnedBytes > allowedBytes+maxPinnedRatio*neededBytes {
 		// A busy group releases its old records by storing them. Rewriting would repeat all that arrives meanwhile.
-		g.requestRelease(neededBytes < maxCheapRewriteBytes || g.idleCheckCount > maxIdleCheckCount)
+		g.postReleaseRequest(neededBytes < maxCheapRewriteBytes || g.idleCheckCount > maxIdleCheckCount)
 	}
 	return g.spans[0].firstSequence
 }
@@ -166,9 +170,16 @@ func (g *Group) needsBefore(sequence uint64) bool {
 func (g *Group) releaseBefore(sequence uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if len(g.spans) > 0 && g.spans[0].firstSequence < sequence {
+		g.postReleaseRequest(true)
+	}
+}
+
+// postReleaseRequest requires g.mutex.
+func (g *Group) postReleaseRequest(needsRewrite bool) {
 	if g.requestRelease == nil {
 		g.isReleaseRequested = true
-	} else if len(g.spans) > 0 && g.spans[0].firstSequence < sequence {
-		g.requestRelease(true)
+	} else {
+		g.requestRelease(needsRewrite)
 	}
 }

@@ -261,13 +261,16 @@ func (l *Log) GetStatus() Status {
 // CheckSpace returns an error that wraps ErrDiskFull while the file system has less than
 // Options.ReserveBytes free. The caller polls it and refuses new work meanwhile; the log itself
 // continues into the reserve. If that runs out too, writes wait for space and do not fail.
-func (l *Log) CheckSpace() error {
+func (l *Log) CheckSpace() error { return l.CheckSpaceFor(0) }
+
+// CheckSpaceFor is CheckSpace that requires byteCount free bytes beside the reserve.
+func (l *Log) CheckSpaceFor(byteCount int64) error {
 	freeBytes, err := l.disk.getFreeBytes()
 	if err != nil {
 		return err
 	}
-	if freeBytes < l.options.ReserveBytes || l.isOutOfSpace.Load() {
-		return fmt.Errorf("%w: %d bytes are free and the write-ahead log needs %d; free some space", ErrDiskFull, freeBytes, l.options.ReserveBytes)
+	if requiredBytes := l.options.ReserveBytes + byteCount; freeBytes < requiredBytes || l.isOutOfSpace.Load() {
+		return fmt.Errorf("%w: %d bytes are free and the write-ahead log needs %d; free some space", ErrDiskFull, freeBytes, requiredBytes)
 	}
 	return nil
 }

@@ -1,0 +1,54 @@
+package raftlog
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
+)
+
+// copyUnopenedGroups answers the release requests of groups without an owner. A recovery of the registry may
+// have lost their shards, so that none ever comes, and their records may be the last copy.
+func (l *Log) copyUnopenedGroups(ctx context.Context) error {
+	for _, group := range l.listGroups() {
+		if err := waitForResult(ctx, group.copyReplayedRecords); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyReplayedRecords moves the records to the end of the log if isReleaseRequested is set, and calls done once they
+// are durable. Without space above the reserve the request stays pending, because a full disk would stall every group.
+func (g *Group) copyReplayedRecords(done func(error)) {
+	g.mutex.Lock()
+	isRequested, byteCount := g.isReleaseRequested, g.sumSpans()
+	g.mutex.Unlock()
+	l := g.log
+	if !isRequested || l.wal.CheckSpaceFor(byteCount) != nil {
+		done(nil)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isReleaseRequested { // OpenGroup has passed the request to an owner
+		done(nil)
+		return
+	}
+	// The first record cancels the originals. One Append is atomic, so a crash leaves them or the whole copy.
+	records := []wal.Record{{Group: g.number}}
+	for i, data := range g.replayed {
+		g.replayed[i] = bytes.Clone(data) // a replayed record shares its memory with its whole file
+		records = append(records, wal.Record{Group: g.number, Data: g.replayed[i]})
+	}
+	if g.hasLostWrites {
+		identity := l.identity
+		identity.GroupWithLostWrites = g.number
+		records = append(records, identity.encodeRecord())
+	}
+	lastSequence := l.wal.Append(records, true, done)
+	g.spans = []span{{firstSequence: lastSequence + 1 - uint64(len(records)), offset: l.appendedBytes.Add(byteCount) - byteCount, byteCount: byteCount}}
+	g.isReleaseRequested, g.idleCheckCount = false, 0
+}
