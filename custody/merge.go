@@ -194,7 +194,7 @@ func (r *mergedRow) addState(address RowAddress, added state) {
 	if added.eventCount == 0 && address.Key != epcis.NormalizeIdentifier(address.Key) {
 		added.facts = added.facts.omitKind(erasedEvent)
 	}
-	r.shardFacts = append(r.shardFacts, shardFacts{address.Shard, added.facts})
+	r.shardFacts = append(r.shardFacts, shardFacts{address.Shard, added.facts, added.lastPosition})
 	added.shardFacts = r.shardFacts
 	for _, hold := range decodeHolds(added.holds, address.Key) {
 		hold.Shard = address.Shard

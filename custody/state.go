@@ -28,6 +28,8 @@ type state struct {
 type shardFacts struct {
 	shard entry.ShardName
 	facts factList
+	// lastPosition is that of the row's state.
+	lastPosition uint64
 }
 
 // appendHeader appends the encoding of all fields but facts, which fill the rest of a state.

@@ -65,6 +65,16 @@ func TestHoldingsKeepContentsWhoseRowsExpireInOneShardDuringTheCall(t *testing.T
 
 // startReader serves views of nl/rtm and nl/ams. selectView precedes each call of method on the former, and returns the view that answers.
 func startReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, selectView func(*view.View) *view.View) *Reader {
+	return startInterceptedReader(t, cluster, otherLog, method, func(log *logtest.Log, v *view.View, serve func(*view.View)) {
+		if log == cluster.Log {
+			v = selectView(v)
+		}
+		serve(v)
+	})
+}
+
+// startInterceptedReader serves views of nl/rtm and nl/ams. intercept handles each call of method on either, and must call serve.
+func startInterceptedReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, intercept func(log *logtest.Log, v *view.View, serve func(*view.View))) *Reader {
 	logClient := cluster.NewClient(cluster.Country.AdminSigner)
 	reader := &Reader{Views: &viewservice.Client{Log: logClient, Timeout: time.Minute}}
 	for shard, log := range map[entry.ShardName]*logtest.Log{"nl/rtm": cluster.Log, "nl/ams": otherLog} {
@@ -72,11 +82,12 @@ func startReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.L
 		v := testutil.Must(view.Open(t.Context(), logClient, custody.NewDefinition(), []entry.ShardName{shard}, view.Options{
 			Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute, Listener: listener, NewHandler: func(v *view.View) http.Handler {
 				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-					selected := v
-					if log == cluster.Log && strings.HasSuffix(request.URL.Path, "/"+method) {
-						selected = selectView(v)
+					serve := func(selected *view.View) { viewservice.NewHandler(logClient, selected).ServeHTTP(writer, request) }
+					if strings.HasSuffix(request.URL.Path, "/"+method) {
+						intercept(log, v, serve)
+					} else {
+						serve(v)
 					}
-					viewservice.NewHandler(logClient, selected).ServeHTTP(writer, request)
 				})
 			},
 		}))

@@ -36,7 +36,7 @@ type Reader struct {
 	// Predecessors are the shards of Queries that GetShipment reads last, from a head that it fetches after
 	// reading the others. So a condition on a port's event covers no earlier event that the answer lacks.
 	Predecessors []entry.ShardName
-	// RequiresCurrentRows makes GetShipment merge only rows that were current at one instant.
+	// RequiresCurrentRows makes GetShipment and ListHoldings answer for each key from rows that were current at one instant.
 	RequiresCurrentRows bool
 
 	// answerRows is the latest result of readPredecessorsLast.
@@ -252,32 +252,53 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 		}
 		r.unpinPositions()
 	}
-	// Later pages cover the candidates at the position of the first.
-	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (Holdings, error) {
-		return r.listShardKeys(ctx, query, party, "", 0, true)
-	})
-	if err != nil {
-		return Holdings{}, err
-	}
-	var holdings Holdings
-	var candidates []string
-	for _, list := range lists {
-		candidates = append(candidates, list.Keys...)
-	}
-	// Another row can have a later hand-over of a candidate, or the contents of one that is a container.
-	merger := new(custody.Merger)
-	err = r.loadCandidates(ctx, merger, party, candidates)
-	if err == nil {
-		err = r.completeAnswers(ctx, merger, true, func() { holdings.Keys = merger.ListHeldKeys(party) })
+	keys, staleKeys, err := r.mergeHoldings(ctx, party)
+	for deadline := time.Now().Add(r.Views.Timeout); err == nil && len(staleKeys) != 0; keys, staleKeys, err = r.mergeHoldings(ctx, party) {
+		if time.Now().After(deadline) {
+			return Holdings{}, entry.Errorf(entry.CodeNotReady, "the custody of key %q or of its contents changed in several shards during every read for %s; try again", staleKeys[0], r.Views.Timeout)
+		}
+		// The next positionBounds start at these heads.
+		heads, err := r.fetchHeadPositions(ctx)
+		if err != nil {
+			return Holdings{}, err
+		}
+		r.raiseMinPositions(heads)
 	}
 	if err != nil {
 		return Holdings{}, err
 	}
-	holdings.Keys = slices.DeleteFunc(holdings.Keys, func(key string) bool { return key <= afterKey })
+	holdings := Holdings{Keys: slices.DeleteFunc(keys, func(key string) bool { return key <= afterKey })}
 	if maxCount > 0 && len(holdings.Keys) > maxCount {
 		holdings.Keys, holdings.IsTruncated = holdings.Keys[:maxCount], true
 	}
 	return holdings, nil
+}
+
+// mergeHoldings returns the keys that party holds at new positions, and the result of findStaleKeys for those positions.
+func (r *Reader) mergeHoldings(ctx context.Context, party string) (keys, staleKeys []string, _ error) {
+	var candidates []string
+	bounds, err := r.boundPositions(ctx, func() error {
+		// Later pages cover the candidates at the position of the first.
+		lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
+			list, err := r.listShardKeys(ctx, query, party, "", 0, true)
+			return list.Keys, err
+		})
+		candidates = slices.Concat(lists...)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	// Another row can have a later hand-over of a candidate, or the contents of one that is a container.
+	merger := new(custody.Merger)
+	if err := r.loadCandidates(ctx, merger, party, candidates); err != nil {
+		return nil, nil, err
+	}
+	if err := r.completeAnswers(ctx, merger, true, func() { keys = merger.ListHeldKeys(party) }); err != nil {
+		return nil, nil, err
+	}
+	staleKeys, err = r.findStaleKeys(ctx, merger, bounds)
+	return keys, staleKeys, err
 }
 
 // listShardKeys returns the holdings or the candidates in one shard, and pins query to the position of their first page.
