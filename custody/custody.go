@@ -13,7 +13,7 @@ import (
 // Name and Version identify the view's snapshots.
 const (
 	Name    = "custody"
-	Version = 3
+	Version = 4
 )
 
 // These are the log times for which a row without an open hold is kept after its latest event.

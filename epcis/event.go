@@ -96,8 +96,10 @@ var vocabularyPrefixes = []string{
 }
 
 // normalizeTerm returns the bare form of a Core Business Vocabulary term, and any other unchanged.
-func normalizeTerm(term string) string {
-	for _, prefix := range vocabularyPrefixes {
+func normalizeTerm(term string) string { return trimAnyPrefix(term, vocabularyPrefixes) }
+
+func trimAnyPrefix(term string, prefixes []string) string {
+	for _, prefix := range prefixes {
 		if bareTerm, found := strings.CutPrefix(term, prefix); found {
 			return bareTerm
 		}

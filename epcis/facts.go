@@ -49,7 +49,9 @@ type Facts struct {
 
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
 // an EPCIS event. The result depends only on the arguments, so a view's Reduce may call it.
-func ParseFacts(key, payload []byte) (Facts, bool) {
+func ParseFacts(key, payload []byte) (Facts, bool) { return parseFacts(key, payload, hashScalar) }
+
+func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
 	object, isObject := jsonscan.ParseObject(payload, "Time")
 	if !isObject {
 		return Facts{}, false
@@ -74,7 +76,7 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 		facts.Recipient = destination
 	}
 	facts.setPacking(key, &fields)
-	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts)
+	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts, hasher)
 	return facts, true
 }
 

@@ -3,7 +3,6 @@ package epcis
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"strconv"
 
 	"github.com/tidwall/gjson"
@@ -22,7 +21,7 @@ const (
 
 // computeFingerprint identifies an event by its eventID, or without one by its members. Writers
 // reuse IDs by mistake, so the facts count in either case.
-func computeFingerprint(event gjson.Result, eventID string, facts *Facts) uint64 {
+func computeFingerprint(event gjson.Result, eventID string, facts *Facts, hasher scalarHasher) uint64 {
 	sum := hashTexts(uint64(facts.Time.UnixNano()), eventID, facts.Holder, facts.Container, strconv.Itoa(int(facts.Packing)), strconv.FormatBool(facts.UnpacksAll))
 	if eventID != "" {
 		return sum
@@ -32,7 +31,7 @@ func computeFingerprint(event gjson.Result, eventID string, facts *Facts) uint64
 		case "@context", "recordTime", "errorDeclaration", "eventTime", "eventTimeZoneOffset":
 		default:
 			if !isObjectList(name.Str) && !isGeneratedMember(name.Str, value) {
-				sum += hashTexts(hashValue(value, maxHashDepth), name.Str)
+				sum += hashTexts(hasher.hashValue(name.Str, name.Str, value, maxHashDepth), name.Str)
 			}
 		}
 	}
@@ -64,25 +63,22 @@ func hashObjects(event gjson.Result) (sum uint64) {
 				return stored
 			}
 		} else if isObjectList(name.Str) && value.Get("0").Exists() {
-			sum += hashTexts(hashValue(value, maxHashDepth), name.Str)
+			sum += hashTexts(scalarHasher(hashStoredScalar).hashValue(name.Str, name.Str, value, maxHashDepth), name.Str)
 		}
 	}
 	return sum
 }
 
-// hashValue ignores the order of members and elements, since EPCIS lists are unordered, and the
-// spelling of numbers, identifiers and vocabulary terms.
-func hashValue(value gjson.Result, depth int) (sum uint64) {
+// hashValue ignores the order of members and elements, since EPCIS lists are unordered.
+func (hasher scalarHasher) hashValue(eventMember, name string, value gjson.Result, depth int) (sum uint64) {
 	switch {
-	case value.Type == gjson.String:
-		return hashTexts(0, NormalizeIdentifier(normalizeTerm(jsonscan.GetString(value))))
-	case value.Type == gjson.Number:
-		return hashTexts(math.Float64bits(value.Num))
+	case value.Type == gjson.String, value.Type == gjson.Number:
+		return hasher(eventMember, name, value)
 	case value.Type != gjson.JSON, depth == 0:
 		return hashTexts(1, value.Raw)
 	}
-	for name, element := range value.ForEach {
-		sum += hashTexts(hashValue(element, depth-1), name.Str)
+	for elementName, element := range value.ForEach {
+		sum += hashTexts(hasher.hashValue(eventMember, elementName.Str, element, depth-1), elementName.Str)
 	}
 	return sum
 }

@@ -36,13 +36,10 @@ func TestErrorDeclarationMatchesOnlyItsOriginal(t *testing.T) {
 	shortType, longType := fmt.Sprintf(transaction, "po"), fmt.Sprintf(transaction, "urn:epcglobal:cbv:btt:po")
 	testutil.RequireNoError(t, checkHolder(1, true, `"ext:count":1`, `"ext:count":1`+declaration, `"ext:count":2`))
 	testutil.RequireNoError(t, checkHolder(2, false, longType, longType+declaration))
-	for name, err := range map[string]error{
-		"large integer":  checkHolder(3, true, `"ext:count":123456789012345678`, `"ext:count":123456789012345678`+declaration, `"ext:count":123456789012345679`),
-		"respelled type": checkHolder(4, false, longType, shortType+declaration),
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			testutil.ExpectFailure(t, "wrong holder", err)
-		})
-	}
+	testutil.RequireNoError(t, checkHolder(3, true, `"ext:count":123456789012345678`, `"ext:count":123456789012345678`+declaration, `"ext:count":123456789012345679`))
+	testutil.RequireNoError(t, checkHolder(4, false, longType, shortType+declaration))
+	const certificate = `"certificationInfo":"https://example.com/01/04012345123456/10/%s/21/5"`
+	testutil.RequireNoError(t, checkHolder(5, true, fmt.Sprintf(certificate, "A"), fmt.Sprintf(certificate, "A")+declaration, fmt.Sprintf(certificate, "B")))
+	const sensor = `"sensorElementList":[{"sensorReport":[{"type":"Temperature","value":4,"time":%q}]}]`
+	testutil.RequireNoError(t, checkHolder(6, false, fmt.Sprintf(sensor, "2026-01-01T01:00:00+01:00"), fmt.Sprintf(sensor, "2026-01-01T00:00:00.000Z")+declaration))
 }
