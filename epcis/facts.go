@@ -75,7 +75,7 @@ func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
 	default:
 		facts.Recipient = destination
 	}
-	facts.setPacking(key, &fields)
+	facts.setPacking(key, object, &fields)
 	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts, hasher)
 	return facts, true
 }
@@ -123,7 +123,7 @@ func readFactFields(object gjson.Result) (fields factFields) {
 	return fields
 }
 
-func (facts *Facts) setPacking(key []byte, fields *factFields) {
+func (facts *Facts) setPacking(key []byte, event gjson.Result, fields *factFields) {
 	isAssociation := fields.eventType == "AssociationEvent"
 	if (fields.eventType != "AggregationEvent" && !isAssociation) || fields.parent == "" {
 		return
@@ -132,12 +132,28 @@ func (facts *Facts) setPacking(key []byte, fields *factFields) {
 	isDelete := fields.action == "DELETE"
 	switch parent := NormalizeIdentifier(fields.parent); {
 	case parent == NormalizeIdentifier(string(key)):
-		facts.IsParent, facts.UnpacksAll = true, isDelete && !fields.hasChildInstances && !fields.hasChildQuantities
+		facts.IsParent, facts.UnpacksAll = true, isDelete && !fields.hasChildInstances && !fields.hasChildQuantities && !listsOtherObject(event, parent)
 	case isDelete:
 		facts.Container, facts.Packing = parent, Unpacked
 	case fields.action == "ADD", fields.action == "OBSERVE":
 		facts.Container, facts.Packing = parent, Packed
 	}
+}
+
+// listsOtherObject reports whether any list of event, such as epcList, names an object besides parent.
+// Each such object that gets a copy of the event counts as a child.
+func listsOtherObject(event gjson.Result, parent string) bool {
+	for name, list := range event.ForEach {
+		if !isObjectList(name.Str) || !list.IsArray() {
+			continue
+		}
+		for _, element := range list.ForEach {
+			if NormalizeIdentifier(jsonscan.GetString(element)) != parent {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findPossessingParty searches a sourceList or destinationList, whose elements name the party in
