@@ -40,3 +40,22 @@ func TestRecoverListsAGrantWhoseRevocationItDiscards(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoverAtPositionZeroListsTheGrantsOfTheGenesis(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	_, publicKey := generateKey(t)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	cluster.MustRun("", "rotate", "nl/rtm", "--grant", "1", "--new-public-key", publicKey)
+	damageLastReplica(t, cluster)
+	corruptRecordsOfKey(t, cluster.Nodes[0], "nl/rtm")
+	cluster.MustStart(cluster.Nodes...)
+	// A registry without a leader would delay the listing.
+	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.RecoverWithLoss("nl/_registry").ExitCode == 0 })
+	cluster.MustRun("", "status", "nl/_registry", "--wait")
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=0", "nl/rtm")
+	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", "nl/rtm=0")
+	if revivedKey := cluster.Client.GetSigner().GetPublicKey().String(); !strings.Contains(result.Stdout, revivedKey) || strings.Contains(result.Stdout, publicKey) {
+		t.Errorf("expected key %s in grants_to_review, and not %s: %s", revivedKey, publicKey, result)
+	}
+}

@@ -38,13 +38,13 @@ func (app *application) reviewGrants(ctx context.Context, countryOperator *opera
 // reviewResumedGrants returns the grants with which shard has resumed on nodeName, and names them unless they equal
 // earlierGrants. They can differ if the recovery has discarded applied records or adopted salvaged ones.
 func (app *application) reviewResumedGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, nodeName string, earlierGrants []reviewedGrant) []reviewedGrant {
-	review, err := countryOperator.ReviewNodeGrants(ctx, shard, nodeName)
+	review, err := countryOperator.ReviewResumedGrants(ctx, shard, nodeName)
 	if err != nil {
 		app.printNotice("%[1]s has resumed, but its grants to review may be incomplete; run 'chainlog grants %[1]s': %[2]v", shard, err)
 		return earlierGrants
 	}
 	grants, text := formatGrantReview(review)
-	if len(grants) == 0 || reflect.DeepEqual(grants, earlierGrants) {
+	if reflect.DeepEqual(grants, earlierGrants) {
 		return earlierGrants
 	}
 	app.printNotice("%s has resumed with these grants, which are valid at position %d and replace any earlier list. Review them, and repeat lost revocations, rotations and erasures:%s",

@@ -931,9 +931,11 @@ type ListLiveGrantsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The lowest position of a grant to return. The root keys have position 0.
-	FromPosition  uint64 `protobuf:"varint,2,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromPosition uint64 `protobuf:"varint,2,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
+	// Wait until the replica has applied the genesis and the whole log with which Recover resumed it.
+	WaitUntilResumed bool `protobuf:"varint,3,opt,name=wait_until_resumed,json=waitUntilResumed,proto3" json:"wait_until_resumed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListLiveGrantsRequest) Reset() {
@@ -978,6 +980,13 @@ func (x *ListLiveGrantsRequest) GetFromPosition() uint64 {
 		return x.FromPosition
 	}
 	return 0
+}
+
+func (x *ListLiveGrantsRequest) GetWaitUntilResumed() bool {
+	if x != nil {
+		return x.WaitUntilResumed
+	}
+	return false
 }
 
 type ListLiveGrantsResponse struct {
@@ -1110,10 +1119,11 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\"4\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"R\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x80\x01\n" +
 	"\x15ListLiveGrantsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
-	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"L\n" +
+	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12,\n" +
+	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumed\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants2\x8e\x04\n" +

@@ -35,7 +35,7 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 	comparePositions := func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) }
 	best := slices.MaxFunc(o.selectAuthorizingCandidates(candidates), comparePositions)
 	if best.report != nil {
-		review, err = o.ReviewNodeGrants(ctx, name, best.Name)
+		review, err = o.reviewNodeGrants(ctx, name, best.Name, false)
 	}
 	if advanced := slices.MaxFunc(candidates, comparePositions); comparePositions(advanced, best) > 0 {
 		review.AdvancedNode = advanced.Name
@@ -43,13 +43,22 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 	return review, err
 }
 
-// ReviewNodeGrants returns the grants that are live at the position that the replica on nodeName has applied.
-func (o *Operator) ReviewNodeGrants(ctx context.Context, name entry.ShardName, nodeName string) (review GrantReview, _ error) {
+// ReviewResumedGrants returns the grants that are live at the end of the log with which the shard has resumed on nodeName.
+func (o *Operator) ReviewResumedGrants(ctx context.Context, name entry.ShardName, nodeName string) (GrantReview, error) {
+	review, err := o.reviewNodeGrants(ctx, name, nodeName, true)
+	if err == nil && review.Position == 0 { // Earlier releases ignore WaitUntilResumed.
+		err = entry.Errorf(entry.CodeNotReady, "node %s has not applied the genesis of %s", nodeName, name)
+	}
+	return review, err
+}
+
+// reviewNodeGrants returns the grants that are live at the position that the replica on nodeName has applied.
+func (o *Operator) reviewNodeGrants(ctx context.Context, name entry.ShardName, nodeName string, isResumed bool) (review GrantReview, _ error) {
 	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
 	if err != nil {
 		return review, err
 	}
-	for request := (&api.ListLiveGrantsRequest{Shard: string(name)}); ; {
+	for request := (&api.ListLiveGrantsRequest{Shard: string(name), WaitUntilResumed: isResumed}); ; {
 		response, err := service.ListLiveGrants(ctx, connect.NewRequest(request))
 		if err != nil {
 			return review, fmt.Errorf("list the grants of %s on %s: %w", name, nodeName, err)
