@@ -511,6 +511,111 @@ func (x *Problem) GetRemedy() string {
 	return ""
 }
 
+type CompareChainHashRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A position that the replica holds; any other gives `range_unavailable`.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	ChainHash     []byte `protobuf:"bytes,3,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareChainHashRequest) Reset() {
+	*x = CompareChainHashRequest{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareChainHashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareChainHashRequest) ProtoMessage() {}
+
+func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareChainHashRequest.ProtoReflect.Descriptor instead.
+func (*CompareChainHashRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CompareChainHashRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *CompareChainHashRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *CompareChainHashRequest) GetChainHash() []byte {
+	if x != nil {
+		return x.ChainHash
+	}
+	return nil
+}
+
+type CompareChainHashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsEqual       bool                   `protobuf:"varint,1,opt,name=is_equal,json=isEqual,proto3" json:"is_equal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareChainHashResponse) Reset() {
+	*x = CompareChainHashResponse{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareChainHashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareChainHashResponse) ProtoMessage() {}
+
+func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareChainHashResponse.ProtoReflect.Descriptor instead.
+func (*CompareChainHashResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CompareChainHashResponse) GetIsEqual() bool {
+	if x != nil {
+		return x.IsEqual
+	}
+	return false
+}
+
 type CreateCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -522,7 +627,7 @@ type CreateCheckpointRequest struct {
 
 func (x *CreateCheckpointRequest) Reset() {
 	*x = CreateCheckpointRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +639,7 @@ func (x *CreateCheckpointRequest) String() string {
 func (*CreateCheckpointRequest) ProtoMessage() {}
 
 func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +652,7 @@ func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateCheckpointRequest) GetShard() string {
@@ -574,7 +679,7 @@ type CreateCheckpointResponse struct {
 
 func (x *CreateCheckpointResponse) Reset() {
 	*x = CreateCheckpointResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +691,7 @@ func (x *CreateCheckpointResponse) String() string {
 func (*CreateCheckpointResponse) ProtoMessage() {}
 
 func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +704,7 @@ func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateCheckpointResponse) GetPosition() uint64 {
@@ -627,7 +732,7 @@ type CompactRequest struct {
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +744,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +757,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompactRequest) GetShard() string {
@@ -678,7 +783,7 @@ type CompactResponse struct {
 
 func (x *CompactResponse) Reset() {
 	*x = CompactResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +795,7 @@ func (x *CompactResponse) String() string {
 func (*CompactResponse) ProtoMessage() {}
 
 func (x *CompactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +808,7 @@ func (x *CompactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactResponse.ProtoReflect.Descriptor instead.
 func (*CompactResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompactResponse) GetCompactedPosition() uint64 {
@@ -729,7 +834,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +846,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +859,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoverRequest) GetShard() string {
@@ -795,7 +900,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +912,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +925,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoverResponse) GetPreviousState() string {
@@ -841,7 +946,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +958,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +971,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -892,7 +997,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1009,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1022,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -940,7 +1045,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1057,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1070,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1001,7 +1106,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1118,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1131,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1093,7 +1198,14 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
-	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"V\n" +
+	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"j\n" +
+	"\x17CompareChainHashRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"chain_hash\x18\x03 \x01(\fR\tchainHash\"5\n" +
+	"\x18CompareChainHashResponse\x12\x19\n" +
+	"\bis_equal\x18\x01 \x01(\bR\aisEqual\"V\n" +
 	"\x17CreateCheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\"U\n" +
@@ -1126,9 +1238,10 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumed\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06grants\x18\x02 \x03(\fR\x06grants2\x8e\x04\n" +
+	"\x06grants\x18\x02 \x03(\fR\x06grants2\xf4\x04\n" +
 	"\fAdminService\x12O\n" +
-	"\tGetStatus\x12\x1d.chainlog.v1.GetStatusRequest\x1a\x1e.chainlog.v1.GetStatusResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\tGetStatus\x12\x1d.chainlog.v1.GetStatusRequest\x1a\x1e.chainlog.v1.GetStatusResponse\"\x03\x90\x02\x01\x12d\n" +
+	"\x10CompareChainHash\x12$.chainlog.v1.CompareChainHashRequest\x1a%.chainlog.v1.CompareChainHashResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x10CreateCheckpoint\x12$.chainlog.v1.CreateCheckpointRequest\x1a%.chainlog.v1.CreateCheckpointResponse\x12D\n" +
 	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12D\n" +
 	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12Y\n" +
@@ -1147,23 +1260,25 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
 	(*ShardStatus)(nil),                // 2: chainlog.v1.ShardStatus
 	(*ReplicaStatus)(nil),              // 3: chainlog.v1.ReplicaStatus
 	(*Problem)(nil),                    // 4: chainlog.v1.Problem
-	(*CreateCheckpointRequest)(nil),    // 5: chainlog.v1.CreateCheckpointRequest
-	(*CreateCheckpointResponse)(nil),   // 6: chainlog.v1.CreateCheckpointResponse
-	(*CompactRequest)(nil),             // 7: chainlog.v1.CompactRequest
-	(*CompactResponse)(nil),            // 8: chainlog.v1.CompactResponse
-	(*RecoverRequest)(nil),             // 9: chainlog.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 10: chainlog.v1.RecoverResponse
-	(*TransferLeadershipRequest)(nil),  // 11: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 12: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 13: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 14: chainlog.v1.ListLiveGrantsResponse
+	(*CompareChainHashRequest)(nil),    // 5: chainlog.v1.CompareChainHashRequest
+	(*CompareChainHashResponse)(nil),   // 6: chainlog.v1.CompareChainHashResponse
+	(*CreateCheckpointRequest)(nil),    // 7: chainlog.v1.CreateCheckpointRequest
+	(*CreateCheckpointResponse)(nil),   // 8: chainlog.v1.CreateCheckpointResponse
+	(*CompactRequest)(nil),             // 9: chainlog.v1.CompactRequest
+	(*CompactResponse)(nil),            // 10: chainlog.v1.CompactResponse
+	(*RecoverRequest)(nil),             // 11: chainlog.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 12: chainlog.v1.RecoverResponse
+	(*TransferLeadershipRequest)(nil),  // 13: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 14: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 15: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 16: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
@@ -1171,19 +1286,21 @@ var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 2: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
 	4,  // 3: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
 	0,  // 4: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
-	5,  // 5: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
-	7,  // 6: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	9,  // 7: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	13, // 8: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	11, // 9: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 10: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	6,  // 11: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	8,  // 12: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	10, // 13: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	14, // 14: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	12, // 15: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
+	5,  // 5: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
+	7,  // 6: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
+	9,  // 7: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
+	11, // 8: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	15, // 9: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	13, // 10: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 11: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	6,  // 12: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	8,  // 13: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	10, // 14: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	12, // 15: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	16, // 16: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	14, // 17: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1195,14 +1312,14 @@ func file_chainlog_v1_admin_proto_init() {
 		return
 	}
 	file_chainlog_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chainlog_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

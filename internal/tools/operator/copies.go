@@ -31,24 +31,34 @@ type RangeCopies struct {
 func (s *ShardStatus) listUnderReplicated(expectedCount int) (ranges []RangeCopies) {
 	boundaries := []uint64{entry.GenesisPosition, s.Position + 1}
 	for _, replica := range s.Replicas {
-		if replica.report != nil {
+		if replica.report != nil && replica.history != historyDiverged {
 			boundaries = append(boundaries, min(replica.report.FirstPosition, s.Position+1), min(replica.latestPosition, s.Position)+1)
 		}
 	}
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 	for index, next := range boundaries[1:] {
-		copies := RangeCopies{From: boundaries[index], To: next - 1, Nodes: []string{}}
-		for _, replica := range s.Replicas {
-			if replica.report != nil && replica.report.FirstPosition <= copies.From && copies.To <= replica.latestPosition {
-				copies.Nodes = append(copies.Nodes, replica.Name)
-			}
+		copies := RangeCopies{From: boundaries[index], To: next - 1, Nodes: s.listHolders(boundaries[index], next-1, historyEqual)}
+		if len(copies.Nodes) == 0 {
+			// No peer holds the range for a comparison, so these may be its last copies.
+			copies.Nodes = s.listHolders(copies.From, copies.To, historyUnknown)
 		}
 		if len(copies.Nodes) < expectedCount {
 			ranges = append(ranges, copies)
 		}
 	}
 	return ranges
+}
+
+// listHolders returns the nodes whose replicas have history and hold the positions from to to.
+func (s *ShardStatus) listHolders(from, to uint64, history historyMatch) []string {
+	names := []string{}
+	for _, replica := range s.Replicas {
+		if replica.report != nil && replica.history == history && replica.report.FirstPosition <= from && to <= replica.latestPosition {
+			names = append(names, replica.Name)
+		}
+	}
+	return names
 }
 
 func (c RangeCopies) describeProblem(shard entry.ShardName, expectedCount int) Problem {

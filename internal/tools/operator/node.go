@@ -167,7 +167,9 @@ func (o *Operator) RemoveNode(ctx context.Context, name string) (entry.Node, err
 	if err := checkDrained(state, node); err != nil {
 		return node, err
 	}
-	if err := fetchNodeStates(ctx, o.Client, state, removeNode(state.ListNodes(), node)).checkHistoryOutlives(node); err != nil {
+	cluster := fetchNodeStates(ctx, o.Client, state, removeNode(state.ListNodes(), node))
+	cluster.compareHistories(ctx, o.Client, state.ListShards()...)
+	if err := cluster.checkHistoryOutlives(node); err != nil {
 		return node, err
 	}
 	_, err = o.Client.Configure(ctx, o.Country, entry.RemoveNode{Number: node.Number})

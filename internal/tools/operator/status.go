@@ -50,6 +50,7 @@ type ReplicaStatus struct {
 	report *api.ShardStatus // nil if the node is unreachable or has not opened the replica
 	// latestPosition is the position in report, or in a later answer of the node.
 	latestPosition uint64
+	history        historyMatch
 }
 
 func (r ReplicaStatus) isVoting() bool { return r.State == StateLeader || r.State == StateFollower }
@@ -91,13 +92,15 @@ type clusterState struct {
 	laterReports map[uint16]*api.GetStatusResponse
 	// connectionProblems holds the results of diagnoseConnection.
 	connectionProblems map[uint16][]Problem
+	// historyMatches holds the results of compareHistories for elements of reports.
+	historyMatches map[*api.ShardStatus]historyMatch
 }
 
 // fetchNodeStates asks nodes concurrently about shards, or about all their shards if there are none.
 func fetchNodeStates(ctx context.Context, logClient *client.Client, state *registry.State, nodes []entry.Node, shards ...string) *clusterState {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem)}
+	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem), nil}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range nodes {
@@ -154,6 +157,7 @@ func GetCountryStatus(ctx context.Context, logClient *client.Client, country str
 	if err != nil {
 		return nil, err
 	}
+	cluster.compareHistories(ctx, logClient, cluster.registry.ListShards()...)
 	cluster.refreshTrailingReplicas(ctx, logClient, cluster.registry.ListShards()...)
 	var statuses []ShardStatus
 	for _, shard := range cluster.registry.ListShards() {
@@ -168,6 +172,7 @@ func GetShardStatus(ctx context.Context, logClient *client.Client, name entry.Sh
 	if err != nil {
 		return ShardStatus{}, err
 	}
+	cluster.compareHistories(ctx, logClient, shard)
 	cluster.refreshTrailingReplicas(ctx, logClient, shard)
 	return cluster.getShardStatus(shard), nil
 }
@@ -236,8 +241,10 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 	}
 	for index := range status.Replicas {
 		status.Replicas[index].setLag(status.Position, leaderReport)
+		status.Replicas[index].history = s.getHistoryMatch(&status, status.Replicas[index])
 	}
 	s.addProblems(&status, shard)
+	status.Problems = append(status.Problems, status.listDivergenceProblems()...)
 	if shard.Name.IsRegistry() {
 		status.Problems = append(status.Problems, s.listSpareNodeProblems()...)
 	}

@@ -41,7 +41,7 @@ func newClusterState(t *testing.T, shardCount int, domains ...string) *clusterSt
 	for _, node := range state.ListNodes() {
 		result.reports[node.Number] = &api.GetStatusResponse{}
 		for _, shard := range state.ListShards() {
-			report := &api.ShardStatus{Shard: string(shard.Name), State: StateFollower, Term: 1, Position: 100, FirstPosition: 1}
+			report := &api.ShardStatus{Shard: string(shard.Name), State: StateFollower, Term: 1, Position: 100, FirstPosition: 1, ChainHash: make([]byte, len(entry.Hash{}))}
 			if node.Number == 1 {
 				report.State = StateLeader
 			}
@@ -167,6 +167,13 @@ func TestFormerReplicaIsKeptWhileItsHistoryLacksAMajority(t *testing.T) {
 	cluster.reports[1].Shards[0].FirstPosition = 40
 	if err := cluster.checkHistoryOutlives(former); err != nil {
 		t.Errorf("with two copies, the removal was refused: %v", err)
+	}
+	diverged := cluster.reports[4].Shards[0]
+	diverged.State, diverged.ChainHash[0] = "stale", 1
+	for _, diverged.Position = range []uint64{60, 100, 3000} {
+		if err := cluster.checkHistoryOutlives(former); entry.GetCode(err) != entry.CodeUnsafeChange {
+			t.Errorf("with one copy and another history of %d positions, the removal gave %v", diverged.Position, err)
+		}
 	}
 	delete(cluster.reports, 4)
 	if err := cluster.checkHistoryOutlives(former); entry.GetCode(err) != entry.CodeUnsafeChange {

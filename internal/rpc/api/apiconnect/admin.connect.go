@@ -35,6 +35,9 @@ const (
 const (
 	// AdminServiceGetStatusProcedure is the fully-qualified name of the AdminService's GetStatus RPC.
 	AdminServiceGetStatusProcedure = "/chainlog.v1.AdminService/GetStatus"
+	// AdminServiceCompareChainHashProcedure is the fully-qualified name of the AdminService's
+	// CompareChainHash RPC.
+	AdminServiceCompareChainHashProcedure = "/chainlog.v1.AdminService/CompareChainHash"
 	// AdminServiceCreateCheckpointProcedure is the fully-qualified name of the AdminService's
 	// CreateCheckpoint RPC.
 	AdminServiceCreateCheckpointProcedure = "/chainlog.v1.AdminService/CreateCheckpoint"
@@ -54,6 +57,9 @@ const (
 type AdminServiceClient interface {
 	// GetStatus needs no permission: it holds only names, positions and hashes.
 	GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error)
+	// CompareChainHash reports whether this replica has a given chain hash at a position, even while it
+	// serves nothing else. It needs no permission.
+	CompareChainHash(context.Context, *connect.Request[api.CompareChainHashRequest]) (*connect.Response[api.CompareChainHashResponse], error)
 	// CreateCheckpoint appends a checkpoint entry. Call the leader. It needs `configure` in the
 	// registry, or `configure` or `attest` in the shard. Any other key that may read the shard gets
 	// a checkpoint that follows every entry acknowledged before the call; it may be an existing one.
@@ -93,6 +99,13 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		compareChainHash: connect.NewClient[api.CompareChainHashRequest, api.CompareChainHashResponse](
+			httpClient,
+			baseURL+AdminServiceCompareChainHashProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("CompareChainHash")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		createCheckpoint: connect.NewClient[api.CreateCheckpointRequest, api.CreateCheckpointResponse](
 			httpClient,
 			baseURL+AdminServiceCreateCheckpointProcedure,
@@ -129,6 +142,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
 	getStatus          *connect.Client[api.GetStatusRequest, api.GetStatusResponse]
+	compareChainHash   *connect.Client[api.CompareChainHashRequest, api.CompareChainHashResponse]
 	createCheckpoint   *connect.Client[api.CreateCheckpointRequest, api.CreateCheckpointResponse]
 	compact            *connect.Client[api.CompactRequest, api.CompactResponse]
 	recover            *connect.Client[api.RecoverRequest, api.RecoverResponse]
@@ -139,6 +153,11 @@ type adminServiceClient struct {
 // GetStatus calls chainlog.v1.AdminService.GetStatus.
 func (c *adminServiceClient) GetStatus(ctx context.Context, req *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
 	return c.getStatus.CallUnary(ctx, req)
+}
+
+// CompareChainHash calls chainlog.v1.AdminService.CompareChainHash.
+func (c *adminServiceClient) CompareChainHash(ctx context.Context, req *connect.Request[api.CompareChainHashRequest]) (*connect.Response[api.CompareChainHashResponse], error) {
+	return c.compareChainHash.CallUnary(ctx, req)
 }
 
 // CreateCheckpoint calls chainlog.v1.AdminService.CreateCheckpoint.
@@ -170,6 +189,9 @@ func (c *adminServiceClient) TransferLeadership(ctx context.Context, req *connec
 type AdminServiceHandler interface {
 	// GetStatus needs no permission: it holds only names, positions and hashes.
 	GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error)
+	// CompareChainHash reports whether this replica has a given chain hash at a position, even while it
+	// serves nothing else. It needs no permission.
+	CompareChainHash(context.Context, *connect.Request[api.CompareChainHashRequest]) (*connect.Response[api.CompareChainHashResponse], error)
 	// CreateCheckpoint appends a checkpoint entry. Call the leader. It needs `configure` in the
 	// registry, or `configure` or `attest` in the shard. Any other key that may read the shard gets
 	// a checkpoint that follows every entry acknowledged before the call; it may be an existing one.
@@ -202,6 +224,13 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(adminServiceMethods.ByName("GetStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceCompareChainHashHandler := connect.NewUnaryHandler(
+		AdminServiceCompareChainHashProcedure,
+		svc.CompareChainHash,
+		connect.WithSchema(adminServiceMethods.ByName("CompareChainHash")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -239,6 +268,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
 			adminServiceGetStatusHandler.ServeHTTP(w, r)
+		case AdminServiceCompareChainHashProcedure:
+			adminServiceCompareChainHashHandler.ServeHTTP(w, r)
 		case AdminServiceCreateCheckpointProcedure:
 			adminServiceCreateCheckpointHandler.ServeHTTP(w, r)
 		case AdminServiceCompactProcedure:
@@ -260,6 +291,10 @@ type UnimplementedAdminServiceHandler struct{}
 
 func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.GetStatus is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) CompareChainHash(context.Context, *connect.Request[api.CompareChainHashRequest]) (*connect.Response[api.CompareChainHashResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.CompareChainHash is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) CreateCheckpoint(context.Context, *connect.Request[api.CreateCheckpointRequest]) (*connect.Response[api.CreateCheckpointResponse], error) {

@@ -1,0 +1,41 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
+	t.Parallel()
+	cluster, abandonedBackup, currentBackup := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
+	appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", abandonedBackup)
+	wipeNodes(t, cluster.Nodes...)
+	cluster.MustRun("", "restore", "nl/_registry", abandonedBackup, "--config", cluster.Nodes[0].Command[slices.Index(cluster.Nodes[0].Command, "--config")+1])
+	cluster.MustStart(cluster.Nodes...)
+	for _, shard := range []string{"nl/_registry", "nl/rtm"} {
+		harness.WaitUntil(t, shard+" resumes", func() bool { return cluster.RecoverWithLoss(shard).ExitCode == 0 })
+	}
+	cluster.MustRun("", "status", "--wait")
+	cluster.MustRun(harness.FormatEvents("first", 3), "append", "nl/rtm")
+	cluster.MustRun("", "backup", "nl/*", currentBackup)
+	cluster.MustRun(harness.FormatEvents("second", 3), "append", "nl/rtm")
+	stopLastReplicaAt(t, cluster, 7)
+	cluster.MustStart(cluster.Nodes[0])
+
+	for directory, expected := range map[string]string{abandonedBackup: "[{1 7 [nl-1]}]", currentBackup: "[{1 4 [nl-1 nl-2]} {5 7 [nl-1]}]"} {
+		wipeNodes(t, cluster.Nodes[1])
+		restoreOnNode(cluster, cluster.Nodes[1], directory)
+		cluster.MustStart(cluster.Nodes[1])
+		harness.WaitUntil(t, "status reports the copies "+expected, func() bool {
+			status, err := operator.GetShardStatus(harness.NewContext(t), cluster.Client, "nl/rtm")
+			isDiverged := slices.ContainsFunc(status.Problems, func(problem operator.Problem) bool { return problem.Code == "diverged_replica" })
+			return err == nil && fmt.Sprint(status.UnderReplicated) == expected && isDiverged == (directory == abandonedBackup)
+		})
+	}
+}
