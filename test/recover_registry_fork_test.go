@@ -2,33 +2,152 @@ package test
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
+// waitForRegistrySize returns the size of the registry that process serves, or 0 if it withholds its copy.
+func waitForRegistrySize(t *testing.T, process *devcluster.Process) (size uint64) {
+	t.Helper()
+	target := transport.Target{Address: process.Address, Unauthenticated: true}
+	httpClient := transport.NewHTTPClient(nil, target)
+	defer httpClient.CloseIdleConnections()
+	harness.WaitUntil(t, process.Name+" serves or withholds the registry", func() bool {
+		response, err := transport.Call(harness.NewContext(t), transport.NewReadClient(httpClient, target.GetURL()).GetHead, &api.GetHeadRequest{Shard: "nl/_registry"})
+		if err != nil {
+			return strings.Contains(err.Error(), "withholds its copy")
+		}
+		size = testutil.Must(proof.ParseHead(response.Head)).Size
+		return true
+	})
+	return size
+}
+
+// requireWithheldRegistry checks that returned reports its abandoned copy, and that the others apply a new change.
+func requireWithheldRegistry(t *testing.T, cluster *harness.Cluster, returned *devcluster.Process) {
+	t.Helper()
+	if size := waitForRegistrySize(t, returned); size != 0 {
+		t.Fatalf("node %s serves the abandoned registry of size %d", returned.Name, size)
+	}
+	waitForProblem(t, cluster, "node "+returned.Name+" withholds its copy")
+	other := cluster.Nodes[(slices.Index(cluster.Nodes, returned)+1)%len(cluster.Nodes)]
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", other.Name)
+	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/ams")
+	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/rtm")
+	cluster.MustRun("", "read", "nl/ams")
+}
+
 func TestLostNodeDoesNotReplaceTheRecoveredRegistry(t *testing.T) {
 	t.Parallel()
-	cluster, lost := restoreBeforeMove(t)
-	endpoint := testutil.Must(cluster.Client.GetEndpoint(harness.NewContext(t), "nl", cluster.MustFindLeader("nl/_registry").Name))
-	getRegistryHead := func() string {
-		service := transport.NewReadClient(endpoint.HTTPClient, endpoint.URL)
-		response := testutil.Must(transport.Call(harness.NewContext(t), service.GetHead, &api.GetHeadRequest{Shard: "nl/_registry"}))
-		body, _, _ := strings.Cut(string(response.Head), "\n\n")
-		return body
+	for _, changeCount := range []int{0, 6} {
+		t.Run(fmt.Sprint(changeCount, " changes since the recovery"), func(t *testing.T) {
+			t.Parallel()
+			cluster, lost := restoreBeforeMove(t)
+			for i := range changeCount {
+				cluster.MustRun("", "network", "set", "nl", fmt.Sprint("127.0.0.0/", 8+changeCount-1-i))
+			}
+			cluster.MustStart(lost)
+			requireWithheldRegistry(t, cluster, lost)
+		})
 	}
-	recovered := getRegistryHead()
+}
+
+func TestLostNodeThatStartsFirstDoesNotServeTheAbandonedRegistry(t *testing.T) {
+	t.Parallel()
+	cluster, lost := restoreBeforeMove(t)
+	for _, process := range cluster.Nodes {
+		process.Stop()
+	}
 	cluster.MustStart(lost)
 	var err error
-	harness.WaitUntil(t, "the lost node reports registry_fork", func() bool {
-		if head := getRegistryHead(); head != recovered {
-			err = fmt.Errorf("the leader has adopted the abandoned head %q", head)
-		}
-		return err != nil || strings.Contains(lost.ReadLogTail(), "registry_fork")
+	if size := waitForRegistrySize(t, lost); size != 0 {
+		err = fmt.Errorf("node %s serves the abandoned registry of size %d", lost.Name, size)
+	}
+	testutil.ExpectFailure(t, "serves the abandoned registry", err)
+}
+
+func waitForCountryRecovery(t *testing.T, cluster *harness.Cluster, backupDirectory string) {
+	t.Helper()
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(backupDirectory, "heads")).ExitCode == 0
 	})
-	testutil.ExpectFailure(t, "has adopted the abandoned head", err)
+	cluster.MustRun("", "status", "--wait")
+}
+
+// restoreAbandonedBackup recovers a country from an older backup, and then restores its first node from newerDirectory.
+func restoreAbandonedBackup(t *testing.T) (cluster *harness.Cluster, newerDirectory string) {
+	t.Helper()
+	cluster, olderDirectory, newerDirectory := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", olderDirectory)
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
+	cluster.MustRun("", "backup", "nl/*", newerDirectory)
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.Nodes[1], olderDirectory)
+	cluster.MustStart(cluster.Nodes...)
+	waitForCountryRecovery(t, cluster, olderDirectory)
+	restoreIntoRunningRegistry(t, cluster, cluster.Nodes[0], newerDirectory)
+	return cluster, newerDirectory
+}
+
+func restoreIntoRunningRegistry(t *testing.T, cluster *harness.Cluster, process *devcluster.Process, backupDirectory string) {
+	t.Helper()
+	wipeNodes(t, process)
+	restoreOnNode(cluster, process, backupDirectory)
+	cluster.MustRun("", "network", "show", "nl") // waits for a majority of the registry
+	cluster.MustStart(process)
+}
+
+func TestRestoredNodeDoesNotReplaceTheRecoveredRegistry(t *testing.T) {
+	t.Parallel()
+	cluster, _ := restoreAbandonedBackup(t)
+	requireWithheldRegistry(t, cluster, cluster.Nodes[0])
+	wipeNodes(t, cluster.Nodes[0])
+	cluster.MustStart(cluster.Nodes[0])
+	cluster.MustRun("", "status", "--wait")
+}
+
+func TestCountryIsRecoveredAgainFromAWithheldRegistry(t *testing.T) {
+	t.Parallel()
+	cluster, newerDirectory := restoreAbandonedBackup(t)
+	if size := waitForRegistrySize(t, cluster.Nodes[0]); size != 0 {
+		t.Fatalf("the restored node serves the abandoned registry of size %d", size)
+	}
+	wipeNodes(t, cluster.Nodes[1:]...)
+	cluster.MustStart(cluster.Nodes[1:]...)
+	waitForCountryRecovery(t, cluster, newerDirectory)
+	if result := cluster.MustRun("", "network", "show", "nl"); !strings.Contains(result.Stdout, "127.0.0.0/8") {
+		t.Fatalf("the registry lacks the newer backup's allowlist: %s", result)
+	}
+}
+
+func TestShardIsRecoveredFromANodeThatWithholdsItsRegistry(t *testing.T) {
+	t.Parallel()
+	cluster, olderDirectory, newerDirectory := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", olderDirectory)
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
+	cluster.MustRun(`{"key":"newer-key","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun("", "backup", "nl/*", newerDirectory)
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.Nodes[0], olderDirectory)
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the registry resumes", func() bool {
+		return cluster.Run("", "recover", "nl/_registry", "--head", filepath.Join(olderDirectory, "heads")).ExitCode == 0
+	})
+	cluster.MustRun("", "status", "nl/_registry", "--wait")
+	restored := cluster.Nodes[2]
+	restoreIntoRunningRegistry(t, cluster, restored, newerDirectory)
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "has the registry up to position", "nl/rtm", "--head", filepath.Join(newerDirectory, "heads", "nl.rtm.head")))
+	if result := cluster.MustRun("", "read", "nl/rtm"); !strings.Contains(result.Stdout, "newer-key") {
+		t.Fatalf("the shard lacks the newer backup's event: %s", result)
+	}
+	requireWithheldRegistry(t, cluster, restored)
 }

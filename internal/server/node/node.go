@@ -120,7 +120,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 	n.budgets = transport.NewBudgets(budget.GetDescriptorLimit())
 	n.metrics, n.collector = newMetrics(n), n.newCollector()
 	for _, step := range []func(context.Context) error{
-		n.checkDataDirectory, n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.openOwnLog, n.startServing,
+		n.checkDataDirectory, n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.openOwnLog, n.checkRegistryHistory, n.startServing,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, n.runCleanups())
@@ -321,7 +321,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runWithheldRegistryChecks, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {

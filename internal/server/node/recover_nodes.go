@@ -47,6 +47,9 @@ func (n *Node) waitForLongestRegistry(ctx context.Context, lostNodes []replica.N
 		}
 		for i, status := range n.fetchStatuses(ctx, nodes) {
 			statuses[nodes[i].Number] = status
+			if slices.ContainsFunc(status.GetProblems(), func(problem *api.Problem) bool { return problem.Code == problemRegistryWithheld }) {
+				continue // an earlier recovery has accepted the loss of those records
+			}
 			if err := n.waitForRegistrySize(ctx, nodes[i], status.GetRegistryPosition()); err != nil {
 				return nil, nil, err
 			}
