@@ -27,10 +27,11 @@ func waitForRecoverOutcome(t *testing.T, cluster *harness.Cluster, failureText s
 	return err
 }
 
-// findWriteAheadFiles returns the files of the write-ahead log that contain text. process must be stopped.
+// findWriteAheadFiles returns the files of the write-ahead log that contain text. It omits a file that a running process deletes meanwhile.
 func findWriteAheadFiles(process *devcluster.Process, text string) []string {
 	return slices.DeleteFunc(testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*.wal"))), func(path string) bool {
-		return !bytes.Contains(testutil.Must(os.ReadFile(path)), []byte(text))
+		content, err := os.ReadFile(path)
+		return errors.Is(err, os.ErrNotExist) || !bytes.Contains(testutil.Must(content, err), []byte(text))
 	})
 }
 
@@ -72,26 +73,20 @@ func TestRecoverResumesAWriteAheadLogThatEndsAfterTheSalvagedPrefix(t *testing.T
 // loggedKey is the key of the event that checkSalvageWithShorterLog damages in the write-ahead log.
 const loggedKey = "logged-event"
 
-// checkSalvageWithShorterLog appends keys at positions 3 and 4, damages one copy of each, and recovers position 3.
+// checkSalvageWithShorterLog appends keys at positions 3 and 4, leaves one copy of the first and none of the second, and recovers position 3.
 func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
 	const failureText = "changed during the recovery"
-	var cluster *harness.Cluster
-	// The periodic wipe of the write-ahead log may precede the stop.
-	harness.WaitUntil(t, "a stopped node's write-ahead log starts with the genesis", func() bool {
-		cluster = harness.StartCluster(t, devcluster.Options{})
-		appendForReceipts(t, cluster, 1)
-		for _, key := range keys {
-			cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
-		}
-		appendForReceipts(t, cluster, 3)
-		stopLastReplicaAt(t, cluster, 7)
-		return len(findWriteAheadFiles(cluster.Nodes[0], "nl/rtm")) > 0
-	})
+	cluster := startClusterAfterLogErasure(t)
+	appendForReceipts(t, cluster, 1)
+	for _, key := range keys {
+		cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
+	}
+	appendForReceipts(t, cluster, 3)
+	stopLastReplicaAt(t, cluster, 7)
 	damageStateFiles(t, cluster.Nodes[0])
 	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
-	for _, path := range findWriteAheadFiles(cluster.Nodes[0], loggedKey) {
-		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(loggedKey), bytes.ToUpper([]byte(loggedKey))), 0o600))
-	}
+	corruptRecordsOfKey(t, cluster.Nodes[0], keys[1])
+	corruptWriteAheadLog(t, cluster.Nodes[0], loggedKey)
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))

@@ -32,6 +32,11 @@ func (l *recordLog) scanFrames(ctx context.Context, from, to uint64) (page []byt
 			scanner.offset = previous.slotEnd
 		}
 		stored, err := scanner.readFrame(position)
+		if stored == nil && err == nil && position < from {
+			// Neither this frame nor its row locates the next frame.
+			position++
+			stored, err = scanner.searchFrame(ctx, position)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -60,28 +65,53 @@ type frameScanner struct {
 // readFrame returns the frame at s.offset and advances past it, or returns nil if none there has the
 // checksum of position. The result is valid until the next call.
 func (s *frameScanner) readFrame(position uint64) (*storedRecord, error) {
-	const windowBytes = 2 * maxSlotBytes // the unused end of one slot, and the next slot
+	window, err := s.readWindow()
+	if err != nil {
+		return nil, err
+	}
+	zeroCount := len(window) - len(bytes.TrimLeft(window, "\x00"))
+	// The frame's checksum may start with zeros.
+	for start := zeroCount; start >= max(0, zeroCount-checksumBytes); start-- {
+		if stored, err := s.readFrameAt(position, window, start); stored != nil || err != nil {
+			return stored, err
+		}
+	}
+	return nil, nil
+}
+
+// searchFrame is readFrame for the frame that follows a damaged slot at s.offset.
+func (s *frameScanner) searchFrame(ctx context.Context, position uint64) (stored *storedRecord, _ error) {
+	window, err := s.readWindow()
+	for start := 0; start <= maxSlotBytes && stored == nil && err == nil && ctx.Err() == nil; start++ {
+		stored, err = s.readFrameAt(position, window, start)
+	}
+	return stored, err
+}
+
+// readWindow returns the file's bytes from s.offset on, padded with zeros.
+func (s *frameScanner) readWindow() ([]byte, error) {
+	const windowBytes = 2 * maxSlotBytes // the rest of one slot, and the next slot
 	if s.offset < s.bufferOffset || s.offset+windowBytes > s.bufferOffset+int64(len(s.buffer)) {
 		s.buffer, s.bufferOffset = make([]byte, windowBytes+maxBatchBytes), s.offset
 		if err := readOrZero(s.log.files, s.source.name+recordsSuffix, s.buffer, s.offset); err != nil {
 			return nil, err
 		}
 	}
-	window := s.buffer[s.offset-s.bufferOffset:]
-	zeroCount := len(window) - len(bytes.TrimLeft(window, "\x00"))
-	// The frame's checksum may start with zeros.
-	for start := zeroCount; start >= max(0, zeroCount-checksumBytes); start-- {
-		s.batch.records = append(s.batch.records[:0], storedRecord{Record: entry.Record{Position: position}, slot: window[start:]})
-		stored := &s.batch.records[0]
-		stored.parseFrame()
-		firstNumber, err := s.log.readSigners(&s.batch, s.source)
-		if err != nil {
-			return nil, err
-		}
-		if s.log.codec.verifyFrames(&s.batch, s.batch.signers, firstNumber); stored.isIntact() {
-			s.offset += int64(start + stored.frameBytes)
-			return stored, nil
-		}
+	return s.buffer[s.offset-s.bufferOffset:], nil
+}
+
+// readFrameAt is readFrame for a frame at window[start:].
+func (s *frameScanner) readFrameAt(position uint64, window []byte, start int) (*storedRecord, error) {
+	s.batch.records = append(s.batch.records[:0], storedRecord{Record: entry.Record{Position: position}, slot: window[start:]})
+	stored := &s.batch.records[0]
+	stored.parseFrame()
+	firstNumber, err := s.log.readSigners(&s.batch, s.source)
+	if err != nil {
+		return nil, err
 	}
-	return nil, nil
+	if s.log.codec.verifyFrames(&s.batch, s.batch.signers, firstNumber); !stored.isIntact() {
+		return nil, nil
+	}
+	s.offset += int64(start + stored.frameBytes)
+	return stored, nil
 }

@@ -1,0 +1,102 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// startClusterAfterLogErasure creates nl/rtm after the wipe of the write-ahead log that follows the first
+// node's start. That log then holds the whole shard until the next wipe, 15 minutes later.
+func startClusterAfterLogErasure(t *testing.T) *harness.Cluster {
+	t.Helper()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/vli"}})
+	harness.WaitUntil(t, "the first node has deleted the first file of its write-ahead log", func() bool {
+		return len(testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "wal", "*-0000000000000001.wal")))) == 0
+	})
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun("", "status", "nl/rtm", "--wait")
+	return cluster
+}
+
+// corruptWriteAheadLog invalidates the checksum of the batch with key on process, which must be stopped.
+func corruptWriteAheadLog(t *testing.T, process *devcluster.Process, key string) {
+	t.Helper()
+	paths := findWriteAheadFiles(process, key)
+	if len(paths) == 0 {
+		t.Fatalf("the write-ahead log of %s lacks key %q", process.Name, key)
+	}
+	for _, path := range paths {
+		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(key), bytes.ToUpper([]byte(key))), 0o600))
+	}
+}
+
+// corruptRow flips a bit in the row of position in nl/rtm on process, which must be stopped.
+func corruptRow(t *testing.T, process *devcluster.Process, position int) {
+	t.Helper()
+	const headerBytes, rowBytes = 57, 40
+	path := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm", "*", "*.table")))[0]
+	content := testutil.Must(os.ReadFile(path))
+	content[headerBytes+(position-1)*rowBytes+3] ^= 4
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+}
+
+// checkOfferedPosition fails unless the first position of nl/rtm that recover offers is expected.
+func checkOfferedPosition(t *testing.T, cluster *harness.Cluster, expected uint64) error {
+	t.Helper()
+	const offer = "--accept-loss-after nl/rtm="
+	err := waitForRecoverOutcome(t, cluster, offer, "nl/rtm")
+	if err == nil || !regexp.MustCompile(fmt.Sprint(offer, expected, `\b`)).MatchString(err.Error()) {
+		return fmt.Errorf("expected an offer of position %d: %w", expected, err)
+	}
+	return nil
+}
+
+// requireRecoveryThrough requires that recover offers the position of the last of receipts, and that nl/rtm resumes with them.
+func requireRecoveryThrough(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
+	t.Helper()
+	position := receipts[len(receipts)-1].Position
+	testutil.RequireNoError(t, checkOfferedPosition(t, cluster, position))
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "accept the loss", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", position)))
+	requireResumedShard(t, cluster)
+	requireReceiptsInLog(t, cluster, receipts)
+	cluster.MustRun("", "compact", "nl/rtm")
+}
+
+func TestRecoverRebuildsASalvagedRowBesideAShorterWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterAfterLogErasure(t)
+	var receipts []harness.ResultLine
+	for range 3 { // Each batch of the write-ahead log commits the previous one, so the start applies some records.
+		receipts = append(receipts, appendForReceipts(t, cluster, 1)...)
+	}
+	cluster.MustRun(`{"key":"`+loggedKey+`","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun(`{"key":"erased","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
+	stopLastReplicaAt(t, cluster, 10)
+	damageStateFiles(t, cluster.Nodes[0])
+	corruptWriteAheadLog(t, cluster.Nodes[0], loggedKey)
+	corruptRow(t, cluster.Nodes[0], 7) // the tombstone
+	cluster.MustStart(cluster.Nodes...)
+	requireRecoveryThrough(t, cluster, receipts)
+}
+
+func TestRecoverRebuildsTheGenesisAndItsRow(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 8)
+	damageLastReplica(t, cluster) // no record has damagedKey
+	corruptRecordsOfKey(t, cluster.Nodes[0], "nl/rtm")
+	corruptRow(t, cluster.Nodes[0], 1)
+	cluster.MustStart(cluster.Nodes...)
+	requireRecoveryThrough(t, cluster, receipts)
+}
