@@ -100,3 +100,13 @@ func TestRecoverRebuildsTheGenesisAndItsRow(t *testing.T) {
 	cluster.MustStart(cluster.Nodes...)
 	requireRecoveryThrough(t, cluster, receipts)
 }
+
+func TestRecoverKeepsTheRecordOfADamagedLastRow(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 8)
+	damageLastReplica(t, cluster) // no record has damagedKey
+	corruptRow(t, cluster.Nodes[0], 9)
+	cluster.MustStart(cluster.Nodes...)
+	requireRecoveryThrough(t, cluster, receipts)
+}

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -101,6 +102,9 @@ func TestRestoreRefusesSalvagedStubsWhoseTombstoneTheBackupLacks(t *testing.T) {
 	const headerBytes, rowBytes = 57, 40
 	path := testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.table")))[0]
 	testutil.RequireNoError(t, os.Truncate(path, headerBytes+2*rowBytes))
+	// The salvage would rebuild the tombstone's row from its frame.
+	slotEnd := binary.BigEndian.Uint64(testutil.Must(os.ReadFile(path))[headerBytes+2*rowBytes-8:]) >> 24
+	testutil.RequireNoError(t, os.Truncate(strings.TrimSuffix(path, ".table")+".records", int64(slotEnd)))
 	salvageStore(t, cluster.Nodes[0], shardID)
 	requireRestoreRefusal(t, cluster, directory, "tombstone at position 3")
 }

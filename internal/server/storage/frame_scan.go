@@ -26,7 +26,7 @@ func (l *recordLog) scanFrames(ctx context.Context, from, to uint64) (page []byt
 	for previousRows[position-source.first].isDamaged() {
 		position--
 	}
-	scanner := frameScanner{log: l, source: source}
+	scanner := frameScanner{log: &l.logFiles, source: source}
 	for ; position <= to && len(page) < maxBatchBytes && ctx.Err() == nil; position++ {
 		if previous := previousRows[position-source.first]; !previous.isDamaged() {
 			scanner.offset = previous.slotEnd
@@ -52,7 +52,7 @@ func (l *recordLog) scanFrames(ctx context.Context, from, to uint64) (page []byt
 
 // frameScanner reads consecutive frames of a records file without its table.
 type frameScanner struct {
-	log    *recordLog
+	log    *logFiles
 	source segment
 	// offset is where the next frame starts, or the zeros that precede it.
 	offset int64

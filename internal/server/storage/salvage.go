@@ -36,7 +36,7 @@ func (s *Store) SalvageShard(name entry.ShardName, shardID entry.Hash) (*ShardSt
 			return nil, err
 		}
 		state := shard.newEmptyState()
-		if state.Prefix, err = shard.findIntactEnd(kept); err != nil {
+		if state.Prefix, err = shard.restoreIntactEnd(kept); err != nil {
 			return nil, err
 		}
 		if err := shard.retainOtherLogs(&state); err != nil {
