@@ -91,6 +91,7 @@ func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
 	requireResumedShard(t, cluster)
+	requireNoSalvagedRecords(t, cluster)
 }
 
 func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testing.T) {

@@ -440,15 +440,18 @@ func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=0", "nl/rtm")
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=0")
 	appendForReceipts(t, cluster, 1)
-	var err error
-	harness.WaitUntil(t, "compact succeeds or names its cause", func() bool {
-		result := cluster.Run("", "compact", "nl/rtm", "--timeout", "3s")
-		if err = nil; result.ExitCode != 0 {
-			err = errors.New(result.String())
+	requireNoSalvagedRecords(t, cluster)
+}
+
+// requireNoSalvagedRecords requires that the first node has deleted the record that corruptRecordsOfKey made of damagedEvent, and that compact finishes.
+func requireNoSalvagedRecords(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records"))) {
+		if bytes.Contains(testutil.Must(os.ReadFile(path)), bytes.ToUpper([]byte(damagedKey))) {
+			t.Fatalf("%s still holds the damaged record", path)
 		}
-		return err == nil || strings.Contains(result.Stderr, "still fetching the records after position 0")
-	})
-	testutil.ExpectFailure(t, "still fetching the records after position 0", err)
+	}
+	cluster.MustRun("", "compact", "nl/rtm")
 }
 
 func TestReplicasWithADamagedRecordAndADamagedPublicKeyRepairEachOther(t *testing.T) {

@@ -23,6 +23,9 @@ func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, l
 	for {
 		result, err := s.callReplica(ctx, func(tag any) { s.replica.Recover(tag, request) })
 		if result.plan == nil {
+			if err == nil {
+				s.discardAcceptedLoss(request)
+			}
 			return request.Review, err
 		}
 		if request.Review, err = s.reviewPlan(result.plan, request); err == nil {
@@ -31,6 +34,18 @@ func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, l
 		if err != nil {
 			return nil, err
 		}
+	}
+}
+
+// discardAcceptedLoss deletes the salvaged records after a successful recovery that has accepted their loss.
+// No erasure reaches them, and a later salvage would prefer them to the new history.
+func (s *Runner) discardAcceptedLoss(request replica.RecoveryRequest) {
+	if end := request.Review.EndPosition; s.store.GetSalvagedPosition() <= end || !request.AcceptsLossAfter(end) {
+		return
+	}
+	if err := s.store.DiscardSalvagedRecords(); err != nil {
+		s.failIfFatal(err)
+		s.logger.Warn("cannot delete the salvaged records that the recovery gave up", "error", err)
 	}
 }
 

@@ -213,6 +213,26 @@ func (s *shardState) getSalvagedPosition() uint64 {
 	return s.RetainedPosition
 }
 
+// DiscardSalvagedRecords durably deletes the records of GetSalvagedPosition. It does nothing during a backfill,
+// since they may then include the only copy of a record below GetFirstPosition.
+func (s *ShardStore) DiscardSalvagedRecords() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if s.isClosed {
+		return ErrClosed
+	}
+	if s.log.base > 0 {
+		return nil
+	}
+	return s.removeSalvagedLogs(*s.state.Load())
+}
+
+// removeSalvagedLogs writes state without its salvaged logs, and deletes them. The caller holds s.syncMutex.
+func (s *ShardStore) removeSalvagedLogs(state shardState) error {
+	state.Prefix, state.RetainedIDs, state.RetainedPosition = nil, nil, 0
+	return s.replaceLogs(state, s.log, nil)
+}
+
 // ReadSalvagedRecords calls read with a view of the records of VerifySalvagedRecords. The view is valid
 // during the call, and only for reads of records and roots.
 func (s *ShardStore) ReadSalvagedRecords(read func(salvaged *ShardStore) error) error {

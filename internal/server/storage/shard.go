@@ -266,8 +266,7 @@ func (s *ShardStore) Sync(position uint64, applyPoint []byte) error {
 	if salvaged := state.getSalvagedPosition(); salvaged == 0 || position < salvaged || s.log.base > 0 {
 		return s.writeState(state)
 	}
-	state.Prefix, state.RetainedIDs, state.RetainedPosition = nil, nil, 0
-	return s.replaceLogs(state, s.log, nil)
+	return s.removeSalvagedLogs(state)
 }
 
 // replaceLogs writes state, switches to its open logs, and deletes all others. The caller holds s.syncMutex.
