@@ -24,6 +24,7 @@ func startClusterAfterLogErasure(t *testing.T) *harness.Cluster {
 	})
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
+	waitForPositionOnFirstNode(t, cluster, "nl/_registry", 2)
 	return cluster
 }
 
@@ -61,12 +62,12 @@ func checkOfferedPosition(t *testing.T, cluster *harness.Cluster, expected uint6
 }
 
 // requireRecoveryThrough requires that recover offers the position of the last of receipts, and that nl/rtm resumes with them.
-func requireRecoveryThrough(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
+func requireRecoveryThrough(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine, registryPosition int) {
 	t.Helper()
 	position := receipts[len(receipts)-1].Position
 	testutil.RequireNoError(t, checkOfferedPosition(t, cluster, position))
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "accept the loss", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", position)))
-	requireResumedShard(t, cluster)
+	requireResumedShardWithRegistryAt(t, cluster, registryPosition)
 	requireReceiptsInLog(t, cluster, receipts)
 	cluster.MustRun("", "compact", "nl/rtm")
 }
@@ -87,7 +88,7 @@ func TestRecoverRebuildsASalvagedRowBesideAShorterWriteAheadLog(t *testing.T) {
 	corruptWriteAheadLog(t, cluster.Nodes[0], loggedKey)
 	corruptRow(t, cluster.Nodes[0], 7) // the tombstone
 	cluster.MustStart(cluster.Nodes...)
-	requireRecoveryThrough(t, cluster, receipts)
+	requireRecoveryThrough(t, cluster, receipts, 2)
 }
 
 func TestRecoverRebuildsTheGenesisAndItsRow(t *testing.T) {
@@ -98,7 +99,7 @@ func TestRecoverRebuildsTheGenesisAndItsRow(t *testing.T) {
 	corruptRecordsOfKey(t, cluster.Nodes[0], "nl/rtm")
 	corruptRow(t, cluster.Nodes[0], 1)
 	cluster.MustStart(cluster.Nodes...)
-	requireRecoveryThrough(t, cluster, receipts)
+	requireRecoveryThrough(t, cluster, receipts, 1)
 }
 
 func TestRecoverKeepsTheRecordOfADamagedLastRow(t *testing.T) {
@@ -108,5 +109,5 @@ func TestRecoverKeepsTheRecordOfADamagedLastRow(t *testing.T) {
 	damageLastReplica(t, cluster) // no record has damagedKey
 	corruptRow(t, cluster.Nodes[0], 9)
 	cluster.MustStart(cluster.Nodes...)
-	requireRecoveryThrough(t, cluster, receipts)
+	requireRecoveryThrough(t, cluster, receipts, 1)
 }

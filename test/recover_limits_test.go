@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,7 +91,7 @@ func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
-	requireResumedShard(t, cluster)
+	requireResumedShardWithRegistryAt(t, cluster, 2)
 	requireNoSalvagedRecords(t, cluster)
 }
 
@@ -155,8 +156,13 @@ func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {
 // requireResumedShard recovers the registry, and checks that nl/rtm appends, becomes healthy and passes an audit.
 func requireResumedShard(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
+	requireResumedShardWithRegistryAt(t, cluster, 1)
+}
+
+func requireResumedShardWithRegistryAt(t *testing.T, cluster *harness.Cluster, registryPosition int) {
+	t.Helper()
 	harness.WaitUntil(t, "the registry resumes", func() bool {
-		return cluster.Run("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1").ExitCode == 0
+		return cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", fmt.Sprint("nl/_registry=", registryPosition)).ExitCode == 0
 	})
 	receipts := appendForReceipts(t, cluster, 1)
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
