@@ -6,4 +6,3 @@
 - **Fix:** The registry's entry and the stored timestamp repair the genesis, if they give the stored chain hash. That fails if the timestamp or the next record is damaged too. Objects repair the records of their segments.
 - **Test:** `TestRecoverRepairsTheGenesisOfTheLastCopyFromTheRegistry`, `TestRecoverRepairsTheLastCopyFromTheObjectStore`.
 - **Cost:** None.
-- **Open:** The node's write-ahead log repairs no record either (`TestRecoverRepairsTheLastCopyFromItsWriteAheadLog`, expected to fail). Its entries would have to be applied again from an earlier state. No fix was attempted.

@@ -28,6 +28,13 @@ func startClusterAfterLogErasure(t *testing.T) *harness.Cluster {
 	return cluster
 }
 
+// appendLoggedEvent appends an event with key, and waits for its batch in the first node's write-ahead log, which then takes no later entry.
+func appendLoggedEvent(t *testing.T, cluster *harness.Cluster, key string) {
+	t.Helper()
+	cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
+	harness.WaitUntil(t, "the write-ahead log holds "+key, func() bool { return len(findWriteAheadFiles(cluster.Nodes[0], key)) > 0 })
+}
+
 // corruptWriteAheadLog invalidates the checksum of the batch with key on process, which must be stopped.
 func corruptWriteAheadLog(t *testing.T, process *devcluster.Process, key string) {
 	t.Helper()
@@ -79,7 +86,7 @@ func TestRecoverRebuildsASalvagedRowBesideAShorterWriteAheadLog(t *testing.T) {
 	for range 3 { // Each batch of the write-ahead log commits the previous one, so the start applies some records.
 		receipts = append(receipts, appendForReceipts(t, cluster, 1)...)
 	}
-	cluster.MustRun(`{"key":"`+loggedKey+`","type":"gate_in"}`, "append", "nl/rtm")
+	appendLoggedEvent(t, cluster, loggedKey)
 	cluster.MustRun(`{"key":"erased","type":"gate_in"}`, "append", "nl/rtm")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
 	receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
@@ -110,4 +117,60 @@ func TestRecoverKeepsTheRecordOfADamagedLastRow(t *testing.T) {
 	corruptRow(t, cluster.Nodes[0], 9)
 	cluster.MustStart(cluster.Nodes...)
 	requireRecoveryThrough(t, cluster, receipts, 1)
+}
+
+// damageLoggedRecord stops the last replica, and damages position 3, which its write-ahead log holds. That log lacks the genesis.
+func damageLoggedRecord(t *testing.T) (*harness.Cluster, []harness.ResultLine) {
+	t.Helper()
+	cluster := startClusterAfterLogErasure(t)
+	receipts := appendForReceipts(t, cluster, 1)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
+	appendLoggedEvent(t, cluster, damagedKey)
+	receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
+	stopLastReplicaAt(t, cluster, 6)
+	if len(findWriteAheadFiles(cluster.Nodes[0], damagedKey)) == 0 {
+		t.Fatalf("the write-ahead log lacks key %q", damagedKey)
+	}
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	return cluster, receipts
+}
+
+func TestRecoverRepairsTheLastCopyFromItsWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	for _, isSalvaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSalvaged=", isSalvaged), func(t *testing.T) {
+			t.Parallel()
+			cluster, receipts := damageLoggedRecord(t)
+			if isSalvaged {
+				damageStateFiles(t, cluster.Nodes[0])
+			}
+			cluster.MustStart(cluster.Nodes...)
+			requireRecoveryThrough(t, cluster, receipts, 2)
+		})
+	}
+}
+
+func TestRepairFromTheWriteAheadLogSurvivesASecondStart(t *testing.T) {
+	t.Parallel()
+	cluster, _ := damageLoggedRecord(t)
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the first node has wiped its write-ahead log", func() bool { return len(findWriteAheadFiles(cluster.Nodes[0], damagedKey)) == 0 })
+	cluster.Nodes[0].Stop()
+	cluster.MustStart(cluster.Nodes[0])
+	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=2", checkOfferedPosition(t, cluster, 6))
+}
+
+func TestRecoverCombinesADamagedStoreAndADamagedWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterAfterLogErasure(t)
+	receipts := appendForReceipts(t, cluster, 1)
+	appendLoggedEvent(t, cluster, loggedKey)
+	appendLoggedEvent(t, cluster, damagedKey)
+	receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
+	stopLastReplicaAt(t, cluster, 7)
+	damageStateFiles(t, cluster.Nodes[0])
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	corruptWriteAheadLog(t, cluster.Nodes[0], loggedKey)
+	cluster.MustStart(cluster.Nodes...)
+	requireRecoveryThrough(t, cluster, receipts, 2)
 }

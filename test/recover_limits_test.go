@@ -80,14 +80,16 @@ func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
 	cluster := startClusterAfterLogErasure(t)
 	appendForReceipts(t, cluster, 1)
 	for _, key := range keys {
-		cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
+		appendLoggedEvent(t, cluster, key)
 	}
 	appendForReceipts(t, cluster, 3)
 	stopLastReplicaAt(t, cluster, 7)
 	damageStateFiles(t, cluster.Nodes[0])
 	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
 	corruptRecordsOfKey(t, cluster.Nodes[0], keys[1])
-	corruptWriteAheadLog(t, cluster.Nodes[0], loggedKey)
+	for _, key := range keys[slices.Index(keys, loggedKey):] {
+		corruptWriteAheadLog(t, cluster.Nodes[0], key)
+	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))

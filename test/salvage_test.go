@@ -408,27 +408,6 @@ func stopLastReplicaAt(t *testing.T, cluster *harness.Cluster, position uint64) 
 	wipeNodes(t, cluster.Nodes[1:]...)
 }
 
-func TestRecoverRepairsTheLastCopyFromItsWriteAheadLog(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{})
-	appendForReceipts(t, cluster, 1)
-	cluster.MustRun(damagedEvent, "append", "nl/rtm")
-	appendForReceipts(t, cluster, 3)
-	stopLastReplicaAt(t, cluster, 6)
-	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
-	cluster.MustStart(cluster.Nodes...)
-	var result harness.Result
-	harness.WaitUntil(t, "recover offers a position", func() bool {
-		result = cluster.Run("", "recover", "nl/rtm")
-		return strings.Contains(result.Stderr, "--accept-loss-after")
-	})
-	var err error
-	if !strings.Contains(result.Stderr, "--accept-loss-after nl/rtm=6") {
-		err = fmt.Errorf("expected an offer of position 6: %s", result)
-	}
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=2", err)
-}
-
 func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})

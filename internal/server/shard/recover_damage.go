@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -81,5 +82,19 @@ func (s *Runner) listRepairRotations(copies ...batch.Copy) []batch.PageSource {
 		copies = append(copies, peer)
 	}
 	definition, _ := s.env.GetRegistry().GetShard(s.name)
-	return batch.ListRotations(append(copies, storage.RedundantCopy{Records: s.store, Genesis: definition.Genesis}))
+	return batch.ListRotations(append(copies, storage.RedundantCopy{Records: s.store, Genesis: definition.Genesis, Replacements: s.getReplacements()}))
+}
+
+// newReplacementSearch returns Runner.getReplacements. A recovery cannot read walRecords from the disk,
+// because the node wipes its write-ahead log soon after it starts.
+func (s *Runner) newReplacementSearch(walRecords [][]byte) func() map[uint64]entry.Record {
+	position := max(s.store.GetPosition(), s.store.GetPrefixPosition())
+	return sync.OnceValue(func() map[uint64]entry.Record {
+		positions := storage.Range{From: position - min(position, replica.CountProposedRecords(walRecords)) + 1, To: position}
+		replacements, err := s.store.FindReplacements(s.ctx, positions, replica.ListProposedEntries(walRecords))
+		if err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("cannot compare the stored records with the write-ahead log", "error", err)
+		}
+		return replacements
+	})
 }

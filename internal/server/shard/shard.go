@@ -134,6 +134,8 @@ type Runner struct {
 	needsSalvage atomic.Bool
 	// salvagingRecovery is the context of the last Recover that returned ErrSalvageRequested, or nil.
 	salvagingRecovery atomic.Pointer[context.Context]
+	// getReplacements returns the records of the replayed write-ahead log that replace damaged ones. Its first call searches them.
+	getReplacements func() map[uint64]entry.Record
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
 	// assignments is the index of writerstate.History.
@@ -205,6 +207,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	}
 	s.compactions = s.newCompactionScheduler(point.currentAt)
 	s.repairer = s.newRepairer(point.scrub)
+	s.getReplacements = s.newReplacementSearch(config.Records)
 	s.publishApplied()
 	s.status.Store(&status{Status: s.replica.GetStatus(), replaced: make(chan struct{})})
 	if err := s.initializeHeads(definition.Origin, placement, point.head); err != nil {
@@ -219,6 +222,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, note []byte)) {
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
+	s.workers.Go(func() { s.getReplacements() }) // This releases the replayed records.
 	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runHandOver} {
 		s.workers.Go(func() { run(s.ctx) })
 	}

@@ -15,6 +15,8 @@ type RedundantCopy struct {
 	Records *ShardStore
 	// Genesis is the encoded entry that the registry holds.
 	Genesis []byte
+	// Replacements is the result of FindReplacements. It may hold erased bodies.
+	Replacements map[uint64]entry.Record
 }
 
 // String implements batch.Copy.
@@ -28,6 +30,9 @@ func (c RedundantCopy) ReadPage(ctx context.Context, from, to, _ uint64) (page [
 		var salvagedErr error
 		page, salvagedErr = c.readLogPage(ctx, prefix, from, to)
 		err = errors.Join(err, salvagedErr)
+	}
+	if record, isFound := c.Replacements[from]; isFound && len(page) == 0 {
+		page = entry.AppendRecord(nil, record)
 	}
 	if len(page) > 0 {
 		return page, nil, nil
