@@ -450,11 +450,6 @@ func TestReplicasWithADamagedRecordAndADamagedPublicKeyRepairEachOther(t *testin
 	signers[0] ^= 4
 	testutil.RequireNoError(t, os.WriteFile(path, signers, 0o600))
 	cluster.MustStart(cluster.Nodes...)
-	waitForProblem(t, cluster, "corrupt_data", "nl/rtm")
-	var err error
-	if result := cluster.Run("", "status", "nl/rtm", "--wait", "--timeout", "5s"); result.ExitCode != 0 {
-		waitForProblem(t, cluster, "corrupt_data", "nl/rtm")
-		err = fmt.Errorf("the replicas still report damage: %s", result)
-	}
-	testutil.ExpectFailure(t, "the replicas still report damage", err)
+	cluster.MustRun("", "status", "nl/rtm", "--wait") // The third replica has then copied every record.
+	cluster.MustRun("", "audit", "nl/rtm")
 }

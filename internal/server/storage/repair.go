@@ -38,7 +38,7 @@ func (s *ShardStore) repairLog(ctx context.Context, log, later *recordLog, damag
 			return err
 		}
 		for _, source := range sources {
-			if err = (&repair{shard: s, log: log, later: later, source: source, hasIndex: hasIndex}).replaceRange(ctx, positions); !entry.GetCode(err).IsIntegrityFailure() {
+			if err = (&repair{shard: s, log: log, later: later, source: log.addSignerFallback(source), hasIndex: hasIndex}).replaceRange(ctx, positions); !entry.GetCode(err).IsIntegrityFailure() {
 				break
 			}
 		}
