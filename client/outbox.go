@@ -32,7 +32,7 @@ const (
 
 // An outbox is one bbolt file. The bucket names carry the format version.
 var (
-	// queueBucket maps a big-endian counter to the ID of an entry that has no final result.
+	// queueBucket maps a big-endian counter to the ID of an entry that has no final result. See also requeuedPrefix.
 	queueBucket = []byte("queue/1")
 	// entriesBucket maps an ID to an encoded outboxRecord.
 	entriesBucket = []byte("entries/1")
@@ -282,7 +282,8 @@ func zeroFreePages(tx *bbolt.Tx) (err error) {
 }
 
 // Enqueue durably queues entries, all or none, with one sync. It skips an entry whose ID is queued
-// or saved, whatever its events; an ID that was refused is queued again.
+// or saved, whatever its events; an ID that was refused is queued again. One that a restore has lost
+// precedes all queued entries that were not lost.
 func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
 		queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
@@ -292,6 +293,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
 				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
 			}
+			pushID := pushQueuedID
 			if encoded := records.Get(queued.ID); encoded != nil {
 				record, err := decodeOutboxRecord(queued.ID, encoded)
 				if err == nil && record.outcome == Saved && now-record.finishTime > finishTimePrecision.Microseconds() {
@@ -305,6 +307,9 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 					return err
 				} else if record.outcome != Refused {
 					continue
+				}
+				if record.isLost() {
+					pushID = pushRequeuedID
 				}
 			}
 			var salted *pendingEntry
@@ -320,7 +325,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition, chainHash: queued.Digest}
 			o.enqueuedIDs.Store(string(queued.ID), nil)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))
-			if err := cmp.Or(pushQueuedID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
+			if err := cmp.Or(pushID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
 				return err
 			}
 		}
@@ -387,10 +392,15 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 // CountQueued returns the number of entries that have no final result.
 func (o *Outbox) CountQueued() (count int, _ error) {
 	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
-		// Entries leave the queue in order, so its keys are consecutive.
 		queue := tx.Bucket(queueBucket)
-		if first, _ := queue.Cursor().First(); first != nil {
-			count = int(queue.Sequence() - binary.BigEndian.Uint64(first) + 1)
+		cursor := queue.Cursor()
+		first, _ := cursor.First()
+		for ; isRequeued(first); first, _ = cursor.Next() {
+			count++
+		}
+		// Entries leave the queue in order, so its other keys are consecutive.
+		if first != nil {
+			count += int(queue.Sequence() - binary.BigEndian.Uint64(first) + 1)
 		}
 		return nil
 	})

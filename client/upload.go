@@ -34,7 +34,8 @@ func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.
 // Invariant: the signed entries are a prefix of the queue, have consecutive sequence numbers in
 // one session, and are synced before they are sent. They are resent unchanged until each has a
 // receipt, or a majority shows that the first unsaved one can never be saved. Then neither can the
-// rest, which continue its session, and only then are they signed again.
+// rest, which continue its session, and only then are they signed again. That holds separately for the
+// requeued entries and for the others, so no batch has both.
 type upload struct {
 	*Outbox
 	client   *Client
@@ -50,6 +51,8 @@ type upload struct {
 	damageErr error
 	// isPassed has the IDs of the entries that this upload has moved to the end of the queue.
 	isPassed map[string]bool
+	// isRequeuedOnly ends the upload after the requeued entries.
+	isRequeuedOnly bool
 }
 
 // Upload appends the queued entries in order under c's key, until the queue is empty. It calls
@@ -62,10 +65,14 @@ type upload struct {
 //
 // Upload begins with CheckReceipts.
 func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResult)) error {
-	o.uploadMutex.Lock()
-	defer o.uploadMutex.Unlock()
-	defer o.enqueuedIDs.Clear()
-	u := upload{Outbox: o, client: c, onResult: onResult, isPassed: map[string]bool{}}
+	return (&upload{Outbox: o, client: c, onResult: onResult}).runUpload(ctx)
+}
+
+func (u *upload) runUpload(ctx context.Context) error {
+	u.uploadMutex.Lock()
+	defer u.uploadMutex.Unlock()
+	defer u.enqueuedIDs.Clear()
+	u.isPassed = map[string]bool{}
 	err := u.uploadQueue(ctx)
 	if u.damageErr != nil {
 		return errors.Join(u.damageErr, err)
@@ -79,7 +86,7 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 	}
 	for {
 		batch, err := u.readBatch()
-		if err != nil || len(batch) == 0 {
+		if err != nil || len(batch) == 0 || u.isRequeuedOnly && !isRequeued(batch[0].queueKey) {
 			return err
 		}
 		if batch[0].content == nil {
@@ -106,6 +113,9 @@ func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 	err := u.runReadTransaction(func(tx *bbolt.Tx) error {
 		cursor, records, sizeBytes := tx.Bucket(queueBucket).Cursor(), tx.Bucket(entriesBucket), 0
 		for key, id := cursor.First(); key != nil; key, id = cursor.Next() {
+			if len(batch) > 0 && isRequeued(key) != isRequeued(batch[0].queueKey) {
+				break
+			}
 			queued := queuedEntry{queueKey: bytes.Clone(key), id: bytes.Clone(id)}
 			var err error
 			if queued.record, err = decodeOutboxRecord(id, records.Get(id)); err != nil {
@@ -142,7 +152,8 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 			return nil, err
 		}
 	}
-	if !u.session.allowsContent(batch[0].content) {
+	// A requeued entry can precede signed ones of the current session.
+	if !u.session.allowsContent(batch[0].content) || isRequeued(batch[0].queueKey) {
 		if u.state, err = u.client.getWriterState(ctx, u.writeShard, u.client.signer.GetPublicKey()); err != nil {
 			return nil, err
 		}

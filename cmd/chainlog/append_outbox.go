@@ -40,6 +40,8 @@ type outboxRun struct {
 	backlog   *outboxBacklog
 	// hasEarlierQueue reports that an earlier run has left entries, which no upload of this one has tried.
 	hasEarlierQueue bool
+	// hasLostEntries reports that detectLostEntries has found an entry of the input that a restore lost.
+	hasLostEntries bool
 	// isOnline reports that the cluster answered at the start.
 	isOnline bool
 	hasInput bool
@@ -83,6 +85,11 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 		}
 		if run.renewInput(); report.isInputUnfinished {
 			break
+		}
+	}
+	if run.hasEarlierQueue && run.hasLostEntries && ctx.Err() == nil {
+		if err := run.appendBatch(ctx, nil); err != nil {
+			return err
 		}
 	}
 	run.renewInput()
@@ -211,9 +218,12 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 			return stopInput(input.number, invalidErr)
 		}
 		match, err := r.ids.findMatch(input)
-		if err == nil && !match.isKnown && r.hasEarlierQueue && r.isOnline {
+		if err == nil && !match.isKnown && r.hasEarlierQueue && r.isOnline && (!match.hasRecord || !r.detectLostEntries(ctx, match.id)) {
 			// The entry may correct a queued one, whose refusal only an upload shows.
-			if err = flushEntries(); err == nil {
+			for err == nil && r.hasEarlierQueue {
+				err = flushEntries()
+			}
+			if err == nil {
 				match, err = r.ids.findMatch(input)
 			}
 		}
@@ -246,21 +256,21 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 // appendEntries queues and uploads entries, and returns their results.
 func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEntry) ([]client.Result, error) {
 	// Enqueue skips saved entries, so a repeated input first learns which of them the shard has lost.
-	// An entry has no events once it was saved, even if its receipt is unconfirmed.
-	if len(entries) > 0 && !r.outbox.AreReceiptsConfirmed() && r.mayUpload() {
-		if first, err := r.outbox.GetResult(entries[0].ID); err == nil && first.Events == nil {
-			r.uploadErr, r.uploadTime = r.outbox.CheckReceipts(ctx, r.logClient), time.Now()
-		}
+	isRequeuedOnly := false
+	if len(entries) > 0 && !r.isNeverSaved(entries[0]) {
+		r.confirmReceipts(ctx)
+		// The next batch may have further lost entries, which precede the earlier queue.
+		isRequeuedOnly = r.hasEarlierQueue && r.detectLostEntries(ctx, entries[0].ID) && !slices.ContainsFunc(entries, r.isNeverSaved)
 	}
 	if r.outbox.Enqueue(entries...) != nil {
 		// On a full disk, only an upload makes room.
-		r.uploadEntries(ctx, nil)
+		r.uploadEntries(ctx, nil, false)
 		if err := r.outbox.Enqueue(entries...); err != nil {
 			return nil, err
 		}
 	}
-	results := r.uploadEntries(ctx, entries)
-	if r.hasEarlierQueue {
+	results := r.uploadEntries(ctx, entries, isRequeuedOnly)
+	if r.hasEarlierQueue && !isRequeuedOnly {
 		r.hasEarlierQueue = false
 		if err := r.ids.loadRefused(); err != nil {
 			return nil, err
@@ -276,6 +286,29 @@ func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEn
 		}
 	}
 	return results, nil
+}
+
+// isNeverSaved relies on an entry having no events once it was saved, even if its receipt is unconfirmed or lost.
+func (r *outboxRun) isNeverSaved(queued client.OutboxEntry) bool {
+	stored, err := r.outbox.GetResult(queued.ID)
+	return err != nil || stored.Events != nil
+}
+
+func (r *outboxRun) confirmReceipts(ctx context.Context) {
+	if !r.outbox.AreReceiptsConfirmed() && r.mayUpload() {
+		r.uploadErr, r.uploadTime = r.outbox.CheckReceipts(ctx, r.logClient), time.Now()
+	}
+}
+
+// detectLostEntries updates and returns hasLostEntries. id names an entry of the input.
+func (r *outboxRun) detectLostEntries(ctx context.Context, id []byte) bool {
+	if !r.hasLostEntries {
+		r.confirmReceipts(ctx)
+		firstHash := parseOffset(id).firstHash
+		// Enqueue and Upload report an outbox that cannot be read.
+		r.hasLostEntries, _ = r.outbox.HasLostEntries(firstHash[:])
+	}
+	return r.hasLostEntries
 }
 
 // convertStoredResult returns what this run may report about an entry that its upload did not finish.
@@ -311,7 +344,7 @@ func (r *outboxRun) getRetryDelay() time.Duration {
 
 // uploadEntries uploads the queue, unless that failed recently. It returns a result for each of
 // entries, which is zero if this upload did not finish the entry.
-func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEntry) []client.Result {
+func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEntry, isRequeuedOnly bool) []client.Result {
 	results := make([]client.Result, len(entries))
 	if !r.mayUpload() {
 		return results
@@ -320,7 +353,11 @@ func (r *outboxRun) uploadEntries(ctx context.Context, entries []client.OutboxEn
 	for index, queued := range entries {
 		indexes[string(queued.ID)] = index
 	}
-	r.uploadErr = r.outbox.Upload(ctx, r.logClient, func(result client.OutboxResult) {
+	uploadQueue := r.outbox.Upload
+	if isRequeuedOnly {
+		uploadQueue = r.outbox.UploadRequeued
+	}
+	r.uploadErr = uploadQueue(ctx, r.logClient, func(result client.OutboxResult) {
 		if index, isInBatch := indexes[string(result.ID)]; isInBatch {
 			results[index] = result.Result
 		} else if result.Err != nil {

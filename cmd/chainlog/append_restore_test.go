@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// checkOrderAfterRestore saves all of lineCount lines but the last, which it queues. A restore then keeps only the first.
+// It appends the first rerunCounts lines, one run for each, and compares the log with the input.
+func checkOrderAfterRestore(t *testing.T, lineCount, payloadBytes int, rerunCounts ...int) error {
+	cluster, options := fakecluster.Start(t, 1), appendOptions{outboxDirectory: t.TempDir()}
+	writer, reader := cluster.Log.AddWriter("scanner", entry.PermissionAppend), cluster.Log.AddWriter("reader", entry.PermissionRead)
+	appendLines := func(signer *entry.Signer, count int) {
+		var inputs []inputEntry
+		for index := range count {
+			inputs = append(inputs, inputEntry{number: index + 1, events: []entry.Event{entry.NewEvent("scan", fmt.Append(nil, index), []byte(strings.Repeat("x", payloadBytes)))}})
+		}
+		app := &application{stdout: bufio.NewWriter(io.Discard), stderr: io.Discard}
+		report := &appendReport{app: app, shard: "nl/rtm", bar: app.newResultProgressBar(-1, "")}
+		testutil.RequireNoError(t, appendThroughOutbox(t.Context(), cluster.NewClient(signer), options, slices.Values(inputs), report))
+	}
+	firstPosition := cluster.Log.GetPosition() + 1
+	appendLines(writer.Signers[0], lineCount-1)
+	// Without the permission to append, the last line stays queued.
+	appendLines(reader.Signers[0], lineCount)
+	cluster.Log = cluster.Log.Fork(firstPosition)
+	cluster.SetBehavior(fakecluster.Behavior{Log: cluster.Log})
+	for _, count := range rerunCounts {
+		appendLines(writer.Signers[0], count)
+	}
+	if savedCount := int(cluster.Log.GetPosition()-firstPosition) + 1; savedCount != lineCount {
+		return fmt.Errorf("the log has %d lines, expected %d", savedCount, lineCount)
+	}
+	for index := range lineCount {
+		if key := testutil.Must(entry.Decode(cluster.Log.GetRecord(firstPosition + uint64(index)).Data)).Events[0].Key; string(key) != fmt.Sprint(index) {
+			return fmt.Errorf("wrong order: index %d has key %s", index, key)
+		}
+	}
+	return nil
+}
+
+func TestOutboxAppendsLostLinesBeforeQueuedOnes(t *testing.T) {
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, 4, 1, 4))
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, 4, 1, 3))
+}
+
+func TestOutboxAppendsLostLinesOfSeveralBatchesBeforeQueuedOnes(t *testing.T) {
+	testutil.SkipIfShort(t)
+	const payloadBytes = 512 << 10
+	const lineCount = maxOutboxBatchBytes/payloadBytes + 2
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, lineCount, payloadBytes, lineCount))
+}
+
+func TestOutboxKeepsOrderIfAnEmptyInputFollowsARestore(t *testing.T) {
+	testutil.ExpectFailure(t, "wrong order", checkOrderAfterRestore(t, 4, 1, 0, 4))
+}
