@@ -90,7 +90,7 @@ type Outbox struct {
 	// runStartTime is the result of getFinishTime in OpenOutbox.
 	runStartTime int64
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
-	shardMismatch        atomic.Pointer[entry.Error]
+	shardMismatch        atomic.Pointer[shardMismatch]
 	areReceiptsConfirmed atomic.Bool
 	// enqueuedIDs has the IDs, as strings, that have joined the queue since the last Upload ended.
 	enqueuedIDs sync.Map
@@ -366,8 +366,9 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 	result := OutboxResult{OutboxEntry: OutboxEntry{ID: id}, Result: Result{Outcome: record.outcome}}
 	switch record.outcome {
 	case Saved:
-		if mismatch := o.shardMismatch.Load(); mismatch != nil {
-			result.Result = Result{Outcome: Refused, Err: mismatch}
+		// selectWriteShard reaches the port only after the ID of the country's shard has matched.
+		if mismatch := o.shardMismatch.Load(); mismatch != nil && (mismatch.shard != o.shard || !record.isInCountry) {
+			result.Result = Result{Outcome: Refused, Err: mismatch.err}
 		} else {
 			result.Receipt = record.getReceipt(o.shard)
 		}

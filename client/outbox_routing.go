@@ -43,6 +43,12 @@ func (u *upload) selectWriteShard(ctx context.Context) error {
 	return err
 }
 
+// shardMismatch is the failure of checkShardID for shard.
+type shardMismatch struct {
+	shard entry.ShardName
+	err   *entry.Error
+}
+
 // checkShardID binds the outbox to shard, because its receipts and signatures mean nothing in
 // another shard of the same name.
 func (u *upload) checkShardID(ctx context.Context, shard entry.ShardName) error {
@@ -54,9 +60,9 @@ func (u *upload) checkShardID(ctx context.Context, shard entry.ShardName) error 
 	if err == nil && storedID == nil {
 		err = u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put([]byte(shard), shardID[:]) }))
 	} else if err == nil && !bytes.Equal(storedID, shardID[:]) {
-		mismatch := entry.Errorf(entry.CodeInvalidConfiguration, "outbox %s belongs to the shard with ID %x, but %s has ID %s in this cluster; use another directory",
+		mismatch := entry.Errorf(entry.CodeInvalidConfiguration, "outbox %s belongs to the shard with ID %x, but %s has ID %s in this cluster; use another directory for the entries that have no position in this cluster",
 			u.database.Path(), storedID, shard, shardID)
-		u.shardMismatch.Store(mismatch)
+		u.shardMismatch.Store(&shardMismatch{shard, mismatch})
 		return mismatch
 	}
 	return err

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/bbolt"
+
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -60,5 +62,25 @@ func TestEntriesSignedForTheCountryAreNotAppendedAgainInTheNewPort(t *testing.T)
 	}
 	if history := cluster.MustRun("", "history", "NLAMS", "box"); strings.Count(history.Stdout, `"scanned"`) != 3 {
 		t.Errorf("expected 3 events: %s", history)
+	}
+}
+
+func TestRecreatedPortRefusesNoEntryThatTheCountryShardHas(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1}), t.TempDir()
+	arguments := []string{"append", "nl/ams", "--outbox-directory", directory}
+	cluster.MustRun(harness.FormatEvents("box", 1), arguments...)
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	cluster.MustRun(harness.FormatEvents("box", 2), arguments...)
+	// The outbox gets the ID of a port that a restore has lost.
+	database := testutil.Must(bbolt.Open(client.GetOutboxPath(directory, "nl/ams"), 0o600, nil))
+	testutil.RequireNoError(t, database.Update(func(tx *bbolt.Tx) error {
+		return tx.Bucket([]byte("shard/1")).Put([]byte("nl/ams"), make([]byte, len(entry.Hash{})))
+	}))
+	testutil.RequireNoError(t, database.Close())
+
+	result := cluster.Run(harness.FormatEvents("box", 2), arguments...)
+	if lines := harness.DecodeLines[struct{ Outcome client.Outcome }](t, result); len(lines) < 2 || lines[0].Outcome != client.Unknown || lines[1].Outcome != client.Refused {
+		t.Errorf("expected unknown for the line in nl, and refused for the port's: %s", result)
 	}
 }
