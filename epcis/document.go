@@ -198,13 +198,17 @@ func removeRepeatedSubjects(subjects []subject) (distinct []subject, sourceKeys 
 	return distinct, sourceKeys
 }
 
+func isEventType(name string) bool {
+	return slices.Contains(standardTypes, name) || strings.Contains(name, ":")
+}
+
 func parseEvent(data json.RawMessage) (*eventFields, []member, error) {
 	fields := new(eventFields)
 	if err := json.Unmarshal(data, fields); err != nil {
 		return nil, nil, describeTypeError(err)
 	}
 	// A misspelled type or action would change the meaning: "delete" would pack, not unpack.
-	if !slices.Contains(standardTypes, fields.Type) && !strings.Contains(fields.Type, ":") {
+	if !isEventType(fields.Type) {
 		return nil, nil, fmt.Errorf("type is %q; expected one of %v, or the URI of an extension", fields.Type, standardTypes)
 	}
 	if fields.Action != "" && !slices.Contains(actions, fields.Action) {

@@ -26,6 +26,8 @@ type Facts struct {
 	// IsErrorDeclaration reports that the event withdraws another. The other fields repeat the
 	// withdrawn event's.
 	IsErrorDeclaration bool
+	// HasUnknownType reports that the payload's type is neither one of EPCIS nor the URI of an extension.
+	HasUnknownType bool
 	// Time is the eventTime, in UTC.
 	Time time.Time
 	// Holder is the possessing party after the event: the destination of an accepting,
@@ -49,9 +51,10 @@ type Facts struct {
 
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
 // an EPCIS event. The result depends only on the arguments, so a view's Reduce may call it.
-func ParseFacts(key, payload []byte) (Facts, bool) { return parseFacts(key, payload, hashScalar) }
+func ParseFacts(key, payload []byte) (Facts, bool) { return parseFacts(key, payload, false) }
 
-func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
+// parseFacts passes isStored to computeFingerprint.
+func parseFacts(key, payload []byte, isStored bool) (Facts, bool) {
 	object, isObject := jsonscan.ParseObject(payload, "Time")
 	if !isObject {
 		return Facts{}, false
@@ -63,6 +66,7 @@ func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
 	}
 	facts := Facts{
 		IsErrorDeclaration: fields.isErrorDeclaration,
+		HasUnknownType:     !isEventType(fields.eventType),
 		Time:               eventTime.UTC(),
 		Location:           NormalizeIdentifier(fields.location),
 		Disposition:        normalizeTerm(fields.disposition),
@@ -76,7 +80,7 @@ func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
 		facts.Recipient = destination
 	}
 	facts.setPacking(key, object, &fields)
-	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts, hasher)
+	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts, isStored)
 	return facts, true
 }
 

@@ -11,6 +11,7 @@ import (
 
 func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
 	const extension, link = `"ext:value":%s`, `"https://example.com/01/04012345123456`
+	const firstParty, secondParty = `{"type":"possessing_party","destination":"urn:first"}`, `{"type":"possessing_party","destination":"urn:second"}`
 	for _, test := range []struct {
 		format string
 		// Each element of groups has the spellings of one value.
@@ -33,6 +34,7 @@ func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
 			{"2026-03-01T08:00:00Z", "2026-03-01T09:00:00.000+01:00"}, {"2026-03-01T08:00:00.001Z"}, {"invalid"}, {""},
 		}},
 		{`"sensorElementList":[{"sensorReport":[{"type":%q}]}]`, [][]string{{"Temperature", "gs1:Temperature", "https://gs1.org/voc/Temperature"}, {"Speed"}}},
+		{`"bizStep":"receiving","destinationList":[%s]`, [][]string{{firstParty + "," + secondParty, secondParty + "," + firstParty}, {firstParty}, {secondParty}}},
 		{`"readPoint":{"id":%q}`, [][]string{{"urn:epc:id:sgln:4012345.00001.0", "https://example.com/sites/414/4012345000016?linkType=all"}}},
 	} {
 		groupIndexes := map[uint64]int{}
@@ -69,10 +71,11 @@ func TestCorrectionOfAnObjectsLotChangesTheFingerprint(t *testing.T) {
 
 // Logs hold these values, so a later import of the same event must repeat them.
 func TestGeneratedMembersAreStable(t *testing.T) {
-	payload := mapEventMembers(t, `"type":"TransformationEvent","inputEPCList":["https://example.com/01/04012345123456/10/A/21/7"],"outputEPCList":["urn:b"],`+
+	payload := mapEventMembers(t, `"bizStep":"receiving","destinationList":[{"type":"possessing_party","destination":"urn:first"}],`+
+		`"type":"TransformationEvent","inputEPCList":["https://example.com/01/04012345123456/10/A/21/7"],"outputEPCList":["urn:b"],`+
 		`"inputQuantityList":[{"epcClass":"urn:c","quantity":123456789012345678}],"ext:count":123456789012345678,`+
 		`"bizTransactionList":[{"type":"urn:epcglobal:cbv:btt:po","bizTransaction":"https://example.com/401/12345?revision=1"}]`)[1].Payload
-	if expected := `"transformationID":"urn:chainlog:transformation:2afffddf2b8177c1","urn:chainlog:objectsHash":"98eb24d2280f4819"}`; !strings.HasSuffix(string(payload), expected) {
+	if expected := `"transformationID":"urn:chainlog:transformation:c885ba67aeecdb3a","urn:chainlog:objectsHash":"98eb24d2280f4819"}`; !strings.HasSuffix(string(payload), expected) {
 		t.Errorf("payload %s: expected the suffix %s", payload, expected)
 	}
 }

@@ -1,0 +1,20 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+func TestOtherMembersDistinguishOnlyEPCISHandOvers(t *testing.T) {
+	for eventType, isRepeatExpected := range map[string]bool{"": true, "40ft": true, "ObjectEvent": false, "example:CustomEvent": false} {
+		getFingerprint := func(attempt int) uint64 {
+			payload := fmt.Appendf(nil, `{"type":%q,"holder":"terminal","eventTime":"2026-03-01T08:00:00Z","attempt":%d}`, eventType, attempt)
+			return parseStatement(&view.Event{Key: []byte("box"), Payload: payload}).fingerprint
+		}
+		if isRepeat := getFingerprint(1) == getFingerprint(2); isRepeat != isRepeatExpected {
+			t.Errorf("type %q: isRepeat = %t, expected %t", eventType, isRepeat, isRepeatExpected)
+		}
+	}
+}
