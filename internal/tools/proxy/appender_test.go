@@ -74,3 +74,20 @@ func TestOnlyARequestThatIsBeingStoredWaitsForTheDisk(t *testing.T) {
 		<-stored.result
 	})
 }
+
+func TestRepeatOfARefusedRequestIsNotQueuedWithAnUnresolvedCondition(t *testing.T) {
+	cluster := fakecluster.StartWithoutShards(t, 1)
+	cluster.CreateShard("nl")
+	port, directory := cluster.CreateShard("nl/ams"), t.TempDir()
+	logClient := cluster.NewClient(port.Admin.Delegate(entry.Grant{Subject: "gate", Permissions: entry.PermissionAppend, TypePrefixes: []string{"gate_"}}).Signers[0])
+	content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}, IfLastPosition: new(uint64)}
+	outbox := testutil.Must(client.OpenOutbox(directory, port.Name))
+	testutil.RequireNoError(t, outbox.Enqueue(newRequest("key", content).OutboxEntry))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), logClient, func(result client.OutboxResult) { testutil.RequireCode(t, result.Err, entry.CodeTypeNotAllowed) }))
+	testutil.RequireNoError(t, outbox.Close())
+
+	appender := testutil.Must(OpenAppender(logClient, directory, time.Hour))
+	defer appender.Close()
+	// The cluster has no ConditionService. Only a queued request would get entry.CodeTypeNotAllowed.
+	testutil.RequireCode(t, appender.AppendEvents(t.Context(), port.Name, "key", content).Err, entry.CodeUnavailable)
+}

@@ -64,7 +64,7 @@ func newRequest(idempotencyKey string, content Content) *request {
 
 func (u *uploader) appendOnce(ctx context.Context, pending *request) client.Result {
 	// A queued condition that cannot be resolved now would delay all later requests.
-	if _, err := u.outbox.GetResult(pending.ID); pending.IfLastPosition != nil && len(pending.Events) > 0 && entry.GetCode(err) == entry.CodeNotFound {
+	if pending.IfLastPosition != nil && len(pending.Events) > 0 && u.isUnqueued(pending) {
 		_, err := u.client.ResolveCondition(ctx, u.shard, pending.Events[0].Key, *pending.IfLastPosition)
 		if code := entry.GetCode(err); retry.IsRetriable(code) || code == entry.CodeUnsupportedVersion {
 			return u.getUnansweredResult(pending, err)
@@ -83,6 +83,12 @@ func (u *uploader) appendOnce(ctx context.Context, pending *request) client.Resu
 	return u.getUnansweredResult(pending, ctx.Err())
 }
 
+// isUnqueued reports whether no attempt of pending is queued or saved, so that Enqueue would take it.
+func (u *uploader) isUnqueued(pending *request) bool {
+	stored, err := u.outbox.GetResult(pending.ID)
+	return entry.GetCode(err) == entry.CodeNotFound || stored.Outcome == client.Refused
+}
+
 // getUnansweredResult returns the result of a request that cause has ended. It is unknown only if
 // this or an earlier attempt is queued or saved.
 func (u *uploader) getUnansweredResult(pending *request, cause error) client.Result {
@@ -92,7 +98,7 @@ func (u *uploader) getUnansweredResult(pending *request, cause error) client.Res
 	if slices.ContainsFunc(batch, func(other *request) bool { return bytes.Equal(other.ID, pending.ID) }) {
 		<-isStored
 	}
-	if stored, err := u.outbox.GetResult(pending.ID); entry.GetCode(err) == entry.CodeNotFound || stored.Outcome == client.Refused {
+	if u.isUnqueued(pending) {
 		return newUnqueuedRefusal(cause)
 	}
 	return newUnknownResult(cause)
