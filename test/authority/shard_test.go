@@ -3,10 +3,12 @@ package authority
 import (
 	"fmt"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -46,6 +48,57 @@ func TestCopyRepeatsTheRevocationsAndRotationsSinceItsSelection(t *testing.T) {
 		testutil.RequireNoError(t, result.Err)
 	}
 	f.requireGrantCounts("nl/rtm", map[string]int{"revoked": 0, "rotated": 0, "replacement": 1})
+}
+
+func TestCopyOverridesARotationByAReplacedKey(t *testing.T) {
+	f, runWhileCountryShardIsDown := startSplitFixture(t)
+	f.issueGrant("admin", "nl", "stolen", "append")
+	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("stolen"), "--new-public-key", f.getKey("replacement"))
+	runWhileCountryShardIsDown(func() {
+		results, _ := operator.CopyGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm", selection.Own)
+		for _, result := range results {
+			if result.Err != nil {
+				t.Error(result.Err)
+			}
+		}
+	}, func() {
+		f.waitForGrant("nl/rtm", "stolen")
+		grant := testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl/rtm", f.getSigner("stolen").GetPublicKey()))[0]
+		f.runAs("stolen", "rotate", "nl/rtm", "--grant", fmt.Sprint(grant.Position), "--new-public-key", f.getKey("third")).RequireExitCode(t, 0)
+	})
+	f.requireGrantCounts("nl/rtm", map[string]int{"stolen": 0, "third": 0, "replacement": 1})
+	f.appendEvent("replacement", "nl/rtm")
+}
+
+// startSplitFixture starts a country whose shard nl is alone on one node. The returned function stops that node,
+// starts background, runs foreground, restarts the node and waits for background.
+func startSplitFixture(t *testing.T) (*fixture, func(background, foreground func())) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	f := &fixture{harness.StartCluster(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1}), t}
+	registryNode, countryNode := f.MustFindLeader("nl/_registry"), f.Nodes[0]
+	if countryNode == registryNode {
+		countryNode = f.Nodes[1]
+	}
+	f.MustRun("", "shard", "move", "nl/rtm", "--from", countryNode.Name, "--to", registryNode.Name)
+	f.MustRun("", "shard", "create", "nl", "--nodes", countryNode.Name)
+	return f, func(background, foreground func()) {
+		var group sync.WaitGroup
+		defer group.Wait()
+		countryNode.Stop()
+		group.Go(background)
+		foreground()
+		f.MustStart(countryNode)
+	}
+}
+
+func (f *fixture) waitForGrant(shard entry.ShardName, name string) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, fmt.Sprintf("%s holds a grant in %s", name, shard), func() bool {
+		grants, err := f.Client.ListGrants(harness.NewContext(f.t), shard, f.getSigner(name).GetPublicKey())
+		return err == nil && len(grants) > 0
+	})
 }
 
 func TestCopyAdoptsNoChildOfAGrantThatWasRotatedToTheOperator(t *testing.T) {

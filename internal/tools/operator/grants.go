@@ -209,20 +209,24 @@ func planCorrections(ctx context.Context, logClient *client.Client, source, dest
 	if err != nil {
 		return nil, fmt.Errorf("check %s for revocations during the copy: %w", source, err)
 	}
+	getDestinationState := sync.OnceValues(func() (*verifier.Verifier, error) { return getConfirmedVerifier(ctx, logClient, destination) })
 	for position, original := range copies {
 		current, isLive := findLiveGrant(state, original.Position)
 		if isLive && current.PublicKey == original.PublicKey {
 			continue
 		}
-		held, err := logClient.ListGrants(ctx, destination, original.PublicKey)
-		switch {
-		case err != nil:
-			return nil, err
-		case !isLive:
+		if !isLive {
 			delete(copies, position)
 			corrections = append(corrections, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: position}})
-		case slices.ContainsFunc(held, func(grant client.HeldGrant) bool { return grant.Position == position }):
-			copies[position] = current.GrantState
+			continue
+		}
+		destinationState, err := getDestinationState()
+		if err != nil {
+			return nil, err
+		}
+		copies[position] = current.GrantState
+		// The replaced key may have rotated the copy to a third key.
+		if copied, isLive := findLiveGrant(destinationState, position); isLive && copied.PublicKey != current.PublicKey {
 			corrections = append(corrections, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: current.PublicKey}})
 		}
 	}
