@@ -78,6 +78,9 @@ give the values that a line omits.`,
 			}
 			change := newGrantChange(shards, grants, preparePath)
 			change.scope.Pattern = arguments[0]
+			if preparePath == "" { // submit checks a proposal's scope.
+				change.checkResult = func(ctx context.Context) error { return app.checkNoShardWasCreated(ctx, arguments[0], shards) }
+			}
 			return app.runShardChange(command.Context(), change)
 		},
 	}

@@ -87,7 +87,7 @@ func (s *grantSelector) checkDerivedGrants(ctx context.Context, app *application
 // newKey holds it. It resolves pattern again, because a shard may have been created meanwhile.
 func (s *grantSelector) checkCoverage(ctx context.Context, app *application, pattern string, change shardChange, newKey entry.PublicKey) error {
 	if s.position != 0 {
-		return nil
+		return app.checkNoShardWasCreated(ctx, pattern, change.shards)
 	}
 	shards, err := app.resolveShardsAndRegistry(ctx, pattern)
 	if err != nil {

@@ -74,12 +74,31 @@ func (app *application) checkWildcardCoverage(command *cobra.Command, result err
 		app.printNotice("warning: the registry had no majority, so %s may have shards other than %v", wildcard.pattern, wildcard.shards)
 		return result
 	}
-	shards, err := app.logClient.ResolveShards(command.Context(), wildcard.pattern)
-	if err != nil {
-		return entry.Errorf(entry.GetCode(err), "the command covered only %v: %s", wildcard.shards, entry.AsError(err).Message)
-	}
-	if omitted := slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return slices.Contains(wildcard.shards, shard) }); len(omitted) > 0 {
+	omitted, err := app.listOmittedShards(command.Context(), wildcard.pattern, wildcard.shards)
+	if len(omitted) > 0 {
 		return entry.Errorf(entry.CodeNoQuorum, "the command did not cover %v, because the registry had no majority when it started; run it again", omitted)
 	}
-	return nil
+	return err
+}
+
+// checkNoShardWasCreated fails if pattern is a wildcard that now names a shard outside covered.
+func (app *application) checkNoShardWasCreated(ctx context.Context, pattern string, covered []entry.ShardName) error {
+	// checkWildcardCoverage checks an unconfirmed wildcard.
+	if _, isWildcard := parseWildcard(pattern); !isWildcard || app.unconfirmedWildcard != nil {
+		return nil
+	}
+	omitted, err := app.listOmittedShards(ctx, pattern, covered)
+	if len(omitted) > 0 {
+		return entry.Errorf(entry.CodeUnsafeChange, "the command did not cover %v, which were created while it ran; run it again for each", omitted)
+	}
+	return err
+}
+
+// listOmittedShards returns the shards of pattern, as a majority of the registry confirms them, that covered lacks.
+func (app *application) listOmittedShards(ctx context.Context, pattern string, covered []entry.ShardName) ([]entry.ShardName, error) {
+	shards, err := app.logClient.ResolveShards(ctx, pattern)
+	if err != nil {
+		return nil, entry.Errorf(entry.GetCode(err), "the command covered only %v: %s", covered, entry.AsError(err).Message)
+	}
+	return slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return slices.Contains(covered, shard) }), nil
 }

@@ -3,6 +3,7 @@ package authority
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -249,4 +250,19 @@ func TestCopyRenewsARotatedAttesterWhoseFormerKeyHasAnExpiredGrant(t *testing.T)
 	if len(grants) != 2 || !grants[1].Permissions.Contains(entry.PermissionAttest) {
 		t.Errorf("the new key holds %+v, expected the rotated grant and a renewal with attest", grants)
 	}
+}
+
+func TestWildcardGrantNamesAShardThatWasCreatedWhileItRan(t *testing.T) {
+	f, runWhileCountryShardIsDown := startSplitFixture(t)
+	arguments := []string{"grant", "nl/*", "--public-key", f.getKey("scanner"), "--subject", "scanner", "--allow", "append"}
+	var result harness.Result
+	runWhileCountryShardIsDown(func() { result = f.Run("", arguments...) }, func() {
+		f.waitForGrant("nl/rtm", "scanner")
+		f.MustRun("", "shard", "create", "nl/ams", "--grants-from", "none")
+	})
+	if result.ExitCode == 0 || !strings.Contains(result.Stderr, "did not cover [nl/ams]") {
+		t.Errorf("expected a failure that names nl/ams: %s", result)
+	}
+	f.MustRun("", arguments...)
+	f.appendEvent("scanner", "nl/ams")
 }
