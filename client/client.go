@@ -197,6 +197,8 @@ func (c *Client) ResolveWriteShard(ctx context.Context, port entry.ShardName) (e
 	if countryShard := entry.ShardName(port.GetCountry()); entry.GetCode(err) == entry.CodeUnknownShard && port != countryShard {
 		if _, err := c.GetShardID(ctx, countryShard); err == nil {
 			return countryShard, nil
+		} else if entry.GetCode(err) != entry.CodeUnknownShard {
+			return port, err
 		}
 	}
 	return port, err

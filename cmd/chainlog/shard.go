@@ -34,6 +34,8 @@ command is interrupted, run it again.`,
 			if source.shard == "" && string(options.Name) != countryOperator.Country {
 				if _, err := app.logClient.GetShardID(ctx, entry.ShardName(countryOperator.Country)); err == nil {
 					source.shard = countryOperator.Country
+				} else if entry.GetCode(err) != entry.CodeUnknownShard {
+					return err
 				}
 			}
 			return app.createShard(ctx, countryOperator, options, source)

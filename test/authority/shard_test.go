@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -265,4 +266,26 @@ func TestWildcardGrantNamesAShardThatWasCreatedWhileItRan(t *testing.T) {
 	}
 	f.MustRun("", arguments...)
 	f.appendEvent("scanner", "nl/ams")
+}
+
+func TestCreateAfterAnOutageOmitsNoGrants(t *testing.T) {
+	const outageDuration = 12 * time.Second // exceeds the default timeout of one request
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "scanner", "append")
+	for _, node := range f.Nodes {
+		testutil.RequireNoError(t, node.Pause())
+	}
+	var result harness.Result
+	var group sync.WaitGroup
+	// f.Run would set --timeout, which also bounds the whole operation.
+	group.Go(func() { result = harness.Run(t, "", "--config", f.ConfigPath, "shard", "create", "nl/ams") })
+	time.Sleep(outageDuration)
+	for _, node := range f.Nodes {
+		testutil.RequireNoError(t, node.Resume())
+	}
+	if group.Wait(); result.ExitCode != 0 {
+		f.MustRun("", "status", "--wait")
+		f.MustRun("", "shard", "create", "nl/ams")
+	}
+	f.requireGrantCounts("nl/ams", map[string]int{"scanner": 1})
 }
