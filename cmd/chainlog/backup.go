@@ -54,6 +54,9 @@ func (app *application) runBackup(ctx context.Context, pattern, directory string
 		return err
 	}
 	defer func() { err = errors.Join(err, destination.Close()) }()
+	if shards, err = app.addStoredPredecessors(ctx, destination, shards); err != nil {
+		return err
+	}
 	bar := app.newResultProgressBar(-1, "copying entries")
 	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
 	options.OnProgress = func(recordCount int) { _ = bar.Add(recordCount) }
@@ -76,4 +79,16 @@ func (app *application) runBackup(ctx context.Context, pattern, directory string
 		_ = app.flushOutput() // The flush at the end reports the error.
 	}
 	return err
+}
+
+// addStoredPredecessors returns shards, and each shard in destination that holds the earlier events of a port among them.
+func (app *application) addStoredPredecessors(ctx context.Context, destination *backup.Backup, shards []entry.ShardName) ([]entry.ShardName, error) {
+	stored, err := destination.ListStoredShards()
+	if err != nil {
+		return nil, err
+	}
+	covered, err := app.logClient.AddPredecessors(ctx, shards)
+	return slices.DeleteFunc(covered, func(shard entry.ShardName) bool {
+		return !slices.Contains(shards, shard) && !slices.Contains(stored, shard)
+	}), err
 }

@@ -162,6 +162,9 @@ func hasHeadFile(directory string, name entry.ShardName) bool {
 // Close releases the directory.
 func (b *Backup) Close() error { return b.store.Close() }
 
+// ListStoredShards returns the shards that have files in the backup, even if no run has completed them.
+func (b *Backup) ListStoredShards() ([]entry.ShardName, error) { return b.store.ListShards() }
+
 func (b *Backup) openShard(name entry.ShardName, shardID entry.Hash) (*storage.ShardStore, progress, error) {
 	var saved progress
 	shard, err := b.store.OpenShard(name, shardID)
