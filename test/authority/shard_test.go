@@ -289,3 +289,29 @@ func TestCreateAfterAnOutageOmitsNoGrants(t *testing.T) {
 	}
 	f.requireGrantCounts("nl/ams", map[string]int{"scanner": 1})
 }
+
+func TestCopyIssuesNoGrantToAKeyThatWasRevokedSinceItsSelection(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "revoked", "append")
+	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("revoked"))
+	operator.CopyGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm", selection.Own)
+	position, err := f.Client.FindRevocation(harness.NewContext(t), "nl/rtm", f.getSigner("revoked").GetPublicKey())
+	if position != 0 {
+		err = fmt.Errorf("the revoked key was live until position %d", position)
+	}
+	testutil.ExpectFailure(t, "the revoked key was live", err)
+}
+
+func TestNewPortRefusesNoAppendBeforeItsGrantsAreCopied(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "scanner", "append")
+	// This is the first step of shard create.
+	countryOperator := operator.Operator{Client: f.Client, Country: "nl"}
+	testutil.Must(countryOperator.CreateShard(harness.NewContext(t), operator.ShardOptions{Name: "nl/ams"}))
+	shard, err := f.Client.ResolveWriteShard(harness.NewContext(t), "nl/ams")
+	if len(testutil.Must(f.Client.ListGrants(harness.NewContext(t), shard, f.getSigner("scanner").GetPublicKey()))) == 0 {
+		err = fmt.Errorf("the port's events go to %s, where the key has no grant", shard)
+	}
+	testutil.ExpectFailure(t, "where the key has no grant", err)
+}
