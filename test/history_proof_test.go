@@ -8,8 +8,12 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 func TestHistoryIsProvedAfterMovesAndOnlyWithAMajority(t *testing.T) {
@@ -34,4 +38,23 @@ func TestHistoryIsProvedAfterMovesAndOnlyWithAMajority(t *testing.T) {
 	requireProof()
 	spares[1].Kill()
 	cluster.RequireFailureAtTimeout(5*time.Second, harness.NewRefusal(entry.CodeNoQuorum), "", "prove", "nl/rtm", "--key", "A", "--output", path)
+}
+
+func TestVerifyRefusesAHistoryWithAnotherKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.MustRun(`{"key":"A","type":"customs_hold"}`+"\n"+`{"key":"B","type":"customs_release"}`, "append", "nl/rtm")
+	source := &audit.ClusterSource{Client: cluster.Client, Shard: "nl/rtm", Trust: verifier.Trust{
+		RegistryIDs: map[string]entry.Hash{"nl": testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/_registry"))},
+	}}
+	path := filepath.Join(t.TempDir(), "history.json")
+	for _, omitContent := range []bool{false, true} {
+		file, _, err := audit.BuildHistoryProof(harness.NewContext(t), source, [][]byte{[]byte("A"), []byte("B")}, omitContent)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, fileutil.WriteJSON(path, file, 0o600))
+		cluster.MustRun("", "verify", path)
+		cluster.Run("", "verify", path, "--key", "A").RequireExitCode(t, 5)
+	}
+	cluster.MustRun("", "prove", "nl/rtm", "--key", "https://example.com/00/106141412345678908", "--output", path)
+	cluster.MustRun("", "verify", path, "--key", "https://id.gs1.org/00/106141412345678908")
 }

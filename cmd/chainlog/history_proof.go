@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -52,7 +53,7 @@ func (app *application) printUncoveredPredecessors(ctx context.Context, shard en
 	return nil
 }
 
-// verifyHistory checks a file from writeHistoryProof. expectedKey, if not empty, must be among its keys in every spelling.
+// verifyHistory checks a file from writeHistoryProof. expectedKey, if not empty, must be its only key, in every spelling.
 func (app *application) verifyHistory(data []byte, trust verifier.Trust, expectedKey string) error {
 	var file verifier.HistoryFile
 	result, err := decodeAndVerify(data, &file, trust)
@@ -61,9 +62,18 @@ func (app *application) verifyHistory(data []byte, trust verifier.Trust, expecte
 	}
 	if expectedKey != "" {
 		_, shardID, _ := proof.ParseOrigin(file.Head.Origin) // Verify has checked the origin.
+		expectedHashes := map[entry.KeyHash]bool{}
 		for _, spelling := range listKeySpellings(expectedKey) {
-			if !file.HasKey(entry.HashKey(shardID, spelling)) {
+			keyHash := entry.HashKey(shardID, spelling)
+			if !file.HasKey(keyHash) {
 				return entry.Errorf(entry.CodeInvalidProof, "the file does not have the history of key %q", spelling)
+			}
+			expectedHashes[keyHash] = true
+		}
+		for _, key := range file.Keys {
+			if !expectedHashes[key.KeyHash] && epcis.NormalizeIdentifier(string(key.Key)) != epcis.NormalizeIdentifier(expectedKey) {
+				return entry.Errorf(entry.CodeInvalidProof, "the file also has the history of key hash %s, which is no listed spelling of %q; spell --key as it was given to 'prove'",
+					key.KeyHash, expectedKey)
 			}
 		}
 	}

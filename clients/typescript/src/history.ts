@@ -54,8 +54,10 @@ export interface VerifiedHistory {
 
 /** What a history file must satisfy beyond its format. */
 export interface HistoryOptions extends WitnessPolicy {
-  /** An event key whose history the file must have. */
+  /** An event key whose history the file must have. It must list no position for any other. */
   key?: string | Uint8Array;
+  /** Further spellings of `key`, whose events are accepted too. */
+  otherSpellings?: readonly (string | Uint8Array)[];
 }
 
 function verifyListSignatures(shard: Shard, list: PositionList, signatures: z.infer<typeof signaturesSchema>): void {
@@ -175,9 +177,18 @@ export function verifyHistory(text: string, trust: Trust, options: HistoryOption
   ensure(isAscending(keys.map(({ keyHash }) => keyHash)), "invalid_proof", "the key hashes are out of order");
   ensure(new Set(keys.map(({ key }) => !key)).size === 1, "invalid_proof", "only some keys are omitted");
   if (options.key !== undefined) {
-    const expected = computeKeyHash(shard.id, encodeEventKey(options.key));
-    const hasKey = keys.some(({ keyHash }) => keyHash.equals(expected));
-    ensure(hasKey, "invalid_proof", "the file does not have the history of options.key");
+    const spellings = [options.key, ...(options.otherSpellings ?? [])];
+    const expectedHashes = spellings.map((key) => computeKeyHash(shard.id, encodeEventKey(key)));
+    const hasKeys = expectedHashes.every((expected) => keys.some(({ keyHash }) => keyHash.equals(expected)));
+    ensure(hasKeys, "invalid_proof", "the file does not have the history of options.key or options.otherSpellings");
+    for (const { key_hash: keyHash, lists } of file.keys) {
+      ensure(
+        expectedHashes.some((expected) => keyHash.equals(expected)) ||
+          lists.every(({ positions }) => positions.length === 0),
+        "invalid_proof",
+        `the file has entries of key hash ${keyHash.toString("hex")}, which is neither options.key nor in options.otherSpellings`,
+      );
+    }
   }
   for (const history of file.keys) verifyKeyHistory(shard, head, history);
   checkRecordPositions(file);

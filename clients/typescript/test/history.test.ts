@@ -157,3 +157,13 @@ test("a history file of the command verifies, with and without content", async (
     assert.throws(() => verifyHistory(text, cluster.trust, { key: "B" }), { code: "invalid_proof" });
   }
 });
+
+test("a history with entries of another key is refused", async () => {
+  const [link, urn] = ["https://id.gs1.org/00/106141412345678908", "urn:epc:id:sscc:0614141.1234567890"];
+  const result = await writer.appendEvents([link, urn].map((key) => ({ type: "gate_in", key, payload: "" })));
+  assert.equal(result.outcome, "saved");
+  await cluster.runCommand("prove", SHARD, "--key", link, "--output", "history.json", "--omit-content");
+  const text = await readFile(join(cluster.directory, "history.json"), "utf8");
+  assert.throws(() => verifyHistory(text, cluster.trust, { key: link }), { code: "invalid_proof" });
+  assert.equal(verifyHistory(text, cluster.trust, { key: link, otherSpellings: [urn] }).events.length, 2);
+});

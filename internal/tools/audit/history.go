@@ -73,12 +73,10 @@ func (b *historyBuilder) buildFile(ctx context.Context, keys [][]byte, omitConte
 	if err := trimSignatures(&b.file.FileHeader, &b.file.Head, b.source.Trust); err != nil {
 		return nil, err
 	}
-	// Rotations are indexed only by kind, so they are searched only if a signer is not the key that was granted.
-	if result, err := b.file.Verify(b.source.Trust); entry.GetCode(err) != entry.CodeRejectedEntry || len(b.file.Records) == 0 {
-		return result, err
-	}
-	if err := b.addRotations(ctx, grants); err != nil {
-		return nil, err
+	if len(b.file.Records) > 0 {
+		if err := b.addRotations(ctx, grants); err != nil {
+			return nil, err
+		}
 	}
 	return b.file.Verify(b.source.Trust)
 }

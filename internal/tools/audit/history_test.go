@@ -136,3 +136,17 @@ func TestEntryProofUsesTheCheckpointThatOneReplicaOmits(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 }
+
+func TestHistoryProofNamesTheRotatedKeyOfAnIssuer(t *testing.T) {
+	cluster, source, _ := startCluster(t, time.Minute)
+	broker := cluster.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	scanner := broker.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend})
+	newSigner := logtest.NewSigner("new broker")
+	cluster.Log.Admin.Rotate(broker, newSigner)
+	scanner.AppendEvent("scan", "own", "payload")
+	_, result, err := audit.BuildHistoryProof(t.Context(), source, [][]byte{[]byte("own")}, false)
+	testutil.RequireNoError(t, err)
+	if issuer := result.Events[0].Authority[1]; issuer.PublicKey != newSigner.GetPublicKey() {
+		t.Errorf("the issuer is %+v, expected the key %s", issuer, newSigner.GetPublicKey())
+	}
+}
