@@ -164,3 +164,19 @@ func TestInterruptedExportWithoutItsProgressFileKeepsTheEarlierOneValid(t *testi
 		requirePassed(t, report, err)
 	}
 }
+
+func TestProgressFileResumesInsideAPageOfAnotherExport(t *testing.T) {
+	log := buildLog(t)
+	source := testutil.Must(audit.OpenExport(exportLog(t, log, audit.Options{}), audittest.NewTrust(log)))
+	// Shorter prefixes have stubs without their tombstone.
+	for size := uint64(13); size <= log.GetPosition(); size++ {
+		options := audit.Options{ProgressFile: filepath.Join(t.TempDir(), "progress.json")}
+		report, err := audit.Run(t.Context(), audittest.NewSource(log.Fork(size)), options)
+		requirePassed(t, report, err)
+		report, err = audit.Run(t.Context(), source, options)
+		requirePassed(t, report, err)
+		if count := report.VerifiedCount + report.ErasedCount; count != log.GetPosition() {
+			t.Errorf("after position %d, the audit counted %d entries, expected %d", size, count, log.GetPosition())
+		}
+	}
+}

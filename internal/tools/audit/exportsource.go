@@ -92,7 +92,7 @@ func (s *ExportSource) VerifyHead(ctx context.Context, head proof.Head) error {
 // ReadPage implements Source. It refuses overlapping page files, so GetRecord can only return a
 // record that the audit also verifies.
 func (s *ExportSource) ReadPage(_ context.Context, from, _ uint64, accept func(Page) error) error {
-	page, err := s.readPageFile(from)
+	page, err := s.readPageSuffix(from)
 	if err != nil {
 		return err
 	}
@@ -108,21 +108,37 @@ func (s *ExportSource) ReadPage(_ context.Context, from, _ uint64, accept func(P
 
 // GetRecord implements Source.
 func (s *ExportSource) GetRecord(_ context.Context, position uint64, _ proof.Head) (entry.Record, error) {
-	starts, err := s.listPages(position-min(position, bucketPositions), position, s.listBucket)
+	page, err := s.readPageSuffix(position)
 	if err != nil {
 		return entry.Record{}, err
 	}
-	if len(starts) > 0 {
+	if records, _ := entry.DecodeRecords(position, page.Records); len(records) > 0 {
+		return records[0], nil
+	}
+	return entry.Record{}, entry.Errorf(entry.CodeTruncated, "export has no record at position %d", position)
+}
+
+// readPageSuffix returns the page that has position, without its earlier records.
+func (s *ExportSource) readPageSuffix(position uint64) (Page, error) {
+	starts, err := s.listPages(position-min(position, bucketPositions), position, s.listBucket)
+	if err != nil {
+		return Page{}, err
+	}
+	if len(starts) > 0 && starts[len(starts)-1] < position {
 		first := starts[len(starts)-1]
 		page, err := s.readPageFile(first)
 		if err != nil {
-			return entry.Record{}, err
+			return Page{}, err
 		}
-		if records, _ := entry.DecodeRecords(first, page.Records); position-first < uint64(len(records)) {
-			return records[position-first], nil
+		if skipCount := position - first; skipCount < uint64(len(page.ChainHashes)) {
+			if page.Records, err = entry.SkipRecords(page.Records, int(skipCount)); err != nil {
+				return Page{}, entry.Errorf(entry.CodeCorruptData, "%s does not decode: %v", s.getPagePath(first), err)
+			}
+			page.FirstPosition, page.ChainHashes = page.FirstPosition+skipCount, page.ChainHashes[skipCount:]
+			return page, nil
 		}
 	}
-	return entry.Record{}, entry.Errorf(entry.CodeTruncated, "export has no record at position %d", position)
+	return s.readPageFile(position)
 }
 
 // ListCheckpoints implements Source.
