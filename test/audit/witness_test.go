@@ -37,10 +37,11 @@ type witnessedCluster struct {
 	witnessFlags []string
 }
 
-func startWitnessedCluster(t *testing.T) *witnessedCluster {
+// startCountries starts nl and de. Node de-1 can witness nl, and has nl-1 as its only seed.
+func startCountries(t *testing.T) *harness.Cluster {
 	directory := t.TempDir()
 	seeds := map[string][]string{}
-	cluster := harness.StartCluster(t, devcluster.Options{
+	return harness.StartCluster(t, devcluster.Options{
 		Directory: directory, Shards: []entry.ShardName{"nl/rtm", "de/ham"},
 		ConfigureNode: func(config *node.Config) {
 			switch config.Name {
@@ -51,6 +52,10 @@ func startWitnessedCluster(t *testing.T) *witnessedCluster {
 			}
 		},
 	})
+}
+
+func startWitnessedCluster(t *testing.T) *witnessedCluster {
+	cluster := startCountries(t)
 	c := &witnessedCluster{Cluster: cluster, witnesses: []witnessLine{
 		harness.DecodeLine[witnessLine](t, cluster.MustRun("", "witness", "key", "de", "de-1")), startLitewitness(t, cluster),
 	}}
@@ -235,4 +240,18 @@ func TestWitnessCommandsRefuseBadInputAndStatusShowsRejection(t *testing.T) {
 	waitForStatusText(t, cluster, `"witness_rejected"`)
 	cluster.MustRun("", "witness", "remove", "nl", "unconfigured")
 	cluster.MustRun("", "status", "--wait")
+}
+
+func TestRestartedWitnessCosignsWithoutItsSeed(t *testing.T) {
+	t.Parallel()
+	cluster := startCountries(t)
+	witness := harness.DecodeLine[witnessLine](t, cluster.MustRun("", "witness", "key", "de", "de-1"))
+	cluster.MustRun("", "witness", "add", "nl", witness.Key, witness.URL)
+	cluster.MustRun("", "audit", "nl/rtm", "--witness", witness.Key)
+	cluster.ListNodes("nl")[0].Stop()
+	witnessNode := cluster.ListNodes("de")[0]
+	witnessNode.Stop()
+	cluster.MustStart(witnessNode)
+	appendEvents(cluster, "A", 1)
+	cluster.MustRun("", "audit", "nl/rtm", "--witness", witness.Key)
 }

@@ -87,7 +87,8 @@ func (n *Node) openWitnessService(context.Context) error {
 			return fmt.Errorf("witness.seeds: country %q needs an address and an entry in %s, and must not be the node's own", country, config.TrustFile)
 		}
 	}
-	registries, err := client.New(client.Options{Trust: trust, Seeds: config.Seeds, Logger: n.logger})
+	seedCache := witness.LoadSeedCache(config.StateDirectory, n.logger)
+	registries, err := client.New(client.Options{Trust: trust, Seeds: seedCache.ExtendSeeds(config.Seeds), Logger: n.logger})
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,14 @@ func (n *Node) openWitnessService(context.Context) error {
 	})
 	n.witness, err = witness.OpenService(witness.ServiceOptions{
 		Name: witness.DescribeNode(ownCountry, entry.Node{Name: n.config.Name}).Name, Signer: n.credentials.signer,
-		Directory: config.StateDirectory, GetRegistry: registries.GetCachedRegistry, Logger: n.logger,
+		Directory: config.StateDirectory, Logger: n.logger,
+		GetRegistry: func(ctx context.Context, country string) (*client.Registry, error) {
+			state, err := registries.GetCachedRegistry(ctx, country)
+			if err == nil {
+				seedCache.SaveAddresses(state)
+			}
+			return state, err
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("witness.state_directory: %w", err)
