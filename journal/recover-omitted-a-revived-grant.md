@@ -6,4 +6,5 @@
 - **Fix:** `recover` asks the resumed node again, and reports that list if it differs. If that request fails, it says so and keeps the first list.
 - **Test:** `TestRecoverListsAGrantWhoseRevocationItDiscards`.
 - **Cost:** One more listing for each resumed shard.
-- **Open:** The list before the recovery, and so `--dry-run`, still omits the grant (same test, expected to fail). The node would have to repair and verify the prefix for that request. No fix was attempted.
+- **Dry run:** It omitted the same grant. With `--accept-loss-after`, the node now lists the grants at that position if its intact records end there (same test). Each page of that listing reads all its records.
+- **Open:** A dry run repairs nothing and applies no genesis, so it still omits such a grant if the prefix needs a repair or is empty (`TestRecoverAtPositionZeroListsTheGrantsOfTheGenesis/dry_run`, expected to fail).

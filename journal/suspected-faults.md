@@ -7,6 +7,7 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Registry | A node judges `configure` by its own clock until a majority has answered once. It has no better clock then, and a refusal would prevent `recover`. |
 | Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
+| Recovery | `hasCopyOnPeer` and `RecoveryPlan.GetPeerPosition` compare only positions. A peer of another history could allow a salvage of the last copy, or skip its check for damage. One run with a damaged record beside such a peer caused no salvage. |
 | Moves | A recovery of the registry, or during a rollback, can return to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |

@@ -32,11 +32,9 @@ func TestRecoverListsAGrantWhoseRevocationItDiscards(t *testing.T) {
 			if !strings.Contains(result.Stdout, subject) || !strings.Contains(result.Stderr, subject) {
 				t.Errorf("expected %s in grants_to_review and on standard error: %s", subject, result)
 			}
-			var err error
 			if !strings.Contains(dryRun.Stdout, subject) {
-				err = fmt.Errorf("the dry run omits the grant: %s", dryRun)
+				t.Errorf("the dry run omits the grant: %s", dryRun)
 			}
-			testutil.ExpectFailure(t, "the dry run omits the grant", err)
 		})
 	}
 }
@@ -54,8 +52,14 @@ func TestRecoverAtPositionZeroListsTheGrantsOfTheGenesis(t *testing.T) {
 	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.RecoverWithLoss("nl/_registry").ExitCode == 0 })
 	cluster.MustRun("", "status", "nl/_registry", "--wait")
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=0", "nl/rtm")
+	revivedKey := cluster.Client.GetSigner().GetPublicKey().String()
+	var err error
+	if dryRun := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", "nl/rtm=0", "--dry-run"); !strings.Contains(dryRun.Stdout, revivedKey) {
+		err = fmt.Errorf("the dry run omits the grant: %s", dryRun)
+	}
+	t.Run("dry run", func(t *testing.T) { testutil.ExpectFailure(t, "the dry run omits the grant", err) })
 	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", "nl/rtm=0")
-	if revivedKey := cluster.Client.GetSigner().GetPublicKey().String(); !strings.Contains(result.Stdout, revivedKey) || strings.Contains(result.Stdout, publicKey) {
+	if !strings.Contains(result.Stdout, revivedKey) || strings.Contains(result.Stdout, publicKey) {
 		t.Errorf("expected key %s in grants_to_review, and not %s: %s", revivedKey, publicKey, result)
 	}
 }

@@ -84,7 +84,7 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 }
 
 func (app *application) recoverShard(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, options operator.RecoveryOptions, isDryRun bool) error {
-	grants, err := app.reviewGrants(ctx, countryOperator, shard, isDryRun)
+	grants, err := app.reviewGrants(ctx, countryOperator, shard, options.AcceptLossAfter, isDryRun)
 	if err != nil {
 		return err
 	}

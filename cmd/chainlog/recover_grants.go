@@ -20,8 +20,13 @@ type reviewedGrant struct {
 }
 
 // reviewGrants names, on standard error, the grants with which a shard without a leader would resume.
-func (app *application) reviewGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, isDryRun bool) (grants []reviewedGrant, _ error) {
-	review, err := countryOperator.ReviewGrants(ctx, shard)
+func (app *application) reviewGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, acceptLossAfter *uint64, isDryRun bool) (grants []reviewedGrant, _ error) {
+	// A recovery needs no verification of the prefix here, because reviewResumedGrants follows it.
+	var prefixPosition uint64
+	if isDryRun && acceptLossAfter != nil {
+		prefixPosition = *acceptLossAfter
+	}
+	review, err := countryOperator.ReviewGrants(ctx, shard, prefixPosition)
 	// Without isDryRun, the node itself refuses unless its log is the most recent.
 	if isDryRun && review.AdvancedNode != "" {
 		return nil, entry.Errorf(entry.CodeNotLeader, "node %s has applied more records of %s; to list their grants, give its key_file as --key-file", review.AdvancedNode, shard)

@@ -1039,8 +1039,11 @@ type ListLiveGrantsRequest struct {
 	FromPosition uint64 `protobuf:"varint,2,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
 	// Wait until the replica has applied the genesis and the whole log with which Recover resumed it.
 	WaitUntilResumed bool `protobuf:"varint,3,opt,name=wait_until_resumed,json=waitUntilResumed,proto3" json:"wait_until_resumed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, and the intact prefix of the stored or salvaged records ends exactly here, list the
+	// grants at this position. That reads all those records.
+	PrefixPosition uint64 `protobuf:"varint,4,opt,name=prefix_position,json=prefixPosition,proto3" json:"prefix_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListLiveGrantsRequest) Reset() {
@@ -1094,9 +1097,16 @@ func (x *ListLiveGrantsRequest) GetWaitUntilResumed() bool {
 	return false
 }
 
+func (x *ListLiveGrantsRequest) GetPrefixPosition() uint64 {
+	if x != nil {
+		return x.PrefixPosition
+	}
+	return 0
+}
+
 type ListLiveGrantsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last position that the replica has applied.
+	// The last position that the replica has applied, or prefix_position.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Encoded grant states in ascending order; empty after the last page.
 	Grants        [][]byte `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
@@ -1231,11 +1241,12 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\"4\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x80\x01\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xa9\x01\n" +
 	"\x15ListLiveGrantsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12,\n" +
-	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumed\"L\n" +
+	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumed\x12'\n" +
+	"\x0fprefix_position\x18\x04 \x01(\x04R\x0eprefixPosition\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants2\xf4\x04\n" +

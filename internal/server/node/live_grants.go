@@ -29,7 +29,10 @@ func (s *adminService) ListLiveGrants(ctx context.Context, request *connect.Requ
 			return nil, entry.Errorf(entry.CodeNotReady, "the replica of %s has not applied its log within %s", hosted.GetName(), resumeTimeout)
 		}
 	}
-	grants, position := hosted.ListLiveGrants()
+	grants, position, err := hosted.ListPrefixGrants(ctx, request.Msg.PrefixPosition)
+	if err != nil {
+		return nil, err
+	}
 	response, byteCount := &api.ListLiveGrantsResponse{Position: position}, 0
 	for i := 0; i < len(grants) && byteCount < grantPageBytes; i++ {
 		if grants[i].Position >= request.Msg.FromPosition {

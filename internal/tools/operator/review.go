@@ -23,7 +23,8 @@ type GrantReview struct {
 }
 
 // ReviewGrants asks the most advanced replica that answers. It returns no grants if the shard has a leader.
-func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (review GrantReview, err error) {
+// If prefixPosition is not 0, it prefers a damaged replica whose intact records end there, unless another has applied more.
+func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName, prefixPosition uint64) (review GrantReview, err error) {
 	status, err := GetShardStatus(ctx, o.Client, name)
 	if err != nil || status.Leader != "" {
 		return review, err
@@ -32,10 +33,22 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 	if err != nil {
 		return review, err
 	}
+	for _, candidate := range o.selectAuthorizingCandidates(candidates) {
+		if prefixPosition == 0 || candidate.report.GetPosition() <= prefixPosition && candidate.report.GetSalvagedPosition() < prefixPosition ||
+			slices.ContainsFunc(candidates, func(peer ReplicaStatus) bool {
+				return peer.Name != candidate.Name && peer.report.GetPosition() > prefixPosition
+			}) {
+			continue
+		}
+		review, err = o.reviewNodeGrants(ctx, candidate.Name, &api.ListLiveGrantsRequest{Shard: string(name), PrefixPosition: prefixPosition})
+		if err != nil || review.Position == prefixPosition {
+			return review, err
+		}
+	}
 	comparePositions := func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) }
 	best := slices.MaxFunc(o.selectAuthorizingCandidates(candidates), comparePositions)
 	if best.report != nil {
-		review, err = o.reviewNodeGrants(ctx, name, best.Name, false)
+		review, err = o.reviewNodeGrants(ctx, best.Name, &api.ListLiveGrantsRequest{Shard: string(name)})
 	}
 	if advanced := slices.MaxFunc(candidates, comparePositions); comparePositions(advanced, best) > 0 {
 		review.AdvancedNode = advanced.Name
@@ -45,23 +58,23 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (revi
 
 // ReviewResumedGrants returns the grants that are live at the end of the log with which the shard has resumed on nodeName.
 func (o *Operator) ReviewResumedGrants(ctx context.Context, name entry.ShardName, nodeName string) (GrantReview, error) {
-	review, err := o.reviewNodeGrants(ctx, name, nodeName, true)
+	review, err := o.reviewNodeGrants(ctx, nodeName, &api.ListLiveGrantsRequest{Shard: string(name), WaitUntilResumed: true})
 	if err == nil && review.Position == 0 { // Earlier releases ignore WaitUntilResumed.
 		err = entry.Errorf(entry.CodeNotReady, "node %s has not applied the genesis of %s", nodeName, name)
 	}
 	return review, err
 }
 
-// reviewNodeGrants returns the grants that are live at the position that the replica on nodeName has applied.
-func (o *Operator) reviewNodeGrants(ctx context.Context, name entry.ShardName, nodeName string, isResumed bool) (review GrantReview, _ error) {
+// reviewNodeGrants returns all pages of request from nodeName. It advances request.FromPosition.
+func (o *Operator) reviewNodeGrants(ctx context.Context, nodeName string, request *api.ListLiveGrantsRequest) (review GrantReview, _ error) {
 	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
 	if err != nil {
 		return review, err
 	}
-	for request := (&api.ListLiveGrantsRequest{Shard: string(name), WaitUntilResumed: isResumed}); ; {
+	for {
 		response, err := service.ListLiveGrants(ctx, connect.NewRequest(request))
 		if err != nil {
-			return review, fmt.Errorf("list the grants of %s on %s: %w", name, nodeName, err)
+			return review, fmt.Errorf("list the grants of %s on %s: %w", request.Shard, nodeName, err)
 		}
 		if review.Position = response.Msg.Position; len(response.Msg.Grants) == 0 {
 			return review, nil
@@ -69,7 +82,7 @@ func (o *Operator) reviewNodeGrants(ctx context.Context, name entry.ShardName, n
 		for _, encoded := range response.Msg.Grants {
 			grant, err := entry.DecodeGrantState(encoded)
 			if err != nil || grant.Position < request.FromPosition {
-				return review, entry.Errorf(entry.CodeInvalidState, "node %s listed an invalid grant of %s from position %d", nodeName, name, request.FromPosition)
+				return review, entry.Errorf(entry.CodeInvalidState, "node %s listed an invalid grant of %s from position %d", nodeName, request.Shard, request.FromPosition)
 			}
 			review.Grants, request.FromPosition = append(review.Grants, grant), grant.Position+1
 		}
