@@ -3,7 +3,7 @@ import { allowsType, Permission } from "./authority.js";
 import type { Response } from "./api.js";
 import { buildAppendRequest, packEntry, unpackEntry } from "./condition.js";
 import { type Country, isRetriable, sleepUntilAborted } from "./country.js";
-import { type EventBody, SALT_SIZE } from "./entry.js";
+import { decodeEntry, type EventBody, isStub, SALT_SIZE } from "./entry.js";
 import { hasUnpairedSurrogate } from "./encoding.js";
 import { ChainlogError, ensure } from "./errors.js";
 import type { SigningKey } from "./keys.js";
@@ -52,20 +52,64 @@ function isStaleStateRefusal(error: ChainlogError): boolean {
   return error instanceof ConfirmedRefusal && codes.includes(error.code);
 }
 
-/** Sends the same bytes to the shard's replicas until they are saved, a majority refuses them, or `signal` aborts. */
+// A condition with this position always fails.
+const IMPOSSIBLE_POSITION = (1n << 63n) - 1n;
+
+type Resolution = Response<"ConditionService/ResolveCondition">;
+
+/** Converts a condition on a port and its country's shard into one on the port alone. */
+async function resolveCondition(
+  country: Country,
+  shard: string,
+  key: Buffer | undefined,
+  ifLastPosition: bigint,
+  signal: AbortSignal,
+): Promise<Resolution> {
+  const request = { shard, key: key?.toString("base64"), ifLastPosition };
+  return country.callReplicas(shard, signal, async (endpoint) => {
+    const response = await endpoint.callMethod("ConditionService/ResolveCondition", request, signal);
+    const detail = `a replica of ${shard} does not resolve a sum of positions; upgrade it`;
+    ensure(response.supportsSum, "unsupported_version", detail);
+    return response;
+  });
+}
+
+function getFirstKey(entry: Buffer): Buffer | undefined {
+  const { fields } = decodeEntry(entry);
+  const event = "events" in fields ? fields.events[0] : undefined;
+  return event && !isStub(event) ? event.key : undefined;
+}
+
+function createConditionFailure({ message, lastPosition }: { message: string; lastPosition: bigint }): AppendResult {
+  return { outcome: "refused", error: new ChainlogError("condition_failed", message), lastPosition };
+}
+
+/**
+ * Sends the same bytes to the shard's replicas until they are saved, a majority refuses them, or `signal` aborts.
+ * Without a `resolution`, it first resolves a condition that is a sum.
+ */
 export async function submitEntry(
   country: Country,
   shard: string,
   data: Buffer,
   signal: AbortSignal,
+  resolution?: Resolution,
 ): Promise<AppendResult> {
   const { entry, condition } = unpackEntry(data);
-  const request = buildAppendRequest(shard, entry, condition);
   // A refusal speaks only for its own attempt, so it is final only if no other attempt can still take a position.
   let unsettledCount = 0;
   // A faulty replica can refuse an entry that it has saved. This holds each node's verdict, by node number.
   const verdicts = new Map<number, string>();
   try {
+    let countryPosition = 0n;
+    if (condition?.isSum) {
+      resolution ??= await resolveCondition(country, shard, getFirstKey(entry), condition.lastPosition, signal);
+      // An earlier attempt may have saved the entry. With a false condition, it gets its receipt or its fallback's.
+      const portPosition = resolution.error ? IMPOSSIBLE_POSITION : resolution.ifLastPosition;
+      if (condition.lastPosition > portPosition) countryPosition = condition.lastPosition - portPosition;
+      condition.lastPosition = portPosition;
+    }
+    const request = buildAppendRequest(shard, entry, condition);
     return await country.callReplicas(shard, signal, async (endpoint, node): Promise<AppendResult> => {
       unsettledCount++;
       const response = await endpoint.callMethod("AppendService/Append", request, signal).catch((error: unknown) => {
@@ -78,8 +122,9 @@ export async function submitEntry(
       }
       if (condition && error?.code === "condition_failed") {
         await verifySavedResponse(country, shard, condition.fallback, response, signal);
-        const { code, message, lastPosition } = error;
-        return { outcome: "refused", error: new ChainlogError(code, message), lastPosition };
+        return createConditionFailure(
+          resolution?.error ?? { ...error, lastPosition: error.lastPosition + countryPosition },
+        );
       }
       const isRefused = outcome === "OUTCOME_REFUSED" && error !== undefined;
       if (isRefused) unsettledCount--;
@@ -191,15 +236,11 @@ export class Writer {
       const grant = await this.selectGrant(events, signal);
       const shardId = registry.getShard(this.shard).id;
       await this.fenceUnsettled(shardId, grant.position, signal);
-      let countryPosition = 0n;
-      if (lastPosition !== undefined && registry.hasPredecessor(this.shard)) {
-        const { ifLastPosition, error } = await this.resolveCondition(events, lastPosition, signal);
-        if (error) {
-          const failure = new ChainlogError("condition_failed", error.message);
-          return { outcome: "refused", error: failure, lastPosition: error.lastPosition };
-        }
-        if (lastPosition > ifLastPosition) countryPosition = lastPosition - ifLastPosition;
-        lastPosition = ifLastPosition;
+      const isSum = registry.hasPredecessor(this.shard);
+      let resolution: Resolution | undefined;
+      if (lastPosition !== undefined && isSum) {
+        resolution = await resolveCondition(this.country, this.shard, events[0]?.key, lastPosition, signal);
+        if (resolution.error) return createConditionFailure(resolution.error);
       }
       this.previousGrant = grant.position;
       const header = { grant: grant.position, stream: this.stream, sequence: grant.nextSequence };
@@ -208,10 +249,10 @@ export class Writer {
       const signEntry = (bodies: EventBody[]) =>
         signEvents(this.key, shardId, { ...header, session, continues: false }, bodies);
       const entry = signEntry(events);
-      const data = lastPosition === undefined ? entry : packEntry(entry, { lastPosition, fallback: signEntry([]) });
-      const result = await submitEntry(this.country, this.shard, data, signal);
+      const data =
+        lastPosition === undefined ? entry : packEntry(entry, { lastPosition, isSum, fallback: signEntry([]) });
+      const result = await submitEntry(this.country, this.shard, data, signal, resolution);
       if (hasUsedSequence(result)) grant.nextSequence++;
-      if (result.outcome === "refused" && result.lastPosition !== undefined) result.lastPosition += countryPosition;
       if (result.outcome === "unknown") this.unsettled = header;
       return result;
     } catch (error) {
@@ -235,17 +276,6 @@ export class Writer {
     }
     if (result.outcome !== "saved") throw result.error;
     grant.nextSequence++;
-  }
-
-  /** Converts a condition on a port and its country's shard into one on the port alone. */
-  private async resolveCondition(events: EventBody[], ifLastPosition: bigint, signal: AbortSignal) {
-    const request = { shard: this.shard, key: events[0]?.key.toString("base64"), ifLastPosition };
-    return this.country.callReplicas(this.shard, signal, async (endpoint) => {
-      const response = await endpoint.callMethod("ConditionService/ResolveCondition", request, signal);
-      const detail = `a replica of ${this.shard} does not resolve a sum of positions; upgrade it`;
-      ensure(response.supportsSum, "unsupported_version", detail);
-      return response;
-    });
   }
 
   private async selectGrant(events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { ChainlogError } from "../src/errors.js";
 import { Endpoint } from "../src/transport.js";
 import { Cluster, getReceipt, SHARD } from "./cluster.js";
 
@@ -43,4 +44,32 @@ test("a condition on a port skips replicas that do not resolve sums", async (con
   earlierCount = Infinity;
   const result = await claimKey("crate");
   assert.equal(result.outcome === "refused" && result.error.code, "unsupported_version");
+});
+
+test("submitEntry checks a port's condition in both shards again", async (context) => {
+  const client = cluster.createClient();
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  async function dropAppends(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+    if (call[0] === "AppendService/Append") throw new ChainlogError("invalid_argument", "the request is delayed");
+    return callMethod.apply(this, call);
+  }
+  for (const laterShard of ["nl", "nl/ams", undefined]) {
+    const createEvents = (type: string) => [{ type, key: `box in ${laterShard ?? "no shard"}`, payload: "null" }];
+    const appendHold = async (shard: string) =>
+      getReceipt(await client.createWriter(shard, 1).appendEvents(createEvents("customs_hold"))).position;
+    const ifLastPosition = await appendHold("nl");
+    const mock = context.mock.method(Endpoint.prototype, "callMethod", dropAppends);
+    const release = await client.createWriter("nl/ams").appendEvents(createEvents("release"), { ifLastPosition });
+    mock.mock.restore();
+    assert.ok(release.outcome === "unknown");
+    if (laterShard === undefined) {
+      const { position } = getReceipt(await client.submitEntry("nl/ams", release.entry));
+      assert.equal(getReceipt(await client.submitEntry("nl/ams", release.entry)).position, position);
+      continue;
+    }
+    const expected = (await appendHold(laterShard)) + (laterShard === "nl" ? 0n : ifLastPosition);
+    const result = await client.submitEntry("nl/ams", release.entry);
+    assert.equal(result.outcome, "refused");
+    assert.deepEqual([result.error.code, result.lastPosition], ["condition_failed", expected]);
+  }
 });
