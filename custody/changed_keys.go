@@ -2,70 +2,124 @@ package custody
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
-// ListKeysCombinedWithChanges returns, for each shard of positions, the normalized keys whose rows an answer
-// may combine with a fact of that shard after its position: the changed keys, their descendants, and the ancestors of both.
-func (m *Merger) ListKeysCombinedWithChanges(positions map[entry.ShardName]uint64) map[entry.ShardName][]string {
-	keys, parents, children := map[entry.ShardName][]string{}, map[string][]string{}, map[string][]string{}
+// Dependencies maps normalized keys to the event time, in Unix microseconds, up to which an answer depends on their facts.
+type Dependencies map[string]int64
+
+// linkEdge leads to the other key of a link. A fact of its parent after endTime does not reach its child.
+type linkEdge struct {
+	key     string
+	endTime int64
+}
+
+// ListKeysCombinedWithChanges returns, for each shard of positions, what an answer may combine with a fact of
+// that shard after its position: the changed keys, the descendants that such a fact reaches, and the ancestors of both.
+func (m *Merger) ListKeysCombinedWithChanges(positions map[entry.ShardName]uint64) map[entry.ShardName]Dependencies {
+	changeTimes, parents, children := map[entry.ShardName]map[string]int64{}, map[string][]linkEdge{}, map[string][]linkEdge{}
+	r := &resolver{rows: m, keyErasures: m.keyErasures}
 	for key, row := range m.shipments {
 		for _, part := range row.shardFacts {
-			if part.mayHaveChanged(positions[part.shard], part.lastPosition) {
-				keys[part.shard] = append(keys[part.shard], key)
+			if changeTime, isChanged := part.findEarliestChange(positions[part.shard], part.lastPosition); isChanged {
+				if changeTimes[part.shard] == nil {
+					changeTimes[part.shard] = map[string]int64{}
+				}
+				lowerTime(changeTimes[part.shard], key, changeTime)
 			}
 		}
-		for f := range row.facts.visitFacts {
-			// A withdrawn packing was in force until its error declaration.
-			if f.startsLink() || f.getKind() == withdrawal && len(f.getValue()) != 0 {
-				parent := string(f.getValue())
-				parents[key], children[parent] = append(parents[key], parent), append(children[parent], key)
+		links, gaps := r.listLinks(key, &row.state)
+		for _, l := range links {
+			if len(gaps) != 0 {
+				l.end = maxOrder
 			}
+			parents[key], children[l.parentKey] = append(parents[key], linkEdge{l.parentKey, l.end.time}), append(children[l.parentKey], linkEdge{key, l.end.time})
 		}
 	}
-	for shard, changedKeys := range keys {
-		keys[shard] = listReachableKeys(listReachableKeys(changedKeys, children), parents)
+	dependencies := map[entry.ShardName]Dependencies{}
+	for shard, times := range changeTimes {
+		dependencies[shard] = listDependencies(listAffectedKeys(times, children), parents)
 	}
-	return keys
+	return dependencies
 }
 
-// listReachableKeys returns keys and all that edges lead to from them, without duplicates.
-func listReachableKeys(keys []string, edges map[string][]string) []string {
-	isVisited := map[string]bool{}
+// lowerTime stores eventTime for key unless it has that or an earlier one, and reports whether it did.
+func lowerTime(times map[string]int64, key string, eventTime int64) bool {
+	if previous, found := times[key]; found && previous <= eventTime {
+		return false
+	}
+	times[key] = eventTime
+	return true
+}
+
+// listAffectedKeys adds to changeTimes the descendants that its changes reach, and returns its keys.
+func listAffectedKeys(changeTimes map[string]int64, children map[string][]linkEdge) []string {
+	for queue := slices.Collect(maps.Keys(changeTimes)); len(queue) != 0; queue = queue[1:] {
+		for _, child := range children[queue[0]] {
+			if changeTime := changeTimes[queue[0]]; changeTime <= child.endTime && lowerTime(changeTimes, child.key, changeTime) {
+				queue = append(queue, child.key)
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(changeTimes))
+}
+
+// listDependencies returns what the holders of keys depend on.
+func listDependencies(keys []string, parents map[string][]linkEdge) Dependencies {
+	dependencies := Dependencies{}
+	for _, key := range keys {
+		dependencies[key] = math.MaxInt64
+	}
 	for queue := slices.Clone(keys); len(queue) != 0; queue = queue[1:] {
-		if key := queue[0]; !isVisited[key] {
-			queue, isVisited[key] = append(queue, edges[key]...), true
+		for _, parent := range parents[queue[0]] {
+			limit := min(dependencies[queue[0]], parent.endTime)
+			if previous, found := dependencies[parent.key]; !found || previous < limit {
+				queue, dependencies[parent.key] = append(queue, parent.key), limit
+			}
 		}
 	}
-	return slices.Collect(maps.Keys(isVisited))
+	return dependencies
 }
 
-// ListChangedKeys returns the keys of the rows whose facts may have changed after startPosition and up to endPosition.
-func (r StoredRows) ListChangedKeys(startPosition, endPosition uint64) (keys []string, _ error) {
+// ListChangedKeys returns the keys of the rows in which a fact of dependencies may have changed after startPosition and up to endPosition.
+// For uncertainKeys, only a read with ReadOptions.HasAllFacts can tell.
+func (r StoredRows) ListChangedKeys(dependencies Dependencies, startPosition, endPosition uint64) (keys, uncertainKeys []string, _ error) {
 	for _, row := range r.Rows {
 		decoded, err := decodeStoredRow(r.Shard, row)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if (shardFacts{r.Shard, decoded.facts, decoded.lastPosition}).mayHaveChanged(startPosition, endPosition) {
+		changeTime, isChanged := shardFacts{r.Shard, decoded.facts, decoded.lastPosition}.findEarliestChange(startPosition, endPosition)
+		if isChanged && changeTime <= dependencies[epcis.NormalizeIdentifier(row.Key)] {
 			keys = append(keys, row.Key)
+		} else if decoded.lastPosition > startPosition && decoded.facts.getEvictedKinds() != 0 {
+			uncertainKeys = append(uncertainKeys, row.Key)
 		}
 	}
-	return keys, nil
+	return keys, uncertainKeys, nil
 }
 
-// mayHaveChanged reports whether an event after startPosition and up to endPosition may have added or removed a fact.
-func (s shardFacts) mayHaveChanged(startPosition, endPosition uint64) bool {
+// findEarliestChange reports whether an event after startPosition and up to endPosition may have added or
+// removed a fact, and returns a lower bound for the event times of those facts. It ignores evicted facts, on which
+// no result of CompleteAnswers depends.
+func (s shardFacts) findEarliestChange(startPosition, endPosition uint64) (eventTime int64, isChanged bool) {
 	if s.lastPosition <= startPosition {
-		return false
+		return 0, false
 	}
+	eventTime = math.MaxInt64
 	for f := range s.facts.visitFacts {
-		// A withdrawal after endPosition may have removed a fact from before it.
-		if position := f.getOrder().getPosition(); position > startPosition && (position <= endPosition || f.getKind() == withdrawal) {
-			return true
+		switch position := f.getOrder().getPosition(); {
+		case position <= startPosition:
+		case f.getKind() == withdrawal:
+			// Even after endPosition, it may have removed a fact from before it.
+			return math.MinInt64, true
+		case position <= endPosition:
+			eventTime, isChanged = min(eventTime, f.getOrder().time), true
 		}
 	}
-	return s.facts.getEvictedKinds() != 0
+	return eventTime, isChanged
 }

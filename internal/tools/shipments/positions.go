@@ -2,10 +2,12 @@ package shipments
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
@@ -63,7 +65,7 @@ func (r *Reader) raiseMinPositions(positions map[entry.ShardName]uint64) {
 	}
 }
 
-// findStaleKeys returns the keys whose rows in merger may lack a change that preceded one of another shard,
+// findStaleKeys returns keys whose rows in merger may lack a change that preceded one of another shard,
 // with which an answer combines them. Without any, each answer of merger was true at one instant.
 func (r *Reader) findStaleKeys(ctx context.Context, merger *custody.Merger, bounds positionBounds) ([]string, error) {
 	hasAdvanced := func(query viewservice.Query) bool { return bounds.end[query.Shard] > query.MinPosition }
@@ -71,28 +73,45 @@ func (r *Reader) findStaleKeys(ctx context.Context, merger *custody.Merger, boun
 		return nil, nil
 	}
 	combinedKeys := merger.ListKeysCombinedWithChanges(bounds.start)
-	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (staleKeys []string, _ error) {
-		var keys []string
-		for shard, shardKeys := range combinedKeys {
-			if shard != query.Shard && hasAdvanced(*query) {
-				keys = append(keys, shardKeys...)
+	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
+		if !hasAdvanced(*query) {
+			return nil, nil
+		}
+		dependencies := custody.Dependencies{}
+		for shard, combined := range combinedKeys {
+			for key, limit := range combined {
+				if previous, found := dependencies[key]; shard != query.Shard && (!found || previous < limit) {
+					dependencies[key] = limit
+				}
 			}
 		}
-		slices.Sort(keys)
 		// Each part has its own position, since a view needs the history of a busy row for an earlier one.
-		for part := range slices.Chunk(slices.Compact(keys), maxHistoriesPerCall) {
-			endQuery := viewservice.Query{Addresses: query.Addresses, Shard: query.Shard, MinPosition: bounds.end[query.Shard]}
-			rows, err := r.Views.GetRows(ctx, &endQuery, part, false, false)
-			if err != nil {
-				return nil, err
+		for part := range slices.Chunk(slices.Collect(maps.Keys(dependencies)), maxHistoriesPerCall) {
+			if staleKeys, err := r.findChangedKeys(ctx, *query, bounds.end[query.Shard], part, dependencies); err != nil || len(staleKeys) != 0 {
+				return staleKeys, err
 			}
-			changedKeys, err := rows.ListChangedKeys(query.MinPosition, bounds.end[query.Shard])
-			if err != nil {
-				return nil, err
-			}
-			staleKeys = append(staleKeys, changedKeys...)
 		}
-		return staleKeys, nil
+		return nil, nil
 	})
 	return slices.Concat(lists...), err
+}
+
+// findChangedKeys returns at least one of keys if a fact of their dependencies may have changed after query.MinPosition and up to endPosition.
+func (r *Reader) findChangedKeys(ctx context.Context, query viewservice.Query, endPosition uint64, keys []string, dependencies custody.Dependencies) ([]string, error) {
+	listChanges := func(keys []string, hasAllFacts bool) (changedKeys, uncertainKeys []string, _ error) {
+		rows, err := r.Views.GetRows(ctx, &viewservice.Query{Addresses: query.Addresses, Shard: query.Shard, MinPosition: endPosition}, keys, false, hasAllFacts)
+		if err != nil {
+			return nil, nil, err
+		}
+		return rows.ListChangedKeys(dependencies, query.MinPosition, endPosition)
+	}
+	changedKeys, uncertainKeys, err := listChanges(keys, false)
+	if err != nil || len(changedKeys) != 0 {
+		return changedKeys, err
+	}
+	// An attempt at new positions may need none of these histories, which can be in an unreachable object store.
+	if changedKeys, _, err = listChanges(uncertainKeys, true); retry.IsRetriable(entry.GetCode(err)) {
+		return uncertainKeys, nil
+	}
+	return changedKeys, err
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -26,6 +27,8 @@ func TestHoldingsCombineOnlyRowsThatWereCurrentTogether(t *testing.T) {
 		expected []string
 		// keepsPosition reports that the answer must be at the first position of earlyLog.
 		keepsPosition bool
+		// isRepacked moves the pallet into a crate at minute 2 and into a tote at minute 4, before the call.
+		isRepacked bool
 	}{
 		"repacking before the container's hand-over": {party: "carrier", expected: []string{"container"}, change: func(earlyLog, lateLog *logtest.Log) {
 			appendPacking(earlyLog, "crate", 2, "")
@@ -43,6 +46,31 @@ func TestHoldingsCombineOnlyRowsThatWereCurrentTogether(t *testing.T) {
 			appendHandOver(earlyLog, "trailer", "terminal", 2, "")
 			appendHandOver(lateLog, "trailer", "terminal", 1, declaration)
 		}},
+		"hand-overs of two former containers": {party: "depot", expected: []string{"pallet"}, isRepacked: true, keepsPosition: true, change: func(earlyLog, lateLog *logtest.Log) {
+			appendHandOver(earlyLog, "crate", "carrier", 6, "")
+			appendHandOver(lateLog, "container", "carrier", 7, "")
+		}},
+		"hand-over of a former container before the child's": {party: "depot", expected: []string{"container", "pallet"}, isRepacked: true, keepsPosition: true, change: func(earlyLog, lateLog *logtest.Log) {
+			appendHandOver(earlyLog, "crate", "carrier", 6, "")
+			appendHandOver(lateLog, "pallet", "depot", 7, "")
+		}},
+		"late hand-overs within ended links": {party: "carrier", expected: []string{"container"}, isRepacked: true, change: func(earlyLog, lateLog *logtest.Log) {
+			appendHandOver(earlyLog, "crate", "terminal", 3, "")
+			appendHandOver(lateLog, "container", "carrier", 1, "")
+		}},
+		"one of those that its row evicts": {party: "carrier", expected: []string{"container"}, isRepacked: true, change: func(earlyLog, lateLog *logtest.Log) {
+			for index := range custody.MaxFactCount + 1 {
+				appendHandOver(earlyLog, "crate", "depot", 10+index, "")
+			}
+			appendHandOver(earlyLog, "crate", "terminal", 3, "")
+			appendHandOver(lateLog, "container", "carrier", 1, "")
+		}},
+		"former container that evicts only later hand-overs": {party: "depot", expected: []string{"container", "pallet"}, isRepacked: true, keepsPosition: true, change: func(earlyLog, lateLog *logtest.Log) {
+			for index := range custody.MaxFactCount + 1 {
+				appendHandOver(earlyLog, "crate", "carrier", 10+index, "")
+			}
+			appendHandOver(lateLog, "pallet", "depot", 7, "")
+		}},
 		"unrelated keys and a scan": {party: "carrier", expected: []string{"container", "pallet"}, keepsPosition: true, change: func(earlyLog, lateLog *logtest.Log) {
 			appendHandOver(earlyLog, "trailer", "carrier", 2, "")
 			earlyLog.Admin.AppendEvent("scanned", "pallet", `{}`)
@@ -55,6 +83,10 @@ func TestHoldingsCombineOnlyRowsThatWereCurrentTogether(t *testing.T) {
 			appendPacking(earlyLog, "container", 0, "")
 			appendHandOver(lateLog, "container", "depot", 0, "")
 			appendHandOver(lateLog, "trailer", "terminal", 1, "")
+			if test.isRepacked {
+				appendPacking(earlyLog, "crate", 2, "")
+				appendPacking(earlyLog, "tote", 4, "")
+			}
 			firstPosition, earlyPinned := earlyLog.GetPosition(), make(chan struct{})
 			var earlyCount, lateCount atomic.Int64
 			reader := startInterceptedReader(t, cluster, earlyLog, "ListHoldings", func(log *logtest.Log, v *view.View, serve func(*view.View)) {
