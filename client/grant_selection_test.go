@@ -163,3 +163,25 @@ func TestRotationBackSavesNoUnknownEntryAfterALaterOne(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "the delayed entry is saved", err)
 }
+
+func TestFillerThatConfirmsWrongKeyInvalidatesDelayedSuccessors(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.newWriter(client.WriterOptions{})
+	f.requireSaved(writer, "first")
+	var successor atomic.Pointer[entry.Entry]
+	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+		next := entry.Entry{Kind: entry.KindEvents, Grant: decoded.Grant, Stream: decoded.Stream, Sequence: decoded.Sequence + 1, Session: decoded.Session, Continues: true}
+		next.Sign(f.Log.ID, f.scanner.Signers[0])
+		// The grant is rotated away for the first attempt, and back before the confirmation.
+		if successor.CompareAndSwap(nil, &next) {
+			return fakecluster.NewRefusal(entry.Errorf(entry.CodeWrongKey, "injected"))
+		}
+		result := handle(data)
+		if len(decoded.Events) == 0 && handle(successor.Load().Encode()).Outcome == api.Outcome_OUTCOME_SAVED {
+			t.Error("the shard saved a delayed successor, which the Writer would sign again")
+		}
+		return result
+	})
+	f.requireSaved(writer, "second")
+	f.requirePayloads("first", "second")
+}

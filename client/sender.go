@@ -134,6 +134,10 @@ func (s *sender) confirmFirstFailure() {
 	pending, session := s.pipeline.numbered[0], s.pipeline.session
 	first, filler := session.addHeader(pending.content, s.pipeline.firstSequence), session.addHeader(entry.Entry{Kind: entry.KindEvents}, s.pipeline.firstSequence)
 	first.Signatures = pending.sent.signatures
+	if !pending.hasResult() {
+		// If filler is saved, first and its successors are signed again, so no delayed successor may continue it.
+		filler.Session, filler.Continues = filler.Session+1, false
+	}
 	condition, isRefused := pending.sent.condition, pending.result.Outcome == Refused
 	// Until the refusal is confirmed, any of the entries may be saved.
 	for _, pending := range s.pipeline.numbered {

@@ -236,7 +236,8 @@ func (b *batchConditions) recordEvents(e *entry.Entry, position uint64) {
 }
 
 // findConditionFailure returns why condition, which may be nil, failed, if the entry saved at position
-// is the fallback of submitted.
+// is the fallback of submitted. That is final even if this replica finds that condition holds: the fallback
+// continues the session, and after CodeSequenceConflict a client would sign its saved successors again.
 func findConditionFailure(history History, shardID entry.Hash, condition *Condition, submitted, saved *entry.Entry, position uint64) (*entry.Error, error) {
 	fallback := submitted.DeriveFallback()
 	if condition == nil || saved.ComputeDigest(shardID) != fallback.ComputeDigest(shardID) {
@@ -244,8 +245,12 @@ func findConditionFailure(history History, shardID entry.Hash, condition *Condit
 	}
 	event := &submitted.Events[0]
 	positions, err := history.FindLastEvents(ListLookupHashes(shardID, event, HashOtherSpellings(shardID, event.Key)), entry.GenesisPosition, position)
-	if err != nil || slices.Max(positions) == condition.LastPosition {
+	if err != nil {
 		return nil, err
 	}
-	return condition.newFailure(slices.Max(positions)), nil
+	failure := condition.newFailure(slices.Max(positions))
+	if failure.LastPosition == condition.LastPosition {
+		failure.Message = fmt.Sprintf("the condition failed in an earlier attempt, whose fallback is at position %d; read the key again", position)
+	}
+	return failure, nil
 }

@@ -61,3 +61,18 @@ func TestBundleKeepsAnEntryWithItsCondition(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedFallbackIsFinalOnAReplicaWhereTheConditionHolds(t *testing.T) {
+	log := logtest.NewLog(t)
+	writer := log.AddWriter("scanner", entry.PermissionAppend)
+	p := newApplierPair(t, log)
+	prepared := verifier.Prepare(log.ID, [][]byte{signEvent(writer, 1, "payload"), writer.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: 1})})
+	// Only the replica that admits the first attempt has an event of the key in its index.
+	for attempt, observedPosition := range []uint64{2, 0} {
+		condition := &Condition{ObservedPosition: observedPosition, ObservedSize: 2, FallbackSignature: prepared[1].Entry.Signatures[0].Value[:]}
+		result := p.applySubmissions(log.GetClock(), Submission{Prepared: &prepared[0], Condition: condition})[0]
+		if result.Position != 3 || result.ConditionErr == nil || result.ConditionErr.Code != entry.CodeConditionFailed {
+			t.Errorf("attempt %d has Position %d, Err %v and ConditionErr %v, expected the fallback at position 3", attempt, result.Position, result.Err, result.ConditionErr)
+		}
+	}
+}
