@@ -140,6 +140,8 @@ type Runner struct {
 	permissions atomic.Pointer[sync.Map]
 	// assignments is the index of writerstate.History.
 	assignments writerstate.Index
+	// exemptSequences decides which fillers may use the disk's reserve.
+	exemptSequences exemptSequenceTracker
 
 	heads       headState
 	syncs       *syncScheduler

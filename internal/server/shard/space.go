@@ -88,6 +88,7 @@ func (s *Runner) checkSpace(level replica.SpaceLevel) *entry.Error {
 
 // refuseWithoutSpace refuses the submissions that the shard's disks are too full for, and returns the
 // others. Entries that end access or erase content are never refused: the reserve exists for them.
+// Nor are the fillers that they wait for.
 func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.Submission {
 	belowReserve := s.checkSpace(replica.SpaceBelowReserve)
 	// The registry is small, and changing it is one way to relieve a full disk.
@@ -95,13 +96,14 @@ func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.
 		return submissions
 	}
 	exhausted := s.checkSpace(replica.SpaceExhausted)
+	s.exemptSequences.recordSubmissions(submissions)
 	var failures []replica.Failure
 	submissions = slices.DeleteFunc(submissions, func(submission replica.Submission) bool {
 		refusal := belowReserve
-		switch submission.Prepared.Entry.Kind {
-		case entry.KindRevoke, entry.KindRotate, entry.KindTombstone:
+		switch submitted := &submission.Prepared.Entry; {
+		case isExemptFromReserve(submitted.Kind), s.exemptSequences.isRequiredFiller(submitted):
 			refusal = nil
-		case entry.KindGrant:
+		case submitted.Kind == entry.KindGrant:
 			refusal = exhausted
 		}
 		if refusal != nil {
