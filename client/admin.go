@@ -275,7 +275,10 @@ func (c *Client) PlanErasure(ctx context.Context, shard entry.ShardName, keys ..
 // PlanEventErasure returns the tombstone that erases the event at (position, index). It reads the
 // event's key hash, so it needs the read permission.
 func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, position uint64, index int) ([]entry.Entry, error) {
-	head, _, err := c.GetHead(ctx, shard, 0)
+	head, isConfirmed, err := c.GetHead(ctx, shard, 0)
+	if err == nil && !isConfirmed && position > head.Size {
+		head, err = c.GetConfirmedHead(ctx, shard, 0)
+	}
 	if err != nil {
 		return nil, err
 	}

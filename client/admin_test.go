@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -172,4 +173,16 @@ func TestNewBrokerGrantsWhileOneReplicaLacksHistoryAndAnotherIsDown(t *testing.T
 	requireEqual(t, "count of accepted grants", len(accepted), 1)
 	grant := entry.Grant{PublicKey: entry.GenerateSigner().GetPublicKey(), Subject: "gate", Permissions: entry.PermissionAppend}
 	testutil.RequireNoError(t, brokerClient.Grant(t.Context(), shard, grant)[0].Err)
+}
+
+func TestUnconfirmedHeadDoesNotProveThatAnEventIsAbsent(t *testing.T) {
+	f := newFixture(t, 3)
+	admin, position := f.NewClient(f.Country.AdminSigner), f.Log.GetPosition()+1
+	_, err := admin.PlanEventErasure(t.Context(), shard, position, 0)
+	testutil.RequireCode(t, err, entry.CodeNotFound)
+	for _, node := range f.Nodes[1:] {
+		node.SetBehavior(fakecluster.Behavior{IsDown: true})
+	}
+	_, err = admin.PlanEventErasure(withTimeout(t, 5*time.Second), shard, position, 0)
+	testutil.RequireCode(t, err, entry.CodeNoQuorum)
 }
