@@ -5,4 +5,4 @@
 - **Cause:** A wipe waits for every Raft group in the log, but the node opens only those of shards in the registry.
 - **Fix:** The node cannot drop such a group: its copy of the registry may lag, and the entries may be the last copy. The log now copies its records to the end, in one atomic append that also cancels the originals and repeats a known loss of writes.
 - **Tests:** `TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog` and `raftlog/unopened_test.go`.
-- **Cost:** Each wipe writes those records again, in one batch that delays other appends and that one damaged byte loses whole. The wipe waits while the disk has no room for them above `reserve_bytes`.
+- **Cost:** Each wipe writes those records again, in one batch that delays other appends and that one damaged byte loses whole. The wipe waits while they exceed half of the free space.

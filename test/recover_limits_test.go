@@ -125,6 +125,18 @@ func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testin
 	if paths := findWriteAheadFiles(survivor, "erased-payload"); len(paths) > 0 {
 		t.Errorf("the erased payload remains in %v", paths)
 	}
+
+	// Without the lost shard's directory, only compact can tell that its entries remain.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "storage", "shards", "nl.vli")))
+	cluster.MustStart(survivor)
+	cluster.MustRun("", "shard", "create", "nl/vli")
+	harness.WaitUntil(t, "compact names the lost shard's entries", func() bool {
+		result := cluster.Run("", "compact", "nl/vli", "--timeout", "5s")
+		if result.ExitCode == 0 {
+			t.Fatalf("expected a failure: %s", result)
+		}
+		return strings.Contains(result.Stdout, "node "+survivor.Name+" has entries of a shard that the registry has lost")
+	})
 }
 
 func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {

@@ -110,5 +110,25 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 	} else if err == nil && hosted.GetStore().HasObjects() {
 		err = entry.Errorf(entry.CodeUnavailable, "node %s has segments in an object store, but no object_store", s.config.Name)
 	}
+	if err == nil {
+		err = (*Node)(s).checkUnopenedGroups()
+	}
 	return position, err
+}
+
+// checkUnopenedGroups fails if the write-ahead log has entries of a lost shard whose directory is gone.
+// Nothing else names that shard, so it may be an earlier one of any name, and no erasure reaches it.
+func (n *Node) checkUnopenedGroups() error {
+	groupCount := n.env.Log.CountUnopenedGroups()
+	if groupCount == 0 {
+		return nil
+	}
+	stored, err := n.env.Store.ListShards()
+	unopened := slices.DeleteFunc(stored, func(name entry.ShardName) bool {
+		return name.GetCountry() != n.registry.GetVersion().GetCountry() || n.shards.Load().byName[name] != nil
+	})
+	if err != nil || groupCount <= len(unopened) {
+		return err
+	}
+	return entry.Errorf(entry.CodeNotReady, "the write-ahead log of node %s has entries of a shard that the registry has lost, and no erasure reaches them; replace its disk", n.config.Name)
 }

@@ -19,13 +19,13 @@ func (l *Log) copyUnopenedGroups(ctx context.Context) error {
 }
 
 // copyReplayedRecords moves the records to the end of the log if isReleaseRequested is set, and calls done once they
-// are durable. Without space above the reserve the request stays pending, because a full disk would stall every group.
+// are durable. Without space the request stays pending, because a full disk would stall every group.
 func (g *Group) copyReplayedRecords(done func(error)) {
 	g.mutex.Lock()
 	isRequested, byteCount := g.isReleaseRequested, g.sumSpans()
 	g.mutex.Unlock()
 	l := g.log
-	if !isRequested || l.wal.CheckSpaceFor(byteCount) != nil {
+	if !isRequested || !l.wal.HasSpaceFor(byteCount) {
 		done(nil)
 		return
 	}
@@ -51,4 +51,16 @@ func (g *Group) copyReplayedRecords(done func(error)) {
 	lastSequence := l.wal.Append(records, true, done)
 	g.spans = []span{{firstSequence: lastSequence + 1 - uint64(len(records)), offset: l.appendedBytes.Add(byteCount) - byteCount, byteCount: byteCount}}
 	g.isReleaseRequested, g.idleCheckCount = false, 0
+}
+
+// CountUnopenedGroups returns the number of groups that have records and no owner.
+func (l *Log) CountUnopenedGroups() (count int) {
+	for _, group := range l.listGroups() {
+		group.mutex.Lock()
+		if len(group.replayed) > 0 {
+			count++
+		}
+		group.mutex.Unlock()
+	}
+	return count
 }

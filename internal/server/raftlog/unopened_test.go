@@ -83,12 +83,14 @@ func TestCopyOfAnUnopenedGroupReplacesItsRecordsAndKeepsItsLoss(t *testing.T) {
 	d.expectRecords("first", "second")
 }
 
-func TestCopyOfAnUnopenedGroupDoesNotUseTheReserve(t *testing.T) {
+func TestCopyOfAnUnopenedGroupContinuesInTheReserve(t *testing.T) {
 	d := newDisk(t)
 	d.appendRecord("first")
 	log := testutil.Must(Open(d.directory, Options{Options: wal.Options{MarkerPath: d.markerPath, ReserveBytes: 1 << 62}}, slog.Default()))
+	d.requireNoError(log.Erase(d.newContext(time.Minute)))
+	log.groups[1].spans[0].byteCount = 1 << 62
 	if err := log.Erase(d.newContext(time.Second)); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("Erase returned %v, expected it to wait for space", err)
+		t.Errorf("Erase returned %v, expected a copy that does not fit to wait for space", err)
 	}
 	d.requireNoError(log.Close())
 	d.expectRecords("first")

@@ -258,19 +258,22 @@ func (l *Log) GetStatus() Status {
 	return status
 }
 
+// HasSpaceFor reports whether byteCount is at most half of the free space, the reserve included.
+func (l *Log) HasSpaceFor(byteCount int64) bool {
+	freeBytes, err := l.disk.getFreeBytes()
+	return err == nil && byteCount <= freeBytes/2 && !l.isOutOfSpace.Load()
+}
+
 // CheckSpace returns an error that wraps ErrDiskFull while the file system has less than
 // Options.ReserveBytes free. The caller polls it and refuses new work meanwhile; the log itself
 // continues into the reserve. If that runs out too, writes wait for space and do not fail.
-func (l *Log) CheckSpace() error { return l.CheckSpaceFor(0) }
-
-// CheckSpaceFor is CheckSpace that requires byteCount free bytes beside the reserve.
-func (l *Log) CheckSpaceFor(byteCount int64) error {
+func (l *Log) CheckSpace() error {
 	freeBytes, err := l.disk.getFreeBytes()
 	if err != nil {
 		return err
 	}
-	if requiredBytes := l.options.ReserveBytes + byteCount; freeBytes < requiredBytes || l.isOutOfSpace.Load() {
-		return fmt.Errorf("%w: %d bytes are free and the write-ahead log needs %d; free some space", ErrDiskFull, freeBytes, requiredBytes)
+	if freeBytes < l.options.ReserveBytes || l.isOutOfSpace.Load() {
+		return fmt.Errorf("%w: %d bytes are free and the write-ahead log needs %d; free some space", ErrDiskFull, freeBytes, l.options.ReserveBytes)
 	}
 	return nil
 }
