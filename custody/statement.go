@@ -68,7 +68,7 @@ func parseStatement(event *view.Event) statement {
 	if !s.isWithdrawal() && strings.Contains(facts.Holder, "\uFFFD") && jsonscan.HasMalformedText(event.Payload) {
 		s.claims[0].value = ""
 	}
-	if isEPCIS && (holder == "" || !facts.HasUnknownType) {
+	if isEPCIS && (holder == "" || !facts.IsPlainJSON) {
 		s.setEventTime(facts.Time)
 		s.fingerprint, s.isParent = facts.Fingerprint, facts.IsParent
 	} else if holder != "" && timeText != "" {

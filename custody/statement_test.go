@@ -18,3 +18,13 @@ func TestOtherMembersDistinguishOnlyEPCISHandOvers(t *testing.T) {
 		}
 	}
 }
+
+func TestEventIDDistinguishesHandOversOfAnUnknownType(t *testing.T) {
+	getFingerprint := func(eventID string) uint64 {
+		payload := fmt.Appendf(nil, `{"type":"HandOver","holder":"terminal","eventTime":"2026-03-01T08:00:00Z","eventID":%q}`, eventID)
+		return parseStatement(&view.Event{Key: []byte("box"), Payload: payload}).fingerprint
+	}
+	if getFingerprint("original") == getFingerprint("correction") {
+		t.Error("the correction has the original's fingerprint")
+	}
+}

@@ -26,8 +26,8 @@ type Facts struct {
 	// IsErrorDeclaration reports that the event withdraws another. The other fields repeat the
 	// withdrawn event's.
 	IsErrorDeclaration bool
-	// HasUnknownType reports that the payload's type is neither one of EPCIS nor the URI of an extension.
-	HasUnknownType bool
+	// IsPlainJSON reports that the payload has no eventID, and a type that is neither one of EPCIS nor the URI of an extension.
+	IsPlainJSON bool
 	// Time is the eventTime, in UTC.
 	Time time.Time
 	// Holder is the possessing party after the event: the destination of an accepting,
@@ -51,10 +51,9 @@ type Facts struct {
 
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
 // an EPCIS event. The result depends only on the arguments, so a view's Reduce may call it.
-func ParseFacts(key, payload []byte) (Facts, bool) { return parseFacts(key, payload, false) }
+func ParseFacts(key, payload []byte) (Facts, bool) { return parseFacts(key, payload, hashScalar) }
 
-// parseFacts passes isStored to computeFingerprint.
-func parseFacts(key, payload []byte, isStored bool) (Facts, bool) {
+func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
 	object, isObject := jsonscan.ParseObject(payload, "Time")
 	if !isObject {
 		return Facts{}, false
@@ -66,7 +65,7 @@ func parseFacts(key, payload []byte, isStored bool) (Facts, bool) {
 	}
 	facts := Facts{
 		IsErrorDeclaration: fields.isErrorDeclaration,
-		HasUnknownType:     !isEventType(fields.eventType),
+		IsPlainJSON:        fields.eventID == "" && !isEventType(fields.eventType),
 		Time:               eventTime.UTC(),
 		Location:           NormalizeIdentifier(fields.location),
 		Disposition:        normalizeTerm(fields.disposition),
@@ -80,7 +79,7 @@ func parseFacts(key, payload []byte, isStored bool) (Facts, bool) {
 		facts.Recipient = destination
 	}
 	facts.setPacking(key, object, &fields)
-	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts, isStored)
+	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts, hasher)
 	return facts, true
 }
 

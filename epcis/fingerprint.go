@@ -20,17 +20,9 @@ const (
 )
 
 // computeFingerprint identifies an event by its eventID, or without one by its members. Writers
-// reuse IDs by mistake, so the facts count in either case. With isStored, the result is the one
-// that narrowing stores in logs, which must not change.
-func computeFingerprint(event gjson.Result, eventID string, facts *Facts, isStored bool) uint64 {
-	hasher, holder := scalarHasher(hashScalar), facts.Holder
-	if isStored {
-		hasher = hashStoredScalar
-	} else if eventID == "" {
-		// The members cover every party in any order, whereas facts.Holder is the first of its list.
-		holder = ""
-	}
-	sum := hashTexts(uint64(facts.Time.UnixNano()), eventID, holder, facts.Container, strconv.Itoa(int(facts.Packing)), strconv.FormatBool(facts.UnpacksAll))
+// reuse IDs by mistake, so the facts count in either case.
+func computeFingerprint(event gjson.Result, eventID string, facts *Facts, hasher scalarHasher) uint64 {
+	sum := hashTexts(uint64(facts.Time.UnixNano()), eventID, facts.Holder, facts.Container, strconv.Itoa(int(facts.Packing)), strconv.FormatBool(facts.UnpacksAll))
 	if eventID != "" {
 		return sum
 	}

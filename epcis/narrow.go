@@ -17,7 +17,7 @@ const transformationIDPrefix = "urn:chainlog:transformation:"
 func buildSchemaMembers(event []byte, fields *eventFields, members []member) (added []member) {
 	// A transformation may list only inputs or only outputs if an ID links it to its other parts.
 	if fields.Type == "TransformationEvent" && !slices.ContainsFunc(members, func(m member) bool { return m.name == "transformationID" }) {
-		facts, _ := parseFacts(nil, event, true)
+		facts, _ := parseFacts(nil, event, hashStoredScalar)
 		return []member{newMember("transformationID", encodeString(transformationIDPrefix+strconv.FormatUint(facts.Fingerprint, 16)))}
 	}
 	// An event without any object is valid only with the empty lists of its type.
