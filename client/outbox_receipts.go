@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ type savedRecord struct {
 
 // CheckReceipts checks the outbox's receipts against the shard's current chain. An entry that a restore
 // has lost becomes refused with entry.CodeChainMismatch, and can be queued again. If the shard has
-// another ID than the outbox's, the call fails, and GetResult reports no entry as saved.
+// another ID than the outbox's, the call fails, and GetResult reports none of its entries as saved.
 //
 // If the shard answers but cannot prove a receipt, as during an outage of its object store, the call succeeds.
 // GetResult then reports that entry and the earlier ones as Unknown, until a later check has their proof.
@@ -46,10 +47,15 @@ func (o *Outbox) CheckReceipts(ctx context.Context, c *Client) error {
 
 func (u *upload) checkReceipts(ctx context.Context) error {
 	err := u.selectWriteShard(ctx)
+	countryShard := entry.ShardName(u.shard.GetCountry())
+	if mismatch := u.shardMismatch.Load(); mismatch != nil && mismatch.shard != countryShard && errors.Is(err, mismatch.err) {
+		// The restore that lost the port may have lost entries of the country's shard too.
+		err = cmp.Or(u.checkLastReceipt(ctx, countryShard, nil), err)
+	}
 	if err == nil {
 		err = u.checkLastReceipt(ctx, u.writeShard, nil)
 	}
-	if countryShard := entry.ShardName(u.shard.GetCountry()); err == nil && countryShard != u.writeShard {
+	if err == nil && countryShard != u.writeShard {
 		err = u.checkLastReceipt(ctx, countryShard, nil)
 	}
 	if err == nil {
