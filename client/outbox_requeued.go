@@ -24,12 +24,12 @@ func pushRequeuedID(queue *bbolt.Bucket, id []byte) error {
 	return cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(bytes.Clone(requeuedPrefix[:]), counter), id))
 }
 
-// HasLostEntries reports whether CheckReceipts has found that a restore lost an entry whose ID starts with prefix,
-// and that entry has not been queued again.
-func (o *Outbox) HasLostEntries(prefix []byte) (isLost bool, _ error) {
+// HasLostEntries reports whether CheckReceipts has found that a restore lost an entry whose ID starts with prefix
+// and is at least minID, and that entry has not been queued again.
+func (o *Outbox) HasLostEntries(prefix, minID []byte) (isLost bool, _ error) {
 	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
 		cursor := tx.Bucket(entriesBucket).Cursor()
-		for id, encoded := cursor.Seek(prefix); !isLost && id != nil && bytes.HasPrefix(id, prefix); id, encoded = cursor.Next() {
+		for id, encoded := cursor.Seek([]byte(max(string(prefix), string(minID)))); !isLost && id != nil && bytes.HasPrefix(id, prefix); id, encoded = cursor.Next() {
 			// GetResult and Enqueue report a damaged record.
 			record, _ := decodeOutboxRecord(id, encoded)
 			isLost = record.isLost()

@@ -218,7 +218,12 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 			return stopInput(input.number, invalidErr)
 		}
 		match, err := r.ids.findMatch(input)
-		if err == nil && !match.isKnown && r.hasEarlierQueue && r.isOnline && (!match.hasRecord || !r.detectLostEntries(ctx, match.id)) {
+		needsUpload := err == nil && !match.isKnown && r.hasEarlierQueue && r.isOnline
+		if needsUpload && match.hasRecord {
+			r.confirmReceipts(ctx)
+			needsUpload = !r.hasLostEntries && !r.detectLostEntries(match.id)
+		}
+		if needsUpload {
 			// The entry may correct a queued one, whose refusal only an upload shows.
 			for err == nil && r.hasEarlierQueue {
 				err = flushEntries()
@@ -256,11 +261,13 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 // appendEntries queues and uploads entries, and returns their results.
 func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEntry) ([]client.Result, error) {
 	// Enqueue skips saved entries, so a repeated input first learns which of them the shard has lost.
-	isRequeuedOnly := false
-	if len(entries) > 0 && !r.isNeverSaved(entries[0]) {
+	if !r.outbox.AreReceiptsConfirmed() && r.mayUpload() && slices.ContainsFunc(entries, r.wasSaved) {
 		r.confirmReceipts(ctx)
-		// The next batch may have further lost entries, which precede the earlier queue.
-		isRequeuedOnly = r.hasEarlierQueue && r.detectLostEntries(ctx, entries[0].ID) && !slices.ContainsFunc(entries, r.isNeverSaved)
+	}
+	isRepeated := false
+	if r.hasEarlierQueue && len(entries) > 0 {
+		_, err := r.outbox.GetResult(entries[len(entries)-1].ID)
+		isRepeated = err == nil
 	}
 	if r.outbox.Enqueue(entries...) != nil {
 		// On a full disk, only an upload makes room.
@@ -269,6 +276,8 @@ func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEn
 			return nil, err
 		}
 	}
+	// The lost entries of later batches precede the earlier queue.
+	isRequeuedOnly := isRepeated && r.detectLostEntries(entries[len(entries)-1].ID)
 	results := r.uploadEntries(ctx, entries, isRequeuedOnly)
 	if r.hasEarlierQueue && !isRequeuedOnly {
 		r.hasEarlierQueue = false
@@ -288,10 +297,10 @@ func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEn
 	return results, nil
 }
 
-// isNeverSaved relies on an entry having no events once it was saved, even if its receipt is unconfirmed or lost.
-func (r *outboxRun) isNeverSaved(queued client.OutboxEntry) bool {
+// wasSaved relies on an entry having no events once it was saved, even if its receipt is unconfirmed or lost.
+func (r *outboxRun) wasSaved(queued client.OutboxEntry) bool {
 	stored, err := r.outbox.GetResult(queued.ID)
-	return err != nil || stored.Events != nil
+	return err == nil && stored.Events == nil
 }
 
 func (r *outboxRun) confirmReceipts(ctx context.Context) {
@@ -300,15 +309,13 @@ func (r *outboxRun) confirmReceipts(ctx context.Context) {
 	}
 }
 
-// detectLostEntries updates and returns hasLostEntries. id names an entry of the input.
-func (r *outboxRun) detectLostEntries(ctx context.Context, id []byte) bool {
-	if !r.hasLostEntries {
-		r.confirmReceipts(ctx)
-		firstHash := parseOffset(id).firstHash
-		// Enqueue and Upload report an outbox that cannot be read.
-		r.hasLostEntries, _ = r.outbox.HasLostEntries(firstHash[:])
-	}
-	return r.hasLostEntries
+// detectLostEntries reports whether the input's entry with id, or a later one, is lost and not queued again.
+func (r *outboxRun) detectLostEntries(id []byte) bool {
+	firstHash := parseOffset(id).firstHash
+	// Enqueue and Upload report an outbox that cannot be read.
+	isLost, _ := r.outbox.HasLostEntries(firstHash[:], id)
+	r.hasLostEntries = r.hasLostEntries || isLost
+	return isLost
 }
 
 // convertStoredResult returns what this run may report about an entry that its upload did not finish.

@@ -15,11 +15,16 @@ import (
 
 // checkOrderAfterRestore saves all of lineCount lines but the last, which it queues. A restore then keeps only the first.
 // It appends the first rerunCounts lines, one run for each, and compares the log with the input.
-func checkOrderAfterRestore(t *testing.T, lineCount, payloadBytes int, rerunCounts ...int) error {
-	cluster, options := fakecluster.Start(t, 1), appendOptions{outboxDirectory: t.TempDir()}
-	writer, reader := cluster.Log.AddWriter("scanner", entry.PermissionAppend), cluster.Log.AddWriter("reader", entry.PermissionRead)
+func checkOrderAfterRestore(t *testing.T, hasRefusedLine bool, lineCount, payloadBytes int, rerunCounts ...int) error {
+	cluster, options := fakecluster.Start(t, 1), appendOptions{outboxDirectory: t.TempDir(), refusesUnauthorized: true}
+	writer := cluster.Log.Admin.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, TypePrefixes: []string{"scan"}})
+	reader := cluster.Log.AddWriter("reader", entry.PermissionRead)
 	appendLines := func(signer *entry.Signer, count int) {
-		var inputs []inputEntry
+		// No grant allows the type of this line, so each run queues it again.
+		inputs := []inputEntry{{events: []entry.Event{entry.NewEvent("hold", []byte("box"), nil)}}}
+		if !hasRefusedLine {
+			inputs = nil
+		}
 		for index := range count {
 			inputs = append(inputs, inputEntry{number: index + 1, events: []entry.Event{entry.NewEvent("scan", fmt.Append(nil, index), []byte(strings.Repeat("x", payloadBytes)))}})
 		}
@@ -48,17 +53,20 @@ func checkOrderAfterRestore(t *testing.T, lineCount, payloadBytes int, rerunCoun
 }
 
 func TestOutboxAppendsLostLinesBeforeQueuedOnes(t *testing.T) {
-	testutil.RequireNoError(t, checkOrderAfterRestore(t, 4, 1, 4))
-	testutil.RequireNoError(t, checkOrderAfterRestore(t, 4, 1, 3))
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, false, 4, 1, 4))
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, true, 4, 1, 4))
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, false, 4, 1, 3))
 }
 
 func TestOutboxAppendsLostLinesOfSeveralBatchesBeforeQueuedOnes(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const payloadBytes = 512 << 10
 	const lineCount = maxOutboxBatchBytes/payloadBytes + 2
-	testutil.RequireNoError(t, checkOrderAfterRestore(t, lineCount, payloadBytes, lineCount))
+	for _, hasRefusedLine := range []bool{false, true} {
+		testutil.RequireNoError(t, checkOrderAfterRestore(t, hasRefusedLine, lineCount, payloadBytes, lineCount))
+	}
 }
 
 func TestOutboxKeepsOrderIfAnEmptyInputFollowsARestore(t *testing.T) {
-	testutil.ExpectFailure(t, "wrong order", checkOrderAfterRestore(t, 4, 1, 0, 4))
+	testutil.ExpectFailure(t, "wrong order", checkOrderAfterRestore(t, false, 4, 1, 0, 4))
 }
