@@ -24,6 +24,14 @@ type occurrence struct {
 	hasEventID                 bool
 }
 
+// isSameEvent also holds for two plain payloads with one eventTime and holder. Either occurrence may be nil.
+func (o *occurrence) isSameEvent(other *occurrence) bool {
+	if o == nil || other == nil || o.eventClass != "" || other.eventClass != "" || o.eventTime.IsZero() {
+		return o == other
+	}
+	return o.eventTime.Equal(other.eventTime) && o.holder == other.holder
+}
+
 // delivery is one event in the log.
 type delivery struct {
 	// occurrence is nil for an event that has only a type.
@@ -69,7 +77,7 @@ func buildModel(deliveries []*delivery) *model {
 	m := &model{deliveries: deliveries}
 	for _, d := range deliveries {
 		isCopy := func(other *delivery) bool {
-			return other.occurrence == d.occurrence && other.key == d.key && !other.isErased
+			return other.isSameEvent(d.occurrence) && other.key == d.key && !other.isErased
 		}
 		isWithdrawn := slices.ContainsFunc(deliveries, func(other *delivery) bool { return isCopy(other) && other.isDeclaration })
 		if d.occurrence != nil && !d.isErased && !isWithdrawn && !slices.ContainsFunc(m.effective, isCopy) {
