@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -150,4 +151,42 @@ func TestShardIsRecoveredFromANodeThatWithholdsItsRegistry(t *testing.T) {
 		t.Fatalf("the shard lacks the newer backup's event: %s", result)
 	}
 	requireWithheldRegistry(t, cluster, restored)
+}
+
+func TestNodeThatWithholdsItsRegistryServesNoRecordOutsideTheAllowlist(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
+	lost := cluster.Nodes[2]
+	recoverWithoutNode(t, cluster, directory, cluster.Nodes[:2], lost)
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
+	cluster.MustStart(lost)
+	reader := cluster.Client.GetCertificate()
+	receipt := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/rtm"))
+	harness.WaitUntil(t, "the lost node has the new record", func() bool {
+		return callFromAddress(t, 1, reader, lost, "ReadService/GetHead", fmt.Sprintf(`{"shard":"nl/rtm","minPosition":%d}`, receipt.Position)) == ""
+	})
+	if code := callFromAddress(t, 2, reader, lost, "ReadService/GetRecords", fmt.Sprintf(`{"shard":"nl/rtm","positions":[%d]}`, receipt.Position)); code != entry.CodeNotReady {
+		t.Fatalf("GetRecords from 127.0.0.2 has the code %q, expected %q", code, entry.CodeNotReady)
+	}
+	cluster.MustRun("", "read", "nl/rtm")
+}
+
+// recoverWithoutNode stops lost once it has the whole registry, empties the other nodes, and recovers the country from backupDirectory.
+func recoverWithoutNode(t *testing.T, cluster *harness.Cluster, backupDirectory string, restored []*devcluster.Process, lost *devcluster.Process) {
+	t.Helper()
+	cluster.MustRun("", "status", "--wait")
+	size := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetPosition()
+	harness.WaitUntil(t, lost.Name+" has copied the registry", func() bool { return waitForRegistrySize(t, lost) >= size })
+	lost.Stop()
+	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(process *devcluster.Process) bool { return process == lost })
+	wipeNodes(t, others...)
+	for _, process := range restored {
+		restoreOnNode(cluster, process, backupDirectory)
+	}
+	cluster.MustStart(others...)
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(backupDirectory, "heads"), "--lost-node", lost.Name).ExitCode == 0
+	})
 }
