@@ -190,3 +190,27 @@ func recoverWithoutNode(t *testing.T, cluster *harness.Cluster, backupDirectory 
 		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(backupDirectory, "heads"), "--lost-node", lost.Name).ExitCode == 0
 	})
 }
+
+func TestLostNodeWithholdsARegistryThatMovedItsReplicas(t *testing.T) {
+	t.Parallel()
+	for _, moveCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(moveCount, " abandoned moves"), func(t *testing.T) {
+			t.Parallel()
+			cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 3 + moveCount}), t.TempDir()
+			replicas, others := partitionNodes(t, cluster, "nl/_registry")
+			cluster.MustRun("", "backup", "nl/*", directory)
+			for i, target := range others {
+				cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[i].Name, "--to", target.Name)
+			}
+			lost := others[len(others)-1]
+			dataReplicas, _ := partitionNodes(t, cluster, "nl/rtm")
+			restored := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(process *devcluster.Process) bool {
+				return process == lost || !slices.Contains(replicas, process) && !slices.Contains(dataReplicas, process)
+			})
+			recoverWithoutNode(t, cluster, directory, restored, lost)
+			cluster.MustRun("", "network", "show", "nl") // waits for a majority of the registry
+			cluster.MustStart(lost)
+			requireWithheldRegistry(t, cluster, lost)
+		})
+	}
+}

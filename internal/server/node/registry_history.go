@@ -22,7 +22,7 @@ const (
 	maxConfirmationCount = 3
 )
 
-// copyRelation is what a replica of the registry holds, relative to this node's copy.
+// copyRelation is what a node holds of the registry, relative to this node's copy.
 type copyRelation int
 
 const (
@@ -35,54 +35,73 @@ const (
 	relationExcludes
 )
 
-// checkRegistryHistory withholds the copy if a majority of the registry's replicas excludes it. It precedes
-// startServing, and ends as soon as no such majority is possible.
+// registryComparison summarizes the other nodes' relations to this node's copy.
+type registryComparison struct {
+	// isIncluded means that a majority of the registry's replicas includes the copy. The other fields are then unset.
+	isIncluded bool
+	// isExcluded means that a node excludes the copy. One suffices, since a majority has confirmed its head.
+	isExcluded bool
+	// hasUnknownReplica means that a replica of the registry has relationUnknown.
+	hasUnknownReplica bool
+}
+
+// checkRegistryHistory withholds the copy if it is excluded. It precedes startServing.
 func (n *Node) checkRegistryHistory(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // a node that is stopped meanwhile still serves briefly
-	defer cancel()
-	relations, replicaCount := n.compareWithRegistryReplicas(ctx)
-	requiredCount, excludingCount := replicaCount/2+1, 0
-	for pendingCount := replicaCount; excludingCount < requiredCount && excludingCount+pendingCount >= requiredCount; pendingCount-- {
-		if <-relations == relationExcludes {
-			excludingCount++
-		}
-	}
-	if version := n.registry.GetVersion(); excludingCount >= requiredCount {
+	if n.compareRegistryCopy(context.WithoutCancel(ctx)).isExcluded { // a node that is stopped meanwhile still serves briefly
+		version := n.registry.GetVersion()
 		n.health.recordProblem(n.logger, problemRegistryWithheld, fmt.Errorf(
 			"node %s withholds its copy of %s of size %d, because a majority of the replicas has confirmed a head that lacks records of it", n.config.Name, version.GetName(), version.Size))
 	}
 	return nil
 }
 
-// runWithheldRegistryChecks serves a withheld copy again once the history that excluded it is gone: no replica excludes
-// it, and a majority includes it or all the rest are empty. A further recovery can then continue from it.
+// runWithheldRegistryChecks serves a withheld copy again once the history that excluded it is gone: a majority of the
+// replicas includes it, or no node excludes it and all the other replicas are empty. A further recovery can then continue from it.
 func (n *Node) runWithheldRegistryChecks(ctx context.Context) error {
 	for n.health.hasProblem(problemRegistryWithheld) && wait.Sleep(ctx, withheldRegistryCheckInterval) {
-		relations, replicaCount := n.compareWithRegistryReplicas(ctx)
-		counts := map[copyRelation]int{}
-		for range replicaCount {
-			counts[<-relations]++
-		}
-		if counts[relationExcludes] == 0 && (counts[relationIncludes] > replicaCount/2 || counts[relationUnknown] == 0) {
+		if comparison := n.compareRegistryCopy(ctx); comparison.isIncluded || !comparison.isExcluded && !comparison.hasUnknownReplica {
 			n.health.recordProblem(n.logger, problemRegistryWithheld, nil)
 		}
 	}
 	return nil
 }
 
-// compareWithRegistryReplicas returns a channel that receives one value for each replica of the registry.
-func (n *Node) compareWithRegistryReplicas(ctx context.Context) (_ <-chan copyRelation, replicaCount int) {
+// compareRegistryCopy asks every node, because the abandoned records may have moved the registry's replicas.
+// It returns as soon as a majority of the replicas that the copy lists includes it.
+func (n *Node) compareRegistryCopy(ctx context.Context) (comparison registryComparison) {
 	version := n.registry.GetVersion()
 	ownHead, err := proof.ParseHead(version.Note)
 	if err != nil {
-		return nil, 0 // the copy is empty
+		return registryComparison{isIncluded: true} // the copy is empty
 	}
-	replicas := version.ListReplicaNodes(version.GetName())
-	relations := make(chan copyRelation, len(replicas))
-	for _, node := range replicas {
-		go func() { relations <- n.compareWithRegistryReplica(ctx, node, ownHead) }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type nodeRelation struct {
+		relation  copyRelation
+		isReplica bool
 	}
-	return relations, len(replicas)
+	definition, _ := version.GetShard(version.GetName())
+	nodes := version.ListNodes()
+	results := make(chan nodeRelation, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			results <- nodeRelation{n.compareWithRegistryReplica(ctx, node, ownHead), definition.HasReplicaOn(node.Number)}
+		}()
+	}
+	replicaCount, includingCount := len(version.ListReplicaNodes(version.GetName())), 0
+	for range nodes {
+		switch result := <-results; {
+		case result.relation == relationExcludes:
+			comparison.isExcluded = true
+		case result.isReplica && result.relation == relationUnknown:
+			comparison.hasUnknownReplica = true
+		case result.isReplica && result.relation == relationIncludes:
+			if includingCount++; includingCount > replicaCount/2 {
+				return registryComparison{isIncluded: true}
+			}
+		}
+	}
+	return comparison
 }
 
 func (n *Node) compareWithRegistryReplica(ctx context.Context, node entry.Node, ownHead proof.Head) copyRelation {
