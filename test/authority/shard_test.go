@@ -53,6 +53,22 @@ func TestCopyRepeatsTheRevocationsAndRotationsSinceItsSelection(t *testing.T) {
 }
 
 func TestCopyOverridesARotationByAReplacedKey(t *testing.T) {
+	checkRotationsDuringCopy(t, "replacement", copyRotation{"stolen", "second"}, copyRotation{"second", "third"})
+}
+
+func TestCopyKeepsARotationByTheOperator(t *testing.T) {
+	checkRotationsDuringCopy(t, "third", copyRotation{"admin", "third"})
+}
+
+func TestCopyKeepsARotationByTheReplacementKey(t *testing.T) {
+	checkRotationsDuringCopy(t, "third", copyRotation{"stolen", "replacement"}, copyRotation{"replacement", "third"})
+}
+
+type copyRotation struct{ signerName, newKeyName string }
+
+// checkRotationsDuringCopy rotates a grant from "stolen" to "replacement" after its selection, and applies rotations
+// to its copy before CopyGrants checks the source.
+func checkRotationsDuringCopy(t *testing.T, expectedHolder string, rotations ...copyRotation) {
 	f, runWhileCountryShardIsDown := startSplitFixture(t)
 	f.issueGrant("admin", "nl", "stolen", "append")
 	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
@@ -67,10 +83,14 @@ func TestCopyOverridesARotationByAReplacedKey(t *testing.T) {
 	}, func() {
 		f.waitForGrant("nl/rtm", "stolen")
 		grant := testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl/rtm", f.getSigner("stolen").GetPublicKey()))[0]
-		f.runAs("stolen", "rotate", "nl/rtm", "--grant", fmt.Sprint(grant.Position), "--new-public-key", f.getKey("third")).RequireExitCode(t, 0)
+		for _, rotation := range rotations {
+			f.runAs(rotation.signerName, "rotate", "nl/rtm", "--grant", fmt.Sprint(grant.Position), "--new-public-key", f.getKey(rotation.newKeyName)).RequireExitCode(t, 0)
+		}
 	})
-	f.requireGrantCounts("nl/rtm", map[string]int{"stolen": 0, "third": 0, "replacement": 1})
-	f.appendEvent("replacement", "nl/rtm")
+	expectedCounts := map[string]int{"stolen": 0, "third": 0, "replacement": 0}
+	expectedCounts[expectedHolder] = 1
+	f.requireGrantCounts("nl/rtm", expectedCounts)
+	f.appendEvent(expectedHolder, "nl/rtm")
 }
 
 // startSplitFixture starts a country whose shard nl is alone on one node. The returned function stops that node,

@@ -44,6 +44,15 @@ func (g *pastGrant) addSigner(e *entry.Entry) {
 	g.signers = append(g.signers, entrySigner{e.Signatures[0].PublicKey, e.Grant})
 }
 
+// needsRotation reports whether oldKey holds the grant, or only its holders have rotated it since, and never to newKey.
+func (g *pastGrant) needsRotation(oldKey, newKey entry.PublicKey) bool {
+	index := len(g.keys) - 1
+	for index > 0 && g.keys[index] != oldKey && g.keys[index] != newKey && g.signers[index].key == g.keys[index-1] {
+		index--
+	}
+	return g.keys[index] == oldKey
+}
+
 func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entry.ShardName) (grantHistory, error) {
 	head, err := logClient.GetConfirmedHead(ctx, shard, entry.GenesisPosition)
 	if err != nil {

@@ -209,7 +209,7 @@ func planCorrections(ctx context.Context, logClient *client.Client, source, dest
 	if err != nil {
 		return nil, fmt.Errorf("check %s for revocations during the copy: %w", source, err)
 	}
-	getDestinationState := sync.OnceValues(func() (*verifier.Verifier, error) { return getConfirmedVerifier(ctx, logClient, destination) })
+	getDestinationHistory := sync.OnceValues(func() (grantHistory, error) { return fetchGrantHistory(ctx, logClient, destination) })
 	for position, original := range copies {
 		current, isLive := findLiveGrant(state, original.Position)
 		if isLive && current.PublicKey == original.PublicKey {
@@ -220,13 +220,12 @@ func planCorrections(ctx context.Context, logClient *client.Client, source, dest
 			corrections = append(corrections, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: position}})
 			continue
 		}
-		destinationState, err := getDestinationState()
+		history, err := getDestinationHistory()
 		if err != nil {
 			return nil, err
 		}
 		copies[position] = current.GrantState
-		// The replaced key may have rotated the copy to a third key.
-		if copied, isLive := findLiveGrant(destinationState, position); isLive && copied.PublicKey != current.PublicKey {
+		if copied := history[position]; copied != nil && !history.hasRevocation(position) && copied.needsRotation(original.PublicKey, current.PublicKey) {
 			corrections = append(corrections, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: current.PublicKey}})
 		}
 	}
