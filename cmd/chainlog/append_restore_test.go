@@ -15,15 +15,15 @@ import (
 
 // checkOrderAfterRestore saves all of lineCount lines but the last, which it queues. A restore then keeps only the first.
 // It appends the first rerunCounts lines, one run for each, and compares the log with the input.
-func checkOrderAfterRestore(t *testing.T, hasRefusedLine bool, lineCount, payloadBytes int, rerunCounts ...int) error {
+// Each run that has an element in refusedKeys starts with a refused line for that key.
+func checkOrderAfterRestore(t *testing.T, refusedKeys []string, lineCount, payloadBytes int, rerunCounts ...int) error {
 	cluster, options := fakecluster.Start(t, 1), appendOptions{outboxDirectory: t.TempDir(), refusesUnauthorized: true}
 	writer := cluster.Log.Admin.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, TypePrefixes: []string{"scan"}})
 	reader := cluster.Log.AddWriter("reader", entry.PermissionRead)
 	appendLines := func(signer *entry.Signer, count int) {
-		// No grant allows the type of this line, so each run queues it again.
-		inputs := []inputEntry{{events: []entry.Event{entry.NewEvent("hold", []byte("box"), nil)}}}
-		if !hasRefusedLine {
-			inputs = nil
+		var inputs []inputEntry
+		if len(refusedKeys) != 0 {
+			inputs, refusedKeys = []inputEntry{{events: []entry.Event{entry.NewEvent("hold", []byte(refusedKeys[0]), nil)}}}, refusedKeys[1:]
 		}
 		for index := range count {
 			inputs = append(inputs, inputEntry{number: index + 1, events: []entry.Event{entry.NewEvent("scan", fmt.Append(nil, index), []byte(strings.Repeat("x", payloadBytes)))}})
@@ -53,20 +53,24 @@ func checkOrderAfterRestore(t *testing.T, hasRefusedLine bool, lineCount, payloa
 }
 
 func TestOutboxAppendsLostLinesBeforeQueuedOnes(t *testing.T) {
-	testutil.RequireNoError(t, checkOrderAfterRestore(t, false, 4, 1, 4))
-	testutil.RequireNoError(t, checkOrderAfterRestore(t, true, 4, 1, 4))
-	testutil.RequireNoError(t, checkOrderAfterRestore(t, false, 4, 1, 3))
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, nil, 4, 1, 4))
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, []string{"box", "box", "box"}, 4, 1, 4))
+	testutil.RequireNoError(t, checkOrderAfterRestore(t, nil, 4, 1, 3))
 }
 
 func TestOutboxAppendsLostLinesOfSeveralBatchesBeforeQueuedOnes(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const payloadBytes = 512 << 10
 	const lineCount = maxOutboxBatchBytes/payloadBytes + 2
-	for _, hasRefusedLine := range []bool{false, true} {
-		testutil.RequireNoError(t, checkOrderAfterRestore(t, hasRefusedLine, lineCount, payloadBytes, lineCount))
+	for _, refusedKeys := range [][]string{nil, {"box", "box", "box"}} {
+		testutil.RequireNoError(t, checkOrderAfterRestore(t, refusedKeys, lineCount, payloadBytes, lineCount))
 	}
 }
 
 func TestOutboxKeepsOrderIfAnEmptyInputFollowsARestore(t *testing.T) {
-	testutil.ExpectFailure(t, "wrong order", checkOrderAfterRestore(t, false, 4, 1, 0, 4))
+	testutil.ExpectFailure(t, "wrong order", checkOrderAfterRestore(t, nil, 4, 1, 0, 4))
+}
+
+func TestOutboxKeepsOrderIfARefusedLineIsCorrectedAfterARestore(t *testing.T) {
+	testutil.ExpectFailure(t, "wrong order", checkOrderAfterRestore(t, []string{"box", "box", "crate"}, 4, 1, 4))
 }
