@@ -214,3 +214,34 @@ func TestLostNodeWithholdsARegistryThatMovedItsReplicas(t *testing.T) {
 		})
 	}
 }
+
+// startWithheldReplica returns a recovered cluster whose registry has size 2, and whose third node withholds a copy of size 4.
+func startWithheldReplica(t *testing.T) *harness.Cluster {
+	t.Helper()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", directory)
+	for prefixLength := 8; prefixLength <= 10; prefixLength++ {
+		cluster.MustRun("", "network", "set", "nl", fmt.Sprint("127.0.0.0/", prefixLength))
+	}
+	lost := cluster.Nodes[2]
+	recoverWithoutNode(t, cluster, directory, cluster.Nodes[:2], lost)
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
+	cluster.MustStart(lost)
+	if size := waitForRegistrySize(t, lost); size != 0 {
+		t.Fatalf("node %s serves the abandoned registry of size %d", lost.Name, size)
+	}
+	return cluster
+}
+
+func TestRegistryIsRecoveredFromAWithheldCopyWhileALostNodeStaysDown(t *testing.T) {
+	t.Parallel()
+	cluster := startWithheldReplica(t)
+	wipeNodes(t, cluster.Nodes[:2]...)
+	cluster.MustStart(cluster.Nodes[1])
+	harness.WaitUntil(t, "the registry resumes", func() bool {
+		return cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=4", "--lost-node", cluster.Nodes[0].Name).ExitCode == 0
+	})
+	if result := cluster.MustRun("", "network", "show", "nl"); !strings.Contains(result.Stdout, "127.0.0.0/10") {
+		t.Fatalf("the registry lacks the withheld copy's allowlist: %s", result)
+	}
+}

@@ -47,7 +47,7 @@ func (n *Node) waitForLongestRegistry(ctx context.Context, lostNodes []replica.N
 		}
 		for i, status := range n.fetchStatuses(ctx, nodes) {
 			statuses[nodes[i].Number] = status
-			if slices.ContainsFunc(status.GetProblems(), func(problem *api.Problem) bool { return problem.Code == problemRegistryWithheld }) {
+			if isRegistryWithheld(status) {
 				continue // an earlier recovery has accepted the loss of those records
 			}
 			if err := n.waitForRegistrySize(ctx, nodes[i], status.GetRegistryPosition()); err != nil {

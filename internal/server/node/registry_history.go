@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -27,6 +28,10 @@ type copyRelation int
 
 const (
 	relationUnknown copyRelation = iota
+	// relationUnreachable is a node that does not answer.
+	relationUnreachable
+	// relationWithheld is a node that withholds its own copy.
+	relationWithheld
 	// relationEmpty is a node without a signed head of the registry.
 	relationEmpty
 	// relationIncludes is a head that equals or extends the copy.
@@ -41,8 +46,10 @@ type registryComparison struct {
 	isIncluded bool
 	// isExcluded means that a node excludes the copy. One suffices, since a majority has confirmed its head.
 	isExcluded bool
-	// hasUnknownReplica means that a replica of the registry has relationUnknown.
+	// hasUnknownReplica means that a replica of the registry has relationUnknown, relationUnreachable or relationWithheld.
 	hasUnknownReplica bool
+	// isLastHistory means that a majority of the replicas answers, as a recovery requires, and no node serves a head that lacks records of the copy.
+	isLastHistory bool
 }
 
 // checkRegistryHistory withholds the copy if it is excluded. It precedes startServing.
@@ -56,10 +63,11 @@ func (n *Node) checkRegistryHistory(ctx context.Context) error {
 }
 
 // runWithheldRegistryChecks serves a withheld copy again once the history that excluded it is gone: a majority of the
-// replicas includes it, or no node excludes it and all the other replicas are empty. A further recovery can then continue from it.
+// replicas includes it, no node excludes it and all the other replicas are empty, or it is the last history.
+// A further recovery can then continue from it.
 func (n *Node) runWithheldRegistryChecks(ctx context.Context) error {
 	for n.health.hasProblem(problemRegistryWithheld) && wait.Sleep(ctx, withheldRegistryCheckInterval) {
-		if comparison := n.compareRegistryCopy(ctx); comparison.isIncluded || !comparison.isExcluded && !comparison.hasUnknownReplica {
+		if comparison := n.compareRegistryCopy(ctx); comparison.isIncluded || comparison.isLastHistory || !comparison.isExcluded && !comparison.hasUnknownReplica {
 			n.health.recordProblem(n.logger, problemRegistryWithheld, nil)
 		}
 	}
@@ -68,7 +76,7 @@ func (n *Node) runWithheldRegistryChecks(ctx context.Context) error {
 
 // compareRegistryCopy asks every node, because the abandoned records may have moved the registry's replicas.
 // It returns as soon as a majority of the replicas that the copy lists includes it.
-func (n *Node) compareRegistryCopy(ctx context.Context) (comparison registryComparison) {
+func (n *Node) compareRegistryCopy(ctx context.Context) registryComparison {
 	version := n.registry.GetVersion()
 	ownHead, err := proof.ParseHead(version.Note)
 	if err != nil {
@@ -88,20 +96,26 @@ func (n *Node) compareRegistryCopy(ctx context.Context) (comparison registryComp
 			results <- nodeRelation{n.compareWithRegistryReplica(ctx, node, ownHead), definition.HasReplicaOn(node.Number)}
 		}()
 	}
-	replicaCount, includingCount := len(version.ListReplicaNodes(version.GetName())), 0
+	replicaCount := len(version.ListReplicaNodes(version.GetName()))
+	nodeCounts, replicaCounts := map[copyRelation]int{}, map[copyRelation]int{}
 	for range nodes {
-		switch result := <-results; {
-		case result.relation == relationExcludes:
-			comparison.isExcluded = true
-		case result.isReplica && result.relation == relationUnknown:
-			comparison.hasUnknownReplica = true
-		case result.isReplica && result.relation == relationIncludes:
-			if includingCount++; includingCount > replicaCount/2 {
-				return registryComparison{isIncluded: true}
-			}
+		result := <-results
+		if nodeCounts[result.relation]++; result.isReplica {
+			replicaCounts[result.relation]++
+		}
+		if replicaCounts[relationIncludes] > replicaCount/2 {
+			return registryComparison{isIncluded: true}
 		}
 	}
-	return comparison
+	return registryComparison{
+		isExcluded:        nodeCounts[relationExcludes] > 0,
+		hasUnknownReplica: replicaCounts[relationUnknown]+replicaCounts[relationUnreachable]+replicaCounts[relationWithheld] > 0,
+		isLastHistory:     nodeCounts[relationExcludes]+nodeCounts[relationUnknown] == 0 && replicaCount-replicaCounts[relationUnreachable] > replicaCount/2,
+	}
+}
+
+func isRegistryWithheld(status *api.GetStatusResponse) bool {
+	return slices.ContainsFunc(status.GetProblems(), func(problem *api.Problem) bool { return problem.Code == problemRegistryWithheld })
 }
 
 func (n *Node) compareWithRegistryReplica(ctx context.Context, node entry.Node, ownHead proof.Head) copyRelation {
@@ -109,7 +123,9 @@ func (n *Node) compareWithRegistryReplica(ctx context.Context, node entry.Node, 
 		return relationIncludes
 	}
 	if status := n.fetchStatusWithin(ctx, node, &api.GetStatusRequest{}, registryCopyTimeout); status == nil {
-		return relationUnknown
+		return relationUnreachable
+	} else if isRegistryWithheld(status) {
+		return relationWithheld
 	} else if status.RegistryPosition == 0 {
 		return relationEmpty
 	}
