@@ -245,3 +245,14 @@ func TestRegistryIsRecoveredFromAWithheldCopyWhileALostNodeStaysDown(t *testing.
 		t.Fatalf("the registry lacks the withheld copy's allowlist: %s", result)
 	}
 }
+
+func TestStatusWithoutALeaderDoesNotReportAWithheldRegistrysPosition(t *testing.T) {
+	t.Parallel()
+	cluster := startWithheldReplica(t)
+	harness.WaitUntil(t, "the first node has copied the registry", func() bool { return waitForRegistrySize(t, cluster.Nodes[0]) == 2 })
+	cluster.Nodes[1].Stop()
+	status := harness.DecodeLine[struct{ Position uint64 }](t, cluster.Run("", "status", "nl/_registry"))
+	if status.Position == 0 || status.Position > 2 {
+		t.Fatalf("status reports position %d, expected one of the recovered registry of size 2", status.Position)
+	}
+}

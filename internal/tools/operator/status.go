@@ -232,7 +232,15 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 			status.Leader, leaderReport = replica.Name, replica.report
 		}
 	}
+	isWithheld := func(replica ReplicaStatus) bool {
+		return shard.Name.IsRegistry() &&
+			slices.ContainsFunc(s.reports[replica.node.Number].GetProblems(), func(problem *api.Problem) bool { return problem.Code == "registry_withheld" })
+	}
+	hasServedHistory := slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.report.GetPosition() > 0 && !isWithheld(replica) })
 	for _, replica := range status.Replicas {
+		if hasServedHistory && isWithheld(replica) {
+			continue
+		}
 		// Beside a leader, a replica that does not vote may hold a history that a recovery has abandoned.
 		if replica.report.GetPosition() > status.Position && (status.Leader == "" || replica.isVoting()) {
 			status.Position = replica.report.Position
