@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -128,29 +129,46 @@ func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.Recover
 	if review != nil {
 		applied = max(applied, review.EndPosition)
 	}
-	position := max(applied, state.GetPosition())
-	if review != nil && review.EndPosition > 0 && position > applied {
-		// The salvaged records may be those of a history that an earlier recovery abandoned.
-		if err := s.store.ReadSalvagedRecords(func(records *storage.ShardStore) error {
-			root, err := storedHistory{records}.GetRoot(review.EndPosition)
-			if root != review.EndRoot {
-				position = applied
-			}
-			return err
-		}); err != nil {
+	position, conflict := max(applied, state.GetPosition()), ""
+	if review != nil && position > applied {
+		applier, err := s.cloneApplier()
+		if err != nil {
+			return nil, err
+		}
+		hasApplied, appliedErr := s.hasSalvagedRoot(applier.GetVerifier().GetPosition(), applier.GetVerifier().ComputeRoot())
+		hasLogged, loggedErr := s.hasSalvagedRoot(review.EndPosition, review.EndRoot)
+		if err := cmp.Or(appliedErr, loggedErr); err != nil {
 			return nil, entry.Errorf(entry.CodeNotLeader, "node %s cannot compare its damaged store of shard %s with its write-ahead log: %v", s.getNodeName(s.env.Self), s.name, err)
 		}
+		if !hasApplied { // The salvaged records are those of a history that an earlier recovery abandoned.
+			position = applied
+		} else if !hasLogged { // Stored records were committed, while an unapplied entry may have been overwritten.
+			conflict = fmt.Sprintf(" and would replace the contradicting entries of its write-ahead log, which ends at %d", review.EndPosition)
+		}
 	}
-	isComplete := position == salvaged && request.AcceptsLossAfterHeads &&
+	isComplete := position == salvaged && conflict == "" && request.AcceptsLossAfterHeads &&
 		!slices.ContainsFunc(request.Heads, func(head proof.Head) bool { return head.Size > position })
 	if !isComplete && !request.AcceptsLossAfter(position) {
-		return nil, entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d; "+
-			"if no other node or backup has more, copy that disk and accept the loss with --accept-loss-after %s=%d", s.getNodeName(s.env.Self), salvaged, position, s.name, position)
+		return nil, entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d%s; "+
+			"if no other node or backup has more, copy that disk and accept the loss with --accept-loss-after %s=%d", s.getNodeName(s.env.Self), salvaged, position, conflict, s.name, position)
 	}
 	if position == applied {
 		return nil, nil
 	}
 	return state, nil
+}
+
+// hasSalvagedRoot reports whether the first size salvaged records have root.
+func (s *Runner) hasSalvagedRoot(size uint64, root entry.Hash) (hasRoot bool, err error) {
+	if size == 0 {
+		return true, nil
+	}
+	err = s.store.ReadSalvagedRecords(func(records *storage.ShardStore) error {
+		salvagedRoot, err := storedHistory{records}.GetRoot(size)
+		hasRoot = salvagedRoot == root
+		return err
+	})
+	return hasRoot, err
 }
 
 // checkRecoveryFromPrefix asks the peers, and returns why request would be refused with only the salvaged records that state has verified.
