@@ -2,15 +2,19 @@ package audit_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/audit/audittest"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 func TestExportDoesNotChooseWhereItsAuditStarts(t *testing.T) {
@@ -178,5 +182,36 @@ func TestProgressFileResumesInsideAPageOfAnotherExport(t *testing.T) {
 		if count := report.VerifiedCount + report.ErasedCount; count != log.GetPosition() {
 			t.Errorf("after position %d, the audit counted %d entries, expected %d", size, count, log.GetPosition())
 		}
+	}
+}
+
+// cancelingSource ends the run at its remainingCount-th verification of a head.
+type cancelingSource struct {
+	*audittest.Source
+	remainingCount atomic.Int64
+	cancel         context.CancelFunc
+}
+
+func (s *cancelingSource) VerifyHead(ctx context.Context, head proof.Head) error {
+	if s.remainingCount.Add(-1) == 0 {
+		s.cancel()
+	}
+	return s.Source.VerifyHead(ctx, head)
+}
+
+func TestInterruptedRebuildLeavesNoProgressFile(t *testing.T) {
+	log := buildLog(t)
+	directory := exportLog(t, log, audit.Options{})
+	path := filepath.Join(directory, ".progress.json")
+	testutil.RequireNoError(t, os.Remove(path))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	source := &cancelingSource{Source: audittest.NewSource(log), cancel: cancel}
+	source.remainingCount.Store(3) // The first range has two pages.
+	if _, err := audit.Export(ctx, source, directory, audit.Options{WorkerCount: 1}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("Export returned %v, expected the cancellation", err)
+	}
+	if _, err := os.Stat(path); err == nil {
+		t.Error("a partial progress file remains, so the next run would overwrite the later pages")
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -75,13 +76,18 @@ func (a *auditor) rebuildProgressFile(ctx context.Context, head proof.Head) erro
 	if err := a.checkExtendsManifest(ctx, earlier, head); err != nil {
 		return err
 	}
-	report, err := a.export.auditFiles(ctx, a.source, earlier.Head, Options{
-		FirstPosition: earlier.FirstPosition, WorkerCount: a.options.WorkerCount, ProgressFile: a.options.ProgressFile,
-	})
-	if err == nil && report.isComplete() || ctx.Err() != nil {
-		return ctx.Err()
+	// Under its own name, a partial file would make the next run overwrite the later pages.
+	partialPath := a.options.ProgressFile + ".partial"
+	if err := os.RemoveAll(partialPath); err != nil {
+		return err
 	}
-	return os.RemoveAll(a.options.ProgressFile) // The export is damaged, so the run copies all of it.
+	report, err := a.export.auditFiles(ctx, a.source, earlier.Head, Options{
+		FirstPosition: earlier.FirstPosition, WorkerCount: a.options.WorkerCount, ProgressFile: partialPath,
+	})
+	if err == nil && report.isComplete() {
+		return os.Rename(partialPath, a.options.ProgressFile)
+	}
+	return cmp.Or(os.RemoveAll(partialPath), ctx.Err()) // If the export is damaged, the run copies all of it.
 }
 
 // checkExtendsManifest fails unless head extends the head of the export that the run would overwrite.
