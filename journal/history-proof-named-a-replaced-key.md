@@ -5,4 +5,4 @@
 - **Cause:** `prove --key` searched for rotations only if the file did not verify without them.
 - **Fix:** It always adds the rotations of the paths' grants. The format has no checkpoint, so it cannot prove that none was removed later.
 - **Test:** `TestHistoryProofNamesTheRotatedKeyOfAnIssuer`.
-- **Cost:** Each `prove --key` reads the shard's rotations, and needs the object store if they are evicted.
+- **Cost:** Each `prove --key` reads the shard's rotations.

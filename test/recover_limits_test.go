@@ -120,22 +120,29 @@ func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testin
 	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
 	waitForPositionOnFirstNode(t, cluster, "nl/rtm", 2)
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
-	cluster.MustRun("", "compact", "nl/rtm")
+	waitForCompactFailure := func(shard string) {
+		harness.WaitUntil(t, "compact names the lost shard's entries", func() bool {
+			result := cluster.Run("", "compact", shard, "--timeout", "5s")
+			if result.ExitCode == 0 {
+				t.Fatalf("expected a failure: %s", result)
+			}
+			return strings.Contains(result.Stdout, "node "+survivor.Name+" has entries of a shard that the registry has lost")
+		})
+	}
+	waitForCompactFailure("nl/rtm")
 	survivor.Kill()
 	if paths := findWriteAheadFiles(survivor, "erased-payload"); len(paths) > 0 {
 		t.Errorf("the erased payload remains in %v", paths)
 	}
 
-	// Without the lost shard's directory, only compact can tell that its entries remain.
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "storage", "shards", "nl.vli")))
+	// The lost shard's entries remain when its directory is moved away.
+	shardDirectory := filepath.Join(survivor.DataDirectory, "storage", "shards", "nl.vli")
+	testutil.RequireNoError(t, os.Rename(shardDirectory, shardDirectory+"-old"))
 	cluster.MustStart(survivor)
 	cluster.MustRun("", "shard", "create", "nl/vli")
-	harness.WaitUntil(t, "compact names the lost shard's entries", func() bool {
-		result := cluster.Run("", "compact", "nl/vli", "--timeout", "5s")
-		if result.ExitCode == 0 {
-			t.Fatalf("expected a failure: %s", result)
-		}
-		return strings.Contains(result.Stdout, "node "+survivor.Name+" has entries of a shard that the registry has lost")
+	waitForCompactFailure("nl/vli")
+	harness.WaitUntil(t, "status reports those entries", func() bool {
+		return strings.Contains(cluster.Run("", "status").Stdout, "log_erasure_overdue")
 	})
 }
 

@@ -41,7 +41,7 @@ func (n *Node) runLogErasure(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("wipe the write-ahead log: %w", err)
 		}
-		n.health.recordProblem(n.logger, problemLogErasureOverdue, n.checkDiscardedLog())
+		n.health.recordProblem(n.logger, problemLogErasureOverdue, errors.Join(n.checkDiscardedLog(), n.checkUnopenedGroups()))
 	}
 }
 
@@ -116,19 +116,18 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 	return position, err
 }
 
-// checkUnopenedGroups fails if the write-ahead log has entries of a lost shard whose directory is gone.
-// Nothing else names that shard, so it may be an earlier one of any name, and no erasure reaches it.
+// checkUnopenedGroups fails if the write-ahead log has entries of a shard that the registry does not list.
+// It may be an earlier shard of any name, and no erasure reaches it.
 func (n *Node) checkUnopenedGroups() error {
-	groupCount := n.env.Log.CountUnopenedGroups()
-	if groupCount == 0 {
-		return nil
+	version := n.registry.GetVersion()
+	for _, group := range n.env.Log.ListUnopenedGroups() {
+		if !slices.ContainsFunc(version.Creations, func(name entry.ShardName) bool {
+			definition, _ := version.GetShard(name)
+			return shard.ComputeGroup(definition.ID) == group
+		}) {
+			return entry.Errorf(entry.CodeNotReady, "the write-ahead log of node %s has entries of a shard that the registry has lost, and no erasure reaches them; "+
+				"if that persists while all shards are healthy, replace its disk", n.config.Name)
+		}
 	}
-	stored, err := n.env.Store.ListShards()
-	unopened := slices.DeleteFunc(stored, func(name entry.ShardName) bool {
-		return name.GetCountry() != n.registry.GetVersion().GetCountry() || n.shards.Load().byName[name] != nil
-	})
-	if err != nil || groupCount <= len(unopened) {
-		return err
-	}
-	return entry.Errorf(entry.CodeNotReady, "the write-ahead log of node %s has entries of a shard that the registry has lost, and no erasure reaches them; replace its disk", n.config.Name)
+	return nil
 }

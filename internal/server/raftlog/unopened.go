@@ -53,14 +53,14 @@ func (g *Group) copyReplayedRecords(done func(error)) {
 	g.isReleaseRequested, g.idleCheckCount = false, 0
 }
 
-// CountUnopenedGroups returns the number of groups that have records and no owner.
-func (l *Log) CountUnopenedGroups() (count int) {
+// ListUnopenedGroups returns the numbers of the groups that have records and no owner.
+func (l *Log) ListUnopenedGroups() (numbers []uint64) {
 	for _, group := range l.listGroups() {
 		group.mutex.Lock()
 		if len(group.replayed) > 0 {
-			count++
+			numbers = append(numbers, group.number)
 		}
 		group.mutex.Unlock()
 	}
-	return count
+	return numbers
 }
