@@ -17,5 +17,4 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Proofs | Seen once: `prove --output` overwrote the trust file. |
 | Recovery | If a damaged write-ahead log ends at or after the salvaged records that verify, `recover` does not compare their roots, and may prefer an overwritten entry. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
-| Grants | Seen once: `shard copy-grants 'nl/*' --from nl --delegated-grants flatten` also flattened `nl`, where a scanner then outlived its broker's revocation. |
 | Outboxes | A rerun of a growing file queues its refused lines again, so a new grant could save an old release after a later hold. |

@@ -149,6 +149,9 @@ func newShardCopyGrantsCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(shards) > 1 {
+				shards = slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return shard == sourceShard })
+			}
 			var tally resultTally
 			emptyErr := error(entry.Errorf(entry.CodeNotFound, "the signing key has issued no live grant in %s that can be copied", source.shard))
 			for _, shard := range shards {

@@ -335,3 +335,13 @@ func TestNewPortRefusesNoAppendBeforeItsGrantsAreCopied(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "where the key has no grant", err)
 }
+
+func TestCopyToAWildcardLeavesItsSourceUnchanged(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	f.MustRun("", "shard", "copy-grants", "nl/*", "--from", "nl", "--delegated-grants", "flatten")
+	f.requireGrantCounts("nl/rtm", map[string]int{"broker": 1, "scanner": 1})
+	f.MustRun("", "revoke", "nl", "--public-key", f.getKey("broker"))
+	f.requireGrantCounts("nl", map[string]int{"broker": 0, "scanner": 0})
+}
