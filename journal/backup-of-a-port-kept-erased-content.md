@@ -5,4 +5,4 @@
 - **Cause:** `erase` and `compact` cover the country's shard that holds those events, but `backup` updated only the port.
 - **Fix:** `backup` also updates that shard if the directory has it.
 - **Test:** `TestBackupOfAPortErasesItsEarlierEvents`.
-- **Cost:** The key then needs the `read` permission in both shards.
+- **Cost:** The key then needs the `read` permission in both shards, and the port's backup exits with 1 while the country's shard is down.

@@ -12,8 +12,11 @@ import (
 
 func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
 	t.Parallel()
-	cluster, abandonedBackup, currentBackup := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	shortAbandonedBackup, abandonedBackup, currentBackup := t.TempDir(), t.TempDir(), t.TempDir()
 	appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", shortAbandonedBackup)
+	appendForReceipts(t, cluster, 9)
 	cluster.MustRun("", "backup", "nl/*", abandonedBackup)
 	wipeNodes(t, cluster.Nodes...)
 	cluster.MustRun("", "restore", "nl/_registry", abandonedBackup, "--config", cluster.Nodes[0].Command[slices.Index(cluster.Nodes[0].Command, "--config")+1])
@@ -28,14 +31,14 @@ func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
 	stopLastReplicaAt(t, cluster, 7)
 	cluster.MustStart(cluster.Nodes[0])
 
-	for directory, expected := range map[string]string{abandonedBackup: "[{1 7 [nl-1]}]", currentBackup: "[{1 4 [nl-1 nl-2]} {5 7 [nl-1]}]"} {
+	for directory, expected := range map[string]string{shortAbandonedBackup: "[{1 7 [nl-1]}]", abandonedBackup: "[{1 7 [nl-1]}]", currentBackup: "[{1 4 [nl-1 nl-2]} {5 7 [nl-1]}]"} {
 		wipeNodes(t, cluster.Nodes[1])
 		restoreOnNode(cluster, cluster.Nodes[1], directory)
 		cluster.MustStart(cluster.Nodes[1])
 		harness.WaitUntil(t, "status reports the copies "+expected, func() bool {
 			status, err := operator.GetShardStatus(harness.NewContext(t), cluster.Client, "nl/rtm")
 			isDiverged := slices.ContainsFunc(status.Problems, func(problem operator.Problem) bool { return problem.Code == "diverged_replica" })
-			return err == nil && fmt.Sprint(status.UnderReplicated) == expected && isDiverged == (directory == abandonedBackup)
+			return err == nil && fmt.Sprint(status.UnderReplicated) == expected && isDiverged == (directory != currentBackup)
 		})
 	}
 }

@@ -29,7 +29,10 @@ const (
 	StateFollower    = "follower"
 	StateUnreachable = "unreachable"
 	// stateStarting is that of a replica which its node has not opened yet.
-	stateStarting = "starting"
+	stateStarting    = "starting"
+	stateCandidate   = "candidate"
+	stateUnconfirmed = "unconfirmed"
+	stateStale       = "stale"
 )
 
 // Problem is a condition that an operator should know about, and what to do about it.
@@ -94,13 +97,15 @@ type clusterState struct {
 	connectionProblems map[uint16][]Problem
 	// historyMatches holds the results of compareHistories for elements of reports.
 	historyMatches map[*api.ShardStatus]historyMatch
+	// hasDivergedVoter has the shards whose position no stale replica may determine.
+	hasDivergedVoter map[entry.ShardName]bool
 }
 
 // fetchNodeStates asks nodes concurrently about shards, or about all their shards if there are none.
 func fetchNodeStates(ctx context.Context, logClient *client.Client, state *registry.State, nodes []entry.Node, shards ...string) *clusterState {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem), nil}
+	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem), nil, nil}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range nodes {
@@ -232,13 +237,11 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 			status.Leader, leaderReport = replica.Name, replica.report
 		}
 	}
-	isWithheld := func(replica ReplicaStatus) bool {
-		return shard.Name.IsRegistry() &&
-			slices.ContainsFunc(s.reports[replica.node.Number].GetProblems(), func(problem *api.Problem) bool { return problem.Code == "registry_withheld" })
-	}
-	hasServedHistory := slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.report.GetPosition() > 0 && !isWithheld(replica) })
+	hasServedHistory := slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool {
+		return replica.report.GetPosition() > 0 && !s.isWithheld(shard, replica)
+	})
 	for _, replica := range status.Replicas {
-		if hasServedHistory && isWithheld(replica) {
+		if hasServedHistory && s.isWithheld(shard, replica) || replica.State == stateStale && s.hasDivergedVoter[shard.Name] {
 			continue
 		}
 		// Beside a leader, a replica that does not vote may hold a history that a recovery has abandoned.
@@ -262,6 +265,11 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		status.Problems = append(status.Problems, copies.describeProblem(shard.Name, expectedCount))
 	}
 	return status
+}
+
+func (s *clusterState) isWithheld(shard registry.ShardDefinition, replica ReplicaStatus) bool {
+	return shard.Name.IsRegistry() &&
+		slices.ContainsFunc(s.reports[replica.node.Number].GetProblems(), func(problem *api.Problem) bool { return problem.Code == "registry_withheld" })
 }
 
 // setLag prefers the leader's figure, which compares positions at one moment.
