@@ -10,4 +10,4 @@
 - **Still open:** An outbox keeps no events of a saved entry, so that erasure need not reach it. An upload before the input is repeated therefore passes the lost lines.
   Waiting for them would block the queue for ever if that input is gone. `TestOutboxKeepsOrderIfAnEmptyInputFollowsARestore` is expected to fail.
   A corrected line also starts such an upload, to learn whether the queue has its refused original (`TestOutboxKeepsOrderIfARefusedLineIsCorrectedAfterARestore`, an expected failure).
-  After a deleted refused line, a repeat can stop with exit code 2: from reading, `findMatch` gives a lost line a new ID. That has no test. No fix was attempted for either.
+  After a deleted refused line, a repeat can stop with exit code 2: from reading, `findMatch` gives a lost line a new ID. `TestOutboxAcceptsAnInputWithADeletedRefusedLineAfterARestore` is expected to fail. No fix was attempted for either.

@@ -1,17 +1,20 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -255,4 +258,17 @@ func TestStatusWithoutALeaderDoesNotReportAWithheldRegistrysPosition(t *testing.
 	if status.Position == 0 || status.Position > 2 {
 		t.Fatalf("status reports position %d, expected one of the recovered registry of size 2", status.Position)
 	}
+}
+
+func TestRegistryStaysWithheldWhileTheRecoveredOneIsOnlyDown(t *testing.T) {
+	t.Parallel()
+	cluster := startWithheldReplica(t)
+	cluster.Nodes[0].Stop()
+	wipeNodes(t, cluster.Nodes[1])
+	cluster.MustStart(cluster.Nodes[1])
+	var err error
+	if wait.PollUntil(harness.NewContext(t), 100*time.Millisecond, func() bool { return waitForRegistrySize(t, cluster.Nodes[2]) != 0 }) == nil {
+		err = errors.New("the lost node serves the abandoned registry")
+	}
+	testutil.ExpectFailure(t, "serves the abandoned registry", err)
 }

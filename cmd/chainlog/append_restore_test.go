@@ -74,3 +74,26 @@ func TestOutboxKeepsOrderIfAnEmptyInputFollowsARestore(t *testing.T) {
 func TestOutboxKeepsOrderIfARefusedLineIsCorrectedAfterARestore(t *testing.T) {
 	testutil.ExpectFailure(t, "wrong order", checkOrderAfterRestore(t, []string{"box", "box", "crate"}, 4, 1, 4))
 }
+
+func TestOutboxAcceptsAnInputWithADeletedRefusedLineAfterARestore(t *testing.T) {
+	cluster, options := fakecluster.Start(t, 1), appendOptions{outboxDirectory: t.TempDir(), refusesUnauthorized: true}
+	writer := cluster.Log.Admin.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, TypePrefixes: []string{"scan"}}).Signers[0]
+	reader := cluster.Log.AddWriter("reader", entry.PermissionRead).Signers[0]
+	appendTypes := func(signer *entry.Signer, eventTypes ...string) error {
+		var inputs []inputEntry
+		for index, eventType := range eventTypes {
+			inputs = append(inputs, inputEntry{number: index + 1, events: []entry.Event{entry.NewEvent(eventType, []byte("box"), nil)}})
+		}
+		app := &application{stdout: bufio.NewWriter(io.Discard), stderr: io.Discard}
+		report := &appendReport{app: app, shard: "nl/rtm", bar: app.newResultProgressBar(-1, "")}
+		return appendThroughOutbox(t.Context(), cluster.NewClient(signer), options, slices.Values(inputs), report)
+	}
+	firstPosition := cluster.Log.GetPosition() + 1
+	testutil.RequireNoError(t, appendTypes(writer, "scan1", "refused", "scan2"))
+	testutil.RequireNoError(t, appendTypes(writer, "scan1", "scan2"))
+	testutil.RequireNoError(t, appendTypes(reader, "scan1", "scan2", "scan3"))
+	cluster.Log = cluster.Log.Fork(firstPosition)
+	cluster.SetBehavior(fakecluster.Behavior{Log: cluster.Log})
+	testutil.RequireNoError(t, appendTypes(writer, "scan1"))
+	testutil.ExpectFailure(t, "so this one may be a duplicate", appendTypes(writer, "scan1", "scan2", "scan3", "scan4"))
+}
