@@ -5,5 +5,5 @@
 - **Cause:** Its replicas authorized readers by the allowlist of the abandoned copy.
 - **Fix:** While the copy is withheld, the replicas answer a reader with `not_ready`. Replication and `recover` are unchanged.
 - **Test:** `TestNodeThatWithholdsItsRegistryServesNoRecordOutsideTheAllowlist`.
-- **Cost:** Readers have one replica fewer. With a second of three replicas down, `history` fails and `grants` takes 10 s.
+- **Cost:** Readers have one replica fewer. With a second of three replicas down, `grant`, `revoke --public-key`, `history`, `prove --key` and `audit` fail, because they need answers from a majority; in cabd097 they pass. An independent model-run test of this fix showed that. Appends, `read` and `revoke --grant` still work. `grants` and `erase` do after a delay, the latter without counting the events.
 - **Still open, without a test:** That node judges a caller with a node key by the abandoned allowlist, because a recovery may need its records. A node that reports only `registry_fork` judges every caller by it.
