@@ -33,14 +33,17 @@ export interface AppendOptions {
 export type AppendResult =
   /** The client has checked the entry into a head that a majority signed. */
   | { outcome: "saved"; position: bigint; chainHash: Buffer; receipt: Receipt }
-  /** The entry is not in the log, and never will be. After `condition_failed`, `lastPosition` is the actual position. */
+  /** The entry is not in the log, and never will be. After `condition_failed`, `lastPosition` is the actual position, if known. */
   | { outcome: "refused"; error: ChainlogError; lastPosition?: bigint }
   /** The entry is in the log at most once. Passing `entry` to `Client.submitEntry` is safe, and can settle it. */
   | { outcome: "unknown"; error: ChainlogError; entry: Buffer };
 
+/** A failed condition, as opposed to a failed call with that code. */
+class ConditionFailure extends ChainlogError {}
+
 /** Reports whether the entry, or the fallback of its failed condition, is saved. */
 export function hasUsedSequence(result: AppendResult): boolean {
-  return result.outcome === "saved" || (result.outcome === "refused" && result.lastPosition !== undefined);
+  return result.outcome === "saved" || result.error instanceof ConditionFailure;
 }
 
 /** A refusal on which a majority of the replicas agree. */
@@ -80,8 +83,12 @@ function getFirstKey(entry: Buffer): Buffer | undefined {
   return event && !isStub(event) ? event.key : undefined;
 }
 
-function createConditionFailure({ message, lastPosition }: { message: string; lastPosition: bigint }): AppendResult {
-  return { outcome: "refused", error: new ChainlogError("condition_failed", message), lastPosition };
+function createConditionFailure({ message, lastPosition }: { message: string; lastPosition?: bigint }): AppendResult {
+  return {
+    outcome: "refused",
+    error: new ConditionFailure("condition_failed", message),
+    ...(lastPosition !== undefined && { lastPosition }),
+  };
 }
 
 /**
@@ -103,9 +110,15 @@ export async function submitEntry(
   try {
     let countryPosition = 0n;
     if (condition?.isSum) {
-      resolution ??= await resolveCondition(country, shard, getFirstKey(entry), condition.lastPosition, signal);
+      resolution ??= await resolveCondition(country, shard, getFirstKey(entry), condition.lastPosition, signal).catch(
+        (error: unknown) => {
+          // Resolving needs a live grant, whereas the receipt of an earlier attempt does not.
+          if (error instanceof ChainlogError && error.code === "permission_denied") return undefined;
+          throw error;
+        },
+      );
       // An earlier attempt may have saved the entry. With a false condition, it gets its receipt or its fallback's.
-      const portPosition = resolution.error ? IMPOSSIBLE_POSITION : resolution.ifLastPosition;
+      const portPosition = !resolution || resolution.error ? IMPOSSIBLE_POSITION : resolution.ifLastPosition;
       if (condition.lastPosition > portPosition) countryPosition = condition.lastPosition - portPosition;
       condition.lastPosition = portPosition;
     }
@@ -122,6 +135,11 @@ export async function submitEntry(
       }
       if (condition && error?.code === "condition_failed") {
         await verifySavedResponse(country, shard, condition.fallback, response, signal);
+        if (condition.isSum && !resolution) {
+          return createConditionFailure({
+            message: "the condition failed; reading the last position needs a live grant",
+          });
+        }
         return createConditionFailure(
           resolution?.error ?? { ...error, lastPosition: error.lastPosition + countryPosition },
         );

@@ -1,11 +1,18 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { ChainlogError } from "../src/errors.js";
+import { SigningKey } from "../src/keys.js";
 import { Endpoint } from "../src/transport.js";
 import { Cluster, getReceipt, SHARD } from "./cluster.js";
 
 const cluster = await Cluster.start();
 after(() => cluster.stop());
+
+const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+async function dropAppends(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+  if (call[0] === "AppendService/Append") throw new ChainlogError("invalid_argument", "the request is delayed");
+  return callMethod.apply(this, call);
+}
 
 test("a condition on a port covers its earlier events in the country's shard", async () => {
   const createEvents = (type: string) => [{ type, key: "box", payload: "null" }];
@@ -27,7 +34,6 @@ test("a condition on a port covers its earlier events in the country's shard", a
 });
 
 test("a condition on a port skips replicas that do not resolve sums", async (context) => {
-  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
   const earlierEndpoints = new Set<Endpoint>();
   let earlierCount = 2;
   async function callEarlierVersion(this: Endpoint, ...call: Parameters<typeof callMethod>) {
@@ -48,11 +54,6 @@ test("a condition on a port skips replicas that do not resolve sums", async (con
 
 test("submitEntry checks a port's condition in both shards again", async (context) => {
   const client = cluster.createClient();
-  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
-  async function dropAppends(this: Endpoint, ...call: Parameters<typeof callMethod>) {
-    if (call[0] === "AppendService/Append") throw new ChainlogError("invalid_argument", "the request is delayed");
-    return callMethod.apply(this, call);
-  }
   for (const laterShard of ["nl", "nl/ams", undefined]) {
     const createEvents = (type: string) => [{ type, key: `box in ${laterShard ?? "no shard"}`, payload: "null" }];
     const appendHold = async (shard: string) =>
@@ -72,4 +73,28 @@ test("submitEntry checks a port's condition in both shards again", async (contex
     assert.equal(result.outcome, "refused");
     assert.deepEqual([result.error.code, result.lastPosition], ["condition_failed", expected]);
   }
+});
+
+test("submitEntry settles a port's conditional entries after a revocation", async (context) => {
+  const key = SigningKey.generate();
+  const holder = ["nl/ams", "--public-key", key.publicKey.toString("hex")];
+  await cluster.runCommand("grant", ...holder, "--subject", "revoked", "--allow", "append");
+  const client = cluster.createClient({ key });
+  const signClaim = async (stream: number) => {
+    const mock = context.mock.method(Endpoint.prototype, "callMethod", dropAppends);
+    const events = [{ type: "claimed", key: "revoked", payload: "null" }];
+    const result = await client.createWriter("nl/ams", stream).appendEvents(events, { ifLastPosition: 0n });
+    mock.mock.restore();
+    assert.ok(result.outcome === "unknown");
+    return result.entry;
+  };
+  const [saved, failed, unsent] = [await signClaim(0), await signClaim(1), await signClaim(2)];
+  const receipt = getReceipt(await client.submitEntry("nl/ams", saved));
+  assert.equal((await client.submitEntry("nl/ams", failed)).outcome, "refused");
+  await cluster.runCommand("revoke", ...holder);
+
+  assert.equal((await client.submitEntry("nl/ams", unsent)).outcome, "unknown");
+  assert.deepEqual(getReceipt(await client.submitEntry("nl/ams", saved)), receipt);
+  const result = await client.submitEntry("nl/ams", failed);
+  assert.equal(result.outcome === "refused" && result.error.code, "condition_failed");
 });
