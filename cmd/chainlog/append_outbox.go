@@ -260,14 +260,15 @@ func (r *outboxRun) appendBatch(ctx context.Context, batch []inputEntry) error {
 
 // appendEntries queues and uploads entries, and returns their results.
 func (r *outboxRun) appendEntries(ctx context.Context, entries []client.OutboxEntry) ([]client.Result, error) {
-	// Enqueue skips saved entries, so a repeated input first learns which of them the shard has lost.
-	if !r.outbox.AreReceiptsConfirmed() && r.mayUpload() && slices.ContainsFunc(entries, r.wasSaved) {
-		r.confirmReceipts(ctx)
-	}
 	isRepeated := false
 	if r.hasEarlierQueue && len(entries) > 0 {
 		_, err := r.outbox.GetResult(entries[len(entries)-1].ID)
 		isRepeated = err == nil
+	}
+	// Enqueue skips saved entries, so a repeated input first learns which of them the shard has lost.
+	// With isRepeated, lost entries can follow a batch that has only refused ones.
+	if !r.outbox.AreReceiptsConfirmed() && r.mayUpload() && (isRepeated || slices.ContainsFunc(entries, r.wasSaved)) {
+		r.confirmReceipts(ctx)
 	}
 	if r.outbox.Enqueue(entries...) != nil {
 		// On a full disk, only an upload makes room.

@@ -97,3 +97,37 @@ func TestOutboxAcceptsAnInputWithADeletedRefusedLineAfterARestore(t *testing.T) 
 	testutil.RequireNoError(t, appendTypes(writer, "scan1"))
 	testutil.ExpectFailure(t, "so this one may be a duplicate", appendTypes(writer, "scan1", "scan2", "scan3", "scan4"))
 }
+
+func TestOutboxKeepsOrderIfTheFirstBatchAfterARestoreIsRefused(t *testing.T) {
+	testutil.SkipIfShort(t)
+	const payloadBytes = 512 << 10
+	cluster, options := fakecluster.Start(t, 1), appendOptions{outboxDirectory: t.TempDir(), refusesUnauthorized: true}
+	writer := cluster.Log.Admin.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, TypePrefixes: []string{"scan"}}).Signers[0]
+	reader := cluster.Log.AddWriter("reader", entry.PermissionRead).Signers[0]
+	appendKeys := func(signer *entry.Signer, keys ...string) {
+		var inputs []inputEntry
+		for range maxOutboxBatchBytes / payloadBytes {
+			inputs = append(inputs, inputEntry{number: len(inputs) + 1, events: []entry.Event{entry.NewEvent("refused", []byte("box"), make([]byte, payloadBytes))}})
+		}
+		for _, key := range keys {
+			inputs = append(inputs, inputEntry{number: len(inputs) + 1, events: []entry.Event{entry.NewEvent("scan", []byte(key), nil)}})
+		}
+		app := &application{stdout: bufio.NewWriter(io.Discard), stderr: io.Discard}
+		report := &appendReport{app: app, shard: "nl/rtm", bar: app.newResultProgressBar(-1, "")}
+		testutil.RequireNoError(t, appendThroughOutbox(t.Context(), cluster.NewClient(signer), options, slices.Values(inputs), report))
+	}
+	firstPosition := cluster.Log.GetPosition() + 1
+	expected := []string{"kept", "lost", "queued"}
+	appendKeys(writer, expected[:2]...)
+	appendKeys(reader, expected...)
+	cluster.Log = cluster.Log.Fork(firstPosition)
+	cluster.SetBehavior(fakecluster.Behavior{Log: cluster.Log})
+	appendKeys(writer, expected...)
+	var keys []string
+	for position := firstPosition; position <= cluster.Log.GetPosition(); position++ {
+		keys = append(keys, string(testutil.Must(entry.Decode(cluster.Log.GetRecord(position).Data)).Events[0].Key))
+	}
+	if !slices.Equal(keys, expected) {
+		t.Errorf("the log has the keys %q, expected %q", keys, expected)
+	}
+}
