@@ -1,9 +1,11 @@
 package custody
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -27,4 +29,17 @@ func TestEventIDDistinguishesHandOversOfAnUnknownType(t *testing.T) {
 	if getFingerprint("original") == getFingerprint("correction") {
 		t.Error("the correction has the original's fingerprint")
 	}
+}
+
+func TestDeclarationOfAnUnknownTypeKeepsItsCorrection(t *testing.T) {
+	parseHandOver := func(members string) statement {
+		payload := fmt.Appendf(nil, `{"type":"HandOver","holder":"carrier","eventTime":"2026-03-01T08:00:00Z",%s}`, members)
+		return parseStatement(&view.Event{Key: []byte("box"), Payload: payload})
+	}
+	declaration := parseHandOver(`"gate":1,"errorDeclaration":{"declarationTime":"2026-03-02T08:00:00Z"}`)
+	var err error
+	if declaration.isWithdrawal() && declaration.fingerprint == parseHandOver(`"gate":2`).fingerprint {
+		err = errors.New("the declaration withdraws the correction")
+	}
+	testutil.ExpectFailure(t, "withdraws the correction", err)
 }
