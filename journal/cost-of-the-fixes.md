@@ -35,3 +35,14 @@ The same method and loads as in the last table. No cost shows, and no run had an
 | Ack p50, ms | 4.7 (4.5 to 4.9) | 4.7 (4.6 to 4.8) |
 | Ack p99, ms | 11.2 (10.6 to 13.1) | 11.7 (10.6 to 14.2) |
 | Visible p99, ms | 14.1 (13.9 to 14.5) | 13.9 (13.6 to 15.2) |
+
+## The fixes of salvage, the registry's copies and outboxes
+
+The same method and loads, with four runs each. No cost shows, and no run had an error or a violation. The load uses no outbox, restart or recovery, so those costs are not measured.
+
+| Measure | Before, `cabd097` | After, `2b033e1` |
+|---|---|---|
+| Events/s | 259,864 (223,655 to 284,888) | 288,329 (275,204 to 289,746) |
+| Ack p50, ms | 5.1 (5.0 to 5.6) | 5.0 (4.9 to 6.6) |
+| Ack p99, ms | 13.2 (11.6 to 15.0) | 13.7 (10.6 to 33.1) |
+| Visible p99, ms | 15.4 (15.0 to 18.5) | 15.5 (14.1 to 16.9) |
