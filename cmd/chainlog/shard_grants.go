@@ -149,8 +149,8 @@ func newShardCopyGrantsCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if len(shards) > 1 {
-				shards = slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return shard == sourceShard })
+			if shards = slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return shard == sourceShard }); len(shards) == 0 {
+				return newUsageError("SHARD %q names no shard other than --from %s", arguments[0], sourceShard)
 			}
 			var tally resultTally
 			emptyErr := error(entry.Errorf(entry.CodeNotFound, "the signing key has issued no live grant in %s that can be copied", source.shard))

@@ -345,3 +345,12 @@ func TestCopyToAWildcardLeavesItsSourceUnchanged(t *testing.T) {
 	f.MustRun("", "revoke", "nl", "--public-key", f.getKey("broker"))
 	f.requireGrantCounts("nl", map[string]int{"broker": 0, "scanner": 0})
 }
+
+func TestCopyRefusesAWildcardOfOnlyItsSource(t *testing.T) {
+	t.Parallel()
+	f := &fixture{harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}}), t}
+	f.issueGrant("admin", "nl", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	f.Run("", "shard", "copy-grants", "nl/*", "--from", "nl", "--delegated-grants", "flatten").RequireExitCode(t, 2)
+	f.requireGrantCounts("nl", map[string]int{"scanner": 1})
+}
