@@ -6,3 +6,4 @@
 - **Fix:** If a voter's history differs, no stale replica defines it. Without a leader the remedy still says that either history may be valid.
 - **Test:** `TestStatusCountsARestoredReplicaOnlyOnTheSameHistory`.
 - **Cost:** A second round of comparisons in that case.
+- **Still open:** A second review showed the reverse case, in which the voter is a returning lost node. No fix was attempted.

@@ -15,6 +15,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Recovery | Seen once each: a last copy with damaged state files, write-ahead log and rows kept 32 of 93 intact frames, and then reported `compaction_failed`; one with a damaged first row and genesis kept none; one with a damaged last row lost that record. |
 | Proofs | Seen once: `prove --output` overwrote the trust file. |
-| Recovery | If a damaged write-ahead log ends at or after the salvaged records that verify, `recover` does not compare their roots, and may prefer an overwritten entry. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
 | Outboxes | A rerun of a growing file queues its refused lines again, so a new grant could save an old release after a later hold. |

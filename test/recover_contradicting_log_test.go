@@ -1,40 +1,56 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestRecoverPrefersStoredRecordsToAContradictingUnappliedEntry(t *testing.T) {
+	checkRecoveryWithContradictingLog(t, 6)
+}
+
+func TestRecoverPrefersStoredRecordsToAContradictingLogOfEqualLength(t *testing.T) {
+	checkRecoveryWithContradictingLog(t, 1)
+}
+
+func checkRecoveryWithContradictingLog(t *testing.T, receiptCount int) {
 	t.Parallel()
 	cluster, backupDirectory := startClusterAfterLogErasure(t), t.TempDir()
 	survivor := cluster.Nodes[0]
 	logDirectory, logImage := filepath.Join(survivor.DataDirectory, "wal"), filepath.Join(t.TempDir(), "wal")
-	appendForReceipts(t, cluster, 1)
+	appendForReceipts(t, cluster, 5)
 	cluster.MustRun("", "backup", "nl/*", backupDirectory)
+	// The commit needs the survivor, so it logs the entry with an earlier commit index.
+	cluster.Nodes[1].Stop()
 	appendLoggedEvent(t, cluster, loggedKey)
-	stopLastReplicaAt(t, cluster, 3)
+	survivor.Kill()
 	testutil.RequireNoError(t, os.CopyFS(logImage, os.DirFS(logDirectory)))
 
 	// The image stands for a log that has lost the batch which replaced position 3.
-	wipeNodes(t, survivor)
+	wipeNodes(t, cluster.Nodes...)
 	cluster.MustRun("", "restore", "nl/*", backupDirectory, "--config", survivor.Command[slices.Index(survivor.Command, "--config")+1])
 	cluster.MustStart(cluster.Nodes...)
 	cluster.RecoverWithLoss("nl/*").RequireExitCode(t, 0)
-	receipts := appendForReceipts(t, cluster, 6)
-	stopLastReplicaAt(t, cluster, 8)
+	receipts := appendForReceipts(t, cluster, receiptCount)
+	lastPosition := receipts[receiptCount-1].Position
+	stopLastReplicaAt(t, cluster, lastPosition)
 	damageStateFiles(t, survivor)
-	corruptRow(t, survivor, 6)
+	corruptRow(t, survivor, 3) // The start would rebuild a final row, and resume from the store.
 	testutil.RequireNoError(t, os.RemoveAll(logDirectory))
 	testutil.RequireNoError(t, os.CopyFS(logDirectory, os.DirFS(logImage)))
 	cluster.MustStart(cluster.Nodes...)
 
-	waitForRecoverRefusal(t, cluster, "the contradicting entries of its write-ahead log", "nl/rtm")
-	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm", "--accept-loss-after", "nl/rtm=8"))
+	refusal := fmt.Sprint(waitForRecoverOutcome(t, cluster, "--accept-loss-after nl/rtm=", "nl/rtm"))
+	if !strings.Contains(refusal, fmt.Sprintf("verify up to %d and would replace the contradicting entries", lastPosition)) {
+		t.Fatalf("recover does not offer the stored records: %s", refusal)
+	}
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "changed during the recovery", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", lastPosition)))
 	requireResumedShardWithRegistryAt(t, cluster, 2)
 	records := cluster.ReadLog("nl/rtm")
 	for _, receipt := range receipts {

@@ -164,7 +164,7 @@ func (c *reportCollector) checkRecovery() (bestNode NodeID, err *entry.Error) {
 	return 0, nil
 }
 
-// BeginRestore gives up the log of review for records that end after it, and that state has verified.
+// BeginRestore gives up the log of review for records that end after it or have overwritten it, and that state has verified.
 // The caller installs the returned Snapshot and calls ReportSnapshot. It returns nil if the replica has
 // moved on since review. A nil review stands for a replica without a log.
 func (r *Replica) BeginRestore(review *RecoveryReview, state *verifier.Verifier) *Snapshot {
@@ -172,7 +172,7 @@ func (r *Replica) BeginRestore(review *RecoveryReview, state *verifier.Verifier)
 	own := r.buildReport()
 	extendsLog := !own.hasLog && state.GetPosition() > own.position
 	if review != nil {
-		extendsLog = own.getDataThrough(own.last).logVersion == review.plan.version && state.GetPosition() > review.EndPosition
+		extendsLog = own.getDataThrough(own.last).logVersion == review.plan.version && (review.IsOverwritten || state.GetPosition() > review.EndPosition)
 	}
 	if r.isClosed || r.leader != 0 || r.snapshot != nil || r.recovery != nil || !extendsLog {
 		return nil

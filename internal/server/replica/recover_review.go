@@ -68,11 +68,15 @@ func (c *reportCollector) buildRecoveryPlan() *RecoveryPlan {
 type RecoveryReview struct {
 	// EndPosition is the position of the last record that the plan's log produces.
 	EndPosition uint64
-	// EndRoot is the root of the tree at EndPosition.
-	EndRoot entry.Hash
-	plan    *RecoveryPlan
-	refusal *entry.Error
+	// IsOverwritten is set by a caller that has found committed records which contradict the log's unapplied entries.
+	IsOverwritten bool
+	log           *replayedLog
+	plan          *RecoveryPlan
+	refusal       *entry.Error
 }
+
+// ComputeRoot returns the root of the log's first size records. size must not exceed EndPosition.
+func (r *RecoveryReview) ComputeRoot(size uint64) (entry.Hash, error) { return r.log.computeRoot(size) }
 
 // ReviewRecovery applies the rest of plan's log, committed or not, and compares the result with
 // request.Heads and with the other nodes' records. So a must be a disposable copy of the replica's
@@ -95,7 +99,7 @@ func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, hi
 			}
 		}
 	}
-	return &RecoveryReview{EndPosition: a.point.Position, EndRoot: a.verifier.ComputeRoot(), plan: plan, refusal: plan.checkLog(log, &request)}, nil
+	return &RecoveryReview{EndPosition: a.point.Position, log: log, plan: plan, refusal: plan.checkLog(log, &request)}, nil
 }
 
 // CheckPrefix returns why the recovery would refuse a log of only the records of frontier, which history must hold.

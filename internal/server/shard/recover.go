@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -92,7 +91,7 @@ func (s *Runner) resumeSalvagedPrefix(ctx context.Context, request replica.Recov
 		if err != nil {
 			return err
 		}
-		if review, err = s.reviewPlan(result.plan, request); err != nil || review.EndPosition >= salvaged {
+		if review, err = s.reviewPlan(result.plan, request); err != nil {
 			return err
 		}
 	}
@@ -122,29 +121,30 @@ func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.Recover
 		s.failIfFatal(err)
 		s.logger.Warn("the peers did not repair all salvaged records", "error", err)
 	}
+	isReproduced := review != nil && review.EndPosition >= salvaged
 	state, err := s.store.VerifySalvagedPrefix(ctx)
-	if err != nil {
+	if err != nil && isReproduced {
+		s.logger.Warn("cannot compare the salvaged records with the write-ahead log", "error", err)
+		return nil, ctx.Err()
+	} else if err != nil {
 		return nil, entry.Errorf(entry.CodeNotLeader, "node %s cannot verify its damaged store of shard %s: %v", s.getNodeName(s.env.Self), s.name, err)
 	}
+	isPrefixUsed, conflict := state.GetPosition() > applied, ""
 	if review != nil {
-		applied = max(applied, review.EndPosition)
-	}
-	position, conflict := max(applied, state.GetPosition()), ""
-	if review != nil && position > applied {
-		applier, err := s.cloneApplier()
-		if err != nil {
-			return nil, err
+		if isPrefixUsed {
+			if isPrefixUsed, err = s.compareSalvagedPrefix(state, review); err != nil {
+				return nil, entry.Errorf(entry.CodeNotLeader, "node %s cannot compare its damaged store of shard %s with its write-ahead log: %v", s.getNodeName(s.env.Self), s.name, err)
+			}
 		}
-		hasApplied, appliedErr := s.hasSalvagedRoot(applier.GetVerifier().GetPosition(), applier.GetVerifier().ComputeRoot())
-		hasLogged, loggedErr := s.hasSalvagedRoot(review.EndPosition, review.EndRoot)
-		if err := cmp.Or(appliedErr, loggedErr); err != nil {
-			return nil, entry.Errorf(entry.CodeNotLeader, "node %s cannot compare its damaged store of shard %s with its write-ahead log: %v", s.getNodeName(s.env.Self), s.name, err)
-		}
-		if !hasApplied { // The salvaged records are those of a history that an earlier recovery abandoned.
-			position = applied
-		} else if !hasLogged { // Stored records were committed, while an unapplied entry may have been overwritten.
+		if applied = max(applied, review.EndPosition); review.IsOverwritten {
 			conflict = fmt.Sprintf(" and would replace the contradicting entries of its write-ahead log, which ends at %d", review.EndPosition)
+		} else if isReproduced {
+			return nil, nil
 		}
+	}
+	position := applied
+	if isPrefixUsed {
+		position = state.GetPosition()
 	}
 	isComplete := position == salvaged && conflict == "" && request.AcceptsLossAfterHeads &&
 		!slices.ContainsFunc(request.Heads, func(head proof.Head) bool { return head.Size > position })
@@ -152,23 +152,37 @@ func (s *Runner) findAcceptedPrefix(ctx context.Context, request replica.Recover
 		return nil, entry.Errorf(entry.CodeNotLeader, "the damaged store on node %s holds records up to position %d, which verify up to %d%s; "+
 			"if no other node or backup has more, copy that disk and accept the loss with --accept-loss-after %s=%d", s.getNodeName(s.env.Self), salvaged, position, conflict, s.name, position)
 	}
-	if position == applied {
+	if !isPrefixUsed {
 		return nil, nil
 	}
 	return state, nil
 }
 
-// hasSalvagedRoot reports whether the first size salvaged records have root.
-func (s *Runner) hasSalvagedRoot(size uint64, root entry.Hash) (hasRoot bool, err error) {
-	if size == 0 {
-		return true, nil
-	}
+// compareSalvagedPrefix sets review.IsOverwritten, and reports whether the salvaged records that state has verified supersede the Raft log.
+func (s *Runner) compareSalvagedPrefix(state *verifier.Verifier, review *replica.RecoveryReview) (supersedesLog bool, err error) {
 	err = s.store.ReadSalvagedRecords(func(records *storage.ShardStore) error {
-		salvagedRoot, err := storedHistory{records}.GetRoot(size)
-		hasRoot = salvagedRoot == root
+		hasEqualRoots := func(size uint64) (bool, error) {
+			if size == 0 {
+				return true, nil
+			}
+			logged, err := review.ComputeRoot(size)
+			if err != nil || size == state.GetPosition() {
+				return logged == state.ComputeRoot(), err
+			}
+			salvaged, err := storedHistory{records}.GetRoot(size)
+			return logged == salvaged, err
+		}
+		commonSize := min(state.GetPosition(), review.EndPosition)
+		// Records that contradict applied ones are those of a history that an earlier recovery abandoned.
+		if isEqual, err := hasEqualRoots(min(s.GetApplied().Position, commonSize)); err != nil || !isEqual {
+			return err
+		}
+		// Stored records were committed, while an unapplied entry may have been overwritten.
+		isEqual, err := hasEqualRoots(commonSize)
+		review.IsOverwritten, supersedesLog = !isEqual, !isEqual || state.GetPosition() > review.EndPosition
 		return err
 	})
-	return hasRoot, err
+	return supersedesLog, err
 }
 
 // checkRecoveryFromPrefix asks the peers, and returns why request would be refused with only the salvaged records that state has verified.
