@@ -25,6 +25,12 @@ func TestKilledNodeReplacesItsDamagedRegistryCopyFromItsOwnReplica(t *testing.T)
 	checkStartWithDamagedRegistryCopy(t, (*devcluster.Process).Kill)
 }
 
+func corruptRegistryCopy(t *testing.T, process *devcluster.Process, shard string) {
+	t.Helper()
+	paths := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "shards", "zz.registry-copy", "*", "*.records")))
+	testutil.RequireNoError(t, os.WriteFile(paths[0], bytes.Replace(testutil.Must(os.ReadFile(paths[0])), []byte(shard), []byte("nl/xxx"), 1), 0o600))
+}
+
 func checkStartWithDamagedRegistryCopy(t *testing.T, stopProcess func(*devcluster.Process)) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
@@ -32,8 +38,7 @@ func checkStartWithDamagedRegistryCopy(t *testing.T, stopProcess func(*devcluste
 	cluster.MustRun("", "node", "replace", "nl", "nl-1", "--with", successor.Name)
 	cluster.Nodes[0].Stop()
 	stopProcess(successor)
-	paths := testutil.Must(filepath.Glob(filepath.Join(successor.DataDirectory, "storage", "shards", "zz.registry-copy", "*", "*.records")))
-	testutil.RequireNoError(t, os.WriteFile(paths[0], bytes.Replace(testutil.Must(os.ReadFile(paths[0])), []byte("nl/rtm"), []byte("nl/xxx"), 1), 0o600))
+	corruptRegistryCopy(t, successor, "nl/rtm")
 
 	cluster.MustStart(successor)
 	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/rtm")
@@ -100,4 +105,23 @@ func TestNodeRunsWithTheFilesOfAnEarlierShardOfTheSameName(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(directory, filepath.Join(cluster.Directory, "earlier-shard")))
 	cluster.MustRun("", "status", "--wait")
 	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/vli")
+}
+
+func TestLostShardProblemClearsOnceTheRegistryCopyCatchesUp(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4})
+	replicas, others := partitionNodes(t, cluster, "nl/_registry")
+	laggingReplica, copyHolder := replicas[0], others[0]
+	laggingReplica.Stop()
+	cluster.MustRun("", "shard", "create", "nl/vli", "--nodes", replicas[1].Name+","+replicas[2].Name+","+copyHolder.Name)
+	cluster.MustRun(harness.FormatEvents("logged-key", 1), "append", "nl/vli")
+	harness.WaitUntil(t, "the write-ahead log has the event", func() bool { return len(findWriteAheadFiles(copyHolder, "logged-key")) > 0 })
+	for _, process := range cluster.Nodes {
+		process.Kill()
+	}
+	corruptRegistryCopy(t, copyHolder, "nl/vli")
+	cluster.MustStart(laggingReplica, copyHolder)
+	harness.WaitUntil(t, "the node reports log_erasure_overdue", func() bool { return strings.Contains(copyHolder.ReadLogTail(), "log_erasure_overdue") })
+	cluster.MustStart(replicas[1:]...)
+	cluster.MustRun("", "status", "--wait")
 }

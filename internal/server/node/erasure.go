@@ -16,7 +16,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // runLogErasure wipes the write-ahead log by age. Besides erased events, it holds rejected and
@@ -29,9 +28,17 @@ func (n *Node) runLogErasure(ctx context.Context) error {
 	abandoned.Go(func() { n.runAbandonedErasure(ctx) })
 	interval := n.env.ErasureDeadline / compaction.CyclesPerDeadline
 	// The log may be as old as the time for which the node was down, so the first wipe comes early.
-	for delay := min(interval, 10*time.Second); ; delay = interval {
-		if !wait.Sleep(ctx, delay) {
+	wipeTimer := time.NewTimer(min(interval, 10*time.Second))
+	defer wipeTimer.Stop()
+	var registryReplaced <-chan struct{}
+	for {
+		select {
+		case <-ctx.Done():
 			return nil
+		case <-registryReplaced:
+			registryReplaced = n.updateLogErasureProblem()
+			continue
+		case <-wipeTimer.C:
 		}
 		overdue := time.AfterFunc(n.env.ErasureDeadline-interval, func() {
 			n.health.recordProblem(n.logger, problemLogErasureOverdue, fmt.Errorf("the write-ahead log was not wiped within %s", n.env.ErasureDeadline))
@@ -41,8 +48,21 @@ func (n *Node) runLogErasure(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("wipe the write-ahead log: %w", err)
 		}
-		n.health.recordProblem(n.logger, problemLogErasureOverdue, errors.Join(n.checkDiscardedLog(), n.checkUnopenedGroups()))
+		registryReplaced = n.updateLogErasureProblem()
+		wipeTimer.Reset(interval)
 	}
+}
+
+// updateLogErasureProblem records whether entries outlasted the last wipe. If so, it returns a channel that the
+// next registry version closes, because a lagging copy makes a shard seem lost. Otherwise it returns nil.
+func (n *Node) updateLogErasureProblem() <-chan struct{} {
+	replaced := n.registry.GetVersion().Replaced
+	err := errors.Join(n.checkDiscardedLog(), n.checkUnopenedGroups())
+	n.health.recordProblem(n.logger, problemLogErasureOverdue, err)
+	if err == nil {
+		return nil
+	}
+	return replaced
 }
 
 // compactCopies is shard.Environment.CompactCopies.
