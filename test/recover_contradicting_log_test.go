@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
 func TestRecoverPrefersStoredRecordsToAContradictingUnappliedEntry(t *testing.T) {
@@ -21,6 +22,32 @@ func TestRecoverPrefersStoredRecordsToAContradictingLogOfEqualLength(t *testing.
 
 func checkRecoveryWithContradictingLog(t *testing.T, receiptCount int) {
 	t.Parallel()
+	cluster, receipts := buildContradictingLog(t, harness.FormatEvents("key", receiptCount))
+	lastPosition := receipts[receiptCount-1].Position
+	cluster.MustStart(cluster.Nodes...)
+	refusal := fmt.Sprint(waitForRecoverOutcome(t, cluster, "--accept-loss-after nl/rtm=", "nl/rtm"))
+	if !strings.Contains(refusal, fmt.Sprintf("verify up to %d and would replace the contradicting entries", lastPosition)) {
+		t.Fatalf("recover does not offer the stored records: %s", refusal)
+	}
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "changed during the recovery", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", lastPosition)))
+	requireResumedShardWithRegistryAt(t, cluster, 2)
+	testutil.RequireNoError(t, checkChainHashes(cluster, receipts))
+}
+
+func TestRecoverDoesNotReplaceADamagedRecordByAnUnappliedEntry(t *testing.T) {
+	t.Parallel()
+	cluster, receipts := buildContradictingLog(t, strings.TrimSpace(damagedEvent)+"\n"+harness.FormatEvents("key", 5))
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=7", "nl/rtm")
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "changed during the recovery", "nl/rtm", "--accept-loss-after", "nl/rtm=7"))
+	requireResumedShardWithRegistryAt(t, cluster, 2)
+	testutil.ExpectFailure(t, "position 7 has chain hash", checkChainHashes(cluster, receipts[:1]))
+}
+
+// buildContradictingLog returns a stopped cluster whose first node has the last copy. Its damaged store
+// has input from position 7 on, and its write-ahead log has another, unapplied entry for that position.
+func buildContradictingLog(t *testing.T, input string) (*harness.Cluster, []harness.ResultLine) {
 	cluster, backupDirectory := startClusterAfterLogErasure(t), t.TempDir()
 	survivor := cluster.Nodes[0]
 	logDirectory, logImage := filepath.Join(survivor.DataDirectory, "wal"), filepath.Join(t.TempDir(), "wal")
@@ -32,30 +59,26 @@ func checkRecoveryWithContradictingLog(t *testing.T, receiptCount int) {
 	survivor.Kill()
 	testutil.RequireNoError(t, os.CopyFS(logImage, os.DirFS(logDirectory)))
 
-	// The image stands for a log that has lost the batch which replaced position 3.
+	// The image stands for a log that has lost the batch which replaced position 7.
 	wipeNodes(t, cluster.Nodes...)
 	cluster.MustRun("", "restore", "nl/*", backupDirectory, "--config", survivor.Command[slices.Index(survivor.Command, "--config")+1])
 	cluster.MustStart(cluster.Nodes...)
 	cluster.RecoverWithLoss("nl/*").RequireExitCode(t, 0)
-	receipts := appendForReceipts(t, cluster, receiptCount)
-	lastPosition := receipts[receiptCount-1].Position
-	stopLastReplicaAt(t, cluster, lastPosition)
+	receipts := harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(input, "append", "nl/rtm"))
+	stopLastReplicaAt(t, cluster, receipts[len(receipts)-1].Position)
 	damageStateFiles(t, survivor)
 	corruptRow(t, survivor, 3) // The start would rebuild a final row, and resume from the store.
 	testutil.RequireNoError(t, os.RemoveAll(logDirectory))
 	testutil.RequireNoError(t, os.CopyFS(logDirectory, os.DirFS(logImage)))
-	cluster.MustStart(cluster.Nodes...)
+	return cluster, receipts
+}
 
-	refusal := fmt.Sprint(waitForRecoverOutcome(t, cluster, "--accept-loss-after nl/rtm=", "nl/rtm"))
-	if !strings.Contains(refusal, fmt.Sprintf("verify up to %d and would replace the contradicting entries", lastPosition)) {
-		t.Fatalf("recover does not offer the stored records: %s", refusal)
-	}
-	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "changed during the recovery", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", lastPosition)))
-	requireResumedShardWithRegistryAt(t, cluster, 2)
+func checkChainHashes(cluster *harness.Cluster, receipts []harness.ResultLine) error {
 	records := cluster.ReadLog("nl/rtm")
 	for _, receipt := range receipts {
 		if actual := records[receipt.Position-1].ChainHash; actual != receipt.ChainHash {
-			t.Errorf("position %d has chain hash %s, expected %s", receipt.Position, actual, receipt.ChainHash)
+			return fmt.Errorf("position %d has chain hash %s, expected %s", receipt.Position, actual, receipt.ChainHash)
 		}
 	}
+	return nil
 }
