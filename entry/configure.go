@@ -17,7 +17,8 @@ type Configure struct {
 }
 
 // Change is a value of one of these types: PutNode, RemoveNode, AddCA, RemoveCA, PutWitness,
-// RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet, ExtendReplicaSet, EndorseRegistry.
+// RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet, ExtendReplicaSet, EndorseRegistry,
+// SetFeatureLevel.
 type Change interface{ fields }
 
 // Node describes one node of a country.
@@ -115,6 +116,7 @@ const (
 	changeEndReplicaSet
 	changeExtendReplicaSet
 	changeEndorseRegistry
+	changeSetFeatureLevel
 )
 
 const maxNetworks = 1000
@@ -178,6 +180,8 @@ func readChange(reader *codec.Reader) Change {
 		reader.ReadInto(change.Root[:])
 		change.Head = append(change.Head, reader.ReadBytes()...)
 		return change
+	case changeSetFeatureLevel:
+		return SetFeatureLevel{Level: FeatureLevel(reader.ReadUint8())}
 	default:
 		reader.Fail("unknown registry change type %d", changeType)
 		return nil

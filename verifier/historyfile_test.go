@@ -56,7 +56,7 @@ type historyFixture struct {
 }
 
 func newHistoryFixture(t *testing.T) *historyFixture {
-	log := logtest.NewLog(t)
+	log := logtest.NewCountryAtLevel(t, entry.FeatureLevelInitial, "nl").CreateShard("nl/rtm")
 	scanner := log.AddWriter("scanner", entry.PermissionAppend)
 	shared := scanner.AppendEvents(scanner.NewEvent("loaded", "A", "kept"), scanner.NewEvent("loaded", "B", "other"), scanner.NewEvent("inspected", "A", "erased"))
 	rotation := log.Admin.Rotate(scanner, logtest.NewSigner("rotated"))

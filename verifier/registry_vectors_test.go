@@ -71,7 +71,7 @@ func (b *registryBuilder) appendUnchecked(changes ...entry.Change) {
 
 func buildRegistryVectors(t *testing.T) (file registryVectorFile) {
 	newBuilder := func() *registryBuilder {
-		country := logtest.NewCountry(t, "nl")
+		country := logtest.NewCountryAtLevel(t, entry.FeatureLevelInitial, "nl")
 		return &registryBuilder{country, country.NodeSigners[:2], []entry.Hash{}}
 	}
 	addVector := func(description string, isValid bool, build func(*registryBuilder)) {

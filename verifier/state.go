@@ -24,9 +24,10 @@ func (v *Verifier) EncodeState() []byte {
 	buffer = binary.AppendUvarint(buffer, v.lastCheckpointPosition)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(v.pendingSince))
 	buffer = v.authority.AppendEncoding(buffer)
-	return codec.AppendList(buffer, v.registryRecords, func(buffer []byte, record entry.Record) []byte {
+	buffer = codec.AppendList(buffer, v.registryRecords, func(buffer []byte, record entry.Record) []byte {
 		return codec.AppendBytes(binary.AppendUvarint(buffer, record.Position), record.Data)
 	})
+	return v.appendStateSections(buffer)
 }
 
 // Restore decodes the result of EncodeState. It checks only the structure: for a state from
@@ -50,6 +51,7 @@ func Restore(state []byte) (*Verifier, error) {
 	v.pendingSince = reader.ReadInt64()
 	v.authority = authority.ReadState(&reader, v.GetPosition())
 	v.registryRecords = codec.ReadList(&reader, codec.NoLimit, v.readRegistryRecord)
+	v.readStateSections(&reader)
 	if err := reader.Finish(); err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidState, "verifier state does not decode: %v", err)
 	}

@@ -26,7 +26,7 @@ func newConfigureEntry(changes ...entry.Change) entry.Entry {
 
 // buildVectorLog returns a shard, and through it a registry, with every kind, change and verdict.
 func buildVectorLog(t *testing.T) *logtest.Log {
-	log := logtest.NewLog(t)
+	log := logtest.NewCountryAtLevel(t, entry.FeatureLevelInitial, "nl").CreateShard("nl/rtm")
 	expiry := log.GetClock() + time.Hour.Microseconds()
 	terminal := log.Admin.Delegate(entry.Grant{
 		Subject: "Terminal Müller", Permissions: entry.PermissionAppend | entry.PermissionGrant | entry.PermissionErase,

@@ -145,6 +145,8 @@ func (s *State) applyChange(change entry.Change) error {
 		return s.extendReplicaSet(change)
 	case entry.EndorseRegistry:
 		return s.applyEndorsement(change)
+	case entry.SetFeatureLevel:
+		return s.setFeatureLevel(change.Level)
 	default:
 		return fmt.Errorf("type %T is not a registry change", change)
 	}

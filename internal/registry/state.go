@@ -76,6 +76,7 @@ type State struct {
 	certificates [][]byte
 	witnesses    map[string]entry.Witness
 	networks     []netip.Prefix
+	featureLevel entry.FeatureLevel
 	// endorsements start with that of the genesis.
 	endorsements []endorsement
 }

@@ -28,6 +28,7 @@ export type Change =
   | { type: "setNetworks"; networks: { address: Buffer; prefixLength: number }[] }
   | { type: "createShard"; genesis: Buffer; nodes: number[] }
   | { type: "endorseRegistry"; root: Buffer; head: Buffer }
+  | { type: "setFeatureLevel"; level: number }
   | { type: "addReplicaSet"; shard: string; nodes: number[]; start: bigint }
   | { type: "endReplicaSet"; shard: string; index: number; end: bigint }
   | { type: "extendReplicaSet"; shard: string; index: number; start: bigint };
@@ -103,6 +104,8 @@ export function decodeChange(decoder: Decoder): Change {
     }
     case 12:
       return { type: "endorseRegistry", root: decoder.readFixed(HASH_SIZE), head: decoder.readBytes() };
+    case 13:
+      return { type: "setFeatureLevel", level: decoder.readUint8() };
     default:
       throw new ChainlogError("malformed_entry", `unknown change type ${type}`);
   }

@@ -49,6 +49,8 @@ const getOpenSets = (shard: Shard) => shard.replicaSets.filter((set) => set.end 
 export class Registry {
   /** The first is that of the genesis. */
   endorsements: readonly Endorsement[] = [];
+  /** Selects the entry kinds, messages and refusals that the country uses. */
+  featureLevel = 1;
   private nodes = new Map<number, RegisteredNode>();
   private removedNodeNumbers = new Set<number>();
   private certificates = new Map<string, Buffer>();
@@ -116,6 +118,7 @@ export class Registry {
     registry.witnessesByName = new Map(this.witnessesByName);
     registry.shards = new Map(this.shards);
     registry.endorsements = this.endorsements;
+    registry.featureLevel = this.featureLevel;
     const createdShards: Genesis[] = [];
     for (const change of changes) {
       if (change.type === "createShard") createdShards.push(registry.createShard(change.genesis, change.nodes));
@@ -154,6 +157,10 @@ export class Registry {
         break;
       case "setNetworks":
         break; // Always valid, and enforced only by nodes.
+      case "setFeatureLevel":
+        ensureValid(change.level > this.featureLevel, `feature level ${change.level} is not above the current level`);
+        this.featureLevel = change.level;
+        break;
       case "addReplicaSet":
         this.addReplicaSet(change.shard, change.nodes, change.start);
         break;

@@ -18,6 +18,7 @@ import {
 } from "./encoding.js";
 import { Frontier } from "./merkle.js";
 import { decodeShardName } from "./names.js";
+import { decodeSections, encodeSections } from "./sections.js";
 
 const STATE_VERSION = 1;
 
@@ -138,6 +139,7 @@ export function encodeState(state: State): Buffer {
     encodeList(
       state.registryEntries.map((item) => Buffer.concat([encodeVarint(item.position), encodeBytes(item.data)])),
     ),
+    encodeSections(state),
   ]);
 }
 
@@ -157,6 +159,7 @@ export function decodeState(data: Buffer): State {
     grants: new Map(decoder.readList(() => decodeGrantWithStreams(decoder))),
     registryEntries: decoder.readList(() => ({ position: decoder.readVarint(), data: decoder.readBytes() })),
   };
+  decodeSections(state, decoder);
   decoder.ensure(encodeState(state).equals(data), "non-canonical encoding");
   return state;
 }

@@ -19,11 +19,13 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 	}
 	prepared := verifier.Prepare(q.shardID, data)
 	var failed []*attempt
-	valid, timestamp := attempts[:0], q.shard.GetLatestTime()
+	valid, timestamp, featureLevel := attempts[:0], q.shard.GetLatestTime(), q.shard.GetFeatureLevel()
 	q.shard.UseVerifier(func(state *verifier.Verifier) {
 		for i, pending := range attempts {
 			result := &pending.result
 			if result.Prepared, result.Err = &prepared[i], prepared[i].CheckSubmission(); result.Err != nil {
+				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
+			} else if result.Err = checkFeatureLevel(&result.Prepared.Entry, featureLevel); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if pending.condition != nil && len(result.Prepared.Entry.Events) == 0 {
 				pending.outcome, result.Err, failed = api.Outcome_OUTCOME_REFUSED, errConditionWithoutEvents, append(failed, pending)

@@ -66,6 +66,8 @@ func (s *fakeShard) ConfirmTimestamp(context.Context) (int64, error) {
 	return s.state.GetTimestamp(), nil
 }
 
+func (*fakeShard) GetFeatureLevel() entry.FeatureLevel { return entry.LatestFeatureLevel }
+
 func (*fakeShard) GetLatestTime() int64 { return time.Now().UnixMicro() }
 
 func (*fakeShard) GetLeaderHint() *api.LeaderHint { return &api.LeaderHint{Node: "nl-2"} }

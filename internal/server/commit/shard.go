@@ -31,6 +31,8 @@ type Target interface {
 	// GetLatestTime returns the earliest time that the clocks of a majority of the replicas have not passed,
 	// or math.MaxInt64 if fewer clocks are known.
 	GetLatestTime() int64
+	// GetFeatureLevel returns the country's level in this node's copy of the registry.
+	GetFeatureLevel() entry.FeatureLevel
 	// Submit hands entries to the replica without blocking. Each tag must come back exactly once
 	// through Queue.CompleteBatch or Queue.Complete.
 	Submit(submissions []replica.Submission)

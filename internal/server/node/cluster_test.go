@@ -100,7 +100,7 @@ func startCluster(t *testing.T, nodeCount int, configure func(*Config)) *cluster
 		node := c.createNode()
 		changes, numbers = append(changes, entry.PutNode{Node: node.Node}), append(numbers, node.Number)
 	}
-	changes = append(changes, entry.AddReplicaSet{Shard: "nl/_registry", Nodes: numbers, StartPosition: 1},
+	changes = append(changes, entry.SetFeatureLevel{Level: entry.LatestFeatureLevel}, entry.AddReplicaSet{Shard: "nl/_registry", Nodes: numbers, StartPosition: 1},
 		entry.CreateShard{Genesis: c.buildGenesis(testShard, nil), Nodes: numbers})
 	c.genesis = c.buildGenesis("nl/_registry", changes)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(c.directory, "genesis"), c.genesis, 0o600))

@@ -137,3 +137,7 @@ func (h storedHistory) GetRecord(position uint64) (entry.Record, entry.Hash, err
 	chainHash, err := h.GetChainHash(position)
 	return record, chainHash, err
 }
+
+func (t *commitTarget) GetFeatureLevel() entry.FeatureLevel {
+	return t.env.GetRegistry().GetFeatureLevel()
+}

@@ -40,6 +40,12 @@ type Country struct {
 // addresses if none is given.
 func NewCountry(t testutil.TB, code string, addresses ...string) *Country {
 	t.Helper()
+	return NewCountryAtLevel(t, entry.LatestFeatureLevel, code, addresses...)
+}
+
+// NewCountryAtLevel is NewCountry with the given feature level in place of the latest.
+func NewCountryAtLevel(t testutil.TB, level entry.FeatureLevel, code string, addresses ...string) *Country {
+	t.Helper()
 	if len(addresses) == 0 {
 		addresses = []string{"node1.invalid:7400", "node2.invalid:7400", "node3.invalid:7400"}
 	}
@@ -51,6 +57,9 @@ func NewCountry(t testutil.TB, code string, addresses ...string) *Country {
 	}
 	country.Roots = entry.NewRoots(2, rootKeys...)
 	var changes []entry.Change
+	if level > entry.FeatureLevelInitial {
+		changes = append(changes, entry.SetFeatureLevel{Level: level})
+	}
 	for i, address := range addresses {
 		node, signer := NewNode(code, uint16(i+1), address)
 		country.NodeSigners, country.nodeNumbers = append(country.NodeSigners, signer), append(country.nodeNumbers, node.Number)

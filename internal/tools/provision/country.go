@@ -120,7 +120,7 @@ func isMissing(path string) bool {
 
 // buildRegistryGenesis returns the signed genesis, which the registry's own rules have accepted.
 func (country *Country) buildRegistryGenesis(options CountryOptions, shards []entry.ShardName, ca *CA, administrator *entry.Signer) ([]byte, error) {
-	changes := []entry.Change{entry.AddCA{Certificate: ca.Certificate.Raw}}
+	changes := []entry.Change{entry.SetFeatureLevel{Level: entry.LatestFeatureLevel}, entry.AddCA{Certificate: ca.Certificate.Raw}}
 	for _, node := range country.Nodes {
 		changes = append(changes, entry.PutNode{Node: node})
 	}

@@ -1,0 +1,45 @@
+package entry
+
+// FeatureLevel selects the entry kinds, messages and refusals that a country uses. Its registry records it.
+// A level is a rule of admission, and no part of a verdict.
+type FeatureLevel uint8
+
+// The feature levels.
+const (
+	// FeatureLevelInitial is the level of a registry without a SetFeatureLevel.
+	FeatureLevelInitial FeatureLevel = iota + 1
+	// FeatureLevelRecordedFacts adds ordered splits, country-wide revocations, recovery epochs and canonical keys.
+	FeatureLevelRecordedFacts
+
+	// LatestFeatureLevel is the highest level that this program supports.
+	LatestFeatureLevel = FeatureLevelRecordedFacts
+)
+
+// SetFeatureLevel raises the country's feature level.
+type SetFeatureLevel struct{ Level FeatureLevel }
+
+func (c SetFeatureLevel) appendEncoding(buffer []byte) []byte {
+	return append(buffer, changeSetFeatureLevel, byte(c.Level))
+}
+
+func (SetFeatureLevel) validate() error { return nil }
+
+// GetFeatureLevel returns the lowest level at which nodes admit the kind.
+func (k Kind) GetFeatureLevel() FeatureLevel {
+	if k > KindConfigure {
+		return FeatureLevelRecordedFacts
+	}
+	return FeatureLevelInitial
+}
+
+// GetFeatureLevel returns the lowest level at which nodes admit the entry's kind and its registry changes.
+func (e *Entry) GetFeatureLevel() FeatureLevel {
+	if e.Kind == KindConfigure {
+		for _, change := range e.Configure.Changes {
+			if changeType := change.appendEncoding(nil)[0]; changeType > changeSetFeatureLevel {
+				return FeatureLevelRecordedFacts
+			}
+		}
+	}
+	return e.Kind.GetFeatureLevel()
+}

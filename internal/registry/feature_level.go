@@ -1,0 +1,29 @@
+package registry
+
+import (
+	"fmt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// GetFeatureLevel returns the country's feature level. It can exceed entry.LatestFeatureLevel.
+func (s *State) GetFeatureLevel() entry.FeatureLevel {
+	return max(s.featureLevel, entry.FeatureLevelInitial)
+}
+
+// RequireFeatureLevel returns CodeUnsupportedVersion if the country is below level. operation names what needs it.
+func (s *State) RequireFeatureLevel(level entry.FeatureLevel, operation string) error {
+	if s.GetFeatureLevel() >= level {
+		return nil
+	}
+	return entry.Errorf(entry.CodeUnsupportedVersion, "%s needs feature level %d, and country %s is at level %d; run 'chainlog upgrade finalize %[3]s'",
+		operation, level, s.GetCountry(), s.GetFeatureLevel())
+}
+
+func (s *State) setFeatureLevel(level entry.FeatureLevel) error {
+	if level <= s.GetFeatureLevel() {
+		return fmt.Errorf("feature level %d is not above the current level %d", level, s.GetFeatureLevel())
+	}
+	s.featureLevel = level
+	return nil
+}
