@@ -91,15 +91,12 @@ func (g *GrantCache) loadGrants(ctx context.Context, c *Client, shard entry.Shar
 	}
 	subjects, issuers := make([]string, len(records)), make([]uint64, len(records))
 	for i, record := range records {
-		switch kind := record.Entry.Kind; {
-		case kind == entry.KindGenesis && record.Entry.Grant < record.Position:
-			subjects[i] = record.Entry.Genesis.Creator.Subject
-		case kind == entry.KindGrant && record.Entry.Grant < record.Position:
-			subjects[i] = record.Entry.NewGrant.Subject
-		default:
-			return entry.Errorf(entry.CodeChainMismatch, "position %d is named as a grant, but it holds a %s entry under grant %d", record.Position, kind, record.Entry.Grant)
+		issuance := record.Entry.GetAuthorityEntry()
+		created := issuance.GetCreatedGrant()
+		if created == nil || issuance.Grant >= record.Position {
+			return entry.Errorf(entry.CodeChainMismatch, "position %d is named as a grant, but it holds a %s entry under grant %d", record.Position, issuance.Kind, issuance.Grant)
 		}
-		issuers[i] = record.Entry.Grant
+		subjects[i], issuers[i] = created.Subject, issuance.Grant
 	}
 	if err := g.loadGrants(ctx, c, shard, issuers); err != nil {
 		return err

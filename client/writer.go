@@ -160,8 +160,8 @@ func (w *Writer) Close() {
 func newPendingEntry(content entry.Entry) *pendingEntry {
 	content.Signatures = nil
 	err := content.ValidateFields()
-	if err == nil && (content.HasStubs() || content.Kind == entry.KindGenesis || content.Kind == entry.KindCheckpoint) {
-		err = entry.Errorf(entry.CodeNotSubmittable, "a stub, a genesis or a checkpoint cannot be appended")
+	if err == nil && (content.HasStubs() || !content.Kind.NeedsGrant()) {
+		err = entry.Errorf(entry.CodeNotSubmittable, "a stub, a genesis or an entry that replicas derive cannot be appended")
 	}
 	if err != nil {
 		return &pendingEntry{result: newFailedResult(entry.AsError(err), false)}

@@ -146,6 +146,9 @@ type Genesis struct {
 	Creator Grant
 	// Changes are a registry's initial configuration. Other shards have none.
 	Changes []Change
+	// Predecessor is the ID of the country's shard if this is a port that inherits its authority, or else zero.
+	// The inherited grants and root keys then replace Creator and Roots, which authorize no entry.
+	Predecessor Hash
 }
 
 // BuildGenesis returns the encoded genesis entry signed by creator, and the shard's ID. It sets
@@ -166,7 +169,11 @@ func BuildGenesis(genesis Genesis, creator *Signer) (data []byte, shardID Hash, 
 
 func (g *Genesis) appendEncoding(buffer []byte) []byte {
 	buffer = append(codec.AppendBytes(buffer, g.Name), g.Nonce[:]...)
-	return appendChanges(g.Creator.appendEncoding(g.Roots.appendEncoding(buffer)), g.Changes)
+	changes := g.Changes
+	if g.Predecessor != (Hash{}) {
+		changes = []Change{setPredecessor{g.Predecessor}}
+	}
+	return appendChanges(g.Creator.appendEncoding(g.Roots.appendEncoding(buffer)), changes)
 }
 
 func readGenesis(reader *codec.Reader) *Genesis {
@@ -174,11 +181,18 @@ func readGenesis(reader *codec.Reader) *Genesis {
 	reader.ReadInto(genesis.Nonce[:])
 	genesis.Roots = readRoots(reader)
 	genesis.Creator = readGrant(reader)
-	genesis.Changes = readChanges(reader)
+	if genesis.Changes = readChanges(reader); len(genesis.Changes) == 1 {
+		if change, _ := genesis.Changes[0].(setPredecessor); change.shardID != (Hash{}) {
+			genesis.Predecessor, genesis.Changes = change.shardID, nil
+		}
+	}
 	return genesis
 }
 
 func (g *Genesis) validate() error {
+	if g.Predecessor != (Hash{}) && !g.Name.IsPort() {
+		return newMalformedError("genesis of %.80q has a predecessor but is not a port", g.Name)
+	}
 	if !g.Name.IsRegistry() && len(g.Changes) > 0 {
 		return newMalformedError("genesis of %.80q has registry changes but is not a registry", g.Name)
 	}

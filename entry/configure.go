@@ -182,6 +182,8 @@ func readChange(reader *codec.Reader) Change {
 		return change
 	case changeSetFeatureLevel:
 		return SetFeatureLevel{Level: FeatureLevel(reader.ReadUint8())}
+	case changeSetPredecessor:
+		return setPredecessor{readHash(reader)}
 	default:
 		reader.Fail("unknown registry change type %d", changeType)
 		return nil

@@ -97,6 +97,10 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 		e.Checkpoint = readCheckpoint(&reader)
 	case KindConfigure:
 		e.Configure = &Configure{Changes: readChanges(&reader)}
+	case KindSplit:
+		e.Split = readSplit(&reader)
+	case KindInherit:
+		e.Inherit = readInherit(&reader)
 	default:
 		reader.Fail("unknown kind %d", uint8(e.Kind))
 	}

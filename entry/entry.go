@@ -52,12 +52,15 @@ const (
 	KindAttest
 	KindCheckpoint
 	KindConfigure
+	KindSplit
+	KindInherit
 )
 
 var kindNames = [...]string{
 	KindEvents: "events", KindGenesis: "genesis", KindGrant: "grant", KindRevoke: "revoke",
 	KindRotate: "rotate", KindTombstone: "tombstone", KindAttest: "attest",
 	KindCheckpoint: "checkpoint", KindConfigure: "configure",
+	KindSplit: "split", KindInherit: "inherit",
 }
 
 // String returns the kind's name. The zero Kind, that of an undecodable entry, is "malformed".
@@ -71,11 +74,17 @@ func (k Kind) String() string {
 	return fmt.Sprintf("kind(%d)", uint8(k))
 }
 
+// IsDerived reports whether replicas derive entries of the kind, which nobody signs or submits.
+func (k Kind) IsDerived() bool { return k == KindCheckpoint || k == KindInherit }
+
+// NeedsGrant reports whether a grant, or the root keys, must authorize entries of the kind.
+func (k Kind) NeedsGrant() bool { return k != KindGenesis && !k.IsDerived() }
+
 // MarshalText implements encoding.TextMarshaler.
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
-// Entry is one signed append. Exactly the field that Kind selects is set. A genesis and a
-// checkpoint have zero in Grant, Stream, Sequence, Session and Continues.
+// Entry is one signed append. Exactly the field that Kind selects is set. A kind that needs
+// no grant has zero in Grant, Stream, Sequence, Session and Continues.
 type Entry struct {
 	Kind Kind
 	// Grant is the position of the authorizing grant, or RootGrant.
@@ -99,8 +108,10 @@ type Entry struct {
 	Attest     *Attest
 	Checkpoint *Checkpoint
 	Configure  *Configure
+	Split      *Split
+	Inherit    *Inherit
 
-	// Signatures are in ascending order of key: none on a checkpoint, one or more under
+	// Signatures are in ascending order of key: none on a derived kind, one or more under
 	// RootGrant, and otherwise exactly one.
 	Signatures []Signature
 }
@@ -166,6 +177,10 @@ func (e *Entry) getFields() fields {
 		return e.Checkpoint
 	case e.Kind == KindConfigure && e.Configure != nil:
 		return e.Configure
+	case e.Kind == KindSplit && e.Split != nil:
+		return e.Split
+	case e.Kind == KindInherit && e.Inherit != nil:
+		return e.Inherit
 	}
 	return nil
 }

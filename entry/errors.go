@@ -30,6 +30,7 @@ const (
 	CodeInvalidKey           Code = "invalid_key"           // a public key is non-canonical, not a point or of small order
 	CodeInvalidTarget        Code = "invalid_target"        // the grant or checkpoint that the entry refers to is not usable
 	CodeLimitExceeded        Code = "limit_exceeded"        // too many grants, rotations or other resources
+	CodeInvalidInheritance   Code = "invalid_inheritance"   // the inherit entry does not continue a pending port's import
 	CodeInvalidConfiguration Code = "invalid_configuration" // a registry change or a configuration file is not valid
 )
 

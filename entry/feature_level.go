@@ -36,7 +36,7 @@ func (k Kind) GetFeatureLevel() FeatureLevel {
 func (e *Entry) GetFeatureLevel() FeatureLevel {
 	if e.Kind == KindConfigure {
 		for _, change := range e.Configure.Changes {
-			if changeType := change.appendEncoding(nil)[0]; changeType > changeSetFeatureLevel {
+			if changeType := change.appendEncoding(nil)[0]; changeType > changeSetFeatureLevel || createsInheritingPort(change) {
 				return FeatureLevelRecordedFacts
 			}
 		}

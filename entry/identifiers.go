@@ -104,3 +104,6 @@ func (n ShardName) GetCountry() string {
 
 // IsRegistry reports whether n names a country's registry.
 func (n ShardName) IsRegistry() bool { return strings.HasSuffix(string(n), registrySuffix) }
+
+// IsPort reports whether n names a port: neither a country's shard nor its registry.
+func (n ShardName) IsPort() bool { return string(n) != n.GetCountry() && !n.IsRegistry() }

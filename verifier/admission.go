@@ -19,7 +19,7 @@ const (
 // state has no room for the entry, or nil. The entry has passed Prepared.CheckSubmission.
 func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Error {
 	e := &prepared.Entry
-	if e.Kind == entry.KindGenesis || v.GetPosition() == 0 {
+	if e.Kind == entry.KindGenesis || v.GetPosition() == 0 || v.inheritance.IsPending {
 		return v.Check(prepared, timestamp)
 	}
 	grant, err := v.authority.Authenticate(e, timestamp)

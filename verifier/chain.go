@@ -92,12 +92,7 @@ func (c *Chain) CheckHead(head proof.Head, consistencyPath []entry.Hash) error {
 }
 
 // ProvedRecord is a record with the proof that ties it to a head.
-type ProvedRecord struct {
-	entry.Record
-	// PreviousChainHash is the chain hash at the position before, or the shard ID at position 1.
-	PreviousChainHash entry.Hash   `json:"previous_chain_hash"`
-	InclusionPath     []entry.Hash `json:"inclusion_path"`
-}
+type ProvedRecord entry.IncludedRecord
 
 // CheckInclusion checks that the record, prepared from r.Data, is at its position in head's tree,
 // and returns its chain hash. It ignores prepared.Err.

@@ -8,7 +8,8 @@ import (
 )
 
 // A checkpoint is due after this many entries, or this long after the first event or tombstone
-// that no checkpoint covers. Validity does not depend on either: a checkpoint may come at any time.
+// that no checkpoint covers. It is also due at once after a split. Validity
+// depends on none of these: a checkpoint may come at any time.
 const (
 	CheckpointEntryCount = 1 << 20
 	CheckpointInterval   = 10 * time.Minute
@@ -46,6 +47,7 @@ func (v *Verifier) BuildCheckpoint() *Prepared {
 // IsCheckpointDue reports whether replicas should append a checkpoint at timestamp.
 func (v *Verifier) IsCheckpointDue(timestamp int64) bool {
 	return v.GetPosition()-v.lastCheckpointPosition >= CheckpointEntryCount ||
+		v.splits.getLastPosition() > v.lastCheckpointPosition ||
 		(v.pendingSince != 0 && timestamp-v.pendingSince >= CheckpointInterval.Microseconds())
 }
 

@@ -185,6 +185,9 @@ func decodeAll(shardID entry.Hash, prepared []Prepared) {
 			p.Entry, p.Digest, p.Err = entry.Entry{}, entry.ComputeMalformedDigest(p.Data), entry.AsError(err)
 		} else {
 			entries, digests = append(entries, &p.Entry), append(digests, &p.Digest)
+			if p.Entry.Kind == entry.KindInherit {
+				p.Err = checkInheritedSignatures(p.Entry.Inherit)
+			}
 		}
 		if len(entries) == entriesPerHashBatch || i == len(prepared)-1 {
 			entry.ComputeDigests(shardID, entries, digests)
@@ -235,13 +238,13 @@ func (b *signatureBatch) verify(prepared []Prepared, extra *extraSignatures) {
 }
 
 // CheckSubmission returns the reason, if one needs no state, for which a replica must refuse the
-// entry from a client: p.Err, a stub, or the checkpoint kind.
+// entry from a client: p.Err, a stub, or a derived kind.
 func (p *Prepared) CheckSubmission() *entry.Error {
 	switch {
 	case p.Err != nil:
 		return p.Err
-	case p.Entry.Kind == entry.KindCheckpoint:
-		return entry.Errorf(entry.CodeNotSubmittable, "only replicas write checkpoint entries")
+	case p.Entry.Kind.IsDerived():
+		return entry.Errorf(entry.CodeNotSubmittable, "only replicas write %s entries", p.Entry.Kind)
 	case p.Entry.HasStubs():
 		return entry.Errorf(entry.CodeNotSubmittable, "entry has a stub: submit every event with its body")
 	}

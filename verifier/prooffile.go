@@ -19,8 +19,8 @@ type ProofFile struct {
 	Tombstones []EntryProof `json:"tombstones"`
 }
 
-// EntryProof ties one entry and its authority to the file's head. For a genesis or a checkpoint,
-// which need no grant, only Record is set.
+// EntryProof ties one entry and its authority to the file's head. For a kind that needs no
+// grant, only Record is set.
 type EntryProof struct {
 	Record ProvedRecord `json:"record"`
 	// AuthorityRecords are at the result of ListAuthorityPositions for GetProofGrant.
@@ -46,7 +46,7 @@ type ProvedEntry struct {
 	ChainHash entry.Hash
 	Entry     *entry.Entry
 	// Authority is the entry's grant and its ancestors as they were at the entry, ending with the
-	// root keys. It is empty for a genesis or a checkpoint.
+	// root keys. It is empty for a kind that needs no grant.
 	Authority []entry.GrantState
 	// CheckpointPosition is that of the checkpoint which shows that the grant was live.
 	CheckpointPosition uint64
@@ -151,7 +151,7 @@ func (p *EntryProof) verify(shardID entry.Hash, head proof.Head) (ProvedEntry, e
 		return ProvedEntry{}, err
 	}
 	proved := ProvedEntry{Position: p.Record.Position, Timestamp: p.Record.Timestamp, ChainHash: chainHash, Entry: &prepared.Entry}
-	if kind := prepared.Entry.Kind; kind == entry.KindGenesis || kind == entry.KindCheckpoint {
+	if kind := prepared.Entry.Kind; !kind.NeedsGrant() {
 		if len(p.AuthorityRecords) > 0 || p.Checkpoint != nil || len(p.Grants) > 0 {
 			return ProvedEntry{}, newProofError("proof of a %s entry has authority records, a checkpoint or grants", kind)
 		}

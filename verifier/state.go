@@ -24,10 +24,12 @@ func (v *Verifier) EncodeState() []byte {
 	buffer = binary.AppendUvarint(buffer, v.lastCheckpointPosition)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(v.pendingSince))
 	buffer = v.authority.AppendEncoding(buffer)
-	buffer = codec.AppendList(buffer, v.registryRecords, func(buffer []byte, record entry.Record) []byte {
-		return codec.AppendBytes(binary.AppendUvarint(buffer, record.Position), record.Data)
-	})
+	buffer = codec.AppendList(buffer, v.registryRecords, appendStateRecord)
 	return v.appendStateSections(buffer)
+}
+
+func appendStateRecord(buffer []byte, record entry.Record) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(buffer, record.Position), record.Data)
 }
 
 // Restore decodes the result of EncodeState. It checks only the structure: for a state from

@@ -15,6 +15,8 @@ type stateSection struct {
 func listStateSections() []stateSection {
 	return []stateSection{
 		0: {},
+		1: {(*Verifier).encodeSplits, (*Verifier).readSplits},
+		2: {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
 	}
 }
 

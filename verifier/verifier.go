@@ -38,13 +38,18 @@ type Verifier struct {
 	// configure entries that produced it.
 	registry        *Registry
 	registryRecords []entry.Record
+
+	splits      splitTable
+	inheritance Inheritance
+	// partialImport is nil unless the shard is a pending port whose import has started.
+	partialImport *partialImport
 }
 
 // Verdict is the result of applying one entry.
 type Verdict struct {
 	Position  uint64
 	ChainHash entry.Hash
-	// Subject is that of the authorizing grant. It is empty for a checkpoint or a rejected entry.
+	// Subject is that of the authorizing grant. It is empty for a derived or a rejected entry.
 	Subject string
 	// Issuers are the ancestors of the authorizing grant.
 	Issuers []entry.Issuer
@@ -58,6 +63,8 @@ type Verdict struct {
 type judgment struct {
 	grant    *authority.Grant
 	registry *Registry
+	// applyInherit has the effects of an inherit entry.
+	applyInherit func()
 }
 
 // New returns the verifier of a shard before its genesis.
@@ -106,6 +113,11 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 			return judgment{}, entry.Errorf(entry.CodeInvalidCheckpoint, "checkpoint at position %d does not match the verifier state", position)
 		}
 		return judgment{}, nil
+	case e.Kind == entry.KindInherit:
+		applyInherit, err := v.judgeInherit(e, prepared.Data, position)
+		return judgment{applyInherit: applyInherit}, err
+	case v.inheritance.IsPending:
+		return judgment{}, v.newPendingError()
 	}
 	grant, err := v.authority.Authenticate(e, timestamp)
 	if err == nil {
@@ -116,6 +128,9 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 	}
 	if err == nil {
 		err = v.checkEventsAllowed(e)
+	}
+	if err == nil && e.Kind == entry.KindSplit {
+		err = v.checkSplit(e.Split)
 	}
 	if err == nil && e.Kind == entry.KindConfigure {
 		return v.judgeConfigure(grant, e.Configure.Changes, position)
@@ -160,6 +175,9 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 	case entry.KindGenesis:
 		v.name, verdict.Subject = e.Genesis.Name, e.Genesis.Creator.Subject
 		v.authority.ApplyGenesis(e.Genesis)
+		v.inheritance = Inheritance{Predecessor: e.Genesis.Predecessor, IsPending: e.Genesis.Predecessor != entry.Hash{}}
+	case entry.KindInherit:
+		judged.applyInherit()
 	case entry.KindCheckpoint:
 		verdict.State = v.nextCheckpoint.state
 		v.checkpointCount++
@@ -170,6 +188,9 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 		v.authority.Apply(judged.grant, e, verdict.Position)
 		if v.pendingSince == 0 && (len(e.Events) > 0 || e.Kind == entry.KindTombstone) {
 			v.pendingSince = max(v.timestamp, 1)
+		}
+		if e.Kind == entry.KindSplit {
+			v.splits.addSplit(Split{Port: e.Split.Port, PortID: e.Split.PortID, Position: verdict.Position})
 		}
 	}
 	if judged.registry != nil {

@@ -16,6 +16,9 @@ func describeEntry(content *entry.Entry) string {
 		return fmt.Sprintf("%d events", len(content.Events))
 	case entry.KindGenesis:
 		genesis := content.Genesis
+		if genesis.Predecessor != (entry.Hash{}) {
+			return fmt.Sprintf("genesis of %s, which inherits the root keys and grants of shard %s", genesis.Name, genesis.Name.GetCountry())
+		}
 		return fmt.Sprintf("genesis of %s, with %s, and a grant to %s", genesis.Name, describeRoots(genesis.Roots), describeGrant(&genesis.Creator))
 	case entry.KindGrant:
 		return "grant to " + describeGrant(content.NewGrant)
@@ -26,12 +29,30 @@ func describeEntry(content *entry.Entry) string {
 			return "rotate to " + describeRoots(content.Rotate.Roots)
 		}
 		return fmt.Sprintf("rotate grant %d to key %s", content.Rotate.Grant, content.Rotate.PublicKey)
+	case entry.KindSplit:
+		return fmt.Sprintf("split of port %s, shard ID %s, which inherits all live grants", content.Split.Port, content.Split.PortID)
+	case entry.KindInherit:
+		return describeInherit(content)
 	case entry.KindTombstone:
 		return fmt.Sprintf("tombstone with %d targets", len(content.Tombstone.Targets))
 	case entry.KindConfigure:
 		return "configure: " + strings.Join(describeChanges(content.Configure.Changes), "; ")
 	}
 	return content.Kind.String()
+}
+
+func describeInherit(content *entry.Entry) string {
+	switch inherit := content.Inherit; {
+	case inherit.Start != nil:
+		return fmt.Sprintf("inherit the grants of the country's checkpoint %d", inherit.Start.Checkpoint.Position)
+	case inherit.Record != nil && inherit.Record.RevokedAt != 0:
+		return fmt.Sprintf("inherit the country's position %d, revoked there at %d: %s", inherit.Record.Position, inherit.Record.RevokedAt, describeEntry(content.GetAuthorityEntry()))
+	case inherit.Record != nil:
+		return fmt.Sprintf("inherit the country's position %d: %s", inherit.Record.Position, describeEntry(content.GetAuthorityEntry()))
+	case inherit.End != nil:
+		return fmt.Sprintf("open the port, after the country's position %d", inherit.End.SplitPosition)
+	}
+	return "inherit a part of the country's revocations"
 }
 
 func describeRoots(roots entry.Roots) string {

@@ -118,7 +118,23 @@ func appendTimestamp(line []byte, timestamp int64) []byte {
 func getEntryDetails(content *entry.Entry) any {
 	switch content.Kind {
 	case entry.KindGenesis:
-		return map[string]any{"name": content.Genesis.Name, "roots": content.Genesis.Roots, "creator": content.Genesis.Creator}
+		details := map[string]any{"name": content.Genesis.Name, "roots": content.Genesis.Roots, "creator": content.Genesis.Creator}
+		if predecessor := content.Genesis.Predecessor; predecessor != (entry.Hash{}) {
+			details["predecessor"] = predecessor
+		}
+		return details
+	case entry.KindSplit:
+		return content.Split
+	case entry.KindInherit:
+		details := struct {
+			*entry.Inherit
+			InheritedKind entry.Kind `json:"inherited_kind,omitzero"`
+			Inherited     any        `json:"inherited,omitempty"`
+		}{Inherit: content.Inherit}
+		if inherited := content.GetAuthorityEntry(); inherited != content {
+			details.InheritedKind, details.Inherited = inherited.Kind, getEntryDetails(inherited)
+		}
+		return details
 	case entry.KindGrant:
 		return content.NewGrant
 	case entry.KindRevoke:

@@ -90,6 +90,11 @@ func (s *State) CheckAction(grant *Grant, e *entry.Entry, position uint64, times
 		return grant.checkAttestation(e.Attest, position)
 	case entry.KindConfigure:
 		return grant.checkPermission(entry.PermissionConfigure)
+	case entry.KindSplit:
+		if grant.Parent != entry.RootGrant {
+			return entry.Errorf(entry.CodePermissionDenied, "grant %d cannot open a port: use a key whose grant is from the root keys", grant.Position)
+		}
+		return grant.checkPermission(entry.PermissionConfigure)
 	}
 	return entry.Errorf(entry.CodePermissionDenied, "no grant authorizes a %s entry", e.Kind)
 }

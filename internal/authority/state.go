@@ -96,8 +96,12 @@ func (s *State) HasPermission(key entry.PublicKey, permission entry.Permissions,
 
 // ApplyGenesis adds the root keys and the creator's grant, from a genesis that passed CheckGenesis.
 func (s *State) ApplyGenesis(genesis *entry.Genesis) {
-	s.addGrant(&Grant{GrantState: entry.NewRootState(genesis.Roots)})
-	s.addGrant(&Grant{GrantState: entry.GrantState{Position: entry.GenesisPosition, Grant: genesis.Creator}})
+	s.addCreator(entry.NewRootState(genesis.Roots), genesis, entry.GenesisPosition)
+}
+
+func (s *State) addCreator(root entry.GrantState, genesis *entry.Genesis, position uint64) {
+	s.addGrant(&Grant{GrantState: root})
+	s.addGrant(&Grant{GrantState: entry.GrantState{Position: position, Grant: genesis.Creator}})
 }
 
 // Apply records the effects of an entry at position that grant authorizes.
@@ -109,6 +113,13 @@ func (s *State) Apply(grant *Grant, e *entry.Entry, position uint64) {
 		grant.Streams = slices.Insert(grant.Streams, index, stream)
 		s.maxEncodedBytes += maxStreamBytes
 	}
+	if e.Kind != entry.KindEvents {
+		s.applyAction(grant, e, position)
+	}
+}
+
+// applyAction is Apply without the change of the entry's stream.
+func (s *State) applyAction(grant *Grant, e *entry.Entry, position uint64) {
 	switch e.Kind {
 	case entry.KindGrant:
 		s.addGrant(&Grant{GrantState: entry.GrantState{Position: position, Parent: grant.Position, Grant: *e.NewGrant}})

@@ -214,7 +214,11 @@ func (s *State) createShard(creation entry.CreateShard) error {
 	if _, found := s.shards[name]; found {
 		return fmt.Errorf("shard %s already exists", name)
 	}
-	s.shards[name] = newShard(name, creation.Genesis, s.position)
+	shard, predecessor := newShard(name, creation.Genesis, s.position), decoded.Genesis.Predecessor
+	if shard.Inherits = predecessor != (entry.Hash{}); shard.Inherits && predecessor != s.shards[entry.ShardName(s.GetCountry())].ID {
+		return fmt.Errorf("predecessor %s of %s is not the ID of shard %s", predecessor, name, s.GetCountry())
+	}
+	s.shards[name] = shard
 	return s.addReplicaSet(entry.AddReplicaSet{Shard: name, Nodes: creation.Nodes, StartPosition: entry.GenesisPosition})
 }
 

@@ -43,6 +43,8 @@ type ShardDefinition struct {
 	Genesis []byte
 	// CreatedAt is the position of the registry entry that created the shard.
 	CreatedAt uint64
+	// Inherits is true for a port whose genesis names the country's shard as its predecessor.
+	Inherits bool
 	// ReplicaSets are in the order in which they were added.
 	ReplicaSets []ReplicaSet
 }
@@ -152,7 +154,7 @@ func (s *State) ListDataShards() []entry.ShardName {
 // FindPredecessor returns the country's shard if it existed before port's, and so took that port's earlier events.
 func (s *State) FindPredecessor(port entry.ShardName) (entry.ShardName, bool) {
 	country, found := s.shards[entry.ShardName(port.GetCountry())]
-	return country.Name, found && country.CreatedAt < s.shards[port].CreatedAt
+	return country.Name, found && (s.shards[port].Inherits || country.CreatedAt < s.shards[port].CreatedAt)
 }
 
 // ListReplicaNodes returns the nodes of the shard's open replica sets in ascending order of number.

@@ -17,11 +17,15 @@ func (h HeldKeys) AddGrant(grant *entry.GrantState, getRecords func(positions []
 	}
 	keys := make([]entry.PublicKey, len(records))
 	for index, record := range records {
-		switch decoded, err := entry.Decode(record.Data); {
-		case err == nil && decoded.Kind == entry.KindGrant:
-			keys[index] = decoded.NewGrant.PublicKey
-		case err == nil && decoded.Kind == entry.KindRotate:
-			keys[index] = decoded.Rotate.PublicKey
+		decoded, err := entry.Decode(record.Data)
+		if err != nil {
+			return entry.Errorf(entry.CodeInvalidState, "position %d of grant %d does not decode: %v", record.Position, grant.Position, err)
+		}
+		switch assignment := decoded.GetAuthorityEntry(); {
+		case assignment.GetCreatedGrant() != nil:
+			keys[index] = assignment.GetCreatedGrant().PublicKey
+		case assignment.Kind == entry.KindRotate:
+			keys[index] = assignment.Rotate.PublicKey
 		default:
 			return entry.Errorf(entry.CodeInvalidState, "position %d neither issues nor rotates grant %d", record.Position, grant.Position)
 		}

@@ -36,11 +36,15 @@ type Log struct {
 
 func newLog(country *Country, name entry.ShardName, changes []entry.Change) *Log {
 	country.t.Helper()
-	genesis, shardID, err := entry.BuildGenesis(entry.Genesis{
-		Name: name, Nonce: [16]byte{1}, Roots: country.Roots, Changes: changes,
-		Creator: entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, Depth: 8},
-	}, country.AdminSigner)
-	log := newEmptyLog(country, name, getValue(country.t, shardID, err))
+	return newLogFromGenesis(country, entry.Genesis{Name: name, Changes: changes})
+}
+
+func newLogFromGenesis(country *Country, fields entry.Genesis) *Log {
+	country.t.Helper()
+	fields.Nonce, fields.Roots = [16]byte{1}, country.Roots
+	fields.Creator = entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, Depth: 8}
+	genesis, shardID, err := entry.BuildGenesis(fields, country.AdminSigner)
+	log := newEmptyLog(country, fields.Name, getValue(country.t, shardID, err))
 	log.requireAccepted(log.AppendData(genesis))
 	return log
 }

@@ -94,7 +94,7 @@ func (b *proofBuilder) planEntry(ctx context.Context, planned *verifier.EntryPro
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: %v", position, err)
 	}
-	if decoded.Kind == entry.KindGenesis || decoded.Kind == entry.KindCheckpoint {
+	if !decoded.Kind.NeedsGrant() {
 		return decoded, nil
 	}
 	checkpointPosition, err := b.source.EnsureCheckpoint(ctx, position, b.head)
