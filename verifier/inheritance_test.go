@@ -281,7 +281,7 @@ func TestSplitVerdicts(t *testing.T) {
 		t.Fatal("a checkpoint is due although one follows the last split")
 	}
 	expected := []verifier.Split{{Port: f.port.Name, PortID: f.port.ID, Position: f.source.Split.Position}, {Port: "nl/ams", PortID: entry.Hash{1}, Position: f.country.Root.Append(valid)}}
-	if state := f.country.CopyVerifier(); !slices.Equal(state.ListSplits(), expected) || !state.IsCheckpointDue(f.country.GetClock()) {
+	if state := f.country.CopyVerifier(); !slices.Equal(state.ListSplits(), expected) || !state.HasSplit("nl/ams") || state.HasSplit("de/ham") || !state.IsCheckpointDue(f.country.GetClock()) {
 		t.Fatalf("splits are %v, expected %v and a due checkpoint", state.ListSplits(), expected)
 	}
 }

@@ -22,13 +22,14 @@ type Split struct {
 type splitTable struct {
 	ordered  []Split // in ascending order of position
 	byPortID map[entry.Hash]Split
+	hasPort  map[entry.ShardName]bool
 }
 
 func (t *splitTable) addSplit(split Split) {
 	if t.byPortID == nil {
-		t.byPortID = map[entry.Hash]Split{}
+		t.byPortID, t.hasPort = map[entry.Hash]Split{}, map[entry.ShardName]bool{}
 	}
-	t.ordered, t.byPortID[split.PortID] = append(t.ordered, split), split
+	t.ordered, t.byPortID[split.PortID], t.hasPort[split.Port] = append(t.ordered, split), split, true
 }
 
 func (t *splitTable) getLastPosition() uint64 {
@@ -43,6 +44,9 @@ func (v *Verifier) GetSplit(portID entry.Hash) (Split, bool) {
 	split, found := v.splits.byPortID[portID]
 	return split, found
 }
+
+// HasSplit reports whether the shard has a split of the named port.
+func (v *Verifier) HasSplit(port entry.ShardName) bool { return v.splits.hasPort[port] }
 
 // ListSplits returns the shard's splits in ascending order of position. The caller must not modify them.
 func (v *Verifier) ListSplits() []Split { return slices.Clip(v.splits.ordered) }
