@@ -36,8 +36,24 @@ func ListHoldings(ctx context.Context, v *view.View, shard entry.ShardName, part
 //
 // Once the shard is older than EndedRetention, it first reads the histories of the rows that are new
 // since the last call, which needs a majority of the replicas. If ctx ends meanwhile, the error is
-// [ErrIndexIncomplete].
+// [ErrIndexIncomplete]. It covers the same shards as [GetShipment].
 func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
+	reader, err := newViewReader(ctx, v, shard, "", minPosition)
+	if err != nil {
+		return Holdings{}, err
+	}
+	if len(reader.Queries) == 1 {
+		return listShardHoldings(ctx, v, shard, party, afterKey, minPosition, maxCount)
+	}
+	holdings, err := reader.ListHoldings(ctx, party, afterKey, max(maxCount, 1))
+	if maxCount <= 0 {
+		holdings = Holdings{Position: holdings.Position, IsTruncated: len(holdings.Keys) != 0}
+	}
+	return holdings, err
+}
+
+// listShardHoldings returns a page of what party holds according to shard alone.
+func listShardHoldings(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
 	for {
 		scan := &holdingsScan{shard: shard, party: party, afterKey: afterKey, maxCount: maxCount}
 		page, err := runScan(ctx, v, minPosition, scan)

@@ -276,19 +276,21 @@ func (m *Merger) GetShipment(key string) *Shipment {
 	return shipment
 }
 
-// ListHeldKeys returns the Shipment.Key of each loaded shipment that party holds, in ascending order.
-func (m *Merger) ListHeldKeys(party string) (keys []string) {
-	party = epcis.NormalizeIdentifier(party)
+// FindHeldKeys maps the Shipment.Key of each loaded shipment that party holds to its HolderTime.
+func (m *Merger) FindHeldKeys(party string) map[string]time.Time {
+	party, holderTimes := epcis.NormalizeIdentifier(party), map[string]time.Time{}
 	r := &resolver{rows: m, keyErasures: m.keyErasures}
 	for key, row := range m.shipments {
-		if row.isInMemory && string(r.findPossession(key, &row.state).holder) == party {
-			keys = append(keys, row.addresses[0].Key)
+		if !row.isInMemory {
+			continue
+		}
+		if latest := r.findPossession(key, &row.state); string(latest.holder) == party {
+			holderTimes[row.addresses[0].Key] = convertTime(latest.order.time)
 			m.addLinkedRows(r.linkedRows)
 		}
 	}
 	m.incompleteKeys = append(m.incompleteKeys, r.incompleteKeys...)
-	slices.Sort(keys)
-	return keys
+	return holderTimes
 }
 
 func (m *Merger) findRow(key string) *mergedRow {

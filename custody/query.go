@@ -45,27 +45,67 @@ type Shipment struct {
 // The answer includes what expired rows of the key and of its containers had. Once the shard is
 // older than EndedRetention it can therefore need a majority of the replicas, like [view.View.CompleteRows].
 // So does an answer that depends on facts past MaxFactCount, or on an erased container.
+//
+// The answer for a port covers its country's shard if that took the port's earlier events, so v must hold both.
 func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (shipment *Shipment, position uint64, err error) {
-	row, err := v.Get(ctx, shard, []byte(key), minPosition)
+	reader, err := newViewReader(ctx, v, shard, key, minPosition)
 	if err != nil {
 		return nil, 0, err
 	}
-	merger := new(Merger)
-	if err := merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: key, State: row.State}}}); err != nil {
-		return nil, 0, err
-	}
-	if len(epcis.ListSpellings(key)) == 1 && !merger.getState(key).facts.hasParent() {
-		shipment = merger.GetShipment(key)
-		mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention)
-		if err != nil || !row.Found || !mayHaveExpired && len(merger.incompleteKeys) == 0 {
-			return shipment, row.Position, err
+	if len(reader.Queries) == 1 && len(epcis.ListSpellings(key)) == 1 {
+		if shipment, position, err := readIndependentRow(ctx, v, shard, key, minPosition); position != 0 || err != nil {
+			return shipment, position, err
 		}
 	}
-	shipments, position, err := readShipments(ctx, v, shard, []string{key}, ReadOptions{MinPosition: row.Position})
-	if err != nil {
+	if shipment, err = reader.GetShipment(ctx, key); err != nil {
 		return nil, 0, err
 	}
-	return shipments[0], position, nil
+	return shipment, reader.Queries[0].MinPosition, nil
+}
+
+// readIndependentRow answers without freezing the shard, for a key with one spelling. position is 0 if the answer depends on more than that key's row.
+func readIndependentRow(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (_ *Shipment, position uint64, _ error) {
+	row, err := v.Get(ctx, shard, []byte(key), minPosition)
+	if err != nil || !row.Found {
+		return nil, row.Position, err
+	}
+	merger := new(Merger)
+	if err := merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: key, State: row.State}}}); err != nil || merger.getState(key).facts.hasParent() {
+		return nil, 0, err
+	}
+	shipment := merger.GetShipment(key)
+	if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention); err != nil || mayHaveExpired || len(merger.incompleteKeys) != 0 {
+		return nil, 0, err
+	}
+	return shipment, row.Position, nil
+}
+
+// ListCoveredShards returns shard, followed by its country's shard if that took its earlier events. It fails unless v holds the latter.
+func ListCoveredShards(ctx context.Context, v *view.View, shard entry.ShardName) ([]entry.ShardName, error) {
+	if v.GetClient() == nil {
+		return []entry.ShardName{shard}, nil
+	}
+	shards, err := v.GetClient().AddPredecessors(ctx, []entry.ShardName{shard})
+	if err != nil || len(shards) == 1 {
+		return shards, err
+	}
+	if _, err = v.Get(ctx, shards[1], nil, 0); entry.GetCode(err) == entry.CodeUnknownShard {
+		err = entry.Errorf(entry.CodeUnknownShard, "shard %s has the earlier events of %s, and the view does not hold it; start the view with both shards", shards[1], shard)
+	}
+	return shards, err
+}
+
+// newViewReader returns the Reader of the shards that shard covers. key is that of AssignMinPosition.
+func newViewReader(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (*Reader, error) {
+	shards, err := ListCoveredShards(ctx, v, shard)
+	if err != nil {
+		return nil, err
+	}
+	reader := &Reader{Source: viewSource{v}, Log: v.GetClient()}
+	for _, covered := range shards {
+		reader.Queries = append(reader.Queries, Query{Shard: covered, MinPosition: minPosition})
+	}
+	return reader, reader.PrepareQueries(ctx, 1, key)
 }
 
 // readShipments returns the result of Merger.GetShipment for each of keys, all at one position.

@@ -166,6 +166,9 @@ func (v *View) startShards() context.Context {
 // ListShards returns the view's shards in ascending order.
 func (v *View) ListShards() []entry.ShardName { return slices.Clone(v.shards.Load().names) }
 
+// GetClient returns the client that was passed to Open, or nil for a view of package viewtest.
+func (v *View) GetClient() *client.Client { return v.client }
+
 // WaitUntilReady returns nil once every shard has caught up with a head taken
 // after its start. It fails if ctx ends first, or a shard has stopped.
 func (v *View) WaitUntilReady(ctx context.Context) error {

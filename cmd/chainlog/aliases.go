@@ -8,11 +8,10 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
-// findOtherHostLinks returns the results of shipments.FindOtherHostLinks in those of shards that have
+// findOtherHostLinks returns the results of viewservice.FindOtherHostLinks in those of shards that have
 // a view in the configuration. It warns of the others and of each failure, which must not prevent an erasure.
 func (app *application) findOtherHostLinks(ctx context.Context, shards []entry.ShardName, keys []string) ([]string, error) {
 	config, err := app.loadConfig()
@@ -22,8 +21,8 @@ func (app *application) findOtherHostLinks(ctx context.Context, shards []entry.S
 	views, errs := app.newViewClient(), make([]error, len(shards))
 	links := client.MapShards(shards, func(shard entry.ShardName) (links []string) {
 		if addresses := config.Countries[shard.GetCountry()].Views; len(addresses) != 0 {
-			links, errs[slices.Index(shards, shard)] = shipments.FindOtherHostLinks(ctx, views, viewservice.Query{Shard: shard, Addresses: addresses}, keys)
-		} else if shipments.HasGS1Identifier(keys) {
+			links, errs[slices.Index(shards, shard)] = viewservice.FindOtherHostLinks(ctx, views, viewservice.Query{Shard: shard, Addresses: addresses}, keys)
+		} else if viewservice.HasGS1Identifier(keys) {
 			errs[slices.Index(shards, shard)] = fmt.Errorf("the configuration has no views for %s", shard.GetCountry())
 		}
 		return links

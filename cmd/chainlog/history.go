@@ -7,9 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 func newHistoryCommand(app *application) *cobra.Command {
@@ -33,12 +32,12 @@ An erased event shows only its type and the position of its tombstone.` + shards
 			if err != nil {
 				return err
 			}
-			minPositions := make([]viewservice.Query, len(covered))
+			minPositions := make([]custody.Query, len(covered))
 			for index, shard := range covered {
-				minPositions[index] = viewservice.Query{Shard: shard, MinPosition: minPosition}
+				minPositions[index] = custody.Query{Shard: shard, MinPosition: minPosition}
 			}
 			if minPosition != 0 {
-				if err := app.assignMinPosition(ctx, minPositions, len(named), key); err != nil {
+				if err := custody.AssignMinPosition(ctx, app.logClient, minPositions, len(named), key); err != nil {
 					return err
 				}
 			}
@@ -59,7 +58,7 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				return err
 			}
 			eventCount := 0
-			for event, err := range shipments.ReadHistory(ctx, app.logClient, queries, slices.Concat(links, unlisted, []string{key})...) {
+			for event, err := range custody.ReadHistory(ctx, app.logClient, queries, slices.Concat(links, unlisted, []string{key})...) {
 				if err != nil {
 					return err
 				}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
+	"github.com/ridgeway-exchange/chainlog/custody"
 )
 
 type holdingsResult struct {
@@ -24,7 +24,7 @@ func needsBase64(key string) bool {
 	return strings.ContainsRune(key, utf8.RuneError) || strings.ContainsRune(key, 0)
 }
 
-func newHoldingsResult(reader *shipments.Reader, holdings shipments.Holdings) holdingsResult {
+func newHoldingsResult(reader *custody.Reader, holdings custody.Holdings) holdingsResult {
 	result := holdingsResult{answerPositions: newAnswerPositions(reader), Keys: append([]string{}, holdings.Keys...), Truncated: holdings.IsTruncated}
 	if slices.ContainsFunc(holdings.Keys, needsBase64) {
 		for _, key := range holdings.Keys {

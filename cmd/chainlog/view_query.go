@@ -2,16 +2,13 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
@@ -57,54 +54,6 @@ func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardNa
 	return query, err
 }
 
-// assignMinPosition handles a --min-position that may be from the receipt of a port, or of its predecessor,
-// which takes the events of writers that started before the port had a shard. It is in all queries, and
-// remains in those that can have issued it. It may also be the sum from a failed condition on key, unless key is empty.
-// The first namedCount queries are not those of predecessors.
-func (app *application) assignMinPosition(ctx context.Context, queries []viewservice.Query, namedCount int, key string) error {
-	for index := namedCount; index < len(queries); index++ {
-		predecessor := &queries[index]
-		head, err := app.logClient.GetConfirmedHead(ctx, predecessor.Shard, 0)
-		if err != nil {
-			return err
-		}
-		isBeyondPredecessor := head.Size < predecessor.MinPosition
-		if isBeyondPredecessor {
-			predecessor.MinPosition = 0
-		}
-		for portIndex, port := range queries[:namedCount] {
-			if port.Shard.GetCountry() != predecessor.Shard.GetCountry() {
-				continue
-			}
-			if !isBeyondPredecessor {
-				portHead, err := app.logClient.GetConfirmedHead(ctx, port.Shard, 0)
-				if err != nil {
-					return err
-				}
-				queries[portIndex].MinPosition = min(port.MinPosition, portHead.Size)
-				continue
-			}
-			// Without a confirmed head the position remains the port's, which its view may have reached.
-			portHead, isConfirmed, err := app.logClient.GetHead(ctx, port.Shard, 0)
-			if key == "" || err != nil || !isConfirmed || port.MinPosition <= portHead.Size {
-				continue
-			}
-			var sum uint64
-			for _, shard := range []entry.ShardName{port.Shard, predecessor.Shard} {
-				position, err := lastevent.FindLastEvent(ctx, app.logClient, shard, client.Query{Key: []byte(key)})
-				if err != nil {
-					return err
-				}
-				sum += position
-			}
-			if port.MinPosition <= min(sum, portHead.Size+head.Size) {
-				queries[portIndex].MinPosition, predecessor.MinPosition = portHead.Size, head.Size
-			}
-		}
-	}
-	return nil
-}
-
 // resolveReadShards opens the client, and returns the shards that patterns name, and all that they cover.
 func (app *application) resolveReadShards(command *cobra.Command, patterns string) (named, covered []entry.ShardName, err error) {
 	logClient, err := app.openClient()
@@ -118,7 +67,7 @@ func (app *application) resolveReadShards(command *cobra.Command, patterns strin
 }
 
 // newShipmentReader returns a reader of the views of the shards that patterns cover.
-func (app *application) newShipmentReader(command *cobra.Command, patterns string) (*shipments.Reader, error) {
+func (app *application) newShipmentReader(command *cobra.Command, patterns string) (*custody.Reader, error) {
 	named, covered, err := app.resolveReadShards(command, patterns)
 	if err != nil {
 		return nil, err
@@ -126,26 +75,18 @@ func (app *application) newShipmentReader(command *cobra.Command, patterns strin
 	return app.newReaderOfShards(command, named, covered, "")
 }
 
-// newReaderOfShards is newShipmentReader for the results of resolveReadShards. key is that of assignMinPosition.
-func (app *application) newReaderOfShards(command *cobra.Command, named, covered []entry.ShardName, key string) (_ *shipments.Reader, err error) {
-	reader := &shipments.Reader{Views: cmp.Or(app.sharedViewClient, app.newViewClient()), Queries: make([]viewservice.Query, len(covered))}
-	for index, shard := range covered {
-		if reader.Queries[index], err = app.newViewQuery(command, shard); err != nil {
+// newReaderOfShards is newShipmentReader for the results of resolveReadShards. key is that of custody.AssignMinPosition.
+func (app *application) newReaderOfShards(command *cobra.Command, named, covered []entry.ShardName, key string) (*custody.Reader, error) {
+	source := viewservice.Source{Client: cmp.Or(app.sharedViewClient, app.newViewClient()), Addresses: map[entry.ShardName][]string{}}
+	reader := &custody.Reader{Source: source, Log: app.logClient, Timeout: source.Client.Timeout, RequiresCurrentRows: !command.Flags().Changed("min-position")}
+	for _, shard := range covered {
+		query, err := app.newViewQuery(command, shard)
+		if err != nil {
 			return nil, err
 		}
-		if reader.Queries[index].MinPosition != 0 {
-			shards, err := app.logClient.AddPredecessors(command.Context(), []entry.ShardName{shard})
-			if err != nil {
-				return nil, err
-			}
-			reader.Predecessors = append(reader.Predecessors, shards[1:]...)
-		}
+		source.Addresses[shard], reader.Queries = query.Addresses, append(reader.Queries, custody.Query{Shard: shard, MinPosition: query.MinPosition})
 	}
-	reader.RequiresCurrentRows = !command.Flags().Changed("min-position")
-	if command.Flags().Changed("min-position") && reader.Queries[0].MinPosition != 0 {
-		err = app.assignMinPosition(command.Context(), reader.Queries, len(named), key)
-	}
-	return reader, err
+	return reader, reader.PrepareQueries(command.Context(), len(named), key)
 }
 
 // answerPositions are the positions that an answer reflects. Position is that of the first shard.
@@ -155,7 +96,7 @@ type answerPositions struct {
 	text      string
 }
 
-func newAnswerPositions(reader *shipments.Reader) answerPositions {
+func newAnswerPositions(reader *custody.Reader) answerPositions {
 	answer := answerPositions{Position: reader.Queries[0].MinPosition, Positions: map[entry.ShardName]uint64{}}
 	var parts []string
 	for _, query := range reader.Queries {

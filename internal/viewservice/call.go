@@ -40,18 +40,6 @@ type Query struct {
 	Addresses   []string
 	Shard       entry.ShardName
 	MinPosition uint64
-	// IsPinned reports that an answer reflects MinPosition, so further rows must be of exactly that position.
-	IsPinned bool
-	// LatestPosition is the highest position that a view had reached when it answered the pinned query.
-	LatestPosition uint64
-}
-
-// PinPosition records the position of a response. The first one pins the query.
-func (q *Query) PinPosition(position uint64) {
-	if !q.IsPinned {
-		q.MinPosition, q.LatestPosition, q.IsPinned = position, position, true
-	}
-	q.LatestPosition = max(q.LatestPosition, position)
 }
 
 // Call makes one request to a view.

@@ -77,6 +77,24 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 	return connect.NewResponse(response), nil
 }
 
+// readCoveredShards calls read, whose answer also covers the predecessor of shard, between two checks of the caller's permission there.
+func (h handler) readCoveredShards(ctx context.Context, shard entry.ShardName, read func() error) error {
+	shards, err := custody.ListCoveredShards(ctx, h.view, shard)
+	if err != nil {
+		return err
+	} else if len(shards) == 1 {
+		return read()
+	}
+	key := transport.GetPeer(ctx).PublicKey
+	if err := h.view.CheckReadPermission(ctx, shards[1], key); err != nil {
+		return err
+	}
+	if err := read(); err != nil {
+		return err
+	}
+	return h.view.CheckReadPermission(ctx, shards[1], key)
+}
+
 func (h handler) authorizePeer(ctx context.Context, shard entry.ShardName, peer transport.Peer) error {
 	registry, err := h.client.GetCachedRegistry(ctx, shard.GetCountry())
 	if err != nil {
@@ -90,8 +108,12 @@ func (h handler) authorizePeer(ctx context.Context, shard entry.ShardName, peer 
 
 func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error) {
 	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.GetShipmentResponse, error) {
-		shipment, position, err := custody.GetShipment(ctx, h.view, shard, request.Msg.Key, request.Msg.Query.MinPosition)
-		response := &api.GetShipmentResponse{Position: position}
+		var shipment *custody.Shipment
+		response := &api.GetShipmentResponse{}
+		err := h.readCoveredShards(ctx, shard, func() (err error) {
+			shipment, response.Position, err = custody.GetShipment(ctx, h.view, shard, request.Msg.Key, request.Msg.Query.MinPosition)
+			return err
+		})
 		if shipment != nil {
 			response.Shipment = &api.Shipment{
 				Holder: replaceInvalidUTF8(shipment.Holder), CustomsHold: shipment.IsOnCustomsHold, Container: replaceInvalidUTF8(shipment.Container),
@@ -117,17 +139,24 @@ func encodeHolds(holds []custody.Hold) (messages []*api.Hold) {
 // replaceInvalidUTF8 replaces the bytes that a protobuf string cannot hold.
 func replaceInvalidUTF8(value string) string { return strings.ToValidUTF8(value, "\uFFFD") }
 
+func (h handler) listKeys(ctx context.Context, shard entry.ShardName, request *api.ListHoldingsRequest, limit int) (holdings custody.Holdings, _ error) {
+	if request.ListsCandidates {
+		return custody.ListCandidatesAfter(ctx, h.view, shard, request.Party, string(request.Page), request.Query.MinPosition, limit)
+	}
+	err := h.readCoveredShards(ctx, shard, func() (err error) {
+		holdings, err = custody.ListHoldingsAfter(ctx, h.view, shard, request.Party, string(request.Page), request.Query.MinPosition, limit)
+		return err
+	})
+	return holdings, err
+}
+
 func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
 	limit := int(cmp.Or(request.Msg.Limit, DefaultHoldingsLimit))
 	if limit > MaxHoldingsLimit {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "limit is %d, the maximum is %d", limit, MaxHoldingsLimit)
 	}
 	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.ListHoldingsResponse, error) {
-		listKeys := custody.ListHoldingsAfter
-		if request.Msg.ListsCandidates {
-			listKeys = custody.ListCandidatesAfter
-		}
-		holdings, err := listKeys(ctx, h.view, shard, request.Msg.Party, string(request.Msg.Page), request.Msg.Query.MinPosition, limit)
+		holdings, err := h.listKeys(ctx, shard, request.Msg, limit)
 		if errors.Is(err, custody.ErrIndexIncomplete) {
 			return &api.ListHoldingsResponse{Position: request.Msg.Query.MinPosition, Truncated: true, NextPage: request.Msg.Page}, nil
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -49,7 +48,7 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	recentHold, releasedHold := openHold(linkPrefix+"recent"), openHold(linkPrefix+"released")
 	appendEvent("customs_release", "urn:epc:id:sgtin:4012345.012345.released")
 	for _, hold := range []custody.Hold{recentHold, releasedHold, evictedHold} {
-		_, isOpen, err := shipments.ResolveHold(t.Context(), cluster.Client, map[entry.ShardName]client.Query{"nl": {}}, hold)
+		_, isOpen, err := custody.ResolveHold(t.Context(), cluster.Client, map[entry.ShardName]client.Query{"nl": {}}, hold)
 		if expected := hold.Key != releasedHold.Key; err != nil || isOpen != expected {
 			t.Fatalf("ResolveHold of %s = %t, %v; expected %t", hold.Key, isOpen, err, expected)
 		}

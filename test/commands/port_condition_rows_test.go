@@ -3,10 +3,9 @@ package commands
 import (
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -15,12 +14,8 @@ func TestConditionOfAnAnswerNeedsNoViewAndOmitsLaterEvents(t *testing.T) {
 	cluster, countryPosition := openPortAfterHold(t)
 	const scan = `{"key":"box","type":"gate_in"}`
 	portPosition := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(scan, "append", "nl/ams")).Position
-	addresses := []string{cluster.ListViews("nl")[0].Address}
-	ctx, reader := harness.NewContext(t), &shipments.Reader{
-		Views:        &viewservice.Client{Log: cluster.Client, Timeout: harness.Timeout},
-		Queries:      []viewservice.Query{{Shard: "nl/ams", Addresses: addresses, MinPosition: portPosition}, {Shard: "nl", Addresses: addresses, MinPosition: countryPosition}},
-		Predecessors: []entry.ShardName{"nl"},
-	}
+	ctx, reader := harness.NewContext(t), newCustodyReader(cluster, custody.Query{Shard: "nl/ams", MinPosition: portPosition}, custody.Query{Shard: "nl", MinPosition: countryPosition})
+	reader.Predecessors = []entry.ShardName{"nl"}
 	shipment := testutil.Must(reader.GetShipment(ctx, "box"))
 	for _, view := range cluster.ListViews("nl") {
 		view.Kill()

@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -32,11 +32,8 @@ func TestAnswersReflectOnePositionDuringRepacking(t *testing.T) {
 	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/ams", "nl/rtm"}, ReplicaCount: 1, ViewCount: 1}), harness.NewContext(t)
 	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
 	defer writer.Close()
-	position, addresses := testutil.Must(writer.Append(ctx, buildRepacking(1)...)).Position, []string{cluster.Views[0].Address}
-	reader := &shipments.Reader{
-		Views:   &viewservice.Client{Log: cluster.Client, Timeout: harness.Timeout},
-		Queries: []viewservice.Query{{Addresses: addresses, Shard: "nl/rtm", MinPosition: position}, {Addresses: addresses, Shard: "nl/ams"}},
-	}
+	position := testutil.Must(writer.Append(ctx, buildRepacking(1)...)).Position
+	reader := newCustodyReader(cluster, custody.Query{Shard: "nl/rtm", MinPosition: position}, custody.Query{Shard: "nl/ams"})
 	var group errgroup.Group
 	appending, stopAppending := context.WithCancel(ctx)
 	defer stopAppending()
@@ -56,4 +53,12 @@ func TestAnswersReflectOnePositionDuringRepacking(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, group.Wait())
+}
+
+func newCustodyReader(cluster *harness.Cluster, queries ...custody.Query) *custody.Reader {
+	source := viewservice.Source{Client: &viewservice.Client{Log: cluster.Client, Timeout: harness.Timeout}, Addresses: map[entry.ShardName][]string{}}
+	for _, query := range queries {
+		source.Addresses[query.Shard] = []string{cluster.ListViews("nl")[0].Address}
+	}
+	return &custody.Reader{Source: source, Log: cluster.Client, Timeout: harness.Timeout, Queries: queries}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/shipments"
 )
 
 // ResolveHolds sets the OpenHolds of the plan's matches, without those that another spelling or
@@ -20,7 +19,7 @@ func (p *Plan) ResolveHolds(ctx context.Context, logClient *client.Client, shard
 	for index := range p.Matches {
 		match := &p.Matches[index]
 		for _, hold := range match.holds {
-			if _, isOpen, err := shipments.ResolveHold(ctx, logClient, queries, hold); err != nil || isOpen {
+			if _, isOpen, err := custody.ResolveHold(ctx, logClient, queries, hold); err != nil || isOpen {
 				match.OpenHolds = append(match.OpenHolds, hold.Name)
 			}
 		}

@@ -1,4 +1,4 @@
-package shipments
+package custody
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 )
@@ -14,7 +13,7 @@ import (
 // ResolveHold applies to a row's open hold the releases within bounds that went to other rows: those of the identifier's
 // other spellings, and of a port that got its shard after the hold. It reads the log, because such a row expires.
 // If the hold was opened again after such a release, the result describes that entry.
-func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold custody.Hold) (resolved custody.Hold, isOpen bool, err error) {
+func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (resolved Hold, isOpen bool, err error) {
 	deadlines, err := getReleaseDeadlines(ctx, logClient, bounds, hold)
 	if err != nil {
 		return hold, true, err
@@ -42,12 +41,12 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 			return hold, true, err
 		}
 		content := &event.Entry.Events[event.Index]
-		name, change := custody.ParseHoldType(content.Type)
+		name, change := ParseHoldType(content.Type)
 		switch {
 		case name != hold.Name, event.Shard == hold.Shard && event.Position < hold.Position:
-		case change == custody.HoldReleased && lastOpeningTime <= deadlines[event.Shard]:
+		case change == HoldReleased && lastOpeningTime <= deadlines[event.Shard]:
 			isOpen = false
-		case change == custody.HoldOpened && event.Shard == hold.Shard && content.KeyHash == keyHash:
+		case change == HoldOpened && event.Shard == hold.Shard && content.KeyHash == keyHash:
 			if !isOpen {
 				resolved.Position, resolved.Time = event.Position, time.UnixMicro(event.Timestamp).UTC()
 				resolved.Grant, resolved.Subject, resolved.Issuers = event.Entry.Grant, event.Subject, event.Issuers
@@ -59,7 +58,7 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 }
 
 // hasEntriesOfOtherSpellings searches hold.Shard within the bounds of query. It reads no record, since those may be evicted.
-func hasEntriesOfOtherSpellings(ctx context.Context, logClient *client.Client, query client.Query, hold custody.Hold) (bool, error) {
+func hasEntriesOfOtherSpellings(ctx context.Context, logClient *client.Client, query client.Query, hold Hold) (bool, error) {
 	for _, spelling := range epcis.ListSpellings(hold.Key)[1:] {
 		query.Keys = append(query.Keys, []byte(spelling))
 	}
@@ -75,7 +74,7 @@ func hasEntriesOfOtherSpellings(ctx context.Context, logClient *client.Client, q
 }
 
 // getReleaseDeadlines returns each shard of bounds whose releases can lift hold, with the log time of the latest opening that they lift.
-func getReleaseDeadlines(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold custody.Hold) (map[entry.ShardName]int64, error) {
+func getReleaseDeadlines(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (map[entry.ShardName]int64, error) {
 	registry, err := logClient.GetCachedRegistry(ctx, hold.Shard.GetCountry())
 	if err != nil {
 		return nil, err

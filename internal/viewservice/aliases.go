@@ -1,4 +1,4 @@
-package shipments
+package viewservice
 
 import (
 	"context"
@@ -7,13 +7,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
+)
+
+// The limits of FindOtherHostLinks. maxHistoriesPerCall keeps a request within a view's deadline.
+const (
+	maxConcurrentSearches = 4
+	maxHistoriesPerCall   = 256
 )
 
 // FindOtherHostLinks returns the spellings of keys that have a row in a view, and that epcis.ListSpellings omits.
 // It also finds those that client.Client.FindUnlistedSpellings misses because no replica has indexed them.
-func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query viewservice.Query, keys []string) (links []string, _ error) {
+func FindOtherHostLinks(ctx context.Context, views *Client, query Query, keys []string) (links []string, _ error) {
 	if !HasGS1Identifier(keys) {
 		return nil, nil
 	}
@@ -21,6 +28,7 @@ func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query vi
 	if err != nil {
 		return nil, err
 	}
+	source := Source{views, map[entry.ShardName][]string{query.Shard: query.Addresses}}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSearches)
@@ -29,7 +37,7 @@ func FindOtherHostLinks(ctx context.Context, views *viewservice.Client, query vi
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			stored, err := views.GetRows(ctx, &viewservice.Query{Shard: query.Shard, Addresses: query.Addresses, MinPosition: head.Size}, part, false, false)
+			stored, err := source.ReadRows(ctx, &custody.Query{Shard: query.Shard, MinPosition: head.Size}, part, false, false)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, row := range stored.Rows {

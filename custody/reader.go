@@ -1,25 +1,18 @@
-// Package shipments follows shipments across shards and spellings. It merges the shards' answers in
-// the caller's process, so no record moves to another country's servers.
-package shipments
+package custody
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 const (
@@ -28,11 +21,16 @@ const (
 	maxHistoriesPerCall = 256
 )
 
-// Reader answers from the views of several shards.
+// Reader computes every custody answer that involves more than one row: those of this package's functions, of the
+// view's API and of the commands. It merges shards in the caller's process, so no record moves to another country's servers.
 type Reader struct {
-	Views *viewservice.Client
+	Source Source
+	// Log is nil only for a log in memory, which has no predecessor.
+	Log *client.Client
+	// Timeout bounds the repetitions that RequiresCurrentRows causes.
+	Timeout time.Duration
 	// Queries has one element for each shard. An answer raises each MinPosition to the position that it reflects.
-	Queries []viewservice.Query
+	Queries []Query
 	// Predecessors are the shards of Queries that GetShipment reads last, from a head that it fetches after
 	// reading the others. So a condition on a port's event covers no earlier event that the answer lacks.
 	Predecessors []entry.ShardName
@@ -40,11 +38,15 @@ type Reader struct {
 	RequiresCurrentRows bool
 
 	// answerRows is the latest result of readPredecessorsLast.
-	answerRows []custody.StoredRows
+	answerRows []StoredRows
 }
 
 // queryShards returns the result of read for each shard.
-func queryShards[Result any](ctx context.Context, r *Reader, read func(context.Context, *viewservice.Query) (Result, error)) ([]Result, error) {
+func queryShards[Result any](ctx context.Context, r *Reader, read func(context.Context, *Query) (Result, error)) ([]Result, error) {
+	if len(r.Queries) == 1 {
+		result, err := read(ctx, &r.Queries[0])
+		return []Result{result}, err
+	}
 	results := make([]Result, len(r.Queries))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentShards)
@@ -57,15 +59,15 @@ func queryShards[Result any](ctx context.Context, r *Reader, read func(context.C
 	return results, group.Wait()
 }
 
-func (r *Reader) readRows(ctx context.Context, keys []string, listsChildren, hasAllFacts bool) ([]custody.StoredRows, error) {
-	return queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
-		return r.Views.GetRows(ctx, query, keys, listsChildren, hasAllFacts)
+func (r *Reader) readRows(ctx context.Context, keys []string, listsChildren, hasAllFacts bool) ([]StoredRows, error) {
+	return queryShards(ctx, r, func(ctx context.Context, query *Query) (StoredRows, error) {
+		return r.Source.ReadRows(ctx, query, keys, listsChildren, hasAllFacts)
 	})
 }
 
 // readPredecessorsLast is readRows at new positions, in the order that Reader.Predecessors requires.
-func (r *Reader) readPredecessorsLast(ctx context.Context, keys []string) ([]custody.StoredRows, error) {
-	groups := map[bool][]custody.StoredRows{}
+func (r *Reader) readPredecessorsLast(ctx context.Context, keys []string) ([]StoredRows, error) {
+	groups := map[bool][]StoredRows{}
 	for _, isPredecessor := range []bool{false, true} {
 		rows, err := r.readShardGroup(ctx, keys, func(shard entry.ShardName) bool { return slices.Contains(r.Predecessors, shard) == isPredecessor }, isPredecessor)
 		if err != nil {
@@ -74,7 +76,7 @@ func (r *Reader) readPredecessorsLast(ctx context.Context, keys []string) ([]cus
 		groups[isPredecessor] = rows
 	}
 	r.answerRows = slices.Concat(groups[false], groups[true])
-	hasRows := func(rows custody.StoredRows) bool { return len(rows.Rows) != 0 }
+	hasRows := func(rows StoredRows) bool { return len(rows.Rows) != 0 }
 	needsValidation := len(r.Queries) > 1 && slices.ContainsFunc(r.answerRows, hasRows)
 	if len(r.Queries) == 2 && len(r.Predecessors) == 1 {
 		// A predecessor without rows had none during the earlier read of its port either.
@@ -102,14 +104,14 @@ func (r *Reader) validateAnswerRows(ctx context.Context, keys []string) error {
 			return "", err
 		}
 		for _, rows := range latest {
-			index := slices.IndexFunc(r.answerRows, func(previous custody.StoredRows) bool { return previous.Shard == rows.Shard })
+			index := slices.IndexFunc(r.answerRows, func(previous StoredRows) bool { return previous.Shard == rows.Shard })
 			if rows.Shard != "" && !reflect.DeepEqual(rows, r.answerRows[index]) {
 				r.answerRows[index], changedShard = rows, rows.Shard
 			}
 		}
 		return changedShard, nil
 	}
-	for deadline := time.Now().Add(r.Views.Timeout); !time.Now().After(deadline); {
+	for deadline := time.Now().Add(r.Timeout); !time.Now().After(deadline); {
 		changedShard, err := updateRows(false)
 		if err != nil || changedShard == "" {
 			return err
@@ -121,24 +123,24 @@ func (r *Reader) validateAnswerRows(ctx context.Context, keys []string) error {
 			}
 		}
 	}
-	return entry.Errorf(entry.CodeNotReady, "the rows of key %q changed in several shards during every read for %s; try again", keys[0], r.Views.Timeout)
+	return entry.Errorf(entry.CodeNotReady, "the rows of key %q changed in several shards during every read for %s; try again", keys[0], r.Timeout)
 }
 
 // readShardGroup reads, at new positions, the shards for which isSelected returns true.
 // With fetchesHeads, each position is at least that of a head that it fetches.
-func (r *Reader) readShardGroup(ctx context.Context, keys []string, isSelected func(entry.ShardName) bool, fetchesHeads bool) ([]custody.StoredRows, error) {
-	return queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
+func (r *Reader) readShardGroup(ctx context.Context, keys []string, isSelected func(entry.ShardName) bool, fetchesHeads bool) ([]StoredRows, error) {
+	return queryShards(ctx, r, func(ctx context.Context, query *Query) (StoredRows, error) {
 		if !isSelected(query.Shard) {
-			return custody.StoredRows{}, nil
+			return StoredRows{}, nil
 		}
 		if query.IsPinned = false; fetchesHeads {
-			head, _, err := r.Views.Log.GetHead(ctx, query.Shard, 0)
+			head, _, err := r.Log.GetHead(ctx, query.Shard, 0)
 			if err != nil {
-				return custody.StoredRows{}, err
+				return StoredRows{}, err
 			}
 			query.MinPosition = max(query.MinPosition, head.Size)
 		}
-		return r.Views.GetRows(ctx, query, keys, false, false)
+		return r.Source.ReadRows(ctx, query, keys, false, false)
 	})
 }
 
@@ -150,11 +152,18 @@ func (r *Reader) unpinPositions() {
 
 // loadAncestry returns the rows of key and its ancestors. With each further level it reads all rows
 // again, because a view needs the history of a busy row for an earlier position.
-func (r *Reader) loadAncestry(ctx context.Context, key string) (*custody.Merger, error) {
+func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) {
+	if local, isLocal := r.Source.(viewSource); isLocal && len(r.Queries) == 1 {
+		// One frozen read of a local shard covers all levels.
+		r.unpinPositions()
+		merger, rows, err := loadShipments(ctx, local.view, r.Queries[0].Shard, []string{key}, ReadOptions{MinPosition: r.Queries[0].MinPosition})
+		r.Queries[0].PinPosition(rows.position)
+		return merger, err
+	}
 	for keys := []string{key}; ; {
 		r.unpinPositions()
-		merger, levelCount := new(custody.Merger), 0
-		err := merger.LoadKeys(keys, func(levelKeys []string) ([]custody.StoredRows, error) {
+		merger, levelCount := new(Merger), 0
+		err := merger.LoadKeys(keys, func(levelKeys []string) ([]StoredRows, error) {
 			if levelCount++; levelCount == 1 {
 				return r.readPredecessorsLast(ctx, levelKeys)
 			}
@@ -168,9 +177,9 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*custody.Merger,
 }
 
 // completeAnswers calls answer, which queries merger, until no history can change its results.
-func (r *Reader) completeAnswers(ctx context.Context, merger *custody.Merger, listsChildren bool, answer func()) error {
+func (r *Reader) completeAnswers(ctx context.Context, merger *Merger, listsChildren bool, answer func()) error {
 	for {
-		err := merger.CompleteAnswers(answer, func(keys []string, hasAllFacts bool) ([]custody.StoredRows, error) {
+		err := merger.CompleteAnswers(answer, func(keys []string, hasAllFacts bool) ([]StoredRows, error) {
 			return r.readRows(ctx, keys, listsChildren, hasAllFacts)
 		})
 		if err != nil {
@@ -183,15 +192,15 @@ func (r *Reader) completeAnswers(ctx context.Context, merger *custody.Merger, li
 }
 
 // loadKeyErasures reads the histories of the merger's unchecked keys, and reports whether any was erased.
-func (r *Reader) loadKeyErasures(ctx context.Context, merger *custody.Merger) (hasErasure bool, _ error) {
+func (r *Reader) loadKeyErasures(ctx context.Context, merger *Merger) (hasErasure bool, _ error) {
 	keys := map[entry.ShardName][]string{}
 	for _, query := range r.Queries {
 		keys[query.Shard] = merger.TakeUncheckedKeys(query.Shard)
 	}
-	results, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (custody.StoredRows, error) {
-		result := custody.StoredRows{Shard: query.Shard}
+	results, err := queryShards(ctx, r, func(ctx context.Context, query *Query) (StoredRows, error) {
+		result := StoredRows{Shard: query.Shard}
 		for part := range slices.Chunk(keys[query.Shard], maxHistoriesPerCall) {
-			rows, err := r.Views.GetRows(ctx, query, part, false, true)
+			rows, err := r.Source.ReadRows(ctx, query, part, false, true)
 			if err != nil {
 				return result, err
 			}
@@ -207,7 +216,7 @@ func (r *Reader) loadKeyErasures(ctx context.Context, merger *custody.Merger) (h
 }
 
 // GetShipment returns the custody of key, or nil if no shard has its row.
-func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *custody.Shipment, _ error) {
+func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipment, _ error) {
 	merger, err := r.loadAncestry(ctx, key)
 	if err != nil {
 		return nil, err
@@ -216,13 +225,16 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *custody
 	if err != nil || shipment == nil {
 		return nil, err
 	}
+	if r.Log == nil {
+		return shipment, nil
+	}
 	queries := map[entry.ShardName]client.Query{}
 	for _, query := range r.Queries {
 		queries[query.Shard] = client.Query{To: query.MinPosition}
 	}
-	var open []custody.Hold
+	var open []Hold
 	for _, hold := range shipment.Holds {
-		resolved, isOpen, err := ResolveHold(ctx, r.Views.Log, queries, hold)
+		resolved, isOpen, err := ResolveHold(ctx, r.Log, queries, hold)
 		if err != nil {
 			return nil, err
 		}
@@ -234,28 +246,19 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *custody
 	return shipment, nil
 }
 
-// Holdings are keys that a party holds, in ascending order.
-type Holdings struct {
-	Keys []string
-	// IsTruncated reports that the party may hold keys after these.
-	IsTruncated bool
-	// hasLaterPage reports that some keys are from a position after the query's.
-	hasLaterPage bool
-}
-
 // ListHoldings returns the keys after afterKey that party holds. A maxCount of 0 selects all.
 func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCount int) (Holdings, error) {
 	r.unpinPositions()
 	if len(r.Queries) == 1 {
-		if holdings, err := r.listShardKeys(ctx, &r.Queries[0], party, afterKey, maxCount, false); !holdings.hasLaterPage {
+		if holdings, hasLaterPage, err := r.listShardKeys(ctx, &r.Queries[0], PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount}); !hasLaterPage {
 			return holdings, err
 		}
 		r.unpinPositions()
 	}
-	keys, staleKeys, err := r.mergeHoldings(ctx, party)
-	for deadline := time.Now().Add(r.Views.Timeout); err == nil && len(staleKeys) != 0; keys, staleKeys, err = r.mergeHoldings(ctx, party) {
+	holderTimes, staleKeys, err := r.mergeHoldings(ctx, party)
+	for deadline := time.Now().Add(r.Timeout); err == nil && len(staleKeys) != 0; holderTimes, staleKeys, err = r.mergeHoldings(ctx, party) {
 		if time.Now().After(deadline) {
-			return Holdings{}, entry.Errorf(entry.CodeNotReady, "the custody of key %q or of its contents changed in several shards during every read for %s; try again", staleKeys[0], r.Views.Timeout)
+			return Holdings{}, entry.Errorf(entry.CodeNotReady, "the custody of key %q or of its contents changed in several shards during every read for %s; try again", staleKeys[0], r.Timeout)
 		}
 		// The next positionBounds start at these heads.
 		heads, err := r.fetchHeadPositions(ctx)
@@ -267,20 +270,23 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 	if err != nil {
 		return Holdings{}, err
 	}
-	holdings := Holdings{Keys: slices.DeleteFunc(keys, func(key string) bool { return key <= afterKey })}
+	holdings := Holdings{Position: r.Queries[0].MinPosition, Keys: slices.DeleteFunc(slices.Sorted(maps.Keys(holderTimes)), func(key string) bool { return key <= afterKey })}
 	if maxCount > 0 && len(holdings.Keys) > maxCount {
 		holdings.Keys, holdings.IsTruncated = holdings.Keys[:maxCount], true
+	}
+	for _, key := range holdings.Keys {
+		holdings.HolderTimes = append(holdings.HolderTimes, holderTimes[key])
 	}
 	return holdings, nil
 }
 
 // mergeHoldings returns the keys that party holds at new positions, and the result of findStaleKeys for those positions.
-func (r *Reader) mergeHoldings(ctx context.Context, party string) (keys, staleKeys []string, _ error) {
+func (r *Reader) mergeHoldings(ctx context.Context, party string) (holderTimes map[string]time.Time, staleKeys []string, _ error) {
 	var candidates []string
 	bounds, err := r.boundPositions(ctx, func() error {
 		// Later pages cover the candidates at the position of the first.
-		lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
-			list, err := r.listShardKeys(ctx, query, party, "", 0, true)
+		lists, err := queryShards(ctx, r, func(ctx context.Context, query *Query) ([]string, error) {
+			list, _, err := r.listShardKeys(ctx, query, PageRequest{Party: party, ListsCandidates: true})
 			return list.Keys, err
 		})
 		candidates = slices.Concat(lists...)
@@ -290,39 +296,35 @@ func (r *Reader) mergeHoldings(ctx context.Context, party string) (keys, staleKe
 		return nil, nil, err
 	}
 	// Another row can have a later hand-over of a candidate, or the contents of one that is a container.
-	merger := new(custody.Merger)
+	merger := new(Merger)
 	if err := r.loadCandidates(ctx, merger, party, candidates); err != nil {
 		return nil, nil, err
 	}
-	if err := r.completeAnswers(ctx, merger, true, func() { keys = merger.ListHeldKeys(party) }); err != nil {
+	if err := r.completeAnswers(ctx, merger, true, func() { holderTimes = merger.FindHeldKeys(party) }); err != nil {
 		return nil, nil, err
 	}
 	staleKeys, err = r.findStaleKeys(ctx, merger, bounds)
-	return keys, staleKeys, err
+	return holderTimes, staleKeys, err
 }
 
 // listShardKeys returns the holdings or the candidates in one shard, and pins query to the position of their first page.
-func (r *Reader) listShardKeys(ctx context.Context, query *viewservice.Query, party, afterKey string, maxCount int, listsCandidates bool) (_ Holdings, err error) {
-	var keys []string
-	hasLaterPage := false
-	response := &api.ListHoldingsResponse{Truncated: true, NextPage: []byte(afterKey)}
-	for maxCount = cmp.Or(maxCount, math.MaxInt); response.Truncated && len(keys) < maxCount; {
-		page, limit := response.NextPage, uint32(min(maxCount-len(keys), viewservice.MaxHoldingsLimit))
-		response, err = viewservice.CallViews(ctx, r.Views, *query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListHoldingsResponse], error) {
-			return service.ListHoldings(ctx, connect.NewRequest(&api.ListHoldingsRequest{Query: query, Party: party, Limit: limit, Page: page, ListsCandidates: listsCandidates, ListsRawKeys: true}))
-		})
+// hasLaterPage reports that some keys are from a later position. A request.MaxCount of 0 selects all.
+func (r *Reader) listShardKeys(ctx context.Context, query *Query, request PageRequest) (result Holdings, hasLaterPage bool, _ error) {
+	result.IsTruncated, request.MaxCount = true, cmp.Or(request.MaxCount, math.MaxInt)
+	for result.IsTruncated && request.MaxCount > 0 {
+		page, err := r.Source.ListKeys(ctx, *query, request)
 		if err != nil {
-			return Holdings{}, err
+			return Holdings{}, false, err
 		}
 		// A view that is still reading histories returns a page that covers no keys.
-		if !response.Truncated || !bytes.Equal(response.NextPage, page) {
-			query.PinPosition(response.Position)
-			hasLaterPage = hasLaterPage || response.Position != query.MinPosition
+		if !page.IsTruncated || len(page.Keys) != 0 {
+			query.PinPosition(page.Position)
+			hasLaterPage = hasLaterPage || page.Position != query.MinPosition
 		}
-		keys = append(keys, response.Keys...)
-		for _, key := range slices.Concat(response.RawKeys, response.CandidateKeys) {
-			keys = append(keys, string(key))
+		result = Holdings{query.MinPosition, append(result.Keys, page.Keys...), append(result.HolderTimes, page.HolderTimes...), page.IsTruncated}
+		if len(page.Keys) != 0 {
+			request.AfterKey, request.MaxCount = page.Keys[len(page.Keys)-1], request.MaxCount-len(page.Keys)
 		}
 	}
-	return Holdings{keys, response.Truncated, hasLaterPage}, nil
+	return result, hasLaterPage, nil
 }

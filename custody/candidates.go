@@ -1,4 +1,4 @@
-package shipments
+package custody
 
 import (
 	"context"
@@ -10,10 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -25,7 +23,7 @@ const maxConcurrentSearches = 4
 // Views list candidates, indexed keys and children from their current indexes, so a change after a pinned position
 // can move a key from a list that is still to be read to one that was read. So while a view has advanced,
 // each round is followed by one that reads all three lists at or after every position that a view has reported.
-func (r *Reader) loadCandidates(ctx context.Context, merger *custody.Merger, party string, candidates []string) error {
+func (r *Reader) loadCandidates(ctx context.Context, merger *Merger, party string, candidates []string) error {
 	searchedKeys := make([]map[string]bool, len(r.Queries))
 	for index := range searchedKeys {
 		searchedKeys[index] = map[string]bool{}
@@ -36,11 +34,11 @@ func (r *Reader) loadCandidates(ctx context.Context, merger *custody.Merger, par
 			return err
 		}
 		var loadedKeys []string
-		err = merger.LoadKeys(append(candidates, unindexedKeys...), func(keys []string) ([]custody.StoredRows, error) {
+		err = merger.LoadKeys(append(candidates, unindexedKeys...), func(keys []string) ([]StoredRows, error) {
 			loadedKeys = append(loadedKeys, keys...)
 			return r.readRows(ctx, keys, true, false)
 		})
-		hasAdvanced := slices.ContainsFunc(r.Queries, func(query viewservice.Query) bool { return query.LatestPosition > query.MinPosition })
+		hasAdvanced := slices.ContainsFunc(r.Queries, func(query Query) bool { return query.LatestPosition > query.MinPosition })
 		// Round 1 completes the candidates, and each later one a level of their contents. A key that is
 		// still missing is below one that this round has loaded, on that level or a deeper one.
 		if err != nil || !hasAdvanced || round != 0 && !merger.HasAncestorLevels(loadedKeys, round-1) {
@@ -54,12 +52,12 @@ func (r *Reader) loadCandidates(ctx context.Context, merger *custody.Merger, par
 
 // listLatestCandidates returns the candidates of each shard that has advanced, at or after its LatestPosition.
 func (r *Reader) listLatestCandidates(ctx context.Context, party string) ([]string, error) {
-	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
+	lists, err := queryShards(ctx, r, func(ctx context.Context, query *Query) ([]string, error) {
 		if query.LatestPosition == query.MinPosition {
 			return nil, nil
 		}
-		latestQuery := viewservice.Query{Addresses: query.Addresses, Shard: query.Shard, MinPosition: query.LatestPosition}
-		candidates, err := r.listShardKeys(ctx, &latestQuery, party, "", 0, true)
+		latestQuery := Query{Shard: query.Shard, MinPosition: query.LatestPosition}
+		candidates, _, err := r.listShardKeys(ctx, &latestQuery, PageRequest{Party: party, ListsCandidates: true})
 		query.PinPosition(latestQuery.LatestPosition)
 		return candidates.Keys, err
 	})
@@ -73,9 +71,9 @@ func (r *Reader) findUnindexedKeys(ctx context.Context, searchedKeys []map[strin
 	if len(r.Queries) == 1 {
 		return nil, nil
 	}
-	mayHaveExpired, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (bool, error) {
-		response, err := r.Views.ListIndexedKeys(ctx, query, math.MaxUint64)
-		return response.GetMayHaveExpiredRows(), err
+	mayHaveExpired, err := queryShards(ctx, r, func(ctx context.Context, query *Query) (bool, error) {
+		page, err := r.Source.ListIndexedKeys(ctx, query, math.MaxUint64)
+		return page.MayHaveExpiredRows, err
 	})
 	if err != nil || !slices.Contains(mayHaveExpired, true) {
 		return nil, err
@@ -91,7 +89,7 @@ func (r *Reader) findUnindexedKeys(ctx context.Context, searchedKeys []map[strin
 		maps.Copy(allKeys, keySet.keys)
 		candidates = append(candidates, keySet.candidates...)
 	}
-	found, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
+	found, err := queryShards(ctx, r, func(ctx context.Context, query *Query) ([]string, error) {
 		index := shardIndexes[query.Shard]
 		if !mayHaveExpired[index] {
 			return nil, nil
@@ -105,31 +103,31 @@ func (r *Reader) findUnindexedKeys(ctx context.Context, searchedKeys []map[strin
 	return append(slices.Concat(found...), candidates...), err
 }
 
-// indexedKeySet has the Keys and CandidateKeys of all pages of one shard's custody.IndexedKeys.
+// indexedKeySet has the Keys and CandidateKeys of all pages of one shard's IndexedKeys.
 type indexedKeySet struct {
 	keys       map[string]bool
 	candidates []string
 }
 
-func (r *Reader) listIndexedKeys(ctx context.Context, query *viewservice.Query) (indexedKeySet, error) {
+func (r *Reader) listIndexedKeys(ctx context.Context, query *Query) (indexedKeySet, error) {
 	keySet := indexedKeySet{keys: map[string]bool{}}
 	for afterPosition := uint64(0); ; {
-		response, err := r.Views.ListIndexedKeys(ctx, query, afterPosition)
-		for _, key := range response.GetKeys() {
+		page, err := r.Source.ListIndexedKeys(ctx, query, afterPosition)
+		for _, key := range page.Keys {
 			keySet.keys[string(key)] = true
 		}
-		for _, key := range response.GetCandidateKeys() {
+		for _, key := range page.CandidateKeys {
 			keySet.candidates = append(keySet.candidates, string(key))
 		}
-		if afterPosition = response.GetNextPosition(); afterPosition == 0 {
+		if afterPosition = page.NextPosition; afterPosition == 0 {
 			return keySet, err
 		}
 	}
 }
 
 // findKeysWithEvents returns those of keys that have an event under any spelling, up to query.MinPosition.
-func (r *Reader) findKeysWithEvents(ctx context.Context, query *viewservice.Query, keys []string) (found []string, err error) {
-	shardID, err := r.Views.Log.GetShardID(ctx, query.Shard)
+func (r *Reader) findKeysWithEvents(ctx context.Context, query *Query, keys []string) (found []string, err error) {
+	shardID, err := r.Log.GetShardID(ctx, query.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +136,7 @@ func (r *Reader) findKeysWithEvents(ctx context.Context, query *viewservice.Quer
 	group.SetLimit(maxConcurrentSearches)
 	for part := range slices.Chunk(keys, proof.MaxSelectorKeys) {
 		group.Go(func() error {
-			unlisted, err := r.Views.Log.FindUnlistedSpellings(ctx, query.Shard, part, client.Query{To: query.MinPosition})
+			unlisted, err := r.Log.FindUnlistedSpellings(ctx, query.Shard, part, client.Query{To: query.MinPosition})
 			if err != nil {
 				return err
 			}
@@ -155,7 +153,7 @@ func (r *Reader) findKeysWithEvents(ctx context.Context, query *viewservice.Quer
 				}
 			}
 			for searched := range slices.Chunk(spellings, proof.MaxSelectorKeys) {
-				for record, err := range r.Views.Log.FindRecords(ctx, query.Shard, client.Query{Keys: searched, To: query.MinPosition}) {
+				for record, err := range r.Log.FindRecords(ctx, query.Shard, client.Query{Keys: searched, To: query.MinPosition}) {
 					if err != nil {
 						return err
 					}

@@ -1,4 +1,4 @@
-package shipments
+package custody
 
 import (
 	"context"
@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 func TestGetConditionDoesNotWaitForThePredecessorsMajority(t *testing.T) {
@@ -23,8 +21,8 @@ func TestGetConditionDoesNotWaitForThePredecessorsMajority(t *testing.T) {
 	testutil.Must(logClient.GetConfirmedHead(t.Context(), "nl", 0))
 	cluster.SetBehavior(fakecluster.Behavior{IsIsolated: true})
 
-	reader := &Reader{Views: &viewservice.Client{Log: logClient}, Queries: []viewservice.Query{{Shard: "nl/rtm"}, {Shard: "nl", MinPosition: position}}, Predecessors: []entry.ShardName{"nl"}}
-	shipment := new(custody.Shipment)
+	reader := &Reader{Log: logClient, Queries: []Query{{Shard: "nl/rtm"}, {Shard: "nl", MinPosition: position}}, Predecessors: []entry.ShardName{"nl"}}
+	shipment := new(Shipment)
 	shipment.Shard, shipment.LastPosition = "nl", position
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

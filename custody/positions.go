@@ -1,14 +1,12 @@
-package shipments
+package custody
 
 import (
 	"context"
 	"maps"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 // positionBounds enclose the pinned positions of several shards. If those positions cover an event, but not one
@@ -33,7 +31,7 @@ func (r *Reader) boundPositions(ctx context.Context, pinPositions func() error) 
 		bounds.start[query.Shard] = query.MinPosition
 	}
 	r.raiseMinPositions(heads)
-	hasPassedStart := func(query viewservice.Query) bool { return query.MinPosition > bounds.start[query.Shard] }
+	hasPassedStart := func(query Query) bool { return query.MinPosition > bounds.start[query.Shard] }
 	if err := pinPositions(); err != nil || !slices.ContainsFunc(r.Queries, hasPassedStart) {
 		return bounds, err
 	}
@@ -46,8 +44,8 @@ func (r *Reader) boundPositions(ctx context.Context, pinPositions func() error) 
 }
 
 func (r *Reader) fetchHeadPositions(ctx context.Context) (map[entry.ShardName]uint64, error) {
-	sizes, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) (uint64, error) {
-		head, _, err := r.Views.Log.GetHead(ctx, query.Shard, 0)
+	sizes, err := queryShards(ctx, r, func(ctx context.Context, query *Query) (uint64, error) {
+		head, _, err := r.Log.GetHead(ctx, query.Shard, 0)
 		return head.Size, err
 	})
 	positions := map[entry.ShardName]uint64{}
@@ -67,17 +65,17 @@ func (r *Reader) raiseMinPositions(positions map[entry.ShardName]uint64) {
 
 // findStaleKeys returns keys whose rows in merger may lack a change that preceded one of another shard,
 // with which an answer combines them. Without any, each answer of merger was true at one instant.
-func (r *Reader) findStaleKeys(ctx context.Context, merger *custody.Merger, bounds positionBounds) ([]string, error) {
-	hasAdvanced := func(query viewservice.Query) bool { return bounds.end[query.Shard] > query.MinPosition }
+func (r *Reader) findStaleKeys(ctx context.Context, merger *Merger, bounds positionBounds) ([]string, error) {
+	hasAdvanced := func(query Query) bool { return bounds.end[query.Shard] > query.MinPosition }
 	if !slices.ContainsFunc(r.Queries, hasAdvanced) {
 		return nil, nil
 	}
 	combinedKeys := merger.ListKeysCombinedWithChanges(bounds.start)
-	lists, err := queryShards(ctx, r, func(ctx context.Context, query *viewservice.Query) ([]string, error) {
+	lists, err := queryShards(ctx, r, func(ctx context.Context, query *Query) ([]string, error) {
 		if !hasAdvanced(*query) {
 			return nil, nil
 		}
-		dependencies := custody.Dependencies{}
+		dependencies := Dependencies{}
 		for shard, combined := range combinedKeys {
 			for key, limit := range combined {
 				if previous, found := dependencies[key]; shard != query.Shard && (!found || previous < limit) {
@@ -97,9 +95,9 @@ func (r *Reader) findStaleKeys(ctx context.Context, merger *custody.Merger, boun
 }
 
 // findChangedKeys returns at least one of keys if a fact of their dependencies may have changed after query.MinPosition and up to endPosition.
-func (r *Reader) findChangedKeys(ctx context.Context, query viewservice.Query, endPosition uint64, keys []string, dependencies custody.Dependencies) ([]string, error) {
+func (r *Reader) findChangedKeys(ctx context.Context, query Query, endPosition uint64, keys []string, dependencies Dependencies) ([]string, error) {
 	listChanges := func(keys []string, hasAllFacts bool) (changedKeys, uncertainKeys []string, _ error) {
-		rows, err := r.Views.GetRows(ctx, &viewservice.Query{Addresses: query.Addresses, Shard: query.Shard, MinPosition: endPosition}, keys, false, hasAllFacts)
+		rows, err := r.Source.ReadRows(ctx, &Query{Shard: query.Shard, MinPosition: endPosition}, keys, false, hasAllFacts)
 		if err != nil {
 			return nil, nil, err
 		}

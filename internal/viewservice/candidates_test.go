@@ -1,4 +1,4 @@
-package shipments
+package viewservice
 
 import (
 	"fmt"
@@ -20,7 +20,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -64,7 +63,7 @@ func TestHoldingsKeepContentsWhoseRowsExpireInOneShardDuringTheCall(t *testing.T
 }
 
 // startReader serves views of nl/rtm and nl/ams. selectView precedes each call of method on the former, and returns the view that answers.
-func startReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, selectView func(*view.View) *view.View) *Reader {
+func startReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, selectView func(*view.View) *view.View) *custody.Reader {
 	return startInterceptedReader(t, cluster, otherLog, method, func(log *logtest.Log, v *view.View, serve func(*view.View)) {
 		if log == cluster.Log {
 			v = selectView(v)
@@ -74,15 +73,16 @@ func startReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.L
 }
 
 // startInterceptedReader serves views of nl/rtm and nl/ams. intercept handles each call of method on either, and must call serve.
-func startInterceptedReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, intercept func(log *logtest.Log, v *view.View, serve func(*view.View))) *Reader {
+func startInterceptedReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, intercept func(log *logtest.Log, v *view.View, serve func(*view.View))) *custody.Reader {
 	logClient := cluster.NewClient(cluster.Country.AdminSigner)
-	reader := &Reader{Views: &viewservice.Client{Log: logClient, Timeout: time.Minute}}
+	source := Source{&Client{Log: logClient, Timeout: time.Minute}, map[entry.ShardName][]string{}}
+	reader := &custody.Reader{Source: source, Log: logClient, Timeout: time.Minute}
 	for shard, log := range map[entry.ShardName]*logtest.Log{"nl/rtm": cluster.Log, "nl/ams": otherLog} {
 		listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 		v := testutil.Must(view.Open(t.Context(), logClient, custody.NewDefinition(), []entry.ShardName{shard}, view.Options{
 			Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute, Listener: listener, NewHandler: func(v *view.View) http.Handler {
 				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-					serve := func(selected *view.View) { viewservice.NewHandler(logClient, selected).ServeHTTP(writer, request) }
+					serve := func(selected *view.View) { NewHandler(logClient, selected).ServeHTTP(writer, request) }
 					if strings.HasSuffix(request.URL.Path, "/"+method) {
 						intercept(log, v, serve)
 					} else {
@@ -92,7 +92,8 @@ func startInterceptedReader(t *testing.T, cluster *fakecluster.Cluster, otherLog
 			},
 		}))
 		t.Cleanup(func() { _ = v.Close() })
-		reader.Queries = append(reader.Queries, viewservice.Query{Shard: shard, Addresses: []string{listener.Addr().String()}, MinPosition: log.GetPosition()})
+		source.Addresses[shard] = []string{listener.Addr().String()}
+		reader.Queries = append(reader.Queries, custody.Query{Shard: shard, MinPosition: log.GetPosition()})
 	}
 	return reader
 }

@@ -1,18 +1,17 @@
-package shipments
+package custody
 
 import (
 	"context"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
 )
 
 // GetCondition returns the sum of the key's last positions in the shards of shipment, which must be the latest result
 // of GetShipment. For a port and its predecessor, that is the condition that the answer is still current.
-func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody.Shipment) (sum uint64, _ error) {
+func (r *Reader) GetCondition(ctx context.Context, key string, shipment *Shipment) (sum uint64, _ error) {
 	positions, err := r.findRowPositions(key, shipment)
 	if err != nil {
 		return 0, err
@@ -22,7 +21,7 @@ func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody
 		if slices.Contains(r.Predecessors, query.Shard) && r.hasMajority(ctx, query.Shard) {
 			// Rows lack erased and expired events. If the lookup fails, the answer is still valid, and a sum
 			// that is too low is refused with the actual one.
-			last, err := lastevent.FindLastEvent(ctx, r.Views.Log, query.Shard, client.Query{Key: []byte(key), From: position})
+			last, err := lastevent.FindLastEvent(ctx, r.Log, query.Shard, client.Query{Key: []byte(key), From: position})
 			if err == nil && last <= query.MinPosition {
 				position = max(position, last)
 			}
@@ -34,13 +33,13 @@ func (r *Reader) GetCondition(ctx context.Context, key string, shipment *custody
 
 // hasMajority reports whether a majority confirms the head of shard. Without one, a lookup waits until its timeout.
 func (r *Reader) hasMajority(ctx context.Context, shard entry.ShardName) bool {
-	_, isConfirmed, err := r.Views.Log.GetHead(ctx, shard, 0)
+	_, isConfirmed, err := r.Log.GetHead(ctx, shard, 0)
 	return err == nil && isConfirmed
 }
 
 // findRowPositions returns, by shard, the last position in the rows of key that GetShipment has read.
-func (r *Reader) findRowPositions(key string, shipment *custody.Shipment) (_ map[entry.ShardName]uint64, err error) {
-	if !slices.ContainsFunc(shipment.Rows, func(row custody.RowAddress) bool { return row.Shard != shipment.Shard }) {
+func (r *Reader) findRowPositions(key string, shipment *Shipment) (_ map[entry.ShardName]uint64, err error) {
+	if !slices.ContainsFunc(shipment.Rows, func(row RowAddress) bool { return row.Shard != shipment.Shard }) {
 		return map[entry.ShardName]uint64{shipment.Shard: shipment.LastPosition}, nil
 	}
 	positions := map[entry.ShardName]uint64{}
