@@ -1,97 +1,13 @@
-// Package harness builds the chainlog binary once for a test package, starts clusters of real
-// processes, and runs commands against them. The package's TestMain must call Main.
 package harness
 
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"runtime"
-	"runtime/debug"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
-
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
-
-// ModulePath starts the import path of every package of the project.
-const ModulePath = "github.com/ridgeway-exchange/chainlog"
-
-var buildDirectory string
-
-// Main runs the package's tests and deletes the binary afterwards.
-func Main(m *testing.M) {
-	var err error
-	if buildDirectory, err = os.MkdirTemp("", "chainlog-build-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(buildDirectory) //nolint:errcheck // A leftover temporary file harms no test.
-	m.Run()
-}
-
-// GetModuleRoot returns the directory of go.mod.
-func GetModuleRoot() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..")
-}
-
-// IsRaceEnabled reports whether the tests, and so the binary, use the race detector.
-func IsRaceEnabled() bool {
-	build, _ := debug.ReadBuildInfo()
-	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
-var buildExecutable = sync.OnceValues(func() (string, error) {
-	if buildDirectory == "" {
-		return "", errors.New("TestMain did not call harness.Main")
-	}
-	// The test cache sees only what this process reads. Listing the sources makes a change to
-	// any of them invalidate a cached result.
-	err := filepath.WalkDir(GetModuleRoot(), func(_ string, file fs.DirEntry, err error) error {
-		if err == nil && file.IsDir() && (strings.HasPrefix(file.Name(), ".") || file.Name() == "node_modules") {
-			return fs.SkipDir
-		}
-		return err
-	})
-	if err != nil {
-		return "", err
-	}
-	path := filepath.Join(buildDirectory, "chainlog")
-	if err := BuildExecutable(path); err != nil {
-		return "", err
-	}
-	// By default, a program with the race detector sleeps for a second before it exits.
-	return path, os.Setenv("GORACE", "atexit_sleep_ms=0")
-})
-
-// BuildExecutable builds the chainlog binary at path, with further flags of go build.
-func BuildExecutable(path string, flags ...string) error {
-	build := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path}, flags, []string{"./cmd/chainlog"})...)
-	build.Dir = GetModuleRoot()
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("%w\n%s", err, output)
-	}
-	return nil
-}
-
-// GetExecutable returns the path of the chainlog binary, which the first call builds. With -short it
-// skips the test.
-func GetExecutable(t testing.TB) string {
-	t.Helper()
-	testutil.SkipIfShort(t)
-	path, err := buildExecutable()
-	if err != nil {
-		t.Fatalf("build chainlog: %v", err)
-	}
-	return path
-}
 
 // Result is what a command printed, and how it exited.
 type Result struct {

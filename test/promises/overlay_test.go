@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -22,21 +20,11 @@ const (
 	substitutionsPath = "testdata/substitutions.json"
 )
 
-var instrumentedBuild struct {
-	once sync.Once
-	err  error
-}
-
 // getInstrumentedExecutable returns a chainlog whose write-ahead log has a disk that can fail, and in
 // which the environment variable DEFECT switches one deliberate defect on. The product has no such switch.
 func getInstrumentedExecutable(t *testing.T) string {
 	t.Helper()
-	path := harness.GetExecutable(t) + "-instrumented"
-	instrumentedBuild.once.Do(func() { instrumentedBuild.err = buildWithOverlay(path, t.TempDir()) })
-	if instrumentedBuild.err != nil {
-		t.Fatalf("build the instrumented chainlog: %v", instrumentedBuild.err)
-	}
-	return path
+	return harness.BuildOnce(t, "chainlog-instrumented", func(path string) error { return buildWithOverlay(path, t.TempDir()) })
 }
 
 func buildWithOverlay(outputPath, temporaryDirectory string) error {
@@ -58,10 +46,8 @@ func buildWithOverlay(outputPath, temporaryDirectory string) error {
 	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
 		return err
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", harness.IsRaceEnabled()), "-overlay", overlayPath, "-o", outputPath, "./cmd/chainlog")
-	build.Dir = harness.GetModuleRoot()
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("%w; if the product has changed, adapt %s and %s\n%s", err, substitutionsPath, overlayDirectory, output)
+	if err := harness.BuildExecutable(outputPath, "-overlay", overlayPath); err != nil {
+		return fmt.Errorf("if the product has changed, adapt %s and %s: %w", substitutionsPath, overlayDirectory, err)
 	}
 	return nil
 }

@@ -16,9 +16,7 @@ const namespaceVariable = "CHAINLOG_TEST_HAS_MOUNT_NAMESPACE"
 func MountSmallDisk(t *testing.T, diskBytes int) (directory string) {
 	if os.Getenv(namespaceVariable) != "" {
 		directory = t.TempDir()
-		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%d", diskBytes)); err != nil {
-			t.Skipf("mount a tmpfs: %v", err)
-		}
+		RequirePrerequisite(t, "a tmpfs mount", syscall.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%d", diskBytes)))
 		t.Cleanup(func() { RequireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 		return directory
 	}
@@ -31,7 +29,7 @@ func MountSmallDisk(t *testing.T, diskBytes int) (directory string) {
 	}
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil {
-		t.Skipf("create a user namespace: %v", err)
+		RequirePrerequisite(t, "a user namespace", err)
 	}
 	t.Logf("%s", output)
 	RequireNoError(t, err)
