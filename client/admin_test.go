@@ -176,13 +176,14 @@ func TestNewBrokerGrantsWhileOneReplicaLacksHistoryAndAnotherIsDown(t *testing.T
 }
 
 func TestUnconfirmedHeadDoesNotProveThatAnEventIsAbsent(t *testing.T) {
-	f := newFixture(t, 3)
-	admin, position := f.NewClient(f.Country.AdminSigner), f.Log.GetPosition()+1
-	_, err := admin.PlanEventErasure(t.Context(), shard, position, 0)
-	testutil.RequireCode(t, err, entry.CodeNotFound)
-	for _, node := range f.Nodes[1:] {
-		node.SetBehavior(fakecluster.Behavior{IsDown: true})
-	}
-	_, err = admin.PlanEventErasure(withTimeout(t, 5*time.Second), shard, position, 0)
-	testutil.RequireCode(t, err, entry.CodeNoQuorum)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		admin, position := f.NewClient(f.Country.AdminSigner), f.Log.GetPosition()+1
+		_, err := admin.PlanEventErasure(t.Context(), shard, position, 0)
+		testutil.RequireCode(t, err, entry.CodeNotFound)
+		for _, node := range f.Nodes[1:] {
+			node.SetBehavior(fakecluster.Behavior{IsDown: true})
+		}
+		_, err = admin.PlanEventErasure(withTimeout(t, 5*time.Second), shard, position, 0)
+		testutil.RequireCode(t, err, entry.CodeNoQuorum)
+	})
 }

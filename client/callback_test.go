@@ -30,22 +30,23 @@ func TestBlockedCallbackDelaysNoOtherWriter(t *testing.T) {
 
 func TestEntryQueuedBehindABlockedCallbackStillExpires(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 1)
-	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
-		if hasPayload(decoded, "unanswered") {
-			return nil
-		}
-		return handle(data)
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+			if hasPayload(decoded, "unanswered") {
+				return nil
+			}
+			return handle(data)
+		})
+		writer := f.newWriter(client.WriterOptions{Timeout: shortTimeout})
+		unblock := blockCallbacks(t, writer)
+		// The Writer's timer fires while every undelivered entry, this invalid one, has its result.
+		invalidErr := writer.AppendEntryAsync(t.Context(), entry.Entry{Kind: entry.KindCheckpoint}, func(client.Result) {})
+		time.Sleep(shortTimeout)
+		var result client.Result
+		err := writer.AppendAsync(t.Context(), []entry.Event{newEvent("unanswered")}, func(actual client.Result) { result = actual })
+		unblock()
+		testutil.RequireNoError(t, errors.Join(invalidErr, err))
+		testutil.RequireNoError(t, writer.Flush(withTimeout(t, 30*shortTimeout)))
+		testutil.RequireCode(t, result.Err, entry.CodeOutcomeUnknown)
 	})
-	writer := f.newWriter(client.WriterOptions{Timeout: shortTimeout})
-	unblock := blockCallbacks(t, writer)
-	// The Writer's timer fires while every undelivered entry, this invalid one, has its result.
-	invalidErr := writer.AppendEntryAsync(t.Context(), entry.Entry{Kind: entry.KindCheckpoint}, func(client.Result) {})
-	time.Sleep(shortTimeout)
-	var result client.Result
-	err := writer.AppendAsync(t.Context(), []entry.Event{newEvent("unanswered")}, func(actual client.Result) { result = actual })
-	unblock()
-	testutil.RequireNoError(t, errors.Join(invalidErr, err))
-	testutil.RequireNoError(t, writer.Flush(withTimeout(t, 30*shortTimeout)))
-	testutil.RequireCode(t, result.Err, entry.CodeOutcomeUnknown)
 }

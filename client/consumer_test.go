@@ -79,20 +79,21 @@ func (f *fixture) requireFaultIsDetectedBy(relay subscriber.Relay, fault fakeclu
 }
 
 func TestConsumerReturnsHistoryAndThenNewEntries(t *testing.T) {
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 200)
-	consumer, alarms := f.newConsumer(client.ConsumerOptions{})
-	requireRecords(t, consumer, f.Log, 1)
-	_, err := consumer.Next(withTimeout(t, time.Millisecond))
-	testutil.RequireCode(t, err, entry.CodeTimeout)
-	from := f.Log.AppendCheckpoint()
-	appendEvents(f.scanner, 3)
-	records := requireRecords(t, consumer, f.Log, from)
-	requireEqual(t, "checkpoint state", string(records[0].State), string(f.Log.GetVerdict(from).State))
-	consumer.Close()
-	requireEqual(t, "alarm count", len(alarms.alarms), 0)
-	_, err = consumer.Next(t.Context())
-	testutil.RequireCode(t, err, entry.CodeClosed)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 200)
+		consumer, alarms := f.newConsumer(client.ConsumerOptions{})
+		requireRecords(t, consumer, f.Log, 1)
+		_, err := consumer.Next(withTimeout(t, time.Millisecond))
+		testutil.RequireCode(t, err, entry.CodeTimeout)
+		from := f.Log.AppendCheckpoint()
+		appendEvents(f.scanner, 3)
+		records := requireRecords(t, consumer, f.Log, from)
+		requireEqual(t, "checkpoint state", string(records[0].State), string(f.Log.GetVerdict(from).State))
+		consumer.Close()
+		requireEqual(t, "alarm count", len(alarms.alarms), 0)
+		_, err = consumer.Next(t.Context())
+		testutil.RequireCode(t, err, entry.CodeClosed)
+	})
 }
 
 func TestConsumerStartsAtAnyPosition(t *testing.T) {
@@ -179,15 +180,16 @@ func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
 
 func TestNothingIsReturnedWhileEveryReplicaLies(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 22)
-	f.SetBehavior(alterPages(func(page *api.Page) { editRecords(page, recordEdits["alter"]) }))
-	consumer, alarms := f.newConsumer(client.ConsumerOptions{})
-	testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeChainMismatch) })
-	_, err := consumer.Next(withTimeout(t, shortTimeout))
-	testutil.RequireCode(t, err, entry.CodeChainMismatch)
-	f.Nodes[2].SetBehavior(fakecluster.Behavior{})
-	requireRecords(t, consumer, f.Log, 1)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 22)
+		f.SetBehavior(alterPages(func(page *api.Page) { editRecords(page, recordEdits["alter"]) }))
+		consumer, alarms := f.newConsumer(client.ConsumerOptions{})
+		testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeChainMismatch) })
+		_, err := consumer.Next(withTimeout(t, shortTimeout))
+		testutil.RequireCode(t, err, entry.CodeChainMismatch)
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{})
+		requireRecords(t, consumer, f.Log, 1)
+	})
 }
 
 func TestInvalidEntriesUnderASignedHeadAreRejectedAlikeByEveryConsumer(t *testing.T) {
@@ -342,24 +344,25 @@ func TestOneInvalidSignatureBesideAValidMajorityIsIgnored(t *testing.T) {
 
 func TestConsumerLeavesASourceThatIsSlowerThanTheShardGrows(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	relay := f.StartUnregisteredNode("relay")
-	// Each page has one record under the newest head, and three more arrive while it is sent.
-	var mutex sync.Mutex
-	slow := alterPages(func(*api.Page) {
-		time.Sleep(50 * time.Millisecond)
-		mutex.Lock()
-		defer mutex.Unlock()
-		appendEvents(f.scanner, 3)
-	})
-	slow.PageSize = 1
-	relay.SetBehavior(slow)
-	// The replicas seem to be behind, so comparing heads cannot be what ends the stream.
-	f.SetBehavior(fakecluster.Behavior{MaxPosition: 1})
-	consumer, _ := f.newConsumer(client.ConsumerOptions{Relays: []string{relay.Target.Address}})
-	testutil.WaitUntil(t, "a replica is the source", func() bool {
-		_, _ = consumer.Next(withTimeout(t, time.Millisecond)) // Only the source matters here.
-		return strings.HasPrefix(consumer.GetSource(), "nl-")
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		relay := f.StartUnregisteredNode("relay")
+		// Each page has one record under the newest head, and three more arrive while it is sent.
+		var mutex sync.Mutex
+		slow := alterPages(func(*api.Page) {
+			time.Sleep(50 * time.Millisecond)
+			mutex.Lock()
+			defer mutex.Unlock()
+			appendEvents(f.scanner, 3)
+		})
+		slow.PageSize = 1
+		relay.SetBehavior(slow)
+		// The replicas seem to be behind, so comparing heads cannot be what ends the stream.
+		f.SetBehavior(fakecluster.Behavior{MaxPosition: 1})
+		consumer, _ := f.newConsumer(client.ConsumerOptions{Relays: []string{relay.Target.Address}})
+		testutil.WaitUntil(t, "a replica is the source", func() bool {
+			_, _ = consumer.Next(withTimeout(t, time.Millisecond)) // Only the source matters here.
+			return strings.HasPrefix(consumer.GetSource(), "nl-")
+		})
 	})
 }
 

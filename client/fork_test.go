@@ -74,20 +74,21 @@ func TestMaliciousLeaderOfThreeYieldsForkEvidence(t *testing.T) {
 
 func TestMaliciousLeaderOfFourGetsNoForkAccepted(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 4)
-	appendEvents(f.scanner, 8)
-	signers := f.Country.NodeSigners
-	// Honest replicas sign one history each, so at most one history has three signatures.
-	f.SetBehavior(fakecluster.Behavior{HeadSigners: signers[:3]})
-	forked := fakecluster.Behavior{Log: f.forkLog(3, 12), HeadSigners: []*entry.Signer{signers[0], signers[3]}}
-	f.Nodes[0].SetBehavior(forked)
-	f.Nodes[3].SetBehavior(forked)
-	f.requireFaultIsDetected(forked, entry.CodeInvalidHead)
+	runInVirtualTime(t, 4, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 8)
+		signers := f.Country.NodeSigners
+		// Honest replicas sign one history each, so at most one history has three signatures.
+		f.SetBehavior(fakecluster.Behavior{HeadSigners: signers[:3]})
+		forked := fakecluster.Behavior{Log: f.forkLog(3, 12), HeadSigners: []*entry.Signer{signers[0], signers[3]}}
+		f.Nodes[0].SetBehavior(forked)
+		f.Nodes[3].SetBehavior(forked)
+		f.requireFaultIsDetected(forked, entry.CodeInvalidHead)
 
-	pinned, alarms := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[3].Name})
-	testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeInvalidHead) })
-	_, err := pinned.Next(withTimeout(t, shortTimeout))
-	testutil.RequireCode(t, err, entry.CodeInvalidHead)
+		pinned, alarms := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[3].Name})
+		testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeInvalidHead) })
+		_, err := pinned.Next(withTimeout(t, shortTimeout))
+		testutil.RequireCode(t, err, entry.CodeInvalidHead)
+	})
 }
 
 func TestRestoredClusterStopsConsumersThatKnowANewerHead(t *testing.T) {
@@ -123,48 +124,50 @@ func TestRestoredClusterStopsConsumersThatKnowANewerHead(t *testing.T) {
 
 func TestOneReplicaWithAnOldHeadIsNoRollback(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 8)
-	options := client.ConsumerOptions{HeadFile: newHeadFile(t)}
-	consumer, _ := f.newConsumer(options)
-	requireRecords(t, consumer, f.Log, 1)
-	consumer.Close()
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 8)
+		options := client.ConsumerOptions{HeadFile: newHeadFile(t)}
+		consumer, _ := f.newConsumer(options)
+		requireRecords(t, consumer, f.Log, 1)
+		consumer.Close()
 
-	// One replica falsely confirms an old head, and another merely lags.
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{Log: f.Log.Fork(5)})
-	f.Nodes[2].SetBehavior(fakecluster.Behavior{MaxPosition: 6})
-	consumer, _ = f.newConsumer(options)
-	requireRecords(t, consumer, f.Log, 1)
-	_, err := consumer.Next(withTimeout(t, 2*shortTimeout))
-	testutil.RequireCode(t, err, entry.CodeTimeout)
+		// One replica falsely confirms an old head, and another merely lags.
+		f.Nodes[1].SetBehavior(fakecluster.Behavior{Log: f.Log.Fork(5)})
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{MaxPosition: 6})
+		consumer, _ = f.newConsumer(options)
+		requireRecords(t, consumer, f.Log, 1)
+		_, err := consumer.Next(withTimeout(t, 2*shortTimeout))
+		testutil.RequireCode(t, err, entry.CodeTimeout)
+	})
 }
 
 func TestIdleConsumerHoldsItsPollsAndStillSeesAFork(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 8)
-	headFile := newHeadFile(t)
-	consumer, _ := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[0].Name, HeadFile: headFile})
-	requireRecords(t, consumer, f.Log, 1)
-	time.Sleep(2 * time.Second)
-	var answerCount atomic.Int32
-	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		if _, isHead := message.(*api.GetHeadResponse); isHead {
-			answerCount.Add(1)
-		}
-	}})
-	time.Sleep(7 * time.Second)
-	requireEqual(t, "heads sent to an idle consumer", answerCount.Load(), 0)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 8)
+		headFile := newHeadFile(t)
+		consumer, _ := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[0].Name, HeadFile: headFile})
+		requireRecords(t, consumer, f.Log, 1)
+		time.Sleep(2 * time.Second)
+		var answerCount atomic.Int32
+		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			if _, isHead := message.(*api.GetHeadResponse); isHead {
+				answerCount.Add(1)
+			}
+		}})
+		time.Sleep(7 * time.Second)
+		requireEqual(t, "heads sent to an idle consumer", answerCount.Load(), 0)
 
-	// A replica that answers at once with an old head must not hide the other's fork of equal size.
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{MaxPosition: 5})
-	testutil.WaitUntil(t, "the head file is saved", func() bool { _, err := os.Stat(headFile); return err == nil })
-	time.Sleep(time.Second)
-	f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: f.forkLog(3, f.Log.GetPosition())})
-	startTime := time.Now()
-	if f.requireConflict(consumer, entry.CodeForkDetected); time.Since(startTime) > 20*time.Second {
-		t.Fatalf("the fork was detected after %s, expected well before the poll's timeout", time.Since(startTime))
-	}
+		// A replica that answers at once with an old head must not hide the other's fork of equal size.
+		f.Nodes[1].SetBehavior(fakecluster.Behavior{MaxPosition: 5})
+		testutil.WaitUntil(t, "the head file is saved", func() bool { _, err := os.Stat(headFile); return err == nil })
+		time.Sleep(time.Second)
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: f.forkLog(3, f.Log.GetPosition())})
+		startTime := time.Now()
+		if f.requireConflict(consumer, entry.CodeForkDetected); time.Since(startTime) > 20*time.Second {
+			t.Fatalf("the fork was detected after %s, expected well before the poll's timeout", time.Since(startTime))
+		}
+	})
 }
 
 func TestHeadFileOfAnotherShardIsRefused(t *testing.T) {

@@ -104,33 +104,34 @@ func TestConfirmationOfWrongKeySendsNoContent(t *testing.T) {
 }
 
 func TestConfirmationDoesNotResendAnEntryThatIsReportedAsRefused(t *testing.T) {
-	f := newFixture(t, 1)
-	writer := f.newWriter(client.WriterOptions{})
-	f.requireSaved(writer, "first")
-	// The entry expires after its refusal, while its successor's attempt delays the confirmation.
-	// On a slow machine its outcome is unknown instead.
-	var result client.Result
-	var hasRefused atomic.Bool
-	isReported := make(chan struct{})
-	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
-		if hasPayload(decoded, "expired") && !hasRefused.Swap(true) {
-			if err := writer.AppendAsync(t.Context(), []entry.Event{newEvent("successor")}, func(client.Result) {}); err == nil {
-				time.Sleep(10 * time.Millisecond)
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		writer := f.newWriter(client.WriterOptions{})
+		f.requireSaved(writer, "first")
+		// The entry expires after its refusal, while its successor's attempt delays the confirmation.
+		// On a slow machine its outcome is unknown instead.
+		var result client.Result
+		var hasRefused atomic.Bool
+		isReported := make(chan struct{})
+		f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+			if hasPayload(decoded, "expired") && !hasRefused.Swap(true) {
+				if err := writer.AppendAsync(t.Context(), []entry.Event{newEvent("successor")}, func(client.Result) {}); err == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+				return fakecluster.NewRefusal(entry.Errorf(entry.CodeSequenceGap, "injected"))
 			}
-			return fakecluster.NewRefusal(entry.Errorf(entry.CodeSequenceGap, "injected"))
-		}
+			<-isReported
+			return handle(data)
+		})
+		testutil.RequireNoError(t, writer.AppendAsync(deadlineContext{t.Context(), time.Now().Add(60 * time.Millisecond)}, []entry.Event{newEvent("expired")}, func(reported client.Result) {
+			result = reported
+			close(isReported)
+		}))
 		<-isReported
-		return handle(data)
+		f.requireSaved(writer, "last")
+		if result.Outcome == client.Refused && slices.Contains(listPayloads(t, f.Log), "expired") {
+			t.Fatalf("the log has the entry that was refused with %v", result.Err)
+		}
 	})
-	testutil.RequireNoError(t, writer.AppendAsync(deadlineContext{t.Context(), time.Now().Add(60 * time.Millisecond)}, []entry.Event{newEvent("expired")}, func(reported client.Result) {
-		result = reported
-		close(isReported)
-	}))
-	<-isReported
-	f.requireSaved(writer, "last")
-	if result.Outcome == client.Refused && slices.Contains(listPayloads(t, f.Log), "expired") {
-		t.Fatalf("the log has the entry that was refused with %v", result.Err)
-	}
 }
 
 // deadlineContext gives an entry a deadline without ending, so that AppendAsync always queues it.

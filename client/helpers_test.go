@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -32,7 +33,16 @@ type fixture struct {
 
 func newFixture(t *testing.T, nodeCount int) *fixture {
 	t.Parallel()
-	cluster := fakecluster.Start(t, nodeCount)
+	return newClusterFixture(t, fakecluster.Start(t, nodeCount))
+}
+
+// runInVirtualTime is newFixture for a test whose outcome depends on a timeout or a sleep.
+func runInVirtualTime(t *testing.T, nodeCount int, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, newClusterFixture(t, fakecluster.StartInVirtualTime(t, nodeCount))) })
+}
+
+func newClusterFixture(t *testing.T, cluster *fakecluster.Cluster) *fixture {
 	scanner := cluster.Log.AddWriter("scanner", entry.PermissionAppend|entry.PermissionRead)
 	return &fixture{Cluster: cluster, t: t, scanner: scanner, client: cluster.NewClient(scanner.Signers[0])}
 }

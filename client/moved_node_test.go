@@ -15,32 +15,33 @@ import (
 )
 
 func TestClientThatOnlyAppendsFindsANodeThatMovedBetweenTwoChecks(t *testing.T) {
-	f := newFixture(t, 1)
-	writer := f.client.NewWriter(shard, client.WriterOptions{})
-	defer writer.Close()
-	testutil.Must(writer.Append(t.Context(), newEvent("first")))
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		writer := f.client.NewWriter(shard, client.WriterOptions{})
+		defer writer.Close()
+		testutil.Must(writer.Append(t.Context(), newEvent("first")))
 
-	// A periodic check, whose time is random, sees the registry as before the move. A long poll requests no head.
-	oldHead := f.Country.Registry.SignHead(f.Country.Registry.GetPosition())
-	behavior := fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		if response, isHead := message.(*api.GetHeadResponse); isHead {
-			response.Head = oldHead.Encode()
+		// A periodic check, whose time is random, sees the registry as before the move. A long poll requests no head.
+		oldHead := f.Country.Registry.SignHead(f.Country.Registry.GetPosition())
+		behavior := fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			if response, isHead := message.(*api.GetHeadResponse); isHead {
+				response.Head = oldHead.Encode()
+			}
+		}}
+		f.SetBehavior(behavior)
+		moved := f.Country.GetRegistry().ListNodes()[0]
+		moved.Address = f.StartUnregisteredNode(moved.Name).Target.Address
+		f.Country.Configure(entry.PutNode{Node: moved})
+		// Both addresses serve for this long, which suffices for a long poll.
+		time.Sleep(time.Second)
+		behavior.IsDown = true
+		f.SetBehavior(behavior)
+
+		laterWriter := f.client.NewWriter(shard, client.WriterOptions{Timeout: 3 * time.Second})
+		defer laterWriter.Close()
+		_, err := laterWriter.Append(t.Context(), newEvent("second"))
+		if code := entry.GetCode(err); code == entry.CodeUnavailable || code == entry.CodeTimeout {
+			err = fmt.Errorf("the Client reached no node: %w", err)
 		}
-	}}
-	f.SetBehavior(behavior)
-	moved := f.Country.GetRegistry().ListNodes()[0]
-	moved.Address = f.StartUnregisteredNode(moved.Name).Target.Address
-	f.Country.Configure(entry.PutNode{Node: moved})
-	// Both addresses serve for this long, which suffices for a long poll.
-	time.Sleep(time.Second)
-	behavior.IsDown = true
-	f.SetBehavior(behavior)
-
-	laterWriter := f.client.NewWriter(shard, client.WriterOptions{Timeout: 3 * time.Second})
-	defer laterWriter.Close()
-	_, err := laterWriter.Append(t.Context(), newEvent("second"))
-	if code := entry.GetCode(err); code == entry.CodeUnavailable || code == entry.CodeTimeout {
-		err = fmt.Errorf("the Client reached no node: %w", err)
-	}
-	testutil.ExpectFailure(t, "the Client reached no node", err)
+		testutil.ExpectFailure(t, "the Client reached no node", err)
+	})
 }

@@ -47,24 +47,25 @@ func TestHistoryIsCompleteWhileOneReplicaOmitsEntries(t *testing.T) {
 // The first list of positions has the event, and only the second its tombstone.
 func TestLongHistoryIsNotReadFromAReplicaThatLacksItsTombstone(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 1001)
-	tombstone := f.Log.Admin.EraseEvent("container", 3, 0)
-	stale := f.Log.Fork(tombstone - 1)
-	f.Log.Compact()
-	// Only the lagging replica sends valid records, and it catches up some time after the others have failed.
-	catchUp := sync.OnceFunc(func() {
-		time.AfterFunc(200*time.Millisecond, func() { f.Nodes[1].SetBehavior(fakecluster.Behavior{}) })
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 1001)
+		tombstone := f.Log.Admin.EraseEvent("container", 3, 0)
+		stale := f.Log.Fork(tombstone - 1)
+		f.Log.Compact()
+		// Only the lagging replica sends valid records, and it catches up some time after the others have failed.
+		catchUp := sync.OnceFunc(func() {
+			time.AfterFunc(200*time.Millisecond, func() { f.Nodes[1].SetBehavior(fakecluster.Behavior{}) })
+		})
+		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			if response, isRecords := message.(*api.GetRecordsResponse); isRecords {
+				response.Records = nil
+				catchUp()
+			}
+		}})
+		f.Nodes[1].SetBehavior(fakecluster.Behavior{Log: stale, IsIsolated: true})
+		history := testutil.Must(f.client.GetHistory(t.Context(), shard, []byte("container")))
+		requireEqual(t, "the erased event's tombstone", history[0].Entry.Events[0].ErasedBy, tombstone)
 	})
-	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		if response, isRecords := message.(*api.GetRecordsResponse); isRecords {
-			response.Records = nil
-			catchUp()
-		}
-	}})
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{Log: stale, IsIsolated: true})
-	history := testutil.Must(f.client.GetHistory(t.Context(), shard, []byte("container")))
-	requireEqual(t, "the erased event's tombstone", history[0].Entry.Events[0].ErasedBy, tombstone)
 }
 
 func TestCheckpointsAreFoundWhileOneReplicaOmitsThem(t *testing.T) {
@@ -99,28 +100,29 @@ func TestRevocationCoversAGrantThatTheLeaderOmits(t *testing.T) {
 
 func TestHistoryFailsUnlessAMajorityAgrees(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 2)
-	findFirst := func(query client.Query) (uint64, error) {
-		options := f.GetClientOptions(f.scanner.Signers[0])
-		options.Timeout = 3 * shortTimeout
-		reader, err := client.New(options)
-		testutil.RequireNoError(t, err)
-		defer reader.Close()
-		for record, err := range reader.FindRecords(t.Context(), shard, query) {
-			return record.Position, err
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 2)
+		findFirst := func(query client.Query) (uint64, error) {
+			options := f.GetClientOptions(f.scanner.Signers[0])
+			options.Timeout = 3 * shortTimeout
+			reader, err := client.New(options)
+			testutil.RequireNoError(t, err)
+			defer reader.Close()
+			for record, err := range reader.FindRecords(t.Context(), shard, query) {
+				return record.Position, err
+			}
+			return 0, nil
 		}
-		return 0, nil
-	}
-	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
-	for _, behavior := range []fakecluster.Behavior{{OmittedPositions: []uint64{3}}, {IsDown: true}} {
-		f.Nodes[1].SetBehavior(behavior)
-		_, err := findFirst(client.Query{Key: []byte("container"), To: 4})
-		testutil.RequireCode(t, err, entry.CodeNoQuorum)
-	}
-	position, err := findFirst(client.Query{Key: []byte("container"), To: 4, AllowIncomplete: true})
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "first position with AllowIncomplete", position, 3)
+		f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
+		for _, behavior := range []fakecluster.Behavior{{OmittedPositions: []uint64{3}}, {IsDown: true}} {
+			f.Nodes[1].SetBehavior(behavior)
+			_, err := findFirst(client.Query{Key: []byte("container"), To: 4})
+			testutil.RequireCode(t, err, entry.CodeNoQuorum)
+		}
+		position, err := findFirst(client.Query{Key: []byte("container"), To: 4, AllowIncomplete: true})
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "first position with AllowIncomplete", position, 3)
+	})
 }
 
 func TestReorderedOrEndlessHistoryIsRejected(t *testing.T) {

@@ -38,19 +38,20 @@ func TestOneFaultyReplicaCannotMakeAnEntryCountAsSaved(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 3)
-			f.SetBehavior(newBehavior(f))
-			writer := f.client.NewWriter(shard, client.WriterOptions{})
-			defer writer.Close()
-			testutil.RequireNoError(t, writer.Connect(t.Context()))
-			_, err := writer.Append(withTimeout(t, shortTimeout), newEvent("streamed"))
-			requireEqual(t, "outcome", client.GetOutcome(err), client.Unknown)
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				f.SetBehavior(newBehavior(f))
+				writer := f.client.NewWriter(shard, client.WriterOptions{})
+				defer writer.Close()
+				testutil.RequireNoError(t, writer.Connect(t.Context()))
+				_, err := writer.Append(withTimeout(t, shortTimeout), newEvent("streamed"))
+				requireEqual(t, "outcome", client.GetOutcome(err), client.Unknown)
 
-			outbox := openOutbox(t, t.TempDir())
-			enqueuePayloads(t, outbox, "uploaded")
-			testutil.RequireCode(t, outbox.Upload(withTimeout(t, 2*shortTimeout), f.client, nil), entry.CodeOutcomeUnknown)
-			requireQueuedCount(t, outbox, 1)
-			f.requirePayloads()
+				outbox := openOutbox(t, t.TempDir())
+				enqueuePayloads(t, outbox, "uploaded")
+				testutil.RequireCode(t, outbox.Upload(withTimeout(t, 2*shortTimeout), f.client, nil), entry.CodeOutcomeUnknown)
+				requireQueuedCount(t, outbox, 1)
+				f.requirePayloads()
+			})
 		})
 	}
 }
@@ -60,19 +61,20 @@ func TestOneFaultyReplicaCannotMakeAConditionCountAsFailed(t *testing.T) {
 	failure := transport.EncodeError(entry.Errorf(entry.CodeConditionFailed, "invented"))
 	for _, outcome := range []api.Outcome{api.Outcome_OUTCOME_REFUSED, api.Outcome_OUTCOME_UNKNOWN} {
 		t.Run(outcome.String(), func(t *testing.T) {
-			f := newFixture(t, 3)
-			// The entry is saved, and the response keeps its valid proof.
-			f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-				if response, ok := message.(*api.AppendResponse); ok && len(response.Results) > 0 {
-					response.Results[0].Outcome, response.Results[0].Error = outcome, failure
-				}
-			}})
-			writer := f.client.NewWriter(shard, client.WriterOptions{})
-			testutil.RequireNoError(t, writer.Connect(t.Context()))
-			_, err := writer.AppendIf(withTimeout(t, shortTimeout), 0, newEvent("saved"))
-			writer.Close()
-			requireEqual(t, "outcome", client.GetOutcome(err), client.Unknown)
-			f.requirePayloads("saved")
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				// The entry is saved, and the response keeps its valid proof.
+				f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+					if response, ok := message.(*api.AppendResponse); ok && len(response.Results) > 0 {
+						response.Results[0].Outcome, response.Results[0].Error = outcome, failure
+					}
+				}})
+				writer := f.client.NewWriter(shard, client.WriterOptions{})
+				testutil.RequireNoError(t, writer.Connect(t.Context()))
+				_, err := writer.AppendIf(withTimeout(t, shortTimeout), 0, newEvent("saved"))
+				writer.Close()
+				requireEqual(t, "outcome", client.GetOutcome(err), client.Unknown)
+				f.requirePayloads("saved")
+			})
 		})
 	}
 }

@@ -133,24 +133,25 @@ func TestCheckpointStateIsVerified(t *testing.T) {
 
 func TestHeadIsConfirmedOnlyWithAMajority(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 5)
-	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsIsolated: true, MaxPosition: 3})
-	head, isConfirmed, err := f.client.GetHead(t.Context(), shard, 0)
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "7 true")
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 5)
+		f.Nodes[0].SetBehavior(fakecluster.Behavior{IsIsolated: true, MaxPosition: 3})
+		head, isConfirmed, err := f.client.GetHead(t.Context(), shard, 0)
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "7 true")
 
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
-	head, isConfirmed, err = f.client.GetHead(t.Context(), shard, 0)
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "7 false")
+		f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
+		head, isConfirmed, err = f.client.GetHead(t.Context(), shard, 0)
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "7 false")
 
-	f.Nodes[2].SetBehavior(fakecluster.Behavior{IsDown: true})
-	head, isConfirmed, err = f.client.GetHead(t.Context(), shard, 0)
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "3 false")
-	_, _, err = f.client.GetHead(withTimeout(t, shortTimeout), shard, 4)
-	requireEqual(t, "outcome of an unreachable position", entry.GetCode(err) == entry.CodePositionNotReached || entry.GetCode(err) == entry.CodeUnavailable, true)
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{IsDown: true})
+		head, isConfirmed, err = f.client.GetHead(t.Context(), shard, 0)
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "size and confirmation", fmt.Sprint(head.Size, isConfirmed), "3 false")
+		_, _, err = f.client.GetHead(withTimeout(t, shortTimeout), shard, 4)
+		requireEqual(t, "outcome of an unreachable position", entry.GetCode(err) == entry.CodePositionNotReached || entry.GetCode(err) == entry.CodeUnavailable, true)
+	})
 }
 
 func TestPausedReplicaDoesNotPreventTheConfirmationOfAHead(t *testing.T) {

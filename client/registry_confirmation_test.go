@@ -37,58 +37,61 @@ func (f *fixture) newClientWithSeeds(seeds ...*fakecluster.Node) *client.Client 
 }
 
 func TestUnconfirmedRegistryDoesNotProveThatAShardIsAbsent(t *testing.T) {
-	f := newFixture(t, 3)
-	f.CreateShard("nl")
-	f.freezeRegistry(f.Nodes...)
-	hidden := f.CreateShard("nl/ams")
-	testutil.Must(f.client.GetCachedRegistry(t.Context(), "nl"))
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.CreateShard("nl")
+		f.freezeRegistry(f.Nodes...)
+		hidden := f.CreateShard("nl/ams")
+		testutil.Must(f.client.GetCachedRegistry(t.Context(), "nl"))
 
-	_, err := f.client.ResolveShards(withTimeout(t, shortTimeout), "nl/*")
-	testutil.RequireCode(t, err, entry.CodeNoQuorum)
-	_, err = f.client.ResolveWriteShard(withTimeout(t, shortTimeout), "nl/ams")
-	testutil.RequireCode(t, err, entry.CodeNoQuorum)
-	testutil.RequireCode(t, f.client.CheckHeadOrigin(withTimeout(t, shortTimeout), hidden.GetHead()), entry.CodeNoQuorum)
+		_, err := f.client.ResolveShards(withTimeout(t, shortTimeout), "nl/*")
+		testutil.RequireCode(t, err, entry.CodeNoQuorum)
+		_, err = f.client.ResolveWriteShard(withTimeout(t, shortTimeout), "nl/ams")
+		testutil.RequireCode(t, err, entry.CodeNoQuorum)
+		testutil.RequireCode(t, f.client.CheckHeadOrigin(withTimeout(t, shortTimeout), hidden.GetHead()), entry.CodeNoQuorum)
 
-	testutil.Must(f.client.ResolveShardList(t.Context(), "nl,nl/rtm"))
-	testutil.Must(f.newWriter(client.WriterOptions{}).Append(t.Context(), newEvent("saved")))
+		testutil.Must(f.client.ResolveShardList(t.Context(), "nl,nl/rtm"))
+		testutil.Must(f.newWriter(client.WriterOptions{}).Append(t.Context(), newEvent("saved")))
+	})
 }
 
 func TestClientTakesTheLongestRegistryOfItsSeeds(t *testing.T) {
-	f := newFixture(t, 1)
-	current := f.StartUnregisteredNode("nl-2")
-	f.freezeRegistry(f.Nodes[0])
-	f.CreateShard("nl/ams")
-	// Each client starts with a random seed.
-	for range 20 {
-		var isRead atomic.Bool
-		current.SetBehavior(alterResponses(func(*api.ReadResponse) { isRead.Store(true) }))
-		created := f.newClientWithSeeds(f.Nodes[0], current)
-		testutil.RequireNoError(t, client.LoadRegistry(t.Context(), created, "nl"))
-		// The periodic check follows within 30 s, so without the first one most iterations would fail.
-		testutil.RequireNoError(t, wait.PollUntil(withTimeout(t, 10*time.Second), time.Millisecond, isRead.Load))
-		created.Close()
-	}
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		current := f.StartUnregisteredNode("nl-2")
+		f.freezeRegistry(f.Nodes[0])
+		f.CreateShard("nl/ams")
+		// Each client starts with a random seed.
+		for range 20 {
+			var isRead atomic.Bool
+			current.SetBehavior(alterResponses(func(*api.ReadResponse) { isRead.Store(true) }))
+			created := f.newClientWithSeeds(f.Nodes[0], current)
+			testutil.RequireNoError(t, client.LoadRegistry(t.Context(), created, "nl"))
+			// The periodic check follows within 30 s, so without the first one most iterations would fail.
+			testutil.RequireNoError(t, wait.PollUntil(withTimeout(t, 10*time.Second), time.Millisecond, isRead.Load))
+			created.Close()
+		}
+	})
 }
 
 func TestHeadFileIsJudgedByTheCurrentRegistry(t *testing.T) {
-	f := newFixture(t, 3)
-	staleSeed := f.StartUnregisteredNode("stale")
-	f.freezeRegistry(staleSeed, f.Nodes[0], f.Nodes[1], f.Nodes[2])
-	node, signer := logtest.NewNode("nl", 4, f.StartUnregisteredNode("nl-4").Target.Address)
-	f.Country.Configure(entry.PutNode{Node: node}, entry.AddReplicaSet{Shard: shard, Nodes: []uint16{1, 2, 4}, StartPosition: 1})
-	head, path := f.Log.SignHead(2, f.Country.NodeSigners[0], signer), filepath.Join(t.TempDir(), "head")
-	testutil.RequireNoError(t, os.WriteFile(path, head.Encode(), 0o600))
-	staleClient := f.newClientWithSeeds(staleSeed)
-	testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		staleSeed := f.StartUnregisteredNode("stale")
+		f.freezeRegistry(staleSeed, f.Nodes[0], f.Nodes[1], f.Nodes[2])
+		node, signer := logtest.NewNode("nl", 4, f.StartUnregisteredNode("nl-4").Target.Address)
+		f.Country.Configure(entry.PutNode{Node: node}, entry.AddReplicaSet{Shard: shard, Nodes: []uint16{1, 2, 4}, StartPosition: 1})
+		head, path := f.Log.SignHead(2, f.Country.NodeSigners[0], signer), filepath.Join(t.TempDir(), "head")
+		testutil.RequireNoError(t, os.WriteFile(path, head.Encode(), 0o600))
+		staleClient := f.newClientWithSeeds(staleSeed)
+		testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
 
-	_, err := staleClient.NewConsumer(withTimeout(t, shortTimeout), shard, client.ConsumerOptions{HeadFile: path})
-	testutil.RequireCode(t, err, entry.CodeNoQuorum)
-	requireEqual(t, "whether the error advises a deletion", strings.Contains(err.Error(), "delete"), false)
+		_, err := staleClient.NewConsumer(withTimeout(t, shortTimeout), shard, client.ConsumerOptions{HeadFile: path})
+		testutil.RequireCode(t, err, entry.CodeNoQuorum)
+		requireEqual(t, "whether the error advises a deletion", strings.Contains(err.Error(), "delete"), false)
 
-	f.SetBehavior(fakecluster.Behavior{})
-	consumer, err := staleClient.NewConsumer(t.Context(), shard, client.ConsumerOptions{HeadFile: path})
-	testutil.RequireNoError(t, err)
-	consumer.Close()
+		f.SetBehavior(fakecluster.Behavior{})
+		consumer, err := staleClient.NewConsumer(t.Context(), shard, client.ConsumerOptions{HeadFile: path})
+		testutil.RequireNoError(t, err)
+		consumer.Close()
+	})
 }
 
 func TestClientWithAStaleRegistryReturnsToASeedThatWasDown(t *testing.T) {

@@ -66,14 +66,15 @@ func TestMoreWritersThanStreamsTakeTurnsWithoutConflicts(t *testing.T) {
 
 func TestWriterThatKeepsLosingItsStreamNamesTheLimit(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 1)
-	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
-		return &api.AppendResult{Outcome: api.Outcome_OUTCOME_REFUSED, Error: &api.Error{Code: string(entry.CodeSequenceConflict)}}
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+			return &api.AppendResult{Outcome: api.Outcome_OUTCOME_REFUSED, Error: &api.Error{Code: string(entry.CodeSequenceConflict)}}
+		})
+		_, err := f.newWriter(client.WriterOptions{Timeout: 3 * shortTimeout}).Append(t.Context(), newEvent("payload"))
+		if err == nil || !strings.Contains(err.Error(), "256 streams") {
+			t.Fatalf("the error is %v, expected the limit of 256 streams", err)
+		}
 	})
-	_, err := f.newWriter(client.WriterOptions{Timeout: 3 * shortTimeout}).Append(t.Context(), newEvent("payload"))
-	if err == nil || !strings.Contains(err.Error(), "256 streams") {
-		t.Fatalf("the error is %v, expected the limit of 256 streams", err)
-	}
 }
 
 func TestOpenProposalsOfOneShardDoNotCollide(t *testing.T) {

@@ -29,19 +29,20 @@ func TestOutboxDrainsOverALinkThatNeedsLongerThanTheTimeout(t *testing.T) {
 	const bytesPerSecond, backlogBytes = 64_000, 750_000
 	for name, entryCount := range map[string]int{"many entries": 750, "one entry": 1} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1)
-			f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
-				time.Sleep(time.Duration(len(data)) * time.Second / bytesPerSecond)
-				return handle(data)
+			runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+				f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+					time.Sleep(time.Duration(len(data)) * time.Second / bytesPerSecond)
+					return handle(data)
+				})
+				f.client.SetTimeout(client.DefaultTimeout)
+				outbox, entries := openOutbox(t, t.TempDir()), []client.OutboxEntry{}
+				for _, id := range makePayloads("id", entryCount) {
+					entries = append(entries, client.OutboxEntry{ID: []byte(id), Events: []entry.Event{newEvent(strings.Repeat("x", backlogBytes/entryCount))}})
+				}
+				testutil.RequireNoError(t, outbox.Enqueue(entries...))
+				testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+				requireEqual(t, "number of events in the log", len(listPayloads(t, f.Log)), entryCount)
 			})
-			f.client.SetTimeout(client.DefaultTimeout)
-			outbox, entries := openOutbox(t, t.TempDir()), []client.OutboxEntry{}
-			for _, id := range makePayloads("id", entryCount) {
-				entries = append(entries, client.OutboxEntry{ID: []byte(id), Events: []entry.Event{newEvent(strings.Repeat("x", backlogBytes/entryCount))}})
-			}
-			testutil.RequireNoError(t, outbox.Enqueue(entries...))
-			testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
-			requireEqual(t, "number of events in the log", len(listPayloads(t, f.Log)), entryCount)
 		})
 	}
 }
@@ -55,12 +56,13 @@ func TestSubmitWithoutAVerdictDoesNotRefuseSavedBytes(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1)
-			data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("once")}})
-			f.requireReceipt(f.client.Submit(t.Context(), shard, data)[0], "once")
-			f.SetBehavior(behavior)
-			requireEqual(t, "outcome", f.client.Submit(withTimeout(t, shortTimeout), shard, data)[0].Outcome, client.Unknown)
-			requireEqual(t, "outcome without an attempt", f.client.Submit(withTimeout(t, 0), shard, data)[0].Outcome, client.Unknown)
+			runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+				data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("once")}})
+				f.requireReceipt(f.client.Submit(t.Context(), shard, data)[0], "once")
+				f.SetBehavior(behavior)
+				requireEqual(t, "outcome", f.client.Submit(withTimeout(t, shortTimeout), shard, data)[0].Outcome, client.Unknown)
+				requireEqual(t, "outcome without an attempt", f.client.Submit(withTimeout(t, 0), shard, data)[0].Outcome, client.Unknown)
+			})
 		})
 	}
 }

@@ -189,26 +189,27 @@ func TestUnansweredEntryIsUnknownAndNeverSavedAfterItsSuccessor(t *testing.T) {
 
 func TestShardWithoutLeaderRefusesAndThenResumes(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	writer := f.newWriter(client.WriterOptions{})
-	f.requireSaved(writer, "before")
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var attemptCount atomic.Int32
-	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
-		attemptCount.Add(1)
-		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
-	})
-	_, err := writer.Append(withTimeout(t, 3*shortTimeout), newEvent("refused"))
-	testutil.RequireCode(t, err, entry.CodeNoQuorum)
-	requireEqual(t, "attempt count", attemptCount.Load(), 1)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		writer := f.newWriter(client.WriterOptions{})
+		f.requireSaved(writer, "before")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var attemptCount atomic.Int32
+		f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+			attemptCount.Add(1)
+			return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
+		})
+		_, err := writer.Append(withTimeout(t, 3*shortTimeout), newEvent("refused"))
+		testutil.RequireCode(t, err, entry.CodeNoQuorum)
+		requireEqual(t, "attempt count", attemptCount.Load(), 1)
 
-	f.SetLeader(f.Nodes[1])
-	position := f.Log.GetPosition()
-	receipt, err := f.newWriter(client.WriterOptions{}).Append(ctx, newEvent("after"))
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "position", receipt.Position, position+1)
-	f.requirePayloads("before", "after")
+		f.SetLeader(f.Nodes[1])
+		position := f.Log.GetPosition()
+		receipt, err := f.newWriter(client.WriterOptions{}).Append(ctx, newEvent("after"))
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "position", receipt.Position, position+1)
+		f.requirePayloads("before", "after")
+	})
 }
 
 func TestRefusedSequenceNumberIsFilledForItsSuccessors(t *testing.T) {
@@ -321,71 +322,74 @@ func TestPipelinedEntriesMoveToTheRenewedGrant(t *testing.T) {
 }
 
 func TestWriterWaitsForTheOverloadHint(t *testing.T) {
-	f := newFixture(t, 1)
-	const hint = 150 * time.Millisecond
-	var refusalTime time.Time
-	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
-		if refusalTime.IsZero() {
-			refusalTime = time.Now()
-			return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeOverloaded, RetryAfter: hint})
-		}
-		if elapsed := time.Since(refusalTime); elapsed < hint {
-			t.Errorf("the retry came after %s, expected at least %s", elapsed, hint)
-		}
-		return handle(data)
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		const hint = 150 * time.Millisecond
+		var refusalTime time.Time
+		f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+			if refusalTime.IsZero() {
+				refusalTime = time.Now()
+				return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeOverloaded, RetryAfter: hint})
+			}
+			if elapsed := time.Since(refusalTime); elapsed < hint {
+				t.Errorf("the retry came after %s, expected at least %s", elapsed, hint)
+			}
+			return handle(data)
+		})
+		f.requireSaved(f.newWriter(client.WriterOptions{}), "p")
 	})
-	f.requireSaved(f.newWriter(client.WriterOptions{}), "p")
 }
 
 func TestFullBufferBlocksAndCloseReportsPendingEntries(t *testing.T) {
-	f := newFixture(t, 1)
-	var receivedCount atomic.Int32
-	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
-		receivedCount.Add(1)
-		return nil
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		var receivedCount atomic.Int32
+		f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+			receivedCount.Add(1)
+			return nil
+		})
+		writer := f.newWriter(client.WriterOptions{MaxPendingEntries: 2})
+		var outcomes []client.Outcome
+		record := func(result client.Result) { outcomes = append(outcomes, result.Outcome) }
+		for range 2 {
+			testutil.RequireNoError(t, writer.AppendAsync(t.Context(), nil, record))
+		}
+		testutil.RequireCode(t, writer.AppendAsync(withTimeout(t, 50*time.Millisecond), nil, record), entry.CodeTimeout)
+		testutil.WaitUntil(t, "the leader has both entries", func() bool { return receivedCount.Load() >= 2 })
+		writer.Close()
+		requireEqual(t, "outcomes", fmt.Sprint(outcomes), "[unknown unknown]")
+		_, err := writer.Append(t.Context())
+		testutil.RequireCode(t, err, entry.CodeClosed)
 	})
-	writer := f.newWriter(client.WriterOptions{MaxPendingEntries: 2})
-	var outcomes []client.Outcome
-	record := func(result client.Result) { outcomes = append(outcomes, result.Outcome) }
-	for range 2 {
-		testutil.RequireNoError(t, writer.AppendAsync(t.Context(), nil, record))
-	}
-	testutil.RequireCode(t, writer.AppendAsync(withTimeout(t, 50*time.Millisecond), nil, record), entry.CodeTimeout)
-	testutil.WaitUntil(t, "the leader has both entries", func() bool { return receivedCount.Load() >= 2 })
-	writer.Close()
-	requireEqual(t, "outcomes", fmt.Sprint(outcomes), "[unknown unknown]")
-	_, err := writer.Append(t.Context())
-	testutil.RequireCode(t, err, entry.CodeClosed)
 }
 
 func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	unregistered := f.StartUnregisteredNode("unregistered")
-	unregistered.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
-		t.Error("an unregistered node received an entry")
-		return nil
-	}})
-	f.SetLeader(unregistered)
-	// The registered nodes refuse each attempt, but the timeout may interrupt one and leave its outcome unknown.
-	_, err := f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
-	requireEqual(t, "is saved", client.GetOutcome(err) == client.Saved, false)
-	// With a RetryAfter beyond the timeout, no attempt is in flight when it ends.
-	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
-		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
-	})
-	_, err = f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
-	requireEqual(t, "outcome", client.GetOutcome(err), client.Refused)
-	f.requirePayloads()
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		unregistered := f.StartUnregisteredNode("unregistered")
+		unregistered.SetBehavior(fakecluster.Behavior{InterceptAppend: func([]byte, appendHandler) *api.AppendResult {
+			t.Error("an unregistered node received an entry")
+			return nil
+		}})
+		f.SetLeader(unregistered)
+		// The registered nodes refuse each attempt, but the timeout may interrupt one and leave its outcome unknown.
+		_, err := f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
+		requireEqual(t, "is saved", client.GetOutcome(err) == client.Saved, false)
+		// With a RetryAfter beyond the timeout, no attempt is in flight when it ends.
+		f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+			return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeNoQuorum, RetryAfter: time.Hour})
+		})
+		_, err = f.newWriter(client.WriterOptions{Timeout: shortTimeout}).Append(t.Context(), newEvent("secret"))
+		requireEqual(t, "outcome", client.GetOutcome(err), client.Refused)
+		f.requirePayloads()
 
-	// A hint's address is ignored even with a registered name.
-	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		if response, ok := message.(*api.GetLeaderResponse); ok {
-			response.Leader.Address = unregistered.Target.Address
-		}
-	}})
-	f.SetLeader(f.Nodes[2])
-	f.requireSaved(f.newWriter(client.WriterOptions{}), "secret")
+		// A hint's address is ignored even with a registered name.
+		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			if response, ok := message.(*api.GetLeaderResponse); ok {
+				response.Leader.Address = unregistered.Target.Address
+			}
+		}})
+		f.SetLeader(f.Nodes[2])
+		f.requireSaved(f.newWriter(client.WriterOptions{}), "secret")
+	})
 }
 
 func TestWriterLeavesAFalseLeaderWithAHugeTerm(t *testing.T) {
@@ -428,26 +432,27 @@ func TestWriterNamesTheCauseOfARefusal(t *testing.T) {
 
 func TestOverloadIsTheCauseOfATimeoutAfterAFillerLostItsNumber(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 1)
-	writer := f.newWriter(client.WriterOptions{})
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
-		if hasPayload(decoded, "next") {
-			return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeOverloaded, RetryAfter: time.Hour})
-		}
-		result := handle(data)
-		if hasPayload(decoded, "lost") {
-			cancel()
-			return newUnknownResult()
-		}
-		return result
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		writer := f.newWriter(client.WriterOptions{})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+			if hasPayload(decoded, "next") {
+				return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeOverloaded, RetryAfter: time.Hour})
+			}
+			result := handle(data)
+			if hasPayload(decoded, "lost") {
+				cancel()
+				return newUnknownResult()
+			}
+			return result
+		})
+		_, err := writer.Append(ctx, newEvent("lost"))
+		testutil.RequireCode(t, err, entry.CodeOutcomeUnknown)
+		_, err = writer.Append(withTimeout(t, 3*shortTimeout), newEvent("next"))
+		testutil.RequireCode(t, err, entry.CodeOverloaded)
+		f.requirePayloads("lost")
 	})
-	_, err := writer.Append(ctx, newEvent("lost"))
-	testutil.RequireCode(t, err, entry.CodeOutcomeUnknown)
-	_, err = writer.Append(withTimeout(t, 3*shortTimeout), newEvent("next"))
-	testutil.RequireCode(t, err, entry.CodeOverloaded)
-	f.requirePayloads("lost")
 }
 
 func TestWriterAndOutboxThatReachOnlyAFollowerSave(t *testing.T) {

@@ -8,11 +8,14 @@ import (
 
 // Network opens the connections of this package, and a node's listener. Only a simulation replaces it,
 // before anything dials.
-var Network interface {
+var Network NetworkInterface = tcpNetwork{}
+
+// NetworkInterface is the type of Network.
+type NetworkInterface interface {
 	// Dial connects to address. certificate, which may be nil, tells a simulation which machine dials.
 	Dial(ctx context.Context, certificate *tls.Certificate, address string) (net.Conn, error)
 	Listen(ctx context.Context, address string) (net.Listener, error)
-} = tcpNetwork{}
+}
 
 type tcpNetwork struct{}
 

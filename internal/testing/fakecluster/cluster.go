@@ -42,6 +42,7 @@ type Cluster struct {
 	Nodes []*Node
 
 	t      testing.TB
+	listen func(testing.TB) net.Listener
 	mutex  sync.Mutex // guards the fields below
 	logs   map[entry.ShardName]*logtest.Log
 	leader *Node
@@ -106,12 +107,16 @@ func Start(t testing.TB, nodeCount int) *Cluster {
 
 // StartWithoutShards is Start for a country that has only its registry.
 func StartWithoutShards(t testing.TB, nodeCount int) *Cluster {
+	return startNodes(t, nodeCount, transporttest.Listen)
+}
+
+func startNodes(t testing.TB, nodeCount int, listen func(testing.TB) net.Listener) *Cluster {
 	listeners, addresses := make([]net.Listener, nodeCount), make([]string, nodeCount)
 	for i := range listeners {
-		listeners[i] = transporttest.Listen(t)
+		listeners[i] = listen(t)
 		addresses[i] = listeners[i].Addr().String()
 	}
-	c := &Cluster{t: t, Country: logtest.NewCountry(t, "nl", addresses...), term: 1, indexes: map[*logtest.Log]*sequenceIndex{}}
+	c := &Cluster{t: t, listen: listen, Country: logtest.NewCountry(t, "nl", addresses...), term: 1, indexes: map[*logtest.Log]*sequenceIndex{}}
 	c.logs = map[entry.ShardName]*logtest.Log{c.Country.Registry.Name: c.Country.Registry}
 	for i, registered := range c.Country.GetRegistry().ListNodes() {
 		c.Nodes = append(c.Nodes, c.startNode(registered.Name, c.Country.NodeSigners[i], listeners[i]))
@@ -122,7 +127,7 @@ func StartWithoutShards(t testing.TB, nodeCount int) *Cluster {
 
 // StartUnregisteredNode serves the cluster's logs from a node that the registry does not list.
 func (c *Cluster) StartUnregisteredNode(name string) *Node {
-	return c.startNode(name, logtest.NewSigner(name), transporttest.Listen(c.t))
+	return c.startNode(name, logtest.NewSigner(name), c.listen(c.t))
 }
 
 func (c *Cluster) startNode(name string, signer *entry.Signer, listener net.Listener) *Node {

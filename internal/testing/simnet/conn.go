@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"math"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -99,7 +101,9 @@ func (c *conn) Write(data []byte) (int, error) {
 		case !c.writeDeadline.IsZero() && hasPassed(c.writeDeadline):
 			return 0, os.ErrDeadlineExceeded
 		case hasPassed(c.machine.stalledUntil) && c.peer.unreadBytes*max(1, c.machine.network.ByteScale) < cmp.Or(c.machine.network.WindowBytes, defaultWindowBytes):
-			c.peer.packets = append(c.peer.packets, packet{bytes.Clone(data), c.machine.scheduleArrival(c.peer.machine, len(data))})
+			for part := range slices.Chunk(bytes.Clone(data), cmp.Or(c.machine.network.MaxPacketBytes, math.MaxInt)) {
+				c.peer.packets = append(c.peer.packets, packet{part, c.machine.scheduleArrival(c.peer.machine, len(part))})
+			}
 			c.peer.unreadBytes += len(data)
 			c.peer.changed.Broadcast()
 			return len(data), nil

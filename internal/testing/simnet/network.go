@@ -29,6 +29,8 @@ type Network struct {
 	ByteScale int
 	// WindowBytes is how much a connection takes before its receiver reads. 0 selects 2 MiB.
 	WindowBytes int
+	// MaxPacketBytes splits a longer write, so that its start arrives before its end. 0 selects no limit.
+	MaxPacketBytes int
 
 	// mutex guards every machine, link and connection.
 	mutex    sync.Mutex

@@ -1,0 +1,71 @@
+package fakecluster
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/simnet"
+)
+
+// StartInVirtualTime is Start for a test inside synctest.Test. The nodes listen on a simulated network, so a
+// timeout expires only when every goroutine waits, however slow the machine is.
+func StartInVirtualTime(t testing.TB, nodeCount int) *Cluster {
+	// A write that blocks while it holds a mutex would stop the virtual clock.
+	network := &simnet.Network{WindowBytes: math.MaxInt, MaxPacketBytes: 8 << 10}
+	clientMachine := network.AddMachine()
+	t.Cleanup(clientMachine.Kill)
+	c := startNodes(t, nodeCount, func(t testing.TB) net.Listener { return router.addListener(t, clientMachine, network.AddMachine()) })
+	c.Log = c.CreateShard(Shard)
+	return c
+}
+
+// LimitLink sets the rate at which a node of StartInVirtualTime sends to all clients together.
+func (n *Node) LimitLink(bytesPerSecond float64) {
+	value, _ := router.routes.Load(n.Target.Address)
+	value.(route).server.LimitLink(value.(route).client, bytesPerSecond)
+}
+
+// networkRouter is a transport.Network that lets tests with simulated and with TCP listeners run in one process.
+type networkRouter struct {
+	transport.NetworkInterface
+	// routes maps the address of a simulated listener to its route.
+	routes        sync.Map
+	listenerCount atomic.Uint32
+}
+
+type route struct{ client, server *simnet.Machine }
+
+var router = &networkRouter{NetworkInterface: transport.Network}
+
+func init() { transport.Network = router }
+
+// Dial implements transport.Network.
+func (r *networkRouter) Dial(ctx context.Context, certificate *tls.Certificate, address string) (net.Conn, error) {
+	if value, isSimulated := r.routes.Load(address); isSimulated {
+		return value.(route).client.Dial(ctx, value.(route).server.Address)
+	}
+	return r.NetworkInterface.Dial(ctx, certificate, address)
+}
+
+// addListener returns a listener on server with a loopback address that is unique in the process.
+func (r *networkRouter) addListener(t testing.TB, client, server *simnet.Machine) net.Listener {
+	number := r.listenerCount.Add(1)
+	address := &net.TCPAddr{IP: net.IPv4(127, 254, byte(number>>8), byte(number)), Port: 1}
+	r.routes.Store(address.String(), route{client, server})
+	t.Cleanup(server.Kill)
+	return routedListener{server.NewListener(), address}
+}
+
+type routedListener struct {
+	net.Listener
+	address net.Addr
+}
+
+// Addr implements net.Listener.
+func (l routedListener) Addr() net.Addr { return l.address }
