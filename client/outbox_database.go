@@ -33,7 +33,8 @@ func catchDamage(access func() error) (err error) {
 func openOutboxDatabase(path string) (database outboxDatabase, err error) {
 	err = catchDamage(func() (err error) {
 		if err = checkOutboxLength(path); err == nil {
-			database.DB, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, FreelistType: bbolt.FreelistMapType})
+			// FreelistMapType splits a random run of free pages, which on a full disk can leave none for a large entry.
+			database.DB, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, FreelistType: bbolt.FreelistArrayType})
 		}
 		return err
 	})
