@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
@@ -43,9 +44,8 @@ func findGroups(pattern, text string) (groups []string) {
 func requireTools(t *testing.T, names ...string) {
 	t.Helper()
 	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil && os.Getenv("CI") == "" {
-			t.Skipf("%s is not installed", name)
-		}
+		_, err := exec.LookPath(name)
+		testutil.RequirePrerequisite(t, name, err)
 	}
 }
 
@@ -208,7 +208,7 @@ func TestAPIExamplesRun(t *testing.T) {
 	if output := shell.runExamples(connectExamples); !strings.Contains(output, "chainlog/nl/rtm/") {
 		t.Errorf("the examples printed no head:\n%s", output)
 	}
-	if _, err := exec.LookPath("grpcurl"); err == nil || os.Getenv("CI") != "" {
+	if _, err := exec.LookPath("grpcurl"); err == nil || testutil.IsCI() {
 		shell.runExamples(grpcExamples)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -51,7 +52,7 @@ func useTemporaryModuleCache(t *testing.T) []string {
 }
 
 func TestInstalledBinaryAndASeparateModuleRunTheMainJob(t *testing.T) {
-	if os.Getenv("CI") == "" {
+	if !testutil.IsCI() {
 		t.Skip("it compiles every dependency again; set CI=true to run it")
 	}
 	t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
@@ -73,9 +74,8 @@ func findSocket(local, remote *net.TCPAddr) (string, error) {
 	return fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(response[inodeOffset:])), nil
 }
 
-// requireSocketLookup skips the test on a kernel on which partitions could not tell nodes from clients.
+// requireSocketLookup ends the test on a kernel on which partitions could not tell nodes from clients.
 func requireSocketLookup(t *testing.T, listener net.Listener) {
-	if _, err := findSocket(listener.Addr().(*net.TCPAddr), &net.TCPAddr{IP: net.IPv4zero}); err != nil {
-		t.Skipf("partitions need the kernel's tcp_diag: %v", err)
-	}
+	_, err := findSocket(listener.Addr().(*net.TCPAddr), &net.TCPAddr{IP: net.IPv4zero})
+	testutil.RequirePrerequisite(t, "the kernel's tcp_diag", err)
 }

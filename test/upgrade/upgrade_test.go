@@ -28,6 +28,7 @@ type release struct {
 func extractRelease(t *testing.T) release { return extractArchive(t, "testdata/85b67b10b040.zip") }
 
 func extractArchive(t *testing.T, path string) release {
+	harness.LockFixedPorts(t, filepath.Base(path))
 	archive, err := zip.OpenReader(path)
 	testutil.RequireNoError(t, err)
 	r := release{t: t, directory: t.TempDir()}

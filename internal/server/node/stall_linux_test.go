@@ -21,9 +21,8 @@ func TestLeaderWhoseSegmentWritesHangHandsOver(t *testing.T) {
 	// A read lease blocks every open for writing, for 45 s by default.
 	segment := requireValue(os.Open(paths[0]))(t)
 	defer segment.Close()
-	if _, err := unix.FcntlInt(segment.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
-		t.Skipf("take a lease: %v", err)
-	}
+	_, err := unix.FcntlInt(segment.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	testutil.RequirePrerequisite(t, "a file lease", err)
 	for deadline := time.Now().Add(30 * time.Second); leader.getStatus(testShard).State == "leader"; time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the node still leads")
