@@ -95,7 +95,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newAuditCommand(app), newExportCommand(app), newProveCommand(app), newVerifyCommand(app))
 	addCommandGroup(root, "Operating:",
 		newBackupCommand(app), newBenchCommand(app), newCertificateCommand(app), newControllerCommand(app), newFsckCommand(app),
-		newInitCommand(app), newNetworkCommand(app), newNodeCommand(app), newRecoverCommand(app),
+		newInitCommand(app), newNetworkCommand(app), newUpgradeCommand(app), newNodeCommand(app), newRecoverCommand(app),
 		newRestoreCommand(app), newServeCommand(app), newShardCommand(app), newStatusCommand(app),
 		newWitnessCommand(app))
 }

@@ -166,5 +166,10 @@ func (app *application) printStatuses(statuses []operator.ShardStatus) int {
 	for _, problem := range problems {
 		app.printText("\n%s: %s\n  What to do: %s", problem.Code, problem.Message, problem.Remedy)
 	}
+	for _, status := range statuses {
+		if status.Upgrade != nil {
+			app.printFeatureLevel(*status.Upgrade, maxClientsInStatus)
+		}
+	}
 	return len(problems)
 }

@@ -2,9 +2,10 @@ package main
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/internal/buildversion"
 )
 
 type buildInfo struct {
@@ -13,13 +14,8 @@ type buildInfo struct {
 	Platform  string `json:"platform"`
 }
 
-// getBuildInfo returns the module version that the Go toolchain derived from the tag or commit.
 func getBuildInfo() buildInfo {
-	info := buildInfo{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		info.Version = build.Main.Version
-	}
-	return info
+	return buildInfo{Version: buildversion.GetVersion(), GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 }
 
 func newVersionCommand(app *application) *cobra.Command {

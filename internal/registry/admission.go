@@ -9,7 +9,7 @@ import (
 // MaxWitnesses is the number of witnesses above which CheckAdmission refuses another.
 const MaxWitnesses = 32
 
-// CheckAdmission refuses changes that register a removed node's key, or more than MaxWitnesses witnesses.
+// CheckAdmission refuses changes that register a removed node's key, set an unknown feature level, or list more than MaxWitnesses witnesses.
 // These are not rules of the log, which may already hold such entries.
 func (s *State) CheckAdmission(changes []entry.Change) *entry.Error {
 	witnesses := maps.Clone(s.witnesses)
@@ -20,6 +20,10 @@ func (s *State) CheckAdmission(changes []entry.Change) *entry.Error {
 			_, isCurrentKey := s.FindNodeByKey(change.PublicKey)
 			if _, isListed := s.nodes[change.Number]; !isListed && (isCurrentKey || s.IsRemovedKey(change.PublicKey)) {
 				return entry.Errorf(entry.CodeInvalidConfiguration, "node %s has the key of a current or removed node: generate a new key", change.Name)
+			}
+		case entry.SetFeatureLevel:
+			if change.Level > entry.LatestFeatureLevel {
+				return entry.Errorf(entry.CodeUnsupportedVersion, "feature level %d is above %d, the highest that this program supports", change.Level, entry.LatestFeatureLevel)
 			}
 		case entry.PutWitness:
 			witnesses[change.Name] = change.Witness

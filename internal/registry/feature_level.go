@@ -11,6 +11,9 @@ func (s *State) GetFeatureLevel() entry.FeatureLevel {
 	return max(s.featureLevel, entry.FeatureLevelInitial)
 }
 
+// IsUpgraded reports whether an entry after the genesis has raised the feature level.
+func (s *State) IsUpgraded() bool { return s.isUpgraded }
+
 // RequireFeatureLevel returns CodeUnsupportedVersion if the country is below level. operation names what needs it.
 func (s *State) RequireFeatureLevel(level entry.FeatureLevel, operation string) error {
 	if s.GetFeatureLevel() >= level {
@@ -24,6 +27,6 @@ func (s *State) setFeatureLevel(level entry.FeatureLevel) error {
 	if level <= s.GetFeatureLevel() {
 		return fmt.Errorf("feature level %d is not above the current level %d", level, s.GetFeatureLevel())
 	}
-	s.featureLevel = level
+	s.featureLevel, s.isUpgraded = level, s.position > entry.GenesisPosition
 	return nil
 }

@@ -79,6 +79,7 @@ type State struct {
 	witnesses    map[string]entry.Witness
 	networks     []netip.Prefix
 	featureLevel entry.FeatureLevel
+	isUpgraded   bool
 	// endorsements start with that of the genesis.
 	endorsements []endorsement
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,12 @@ type release struct {
 	directory string
 }
 
-func extractRelease(t *testing.T) release { return extractArchive(t, "testdata/85b67b10b040.zip") }
+// runOnEachRelease runs test on the archive that generate.sh made with each release.
+func runOnEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, commit := range []string{"85b67b10b040", previousRelease} {
+		t.Run(commit, func(t *testing.T) { test(t, extractArchive(t, "testdata/"+commit+".zip")) })
+	}
+}
 
 func extractArchive(t *testing.T, path string) release {
 	harness.LockFixedPorts(t, filepath.Base(path))
@@ -46,8 +52,16 @@ func extractArchive(t *testing.T, path string) release {
 		node := entry.Node{Name: process.Name, Address: process.Address, PublicKey: signer.GetPublicKey()}
 		_, err = authority.IssueCertificate(r.getNodePath(process, "node.crt"), node, provision.DefaultCertificateLifetime)
 		testutil.RequireNoError(t, err)
+		r.relocateObjectStore(process)
 	}
 	return r
+}
+
+// relocateObjectStore corrects the absolute path in the node's object_store, if it has one.
+func (r release) relocateObjectStore(process *devcluster.Process) {
+	path := r.getNodePath(process, provision.NodeConfigFileName)
+	config := regexp.MustCompile(`file://.*/cluster/`).ReplaceAllLiteral(testutil.Must(os.ReadFile(path)), []byte("file://"+r.Directory+"/"))
+	testutil.RequireNoError(r.t, os.WriteFile(path, config, 0o600))
 }
 
 func (r release) getPath(elements ...string) string {
@@ -95,7 +109,10 @@ func listFilesWithText(t *testing.T, directory, text string) (paths []string) {
 }
 
 func TestReleasedProofsExportAndFilesVerifyOffline(t *testing.T) {
-	r := extractRelease(t)
+	runOnEachRelease(t, checkProofsExportAndFilesVerifyOffline)
+}
+
+func checkProofsExportAndFilesVerifyOffline(t *testing.T, r release) {
 	r.MustRun("", "verify", r.getPath("kept.proof"), "--receipt", r.getPath("receipts.jsonl"))
 	r.MustRun("", "verify", r.getPath("erased.proof"))
 	r.MustRun("", "audit", "--export", r.getPath("export"), "--head", r.getPath("saved.head"))
@@ -106,8 +123,11 @@ func TestReleasedProofsExportAndFilesVerifyOffline(t *testing.T) {
 }
 
 func TestReleasedCountryResumesAfterAKill(t *testing.T) {
+	runOnEachRelease(t, checkCountryResumesAfterAKill)
+}
+
+func checkCountryResumesAfterAKill(t *testing.T, r release) {
 	const erasedPayload = "UNCOMPACTED-payload"
-	r := extractRelease(t)
 	if len(listFilesWithText(t, r.Directory, erasedPayload)) == 0 {
 		t.Fatal("the archive holds no content that awaits compaction")
 	}
@@ -146,7 +166,10 @@ func TestReleasedCountryResumesAfterAKill(t *testing.T) {
 }
 
 func TestReleasedBackupRestoresACountry(t *testing.T) {
-	r := extractRelease(t)
+	runOnEachRelease(t, checkBackupRestoresACountry)
+}
+
+func checkBackupRestoresACountry(t *testing.T, r release) {
 	for _, process := range r.Nodes {
 		testutil.RequireNoError(t, process.Wipe())
 	}

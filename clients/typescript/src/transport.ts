@@ -17,6 +17,8 @@ const IDLE_TIMEOUT_MS = 3000;
 const MIN_UPLOAD_BYTES_PER_MS = 4;
 /** A message of 16 MiB in base64, with its JSON framing. */
 const MAX_RESPONSE_SIZE = 24 << 20;
+/** These state the highest feature level that this library supports. */
+const REQUEST_HEADERS = { "Content-Type": "application/json", "Chainlog-Feature-Level": "2" };
 
 /** A failure before any byte of the request was sent. */
 export class ConnectionError extends ChainlogError {}
@@ -90,7 +92,7 @@ export class Endpoint {
     let FailureType = ConnectionError;
     try {
       const timeout = IDLE_TIMEOUT_MS + Math.floor(body.length / MIN_UPLOAD_BYTES_PER_MS);
-      const options = { method: "POST", headers: { "Content-Type": "application/json" }, timeout };
+      const options = { method: "POST", headers: REQUEST_HEADERS, timeout };
       const request = createRequest(`https://${this.address}${path}`, { ...options, agent: this.agent, signal });
       request.on("timeout", () => request.destroy(new Error(`no response for ${timeout} ms`)));
       const response = await new Promise<IncomingMessage>((resolve, reject) => {

@@ -93,10 +93,16 @@ type GetStatusResponse struct {
 	// True from a start on a new or damaged disk until a majority of the registry
 	// has answered. The node cannot found a shard that is created meanwhile.
 	IsAwaitingRegistry bool `protobuf:"varint,9,opt,name=is_awaiting_registry,json=isAwaitingRegistry,proto3" json:"is_awaiting_registry,omitempty"`
-	// The node can apply conditions that cover several spellings of a key.
-	SupportsSpellings bool `protobuf:"varint,10,opt,name=supports_spellings,json=supportsSpellings,proto3" json:"supports_spellings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The version of the node's program, and the highest feature level that it supports.
+	Version         string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	MaxFeatureLevel uint32 `protobuf:"varint,41,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
+	// The feature level that the node enforces.
+	FeatureLevel uint32 `protobuf:"varint,42,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// Up to 1,000 clients with a grant that called within the last hour and support less than max_feature_level.
+	// Only a caller with `configure` in the registry gets them.
+	OutdatedClients []*OutdatedClient `protobuf:"bytes,43,rep,name=outdated_clients,json=outdatedClients,proto3" json:"outdated_clients,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -192,11 +198,93 @@ func (x *GetStatusResponse) GetIsAwaitingRegistry() bool {
 	return false
 }
 
-func (x *GetStatusResponse) GetSupportsSpellings() bool {
+func (x *GetStatusResponse) GetVersion() string {
 	if x != nil {
-		return x.SupportsSpellings
+		return x.Version
 	}
-	return false
+	return ""
+}
+
+func (x *GetStatusResponse) GetMaxFeatureLevel() uint32 {
+	if x != nil {
+		return x.MaxFeatureLevel
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetOutdatedClients() []*OutdatedClient {
+	if x != nil {
+		return x.OutdatedClients
+	}
+	return nil
+}
+
+type OutdatedClient struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The client's IP address.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	FeatureLevel  uint32 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutdatedClient) Reset() {
+	*x = OutdatedClient{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutdatedClient) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutdatedClient) ProtoMessage() {}
+
+func (x *OutdatedClient) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutdatedClient.ProtoReflect.Descriptor instead.
+func (*OutdatedClient) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OutdatedClient) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *OutdatedClient) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *OutdatedClient) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 // ShardStatus is one node's knowledge of one shard.
@@ -231,15 +319,13 @@ type ShardStatus struct {
 	// The last record that the store has set aside after damage, or 0. A node that omits this field
 	// ignores its peers' salvaged records in a recovery.
 	SalvagedPosition *uint64 `protobuf:"varint,16,opt,name=salvaged_position,json=salvagedPosition,proto3,oneof" json:"salvaged_position,omitempty"`
-	// The shard adds no replica on a node without supports_spellings.
-	NeedsSpellings bool `protobuf:"varint,17,opt,name=needs_spellings,json=needsSpellings,proto3" json:"needs_spellings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[2]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +337,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[2]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +350,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardStatus) GetShard() string {
@@ -379,13 +465,6 @@ func (x *ShardStatus) GetSalvagedPosition() uint64 {
 	return 0
 }
 
-func (x *ShardStatus) GetNeedsSpellings() bool {
-	if x != nil {
-		return x.NeedsSpellings
-	}
-	return false
-}
-
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -399,7 +478,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[3]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +490,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[3]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +503,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -462,7 +541,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +553,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +566,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Problem) GetCode() string {
@@ -523,7 +602,7 @@ type CompareChainHashRequest struct {
 
 func (x *CompareChainHashRequest) Reset() {
 	*x = CompareChainHashRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +614,7 @@ func (x *CompareChainHashRequest) String() string {
 func (*CompareChainHashRequest) ProtoMessage() {}
 
 func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +627,7 @@ func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashRequest.ProtoReflect.Descriptor instead.
 func (*CompareChainHashRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompareChainHashRequest) GetShard() string {
@@ -581,7 +660,7 @@ type CompareChainHashResponse struct {
 
 func (x *CompareChainHashResponse) Reset() {
 	*x = CompareChainHashResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +672,7 @@ func (x *CompareChainHashResponse) String() string {
 func (*CompareChainHashResponse) ProtoMessage() {}
 
 func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +685,7 @@ func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashResponse.ProtoReflect.Descriptor instead.
 func (*CompareChainHashResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompareChainHashResponse) GetIsEqual() bool {
@@ -627,7 +706,7 @@ type CreateCheckpointRequest struct {
 
 func (x *CreateCheckpointRequest) Reset() {
 	*x = CreateCheckpointRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +718,7 @@ func (x *CreateCheckpointRequest) String() string {
 func (*CreateCheckpointRequest) ProtoMessage() {}
 
 func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +731,7 @@ func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateCheckpointRequest) GetShard() string {
@@ -679,7 +758,7 @@ type CreateCheckpointResponse struct {
 
 func (x *CreateCheckpointResponse) Reset() {
 	*x = CreateCheckpointResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +770,7 @@ func (x *CreateCheckpointResponse) String() string {
 func (*CreateCheckpointResponse) ProtoMessage() {}
 
 func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +783,7 @@ func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateCheckpointResponse) GetPosition() uint64 {
@@ -732,7 +811,7 @@ type CompactRequest struct {
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +823,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +836,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompactRequest) GetShard() string {
@@ -783,7 +862,7 @@ type CompactResponse struct {
 
 func (x *CompactResponse) Reset() {
 	*x = CompactResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +874,7 @@ func (x *CompactResponse) String() string {
 func (*CompactResponse) ProtoMessage() {}
 
 func (x *CompactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +887,7 @@ func (x *CompactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactResponse.ProtoReflect.Descriptor instead.
 func (*CompactResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompactResponse) GetCompactedPosition() uint64 {
@@ -834,7 +913,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +925,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +938,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoverRequest) GetShard() string {
@@ -900,7 +979,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +991,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1004,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverResponse) GetPreviousState() string {
@@ -946,7 +1025,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1037,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1050,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -997,7 +1076,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1088,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1101,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1048,7 +1127,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1139,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1152,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1116,7 +1195,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1207,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1220,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1165,7 +1244,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xa2\x03\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xac\x04\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12\x19\n" +
@@ -1177,9 +1256,17 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\a \x01(\x04R\tsentBytes\x12#\n" +
 	"\rstored_shards\x18\b \x03(\tR\fstoredShards\x120\n" +
-	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\x12-\n" +
-	"\x12supports_spellings\x18\n" +
-	" \x01(\bR\x11supportsSpellings\"\x95\x05\n" +
+	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\x12*\n" +
+	"\x11max_feature_level\x18) \x01(\rR\x0fmaxFeatureLevel\x12#\n" +
+	"\rfeature_level\x18* \x01(\rR\ffeatureLevel\x12F\n" +
+	"\x10outdated_clients\x18+ \x03(\v2\x1b.chainlog.v1.OutdatedClientR\x0foutdatedClientsJ\x04\b\n" +
+	"\x10\v\"n\n" +
+	"\x0eOutdatedClient\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xf2\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1198,9 +1285,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x06voters\x18\r \x03(\tR\x06voters\x120\n" +
 	"\x14is_copying_snapshots\x18\x0e \x01(\bR\x12isCopyingSnapshots\x12)\n" +
 	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\x120\n" +
-	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01\x12'\n" +
-	"\x0fneeds_spellings\x18\x11 \x01(\bR\x0eneedsSpellingsB\x14\n" +
-	"\x12_salvaged_position\"K\n" +
+	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01B\x14\n" +
+	"\x12_salvaged_positionJ\x04\b\x11\x10\x12\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -1271,50 +1357,52 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
-	(*ShardStatus)(nil),                // 2: chainlog.v1.ShardStatus
-	(*ReplicaStatus)(nil),              // 3: chainlog.v1.ReplicaStatus
-	(*Problem)(nil),                    // 4: chainlog.v1.Problem
-	(*CompareChainHashRequest)(nil),    // 5: chainlog.v1.CompareChainHashRequest
-	(*CompareChainHashResponse)(nil),   // 6: chainlog.v1.CompareChainHashResponse
-	(*CreateCheckpointRequest)(nil),    // 7: chainlog.v1.CreateCheckpointRequest
-	(*CreateCheckpointResponse)(nil),   // 8: chainlog.v1.CreateCheckpointResponse
-	(*CompactRequest)(nil),             // 9: chainlog.v1.CompactRequest
-	(*CompactResponse)(nil),            // 10: chainlog.v1.CompactResponse
-	(*RecoverRequest)(nil),             // 11: chainlog.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 12: chainlog.v1.RecoverResponse
-	(*TransferLeadershipRequest)(nil),  // 13: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 14: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 15: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 16: chainlog.v1.ListLiveGrantsResponse
+	(*OutdatedClient)(nil),             // 2: chainlog.v1.OutdatedClient
+	(*ShardStatus)(nil),                // 3: chainlog.v1.ShardStatus
+	(*ReplicaStatus)(nil),              // 4: chainlog.v1.ReplicaStatus
+	(*Problem)(nil),                    // 5: chainlog.v1.Problem
+	(*CompareChainHashRequest)(nil),    // 6: chainlog.v1.CompareChainHashRequest
+	(*CompareChainHashResponse)(nil),   // 7: chainlog.v1.CompareChainHashResponse
+	(*CreateCheckpointRequest)(nil),    // 8: chainlog.v1.CreateCheckpointRequest
+	(*CreateCheckpointResponse)(nil),   // 9: chainlog.v1.CreateCheckpointResponse
+	(*CompactRequest)(nil),             // 10: chainlog.v1.CompactRequest
+	(*CompactResponse)(nil),            // 11: chainlog.v1.CompactResponse
+	(*RecoverRequest)(nil),             // 12: chainlog.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 13: chainlog.v1.RecoverResponse
+	(*TransferLeadershipRequest)(nil),  // 14: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 15: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 16: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 17: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
-	2,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
-	4,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
-	3,  // 2: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
-	4,  // 3: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
-	0,  // 4: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
-	5,  // 5: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
-	7,  // 6: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
-	9,  // 7: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	11, // 8: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	15, // 9: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	13, // 10: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 11: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	6,  // 12: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	8,  // 13: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	10, // 14: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	12, // 15: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	16, // 16: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	14, // 17: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
+	5,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
+	2,  // 2: chainlog.v1.GetStatusResponse.outdated_clients:type_name -> chainlog.v1.OutdatedClient
+	4,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
+	5,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
+	0,  // 5: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
+	6,  // 6: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
+	8,  // 7: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
+	10, // 8: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
+	12, // 9: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	16, // 10: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	14, // 11: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 12: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	7,  // 13: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	9,  // 14: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	11, // 15: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	13, // 16: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	17, // 17: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	15, // 18: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	12, // [12:19] is the sub-list for method output_type
+	5,  // [5:12] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_admin_proto_init() }
@@ -1322,15 +1410,15 @@ func file_chainlog_v1_admin_proto_init() {
 	if File_chainlog_v1_admin_proto != nil {
 		return
 	}
-	file_chainlog_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chainlog_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

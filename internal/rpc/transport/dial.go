@@ -114,7 +114,7 @@ func completeHandshake(ctx context.Context, conn *tls.Conn) (*tls.Conn, error) {
 // Dial opens a framed stream to target. ctx bounds only the handshake.
 func Dial(ctx context.Context, certificate *tls.Certificate, target Target, protocol Protocol) (*Conn, error) {
 	config := target.newTLSConfig(certificate)
-	config.NextProtos = protocol.listVersions()
+	config.NextProtos = append(protocol.listVersions(), ownFeatureLevelName)
 	newClient := func(conn net.Conn) *tls.Conn { return tls.Client(&socket{Conn: conn}, config) }
 	tlsConn, err := connector{certificate, newClient}.connectToTarget(ctx, target)
 	if err != nil {
@@ -140,7 +140,7 @@ func NewHTTPClient(certificate *tls.Certificate, target Target) *http.Client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	config := target.newTLSConfig(certificate)
-	config.NextProtos = []string{"h2"}
+	config.NextProtos = []string{"h2", ownFeatureLevelName}
 	config.ServerName, _, _ = net.SplitHostPort(target.Address) // The dial reports an invalid address.
 	newClient := func(conn net.Conn) *tls.Conn { return tls.Client(conn, config) }
 	return &http.Client{

@@ -42,6 +42,10 @@ func serveExchange(handler http.Handler, from *caller, writer http.ResponseWrite
 	defer e.releaseLeases()
 	switch err := e.request.TryAcquire(1); {
 	case err == nil:
+		if refusal := from.server.LevelGate.admitPeer(GetPeer(request.Context())); refusal != nil {
+			_ = connect.NewErrorWriter().Write(writer, request, encodeConnectError(refusal)) // The caller may have left.
+			break
+		}
 		request = request.WithContext(context.WithValue(request.Context(), exchangeContextKey{}, e))
 		request.Body = exchangeBody{request.Body, e}
 		handler.ServeHTTP(e, request)

@@ -24,6 +24,8 @@ type Peer struct {
 	Certificates []*x509.Certificate
 	// Address is the remote IP address.
 	Address netip.Addr
+	// FeatureLevel is the highest that a caller supports. It is 0 for a generic HTTP client that states none.
+	FeatureLevel entry.FeatureLevel
 
 	// caller is set if the peer connected to a Server.
 	caller *caller

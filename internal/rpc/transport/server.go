@@ -44,6 +44,8 @@ type Server struct {
 	Classify func(Peer) Class
 	// Budgets defaults to those for the process's limit on open files.
 	Budgets *Budgets
+	// LevelGate, if set, checks the feature level of each stream and request.
+	LevelGate *LevelGate
 	// Logger receives failed handshakes at debug level. Nil selects slog.Default.
 	Logger *slog.Logger
 }
@@ -88,7 +90,7 @@ func (s *Server) newRun(ctx context.Context, listener net.Listener) *serverRun {
 		handlers: map[Protocol]StreamHandler{}, httpListener: channelListener{listener, ctx, make(chan net.Conn)},
 		tlsConfig: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
-			GetCertificate:              s.selectCertificate,
+			GetCertificate:              s.handleClientHello,
 			ClientAuth:                  tls.RequestClientCert,
 			SessionTicketsDisabled:      true,
 			DynamicRecordSizingDisabled: true,
@@ -104,13 +106,19 @@ func (s *Server) newRun(ctx context.Context, listener net.Listener) *serverRun {
 	return run
 }
 
+// handleClientHello records the caller's stated feature level, since only the hello has its ALPN names.
+func (s *Server) handleClientHello(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	hello.Conn.(*socket).caller.peer.FeatureLevel = findStatedLevel(hello.SupportedProtos)
+	return s.selectCertificate(hello)
+}
+
 func (r *serverRun) newHTTPServer() *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	return &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			serveExchange(r.Handler, GetPeer(request.Context()).caller, writer, request)
+			serveExchange(r.Handler, GetPeer(request.Context()).caller, writer, applyLevelHeader(request))
 		}),
 		Protocols:   &protocols,
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1000, WriteByteTimeout: idleTimeout, MaxReadFrameSize: maxHTTP2FrameBytes},
@@ -146,8 +154,9 @@ func (r *serverRun) serveSocket(accepted *socket) {
 	}
 	state := conn.ConnectionState()
 	handler := r.handlers[Protocol(state.NegotiatedProtocol)]
+	statedLevel := from.peer.FeatureLevel
 	from.peer, from.isFramed = newPeer(&state, conn.RemoteAddr().String()), handler != nil
-	from.peer.caller = from
+	from.peer.caller, from.peer.FeatureLevel = from, cmp.Or(statedLevel, getDefaultLevel(from.isFramed, state.PeerCertificates))
 	refusal := from.setClass(from.classifyPeer())
 	if refusal == nil {
 		gate.lease.Release()
@@ -175,8 +184,12 @@ func serveStream(ctx context.Context, tlsConn *tls.Conn, from *caller, handler S
 	if from.ctx.Err() != nil {
 		return
 	}
+	if err = from.server.LevelGate.admitPeer(from.peer); err == nil {
+		defer from.server.LevelGate.releaseStream(from.peer)
+		err = handler(ctx, conn)
+	}
 	var coded *entry.Error
-	if err := handler(ctx, conn); errors.As(err, &coded) && conn.SetWriteDeadline(time.Now().Add(errorWriteTimeout)) == nil {
+	if errors.As(err, &coded) && conn.SetWriteDeadline(time.Now().Add(errorWriteTimeout)) == nil {
 		// The connection closes next, so a failed write leaves nothing to do.
 		_ = conn.WriteError(coded)
 	}

@@ -57,7 +57,7 @@ func (s *adminService) authorizeRecovery(ctx context.Context, name string) (*hos
 }
 
 // GetStatus implements apiconnect.AdminServiceHandler.
-func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
+func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
 	n := (*Node)(s)
 	shards := n.listShards()
 	if len(request.Msg.Shards) > 0 {
@@ -76,8 +76,9 @@ func (s *adminService) GetStatus(_ context.Context, request *connect.Request[api
 	response := &api.GetStatusResponse{
 		NodeName: n.config.Name, RegistryPosition: version.Size, IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
 		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
-		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(), SupportsSpellings: true,
+		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(),
 	}
+	n.addVersions(response, transport.GetPeer(ctx))
 	if request.Msg.ListStoredShards {
 		stored, err := n.env.Store.ListShards()
 		if err != nil {

@@ -59,6 +59,7 @@ type Node struct {
 	health      health
 	metrics     *metrics
 	budgets     *transport.Budgets
+	levelGate   transport.LevelGate
 	collector   *witness.Collector
 	logClients  logClientCache
 	// witness cosigns for other countries. It is nil unless the configuration enables it.
@@ -385,7 +386,7 @@ func (n *Node) newServer() *transport.Server {
 		n.witness.RegisterHandlers(mux)
 	}
 	return &transport.Server{
-		GetCertificate: n.credentials.certificate.Load, Handler: mux, Logger: n.logger, Classify: n.classifyCaller, Budgets: n.budgets,
+		GetCertificate: n.credentials.certificate.Load, Handler: mux, Logger: n.logger, Classify: n.classifyCaller, Budgets: n.budgets, LevelGate: &n.levelGate,
 		Streams: map[transport.Protocol]transport.StreamHandler{
 			transport.ProtocolAppend:       n.serveAppendStream,
 			transport.ProtocolTail:         n.reads.ServeTail,

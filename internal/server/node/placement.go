@@ -86,6 +86,9 @@ func (f *registryFollower) applyVersion() error {
 	hadRecordedAllowlist := previous != nil && len(f.env.Log.GetRestrictionsAfter(previous.GetPosition()).Networks) > 0 || f.hasRestrictionChange
 	f.hasRestrictionChange = false
 	if hasChanged {
+		if err := f.applyFeatureLevel(f.version.State); err != nil {
+			return err
+		}
 		f.credentials.setAuthorities(f.version.State)
 		f.env.Log.RecordRestrictions(f.version.GetRestrictions())
 		peers := slices.DeleteFunc(listPeers(f.version.State, f.env.Self), func(node peer.Node) bool { return f.isRemovedAfter(f.version.State, node.Number) })

@@ -82,6 +82,9 @@ func (h readHandler) GetConsistencyProof(ctx context.Context, request *connect.R
 
 func (h readHandler) Read(ctx context.Context, request *connect.Request[api.ReadRequest]) (*connect.Response[api.ReadResponse], error) {
 	shard, head, err := h.beginRead(ctx, request.Msg.Shard, request.Msg.MinPosition)
+	if err == nil && entry.ShardName(request.Msg.Shard).IsRegistry() {
+		err = h.backend.CheckRegistryReader(transport.GetPeer(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}

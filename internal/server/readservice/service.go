@@ -30,6 +30,8 @@ const minObjectReadCount = 4
 type Backend interface {
 	// GetRegistryPosition returns the position of the node's copy of the registry.
 	GetRegistryPosition() uint64
+	// CheckRegistryReader fails if the caller cannot verify the registry's records.
+	CheckRegistryReader(caller transport.Peer) error
 	// GetSetIndex returns the size of the shard's newest replica set and the node's index in it, or -1.
 	GetSetIndex(name entry.ShardName) (index, replicaCount int)
 	// GetSigner returns the node's key, which signs position lists.

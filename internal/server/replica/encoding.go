@@ -34,6 +34,9 @@ func appendFlags(buffer []byte, flags ...bool) []byte {
 	return appendNumbers(buffer, bits)
 }
 
+// reservedFlag is the value of the flags that pings and memberships of formatVersion must set for conditional appends.
+const reservedFlag = true
+
 // decoder reads the encodings of this package. Returned byte slices alias the input.
 type decoder struct {
 	codec.Reader

@@ -57,10 +57,6 @@ type membership struct {
 	// its log holds no proposal beyond origin, which is zero afterwards.
 	isProvisional bool
 	origin        logVersion
-	// allowsConditions is true once every member has stated that it evaluates conditions.
-	allowsConditions bool
-	// allowsSpellings is the same for Condition.SpellingHashes.
-	allowsSpellings bool
 }
 
 func (m membership) hasVoter(id uint64) bool { return slices.Contains(m.voters, id) }
@@ -147,7 +143,7 @@ func (m membership) isFollowedBy(change *raftpb.ConfChangeV2, next membership) b
 
 func appendMembership(buffer []byte, m membership) []byte {
 	buffer = appendNumbers(buffer, m.generation, m.version, m.removedVoter, m.targetSet, m.activeSet)
-	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, m.allowsConditions, m.isJoint(), m.allowsSpellings), m.origin)
+	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, reservedFlag, m.isJoint(), reservedFlag), m.origin)
 	if m.isJoint() {
 		buffer = appendNumbers(buffer, m.incomingVoter, m.outgoingVoter)
 	}
@@ -163,7 +159,7 @@ func (d *decoder) readMembership() membership {
 		activeSet:    d.ReadUvarint(),
 	}
 	var isJoint bool
-	d.readFlags(&m.isProvisional, &m.allowsConditions, &isJoint, &m.allowsSpellings)
+	d.readFlags(&m.isProvisional, new(bool), &isJoint)
 	if m.origin = d.readLogVersion(); isJoint {
 		m.incomingVoter, m.outgoingVoter = d.ReadUvarint(), d.ReadUvarint()
 	}

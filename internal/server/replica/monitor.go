@@ -56,10 +56,6 @@ type Peer struct {
 
 	// suspectsUs is true if the node's last ping said that it does not hear this node.
 	suspectsUs bool
-	// supportsConditions is true if the node's last ping said that it evaluates conditions.
-	supportsConditions bool
-	// supportsSpellings is the same for Condition.SpellingHashes.
-	supportsSpellings bool
 	// clockOffset is the node's wall clock minus the local monotonic clock, in microseconds.
 	clockOffset int64
 }
@@ -118,7 +114,7 @@ func (m *Monitor) GetPeer(node NodeID) Peer {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if node == m.self {
-		return Peer{IsAlive: true, DeclinesLeadership: m.declinesLeadership, Space: m.space, StreamCount: m.streamCount, supportsConditions: true, supportsSpellings: true}
+		return Peer{IsAlive: true, DeclinesLeadership: m.declinesLeadership, Space: m.space, StreamCount: m.streamCount}
 	}
 	if peer := m.peers[node]; peer != nil {
 		return peer.Peer
@@ -155,16 +151,18 @@ func (m *Monitor) EncodePing(to NodeID) []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	peer := m.peers[to]
-	const supportsConditions, supportsSpellings = true, true
-	ping := appendFlags([]byte{formatVersion}, peer == nil || !peer.isHeard(), m.declinesLeadership, m.space == SpaceBelowReserve, m.space == SpaceExhausted, supportsConditions, supportsSpellings)
+	ping := appendFlags([]byte{formatVersion}, peer == nil || !peer.isHeard(), m.declinesLeadership, m.space == SpaceBelowReserve, m.space == SpaceExhausted, reservedFlag, reservedFlag)
 	return appendNumbers(ping, uint64(m.clock().Wall), uint64(m.streamCount))
 }
 
 // ReceivePing processes the result of another node's EncodePing.
 func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
-	var suspectsUs, declinesLeadership, isBelowReserve, isExhausted, supportsConditions, supportsSpellings bool
+	var suspectsUs, declinesLeadership, isBelowReserve, isExhausted, hasReservedFlag bool
 	d := newDecoder(ping)
-	d.readFlags(&suspectsUs, &declinesLeadership, &isBelowReserve, &isExhausted, &supportsConditions, &supportsSpellings)
+	d.readFlags(&suspectsUs, &declinesLeadership, &isBelowReserve, &isExhausted, new(bool), &hasReservedFlag)
+	if !hasReservedFlag {
+		d.Fail("the node runs a release that cannot evaluate conditions; upgrade it")
+	}
 	space := SpaceAvailable
 	if isExhausted {
 		space = SpaceExhausted
@@ -179,7 +177,6 @@ func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
 	m.updatePeer(from, func(peer *peerRecord) {
 		peer.endSilence()
 		peer.isConnected, peer.Space, peer.StreamCount = true, space, streamCount
-		peer.supportsConditions, peer.supportsSpellings = supportsConditions, supportsSpellings
 		peer.suspectsUs, peer.DeclinesLeadership, peer.clockOffset = suspectsUs, declinesLeadership, clockOffset
 	})
 	return nil

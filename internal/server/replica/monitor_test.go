@@ -46,3 +46,18 @@ func TestLatestTimeIsUnboundedWithoutAMajorityOfClocks(t *testing.T) {
 		t.Errorf("two clocks of three bound the time at %d, expected 900", actual)
 	}
 }
+
+// reservedFlagMask selects the flag that ReceivePing requires.
+const reservedFlagMask = 1 << 5
+
+func TestNodeThatCannotEvaluateConditionsIsNeverAlive(t *testing.T) {
+	const flagsOffset = 1
+	monitor := NewMonitor(1, func() Time { return Time{} })
+	peer := NewMonitor(2, monitor.clock)
+	testutil.RequireNoError(t, peer.ReceivePing(1, monitor.EncodePing(2)))
+	ping := peer.EncodePing(1)
+	ping[flagsOffset] &^= reservedFlagMask
+	if err := monitor.ReceivePing(2, ping); err == nil || monitor.GetPeer(2).IsAlive {
+		t.Errorf("the ping has error %v and its node the state %+v, expected a refusal", err, monitor.GetPeer(2))
+	}
+}

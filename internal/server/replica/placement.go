@@ -88,3 +88,9 @@ func computeMajority(memberCount int) int { return memberCount/2 + 1 }
 func deleteNode(nodes []NodeID, node NodeID) []NodeID {
 	return slices.DeleteFunc(nodes, func(other NodeID) bool { return other == node })
 }
+
+func listNodesOnce(lists ...[]NodeID) []NodeID {
+	nodes := slices.Concat(lists...)
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}

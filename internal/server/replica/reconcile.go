@@ -59,7 +59,7 @@ func (p membershipPlanner) findJoiner(node NodeID) uint64 {
 func (p membershipPlanner) findNextLearner() uint64 {
 	for _, set := range slices.Backward(p.config.Placement.Sets) {
 		for _, node := range set.Nodes {
-			if id := p.findJoiner(node); id != raft.None && set.isOpen() && !p.membership.hasMember(id) && p.canJoin(node) {
+			if id := p.findJoiner(node); id != raft.None && set.isOpen() && !p.membership.hasMember(id) && p.getPeer(node).IsAlive {
 				return id
 			}
 		}
@@ -67,16 +67,10 @@ func (p membershipPlanner) findNextLearner() uint64 {
 	return raft.None
 }
 
-func (p membershipPlanner) canJoin(node NodeID) bool {
-	peer := p.getPeer(node)
-	return peer.IsAlive && (peer.supportsConditions || !p.membership.allowsConditions) && (peer.supportsSpellings || !p.membership.allowsSpellings)
-}
-
 // reconcileMembership makes the leader propose the next change towards the target set
 // and the Raft IDs that its nodes report.
 func (r *Replica) reconcileMembership() {
-	if !r.isLeader() || !r.mayAppend() || r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.planner.isReplaced) && r.planner.findNextLearner() == raft.None &&
-		!r.shouldAllowConditions(r.membership) && !r.shouldAllowSpellings(r.membership) {
+	if !r.isLeader() || !r.mayAppend() || r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.planner.isReplaced) && r.planner.findNextLearner() == raft.None {
 		return
 	}
 	current, placement := r.membership, r.config.Placement
@@ -107,10 +101,8 @@ func (r *Replica) reconcileMembership() {
 	if placement.hasEnoughVoters(next) {
 		next.isProvisional, next.origin = false, logVersion{}
 	}
-	next.allowsConditions = next.allowsConditions || r.shouldAllowConditions(next)
-	next.allowsSpellings = next.allowsSpellings || r.shouldAllowSpellings(next)
 	if !changesMembers && current.removedVoter == 0 && next.targetSet == current.targetSet && next.activeSet == current.activeSet &&
-		next.isProvisional == current.isProvisional && next.allowsConditions == current.allowsConditions && next.allowsSpellings == current.allowsSpellings {
+		next.isProvisional == current.isProvisional {
 		return
 	}
 	change.Context = appendMembership([]byte{formatVersion}, next)

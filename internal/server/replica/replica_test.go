@@ -39,7 +39,7 @@ func newInstantGroup(t testing.TB) *instantGroup {
 	for node := NodeID(1); node <= 3; node++ {
 		monitor := NewMonitor(node, clock)
 		for peer := NodeID(1); peer <= 3; peer++ {
-			if err := monitor.ReceivePing(peer, appendNumbers([]byte{formatVersion, 0}, uint64(clock().Wall), 0)); err != nil {
+			if err := monitor.ReceivePing(peer, appendNumbers([]byte{formatVersion, reservedFlagMask}, uint64(clock().Wall), 0)); err != nil {
 				t.Fatal(err)
 			}
 		}

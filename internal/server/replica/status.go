@@ -46,8 +46,6 @@ type Status struct {
 	WaitingFor []NodeID
 	// NeedsRecover is true if the shard cannot resume without [Replica.Recover].
 	NeedsRecover bool
-	// NeedsSpellings is true if no node can join that lacks support for Condition.SpellingHashes.
-	NeedsSpellings bool
 	// HasAbandonedRecords is true if the shard was recovered at a position below AppliedPosition, and is still below it.
 	HasAbandonedRecords bool
 	// Problem says what is wrong and what to do. It is empty for a healthy replica.
@@ -97,7 +95,6 @@ func (r *Replica) GetStatus() Status {
 		Learners:        listNodesOf(r.membership.learners),
 		ActiveSet:       summary.activeSet,
 		NeedsRecover:    summary.needsRecover,
-		NeedsSpellings:  r.membership.allowsSpellings,
 	}
 	if status.State == StateUnconfirmed {
 		status.WaitingFor = r.reports.listMissingNodes()

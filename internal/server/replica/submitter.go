@@ -54,8 +54,7 @@ type pendingBundle struct {
 // Submit queues entries for the next proposals, in order. Any replica takes them.
 func (r *Replica) Submit(submissions ...Submission) {
 	s, deadline := &r.submitter, r.config.Clock().Monotonic+forwardTimeout
-	r.removeUnsupportedSpellings(submissions)
-	for submissions = insertConditionElements(r.refuseConditions(submissions)); len(submissions) > 0; {
+	for submissions = insertConditionElements(submissions); len(submissions) > 0; {
 		s.lastNumber++
 		added := &pendingBundle{bundle: newBundle(r.config.Node, submissions), number: s.lastNumber, deadline: deadline}
 		added.tags = make([]any, added.entryCount)

@@ -129,7 +129,7 @@ func (s *Runner) GetStatus() *api.ShardStatus {
 	applied := s.applied.Load()
 	result := &api.ShardStatus{
 		Shard: string(s.name), Term: current.Term, Position: applied.Position, ChainHash: applied.ChainHash[:], HeadPosition: headSize,
-		State: s.describeOwnState(current), ActiveSetIndex: uint32(current.ActiveSet - 1), NeedsSpellings: current.NeedsSpellings,
+		State: s.describeOwnState(current), ActiveSetIndex: uint32(current.ActiveSet - 1),
 		CompactedPosition: s.store.GetCompactedPosition(), FirstPosition: s.store.GetFirstPosition(),
 		Voters: s.listNodeNames(current.Voters), Problems: s.listProblems(current), SalvagedPosition: new(s.store.GetSalvagedPosition()),
 	}

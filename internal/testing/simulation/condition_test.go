@@ -103,90 +103,10 @@ func (n *node) submitConditionalEntry(stream, index int, onFinish func(response)
 	})
 }
 
-func (p *process) encodePing(to replica.NodeID) []byte {
-	const flagsOffset, conditionsFlag = 1, 1 << 4
-	ping := p.monitor.EncodePing(to)
-	if p.node.lacksConditions {
-		ping[flagsOffset] &^= conditionsFlag
-	}
-	if p.node.lacksSpellings {
-		const spellingsFlag = 1 << 5
-		ping[flagsOffset] &^= spellingsFlag
-	}
-	return ping
-}
-
 func TestRandomFaultsWhileConditionsCompete(t *testing.T) {
 	total := requireNoViolation(t, func(o *options) { o.usesConditions, o.delaysLogs = true, o.seed%4 == 0 && o.replicaCount >= 3 })
 	t.Logf("%d conditions held and %d failed", total.savedConditionCount, total.failedConditionCount)
 	if min(total.savedConditionCount, total.failedConditionCount) < *seedCount {
 		t.Errorf("expected at least %d of each", *seedCount)
 	}
-}
-
-func TestConditionsStartOnlyAfterEveryReplicaSupportsThem(t *testing.T) {
-	runTranscript(t, options{replicaCount: 3, preferredLeader: 1, usesConditions: true}, func(s *transcript) {
-		requireAnswer := func(target *node, index int, expected entry.Code) {
-			sent := target.submitEntry(0, index, func(response) {})
-			s.waitUntil("the entry is answered", func() bool { return sent.isFinished })
-			s.require(sent.response.err == nil && expected == "" || sent.response.err != nil && sent.response.err.Code == expected,
-				"node %d answered %v, expected code %q", target.id, sent.response.err, expected)
-		}
-		s.c.lacksConditions = true
-		s.waitUntilConverged()
-		requireAnswer(s.a, 0, entry.CodeUnsupportedVersion)
-		s.c.kill()
-		s.runFor(observationPeriod)
-		requireAnswer(s.b, 0, entry.CodeUnsupportedVersion)
-
-		s.c.lacksConditions = false
-		s.c.start()
-		s.runFor(observationPeriod)
-		requireAnswer(s.b, 0, "")
-
-		// The record survives restarts, during which the third node says nothing.
-		for _, n := range s.nodes {
-			n.kill()
-		}
-		s.a.start()
-		s.b.start()
-		s.runFor(observationPeriod)
-		requireAnswer(s.b, 1, "")
-
-		s.c.wipeDisk()
-		s.c.lacksConditions = true
-		s.c.start()
-		s.runFor(observationPeriod)
-		s.require(s.c.getStatus().AppliedPosition == 0, "a node without conditions has joined the shard")
-	})
-}
-
-func TestSpellingHashesAreProposedOnlyAfterEveryReplicaSupportsThem(t *testing.T) {
-	runTranscript(t, options{replicaCount: 3, preferredLeader: 1, usesConditions: true}, func(s *transcript) {
-		countProposedHashes := func() int {
-			// The entry follows a gap in its stream, so it gets no position.
-			condition := &replica.Condition{SpellingHashes: []entry.KeyHash{{1}}}
-			sent := s.b.sendRequest(func(target *replica.Replica, tag *request) {
-				target.Submit(replica.Submission{Prepared: new(getConditionalEntries()[0][1].prepared), Condition: condition, Tag: tag})
-			}, func(response) {})
-			s.waitUntil("the entry is answered", func() bool { return sent.isFinished })
-			s.require(sent.response.err != nil && sent.response.err.Code == entry.CodeSequenceGap, "the answer is %v, expected %s", sent.response.err, entry.CodeSequenceGap)
-			return len(condition.SpellingHashes)
-		}
-		s.c.lacksSpellings = true
-		s.waitUntilConverged()
-		s.runFor(observationPeriod)
-		s.require(countProposedHashes() == 0, "a proposal has hashes that a replica cannot decode")
-
-		s.c.lacksSpellings = false
-		s.runFor(observationPeriod)
-		s.require(countProposedHashes() == 1, "a proposal lacks the hashes after the upgrade")
-
-		s.c.kill()
-		s.c.wipeDisk()
-		s.c.lacksSpellings = true
-		s.c.start()
-		s.runFor(observationPeriod)
-		s.require(s.c.getStatus().AppliedPosition == 0, "a node without support for the hashes has joined the shard")
-	})
 }

@@ -44,10 +44,6 @@ type node struct {
 	logStalledUntil time.Duration
 	// isRegistryFrozen keeps the node from learning new replica sets.
 	isRegistryFrozen bool
-	// lacksConditions makes the node's pings those of a program without conditional appends.
-	lacksConditions bool
-	// lacksSpellings makes them those of a program whose conditions cover one spelling.
-	lacksSpellings bool
 }
 
 func excludeNodes(nodes, excluded []*node) []*node {

@@ -111,7 +111,7 @@ func (p *process) ping() {
 	p.monitor.Tick()
 	for _, other := range p.node.cluster.nodes {
 		if other != p.node {
-			p.node.cluster.network.sendFrame(p, other.id, framePing, p.encodePing(other.id))
+			p.node.cluster.network.sendFrame(p, other.id, framePing, p.monitor.EncodePing(other.id))
 		}
 	}
 }

@@ -194,7 +194,7 @@ func (s *clusterState) planMembers(shard registry.ShardDefinition, move Move) (m
 	}
 	for _, member := range members {
 		if err == nil && !containsNode(current, member) {
-			err = s.checkNodeSupport(shard, member)
+			err = s.checkNodeSupport(member)
 		}
 	}
 	if err != nil {
@@ -207,19 +207,19 @@ func (s *clusterState) planMembers(shard registry.ShardDefinition, move Move) (m
 	return members, false, nil
 }
 
-// checkNodeSupport fails if node answers and runs a release that the shard's leader would never add.
-func (s *clusterState) checkNodeSupport(shard registry.ShardDefinition, node entry.Node) error {
-	if report := s.reports[node.Number]; report == nil || report.SupportsSpellings ||
-		!slices.ContainsFunc(s.getShardStatus(shard).Replicas, func(replica ReplicaStatus) bool { return replica.report.GetNeedsSpellings() }) {
+// checkNodeSupport fails if node answers and does not support the country's feature level.
+func (s *clusterState) checkNodeSupport(node entry.Node) error {
+	level := s.registry.GetFeatureLevel()
+	if report := s.reports[node.Number]; report == nil || getMaxFeatureLevel(report) >= level {
 		return nil
 	}
-	return entry.Errorf(entry.CodeUnsupportedVersion, "node %s runs an earlier release than the replicas of %s; upgrade it", node.Name, shard.Name)
+	return entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not support feature level %d; upgrade it", node.Name, level)
 }
 
 // selectSupportedNodes returns those of nodes that pass checkNodeSupport. If none does, it returns all, so that the
 // move's error names one to upgrade.
 func (s *clusterState) selectSupportedNodes(shard registry.ShardDefinition, nodes []entry.Node) []entry.Node {
-	supported := slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return s.checkNodeSupport(shard, node) != nil })
+	supported := slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return s.checkNodeSupport(node) != nil })
 	if slices.ContainsFunc(supported, func(node entry.Node) bool { return !shard.HasReplicaOn(node.Number) }) {
 		return supported
 	}
@@ -266,7 +266,7 @@ func (o *Operator) tryFinishOpenMove(ctx context.Context, cluster *clusterState,
 		return fmt.Sprintf("the endorsement of the new replica set of %s", name), o.endorseOpenMove(ctx, name)
 	}
 	if missing := status.findMissingStep(move, openSets[1]); missing != "" {
-		if err := cluster.checkNodeSupport(shard, status.findReplica(move.To).node); err != nil {
+		if err := cluster.checkNodeSupport(status.findReplica(move.To).node); err != nil {
 			missing += fmt.Sprintf(" (%v)", err)
 		}
 		return missing, nil

@@ -43,7 +43,8 @@ func TestMoveChoosesNoNodeThatTheShardCannotAdd(t *testing.T) {
 	_, _, err := cluster.planMembers(shard, move)
 	testutil.RequireNoError(t, err)
 
-	cluster.reports[1].Shards[0].NeedsSpellings, cluster.reports[5].SupportsSpellings = true, true
+	cluster.registry, _ = cluster.registry.ApplyChanges(2, []entry.Change{entry.SetFeatureLevel{Level: entry.LatestFeatureLevel}})
+	cluster.reports[5].MaxFeatureLevel = uint32(entry.LatestFeatureLevel)
 	_, _, err = cluster.planMembers(shard, move)
 	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)
 	if members, _, err := cluster.planMembers(shard, Move{Shard: shard.Name, From: "n3"}); err != nil || members[2].Name != "n5" {

@@ -71,6 +71,8 @@ type ShardStatus struct {
 	UnderReplicated []RangeCopies `json:"under_replicated,omitempty"`
 	// Problems includes those of the replicas' nodes, and for a registry those of the queried nodes without a replica.
 	Problems []Problem `json:"problems"`
+	// Upgrade is set for the registry in the status of a country below the latest feature level.
+	Upgrade *UpgradeStatus `json:"upgrade,omitempty"`
 }
 
 // IsFullyReplicated reports whether the shard has a leader, and all its replicas vote and hold the
@@ -166,7 +168,11 @@ func GetCountryStatus(ctx context.Context, logClient *client.Client, country str
 	cluster.refreshTrailingReplicas(ctx, logClient, cluster.registry.ListShards()...)
 	var statuses []ShardStatus
 	for _, shard := range cluster.registry.ListShards() {
-		statuses = append(statuses, cluster.getShardStatus(shard))
+		status := cluster.getShardStatus(shard)
+		if shard.Name.IsRegistry() && cluster.registry.GetFeatureLevel() < entry.LatestFeatureLevel {
+			status.Upgrade = new(cluster.getUpgradeStatus())
+		}
+		statuses = append(statuses, status)
 	}
 	return statuses, nil
 }

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Usage: generate.sh CHAINLOG_BINARY OUTPUT.zip
+# Usage: generate.sh CHAINLOG_BINARY OUTPUT.zip BASE_PORT
 # Writes one of every stored file with a released binary. Needs jq and Python. The keys protect nothing.
 set -euo pipefail
-binary=$(realpath "$1") output=$(realpath "$2") directory=$(mktemp -d)
+binary=$(realpath "$1") output=$(realpath "$2") base_port=$3 directory=$(mktemp -d)
 cd "$directory"
 export CHAINLOG_CONFIG=cluster/config.json
 
@@ -14,7 +14,7 @@ print_events() { # KEY_PREFIX COUNT
 }
 append_events() { print_events "$@" | chainlog append nl/rtm >>receipts.jsonl; }
 start_cluster() {
-  "$binary" dev --directory cluster --shards nl/rtm --base-port 9640 >dev.log &
+  "$binary" dev --directory cluster --shards nl/rtm --base-port "$base_port" >dev.log &
   dev_pid=$!
   until grep -q ready dev.log; do sleep 0.1; done
 }

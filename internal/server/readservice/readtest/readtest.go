@@ -125,3 +125,6 @@ func (r *Replica) ReportError(err error) { r.t.Errorf("storage error: %v", err) 
 func (*Replica) ReportPositions(*api.GetPositionsRequest) *api.GetPositionsResponse {
 	return &api.GetPositionsResponse{}
 }
+
+// CheckRegistryReader implements readservice.Backend.
+func (*Replica) CheckRegistryReader(transport.Peer) error { return nil }

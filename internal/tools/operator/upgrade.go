@@ -1,0 +1,128 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
+
+// fixesByLevel describes what starts at each feature level.
+var fixesByLevel = map[entry.FeatureLevel][]string{
+	entry.FeatureLevelRecordedFacts: {
+		"a new port inherits its country's grants at a recorded position",
+		"a revocation reaches every shard of the country, and a revoked key needs --reinstate",
+		"a recovery records an epoch, so an abandoned history cannot return",
+		"nodes refuse an event key that is not canonical",
+	},
+}
+
+// UpgradeStatus is a country's feature level, and what its nodes and clients support.
+type UpgradeStatus struct {
+	Country            string             `json:"country"`
+	FeatureLevel       entry.FeatureLevel `json:"feature_level"`
+	LatestFeatureLevel entry.FeatureLevel `json:"latest_feature_level"`
+	// PendingFixes start at LatestFeatureLevel or below, and are not in force at FeatureLevel.
+	PendingFixes    []string         `json:"pending_fixes"`
+	Nodes           []NodeVersion    `json:"nodes"`
+	OutdatedClients []OutdatedClient `json:"outdated_clients"`
+}
+
+// NodeVersion is the program that a node runs.
+type NodeVersion struct {
+	Name        string `json:"name"`
+	IsReachable bool   `json:"reachable"`
+	// Version is empty if the node does not report it.
+	Version         string             `json:"version,omitempty"`
+	MaxFeatureLevel entry.FeatureLevel `json:"max_feature_level,omitempty"`
+}
+
+// OutdatedClient has recently called a node, and supports less than that node's highest feature level.
+type OutdatedClient struct {
+	PublicKey    entry.PublicKey    `json:"public_key"`
+	Address      string             `json:"address"`
+	FeatureLevel entry.FeatureLevel `json:"feature_level"`
+}
+
+// GetUpgradeStatus asks every node of the country.
+func (o *Operator) GetUpgradeStatus(ctx context.Context) (UpgradeStatus, error) {
+	cluster, err := fetchCountryState(ctx, o.Client, o.Country)
+	if err != nil {
+		return UpgradeStatus{}, err
+	}
+	return cluster.getUpgradeStatus(), nil
+}
+
+func (s *clusterState) getUpgradeStatus() UpgradeStatus {
+	status := UpgradeStatus{Country: s.registry.GetCountry(), FeatureLevel: s.registry.GetFeatureLevel(), LatestFeatureLevel: entry.LatestFeatureLevel, PendingFixes: []string{}}
+	for level := status.FeatureLevel; level < entry.LatestFeatureLevel; level++ {
+		status.PendingFixes = append(status.PendingFixes, fixesByLevel[level+1]...)
+	}
+	clients := map[OutdatedClient]struct{}{}
+	for _, node := range s.registry.ListNodes() {
+		report := s.reports[node.Number]
+		version := NodeVersion{Name: node.Name, IsReachable: report != nil, Version: report.GetVersion()}
+		if version.IsReachable {
+			version.MaxFeatureLevel = getMaxFeatureLevel(report)
+		}
+		status.Nodes = append(status.Nodes, version)
+		for _, reported := range report.GetOutdatedClients() {
+			client := OutdatedClient{Address: reported.Address, FeatureLevel: entry.FeatureLevel(reported.FeatureLevel)}
+			copy(client.PublicKey[:], reported.PublicKey)
+			clients[client] = struct{}{}
+		}
+	}
+	status.OutdatedClients = slices.AppendSeq([]OutdatedClient{}, maps.Keys(clients))
+	slices.SortFunc(status.OutdatedClients, func(a, b OutdatedClient) int {
+		return cmp.Or(cmp.Compare(a.Address, b.Address), slices.Compare(a.PublicKey[:], b.PublicKey[:]))
+	})
+	return status
+}
+
+func getMaxFeatureLevel(report *api.GetStatusResponse) entry.FeatureLevel {
+	return max(entry.FeatureLevel(report.MaxFeatureLevel), entry.FeatureLevelInitial)
+}
+
+// checkNodeSupport fails unless every node has reported support for LatestFeatureLevel.
+func (s UpgradeStatus) checkNodeSupport() error {
+	for _, node := range s.Nodes {
+		if !node.IsReachable {
+			return newUnsafeChangeError("node %s does not answer, so it may not support feature level %d; start it, or replace or remove it", node.Name, s.LatestFeatureLevel)
+		}
+		if node.MaxFeatureLevel < s.LatestFeatureLevel {
+			return newUnsafeChangeError("node %s supports feature level %d, expected %d; upgrade it", node.Name, node.MaxFeatureLevel, s.LatestFeatureLevel)
+		}
+	}
+	return nil
+}
+
+// FinalizeUpgrade raises the country to entry.LatestFeatureLevel, and waits until each node that answers has applied that.
+func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
+	status, err := o.GetUpgradeStatus(ctx)
+	if err == nil && status.FeatureLevel < entry.LatestFeatureLevel {
+		if err = status.checkNodeSupport(); err == nil {
+			_, err = o.Client.Configure(ctx, o.Country, entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
+		}
+	}
+	// The change is invalid only if a concurrent command has made it.
+	if err != nil && entry.GetCode(err) != entry.CodeInvalidConfiguration {
+		return status, err
+	}
+	err = o.waitUntil(ctx, func() (string, error) {
+		cluster, err := fetchCountryState(ctx, o.Client, o.Country)
+		if err != nil {
+			return "", err
+		}
+		status = cluster.getUpgradeStatus()
+		for _, report := range cluster.reports {
+			if report.MaxFeatureLevel >= uint32(entry.LatestFeatureLevel) && report.FeatureLevel < uint32(entry.LatestFeatureLevel) {
+				return "node " + report.NodeName + " to apply the feature level", nil
+			}
+		}
+		return "", nil
+	})
+	return status, err
+}

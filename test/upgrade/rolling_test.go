@@ -1,0 +1,193 @@
+package upgrade
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// previousRelease is the commit whose nodes and writers can run beside this one's.
+const previousRelease = "c66c6c60ddc0"
+
+// buildPreviousRelease skips the test in a checkout without that commit, such as a source archive.
+func buildPreviousRelease(t *testing.T) string {
+	testutil.SkipIfShort(t)
+	directory, git := t.TempDir(), []string{"-C", harness.GetModuleRoot()}
+	if exec.Command("git", append(git, "cat-file", "-e", previousRelease)...).Run() != nil {
+		t.Skipf("the test needs git and commit %s", previousRelease)
+	}
+	for _, command := range []*exec.Cmd{
+		exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), previousRelease)...),
+		exec.Command("tar", "-xf", "source.tar"),
+		exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", "chainlog", "./cmd/chainlog"),
+	} {
+		command.Dir = directory
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", command, err, output)
+		}
+	}
+	return filepath.Join(directory, "chainlog")
+}
+
+// startPreviousCluster starts a country that executable has created, with that program on each node and view.
+func startPreviousCluster(t *testing.T, executable string) *harness.Cluster {
+	directory := t.TempDir()
+	dev := exec.CommandContext(harness.NewContext(t), executable, "dev", "--directory", directory, "--shards", "nl,nl/rtm", "--base-port", "9740")
+	output := testutil.Must(dev.StdoutPipe())
+	testutil.RequireNoError(t, dev.Start())
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if lines.Text() == "ready" {
+			testutil.RequireNoError(t, dev.Process.Signal(syscall.SIGTERM))
+		}
+	}
+	testutil.RequireNoError(t, dev.Wait())
+	cluster := harness.CreateCluster(t, devcluster.Options{Directory: directory})
+	for _, process := range slices.Concat(cluster.Nodes, cluster.Views) {
+		process.Command[0] = executable
+	}
+	testutil.RequireNoError(t, cluster.StartProcesses(harness.NewContext(t)))
+	return cluster
+}
+
+// appendProcess is a running `append` whose input gets a line every 5 ms, every fourth with a condition.
+type appendProcess struct {
+	name, shard    string
+	command        *exec.Cmd
+	endInput       context.CancelFunc
+	stdout, stderr bytes.Buffer
+	// lineCount counts the input, and resultCount the output.
+	lineCount, resultCount atomic.Int64
+}
+
+func (p *appendProcess) Write(data []byte) (int, error) {
+	p.resultCount.Add(int64(bytes.Count(data, []byte("\n"))))
+	return p.stdout.Write(data)
+}
+
+func startAppendProcess(t *testing.T, executable string, cluster *harness.Cluster, name, shard string, flags ...string) *appendProcess {
+	ctx, cancel := context.WithCancel(t.Context())
+	p := &appendProcess{name: name, shard: shard, endInput: cancel}
+	p.command = exec.CommandContext(t.Context(), executable, append([]string{"--json", "--config", cluster.ConfigPath, "--timeout", harness.Timeout.String(), "append", shard}, flags...)...)
+	p.command.Stdout, p.command.Stderr = p, &p.stderr
+	input := testutil.Must(p.command.StdinPipe())
+	testutil.RequireNoError(t, p.command.Start())
+	go func() {
+		defer input.Close()
+		for wait.Sleep(ctx, 5*time.Millisecond) {
+			number, condition := p.lineCount.Add(1), ""
+			if number%4 == 0 {
+				condition = `,"if_last_position":0`
+			}
+			_, _ = io.WriteString(input, fmt.Sprintf(`{"key":"%s-%d","type":"scanned"%s}`+"\n", name, number, condition)) // requireReceipts finds a missing line.
+		}
+	}()
+	return p
+}
+
+func waitForResults(t *testing.T, processes []*appendProcess) {
+	for _, p := range processes {
+		minCount := p.lineCount.Load() + 50
+		harness.WaitUntil(t, p.name+" has results of further lines", func() bool { return p.resultCount.Load() >= minCount })
+	}
+}
+
+// requireReceipts checks that each input line is in the log once, at its receipt's position.
+func (p *appendProcess) requireReceipts(t *testing.T, records []harness.Record) {
+	results := harness.DecodeLines[harness.ResultLine](t, harness.Result{Stdout: p.stdout.String()})
+	eventCount := 0
+	for _, record := range records {
+		if len(record.Events) > 0 && strings.HasPrefix(record.Events[0].Key, p.name+"-") {
+			eventCount += len(record.Events)
+		}
+	}
+	if lineCount := int(p.lineCount.Load()); len(results) != lineCount || eventCount != lineCount {
+		t.Fatalf("%s has %d results and %d events, expected %d", p.name, len(results), eventCount, lineCount)
+	}
+	for index, result := range results {
+		if result.Outcome != client.Saved || records[result.Position-1].ChainHash != result.ChainHash {
+			t.Fatalf("line %d of %s has the result %+v, expected a receipt that matches the log", index+1, p.name, result)
+		}
+	}
+}
+
+func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
+	t.Parallel()
+	previous := buildPreviousRelease(t)
+	cluster := startPreviousCluster(t, previous)
+	writers := []*appendProcess{
+		startAppendProcess(t, previous, cluster, "country", "nl"),
+		startAppendProcess(t, previous, cluster, "port", "nl/rtm"),
+		startAppendProcess(t, previous, cluster, "outbox", "nl/rtm", "--outbox-directory", t.TempDir()),
+	}
+	for _, node := range cluster.Nodes {
+		waitForResults(t, writers)
+		if result := cluster.Run("", "upgrade", "finalize", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "node "+node.Name+" supports feature level 1") {
+			t.Fatalf("expected a refusal that names %s: %s", node.Name, result)
+		}
+		node.Stop()
+		node.Command[0] = harness.GetExecutable(t)
+		cluster.MustStart(node)
+		cluster.MustRun("", "status", "--wait")
+	}
+	for _, view := range cluster.Views {
+		view.Stop()
+		view.Command[0] = harness.GetExecutable(t)
+		cluster.MustStart(view)
+	}
+	load := cluster.StartLoad("nl/rtm", 1)
+	waitForResults(t, writers)
+	status := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", "upgrade", "status", "nl"))
+	if status.FeatureLevel != entry.FeatureLevelInitial || len(status.PendingFixes) == 0 ||
+		!slices.ContainsFunc(status.OutdatedClients, func(c operator.OutdatedClient) bool { return c.PublicKey == cluster.Client.GetSigner().GetPublicKey() }) {
+		t.Errorf("the status is %+v, expected level 1, pending fixes and the writers' key", status)
+	}
+	if result := harness.Run(t, "", "--config", cluster.ConfigPath, "status", "--wait"); !strings.Contains(result.Stdout, "upgrade finalize nl") {
+		t.Errorf("expected the pending fixes: %s", result)
+	}
+	for _, writer := range writers {
+		writer.endInput()
+		if err := writer.command.Wait(); err != nil {
+			t.Fatalf("%s: %v\n%s", writer.name, err, &writer.stderr)
+		}
+	}
+
+	for range 2 {
+		if status := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", "upgrade", "finalize", "nl")); status.FeatureLevel != entry.LatestFeatureLevel || len(status.PendingFixes) > 0 {
+			t.Errorf("the status is %+v, expected the latest level", status)
+		}
+	}
+	for _, arguments := range [][]string{{"append", "nl/rtm"}, {"read", "nl/rtm"}, {"audit", "nl"}} {
+		command := exec.CommandContext(t.Context(), previous, append(arguments, "--json", "--config", cluster.ConfigPath, "--timeout", harness.Timeout.String())...)
+		command.Stdin = strings.NewReader(harness.FormatEvents("port", 1))
+		if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte(`"code":"unsupported_version"`)) {
+			t.Errorf("%v of the previous release ended with %v, expected unsupported_version: %s", arguments, err, output)
+		}
+	}
+	load.WaitForReceipts(50)
+	load.StopAndCheck()
+	for _, writer := range writers {
+		writer.requireReceipts(t, cluster.ReadLog(entry.ShardName(writer.shard)))
+	}
+	cluster.MustRun("", "get", "nl/rtm", "port-1")
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	cluster.MustRun(harness.FormatEvents("later", 1), "append", "nl/ams")
+	cluster.MustRun("", "audit", "nl/*")
+}
