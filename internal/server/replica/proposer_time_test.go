@@ -10,7 +10,7 @@ func TestProposalWithoutRecordsBoundsLaterTimestamps(t *testing.T) {
 	leader := group.replicas[1]
 	proposeAt := func(peerClock int64) int64 {
 		for peer := NodeID(2); peer <= 3; peer++ {
-			if err := leader.config.Monitor.ReceivePing(peer, appendNumbers([]byte{formatVersion, 0}, uint64(peerClock), 0)); err != nil {
+			if err := leader.config.Monitor.ReceivePing(peer, appendNumbers([]byte{formatVersion, reservedFlagMask}, uint64(peerClock), 0)); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -166,7 +166,7 @@ func TestStoredEntriesLeaveMemory(t *testing.T) {
 func TestClockOfANodeWithTwoRaftIDsCountsOnce(t *testing.T) {
 	leader := newInstantGroup(t).replicas[1]
 	leader.membership.voters = []uint64{leader.state.id, 1<<16 | 2, 2<<16 | 2}
-	ping := appendNumbers([]byte{formatVersion, 0}, uint64(leader.now.Wall+time.Hour.Microseconds()), 0)
+	ping := appendNumbers([]byte{formatVersion, reservedFlagMask}, uint64(leader.now.Wall+time.Hour.Microseconds()), 0)
 	if err := leader.config.Monitor.ReceivePing(2, ping); err != nil {
 		t.Fatal(err)
 	}
