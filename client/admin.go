@@ -256,6 +256,7 @@ func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey
 
 // PlanErasure returns the tombstones that erase every earlier event of keys, for AppendEntries or
 // Prepare. Tombstone i covers the entry.MaxTargets keys from index i*entry.MaxTargets.
+// Each key is taken as it is spelled, so pass the results of epcis.ListSpellings.
 func (c *Client) PlanErasure(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]entry.Entry, error) {
 	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
@@ -316,9 +317,9 @@ func (c *Client) Rotate(ctx context.Context, shard entry.ShardName, oldKey, newK
 	return c.appendAndCheck(ctx, shard, entries, func() error { return c.CheckRotated(ctx, shard, oldKey, newKey) })
 }
 
-// Erase appends the entries of PlanErasure. The error is that of the planning.
+// Erase appends the entries of PlanErasure for the results of epcis.ListSpellings. The error is that of the planning.
 func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]Result, error) {
-	entries, err := c.PlanErasure(ctx, shard, keys...)
+	entries, err := c.PlanErasure(ctx, shard, listSpellings(keys...)...)
 	return c.AppendEntries(ctx, shard, entries...), err
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -43,7 +45,9 @@ func (c *Client) FindPositions(ctx context.Context, shard entry.ShardName, query
 func (c *Client) resolveQuery(ctx context.Context, shard entry.ShardName, query Query) (proof.PositionList, error) {
 	shardID, err := c.GetShardID(ctx, shard)
 	scope := proof.PositionList{ShardID: shardID, TreeSize: query.To, Selector: proof.Selector{Kind: query.Kind}, FirstPosition: max(query.From, 1)}
-	switch {
+	switch canonical := epcis.NormalizeKey(query.Key); {
+	case !query.ExactSpelling && !bytes.Equal(canonical, query.Key):
+		scope.Selector = proof.NewKeySetSelector([]entry.KeyHash{entry.HashKey(shardID, query.Key), entry.HashKey(shardID, canonical)})
 	case len(query.Key) > 0:
 		scope.Selector = proof.Selector{KeyHash: entry.HashKey(shardID, query.Key)}
 	case len(query.Keys) > proof.MaxSelectorKeys:

@@ -66,7 +66,7 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 	rootSession := newSession(state.shardID, state.getRootGrant())
 	proposed := make([]ProposedEntry, len(entries))
 	for i, content := range entries {
-		if content.Signatures = nil; content.ValidateFields() != nil {
+		if content.Signatures, content.Events = nil, cloneWithCanonicalKeys(content.Events); content.ValidateFields() != nil {
 			return nil, content.ValidateFields()
 		}
 		proposed[i] = ProposedEntry{Shard: shard, ShardID: state.shardID, Genesis: definition.Genesis, Entry: rootSession.addHeader(content, rootSession.firstSequence+uint64(i))}

@@ -15,9 +15,11 @@ const maxSearchRequests = 8
 
 // Query selects records by key or by kind.
 type Query struct {
-	// Key selects the entries with an event of this key, and the tombstones that name it.
+	// Key selects the entries with an event of this key or of its canonical spelling, and the tombstones that name either.
 	Key []byte
-	// Keys selects the entries of any of up to proof.MaxSelectorKeys keys, if Key is empty.
+	// ExactSpelling omits the canonical spelling of Key.
+	ExactSpelling bool
+	// Keys selects the entries of any of up to proof.MaxSelectorKeys keys, exactly as they are spelled, if Key is empty.
 	Keys [][]byte
 	// Kind selects the entries of a kind other than entry.KindEvents, if Key and Keys are empty.
 	Kind entry.Kind
@@ -115,9 +117,13 @@ func splitPositions(positions []uint64, partLength, maxCount int) (parts [][]uin
 	return parts
 }
 
-// GetHistory returns all records that FindRecords yields for key.
+// GetHistory returns all records that FindRecords yields for the results of epcis.ListSpellings of key.
 func (c *Client) GetHistory(ctx context.Context, shard entry.ShardName, key []byte) ([]Record, error) {
-	return collectRecords(c.FindRecords(ctx, shard, Query{Key: key}))
+	query := Query{Key: key}
+	if spellings := listSpellings(key); len(spellings) > 1 {
+		query = Query{Keys: spellings}
+	}
+	return collectRecords(c.FindRecords(ctx, shard, query))
 }
 
 // ListCheckpoints returns the shard's checkpoint entries in order of position, without their states.

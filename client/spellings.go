@@ -93,3 +93,31 @@ func (c *Client) fetchPositionUnion(ctx context.Context, shard entry.ShardName, 
 	union.Positions = slices.DeleteFunc(slices.Compact(union.Positions), func(position uint64) bool { return position > union.LastPosition })
 	return union, err
 }
+
+// cloneWithCanonicalKeys returns a shallow copy of events, with the results of epcis.NormalizeKey.
+func cloneWithCanonicalKeys(events []entry.Event) []entry.Event {
+	events = slices.Clone(events)
+	for index := range events {
+		events[index].Key = epcis.NormalizeKey(events[index].Key)
+	}
+	return events
+}
+
+// listSpellings returns the distinct results of epcis.ListSpellings for keys.
+func listSpellings(keys ...[]byte) (spellings [][]byte) {
+	isListed := map[string]bool{}
+	for _, key := range keys {
+		for _, spelling := range epcis.ListSpellings(string(key)) {
+			if !isListed[spelling] {
+				spellings, isListed[spelling] = append(spellings, []byte(spelling)), true
+			}
+		}
+	}
+	return spellings
+}
+
+// hasNoncanonicalKey reports the refusal of an entry that an earlier release signed. A replica
+// that has not learned of the feature level could still admit a delayed copy.
+func hasNoncanonicalKey(result Result) bool {
+	return entry.GetCode(result.Err) == entry.CodeNoncanonicalKey
+}

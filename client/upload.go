@@ -171,7 +171,7 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 		if !u.session.allowsContent(queued.content) {
 			break
 		}
-		outgoing := outgoingEntry{Entry: u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: queued.content.Events}, u.nextSequence)}
+		outgoing := outgoingEntry{Entry: u.session.addHeader(entry.Entry{Kind: entry.KindEvents, Events: cloneWithCanonicalKeys(queued.content.Events)}, u.nextSequence)}
 		// Enqueue has measured the entry with the shortest header.
 		if refusal := entry.AsError(outgoing.ValidateFields()); refusal != nil && len(entries) > 0 {
 			break
@@ -241,9 +241,9 @@ func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
 	resolved := u.resolveConditions(ctx, shard, batch)
 	results := u.client.submitEntries(ctx, shard, resolved.entries, make([]bool, len(resolved.entries)), true)
 	failedIndex := slices.IndexFunc(results, func(result Result) bool { return !result.hasUsedSequence() })
-	if failedIndex >= 0 && endsSession(entry.GetCode(results[failedIndex].Err)) {
+	if failedIndex >= 0 && (endsSession(entry.GetCode(results[failedIndex].Err)) || hasNoncanonicalKey(results[failedIndex])) {
 		confirmed := u.client.confirmRefusal(ctx, shard, resolved.entries[failedIndex], true)
-		if isReversedByRotation(entry.GetCode(confirmed.Err)) {
+		if isReversedByRotation(entry.GetCode(confirmed.Err)) || hasNoncanonicalKey(confirmed) {
 			confirmed = u.client.fenceSequence(ctx, shard, batch[failedIndex].content, resolved.entries[failedIndex])
 		}
 		if results[failedIndex] = confirmed; confirmed.hasUsedSequence() {

@@ -111,7 +111,8 @@ func (w *Writer) Connect(ctx context.Context) error {
 }
 
 // Append saves events atomically as one entry, and returns its receipt. If it fails,
-// GetOutcome(err) is Refused or Unknown. It copies the events and gives each a random salt.
+// GetOutcome(err) is Refused or Unknown. It copies the events, and gives each a random salt
+// and the canonical spelling of its key; see [epcis.NormalizeIdentifier].
 func (w *Writer) Append(ctx context.Context, events ...entry.Event) (Receipt, error) {
 	result := w.appendAndWait(ctx, newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: events}))
 	return result.Receipt, result.Err
@@ -156,9 +157,9 @@ func (w *Writer) Close() {
 	_ = w.Flush(context.Background()) // It fails only when its context ends.
 }
 
-// newPendingEntry copies content's events, with new salts. Invalid content is refused at once.
+// newPendingEntry copies content's events, with canonical keys and new salts. Invalid content is refused at once.
 func newPendingEntry(content entry.Entry) *pendingEntry {
-	content.Signatures = nil
+	content.Signatures, content.Events = nil, cloneWithCanonicalKeys(content.Events)
 	err := content.ValidateFields()
 	if err == nil && (content.HasStubs() || !content.Kind.NeedsGrant()) {
 		err = entry.Errorf(entry.CodeNotSubmittable, "a stub, a genesis or an entry that replicas derive cannot be appended")
@@ -171,7 +172,6 @@ func newPendingEntry(content entry.Entry) *pendingEntry {
 		pending.sizeBytes = len(content.Encode())
 		return pending
 	}
-	pending.content.Events = slices.Clone(content.Events)
 	for i := range pending.content.Events {
 		event := &pending.content.Events[i]
 		body := slices.Concat(event.Key, event.Payload)

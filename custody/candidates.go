@@ -114,11 +114,9 @@ func (r *Reader) listIndexedKeys(ctx context.Context, query *Query) (indexedKeyS
 	for afterPosition := uint64(0); ; {
 		page, err := r.Source.ListIndexedKeys(ctx, query, afterPosition)
 		for _, key := range page.Keys {
-			keySet.keys[string(key)] = true
+			keySet.keys[key] = true
 		}
-		for _, key := range page.CandidateKeys {
-			keySet.candidates = append(keySet.candidates, string(key))
-		}
+		keySet.candidates = append(keySet.candidates, page.CandidateKeys...)
 		if afterPosition = page.NextPosition; afterPosition == 0 {
 			return keySet, err
 		}

@@ -28,6 +28,12 @@ type custodyTester struct {
 
 func newTester(t *testing.T) custodyTester { return custodyTester{viewtest.New(t, NewDefinition()), t} }
 
+// Append keeps the spelling of key, since the view must also answer for such stored events.
+func (c custodyTester) Append(key, eventType, payload string) uint64 {
+	c.t.Helper()
+	return c.AppendVerbatim(viewtest.DefaultSubject, entry.NewEvent(eventType, []byte(key), []byte(payload)))
+}
+
 func (c custodyTester) getShipment(key string) Shipment {
 	c.t.Helper()
 	shipment, _, err := GetShipment(c.t.Context(), c.View, viewtest.Shard, key, 0)

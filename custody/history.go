@@ -50,7 +50,7 @@ func ReadHistory(ctx context.Context, logClient *client.Client, queries map[entr
 		}
 		for shard, query := range queries {
 			for _, spelling := range spellings {
-				query.Key = []byte(spelling)
+				query.Key, query.ExactSpelling = []byte(spelling), true
 				getNext, stop := iter.Pull2(readEvents(ctx, logClient, shard, query))
 				defer stop()
 				if !advance(getNext) {

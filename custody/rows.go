@@ -3,17 +3,17 @@ package custody
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // listAliases returns the other spellings of a normalized key that have a row, in ascending order.
 func listAliases(reader *view.Reader, shard entry.ShardName, key string) (aliases []string) {
-	// Only a Digital Link has aliases, and GetKeyIndex can wait.
-	if !strings.HasPrefix(key, "https://") {
-		return nil
+	// GetKeyIndex can wait, and only a Digital Link has aliases that cannot be listed.
+	if !epcis.HasUnlistedSpellings(key) {
+		return slices.DeleteFunc(epcis.ListSpellings(key)[1:], func(alias string) bool { return len(reader.Get(shard, []byte(alias)).Key) == 0 })
 	}
 	for hash := range reader.GetKeyIndex(shard).(*index).ListKeyHashes(aliasPrefix + key) {
 		aliases = append(aliases, string(reader.GetByKeyHash(shard, hash).Key))

@@ -135,8 +135,7 @@ type rowSet struct {
 	// uncheckedKeys are the added keys that may have an expired row, and expiredSpellings the keys of rows that had one.
 	uncheckedKeys    []string
 	expiredSpellings map[string]bool
-	// searchedKeys are the added keys that may have an expired row under an unlisted spelling, and have no such row in memory.
-	// The search reads every event of those spellings, which for a row in memory would have no bound.
+	// searchedKeys are the added keys that may have an expired row under an unlisted spelling.
 	searchedKeys []string
 	// historySpellings are the keys of rows whose states in memory do not satisfy options.
 	historySpellings []string
@@ -295,7 +294,6 @@ func (s *rowSet) addExpiredRows(ctx context.Context, v *view.View) (err error) {
 func (s *rowSet) addKey(reader *view.Reader, key string) {
 	normalized := epcis.NormalizeIdentifier(key)
 	s.spellings[key] = append(listAliases(reader, s.shard, normalized), normalized)
-	hasUnlistedRow := slices.ContainsFunc(s.spellings[key], isUnlistedSpelling)
 	keyIndex := reader.GetPartialIndex(s.shard).(*index)
 	if keyIndex.keylessHoldCount != 0 {
 		for _, spelling := range epcis.ListSpellings(key) {
@@ -317,7 +315,7 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 	if mayHaveExpiredRow && !s.options.HasAllFacts {
 		s.uncheckedKeys = append(s.uncheckedKeys, key)
 	}
-	if mayHaveExpiredRow && !hasUnlistedRow {
+	if mayHaveExpiredRow {
 		s.searchedKeys = append(s.searchedKeys, key)
 	}
 	if s.options.ListsChildren {

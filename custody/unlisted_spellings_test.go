@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -55,8 +54,7 @@ func TestExpiredRowUnderAnotherHostsLinkCounts(t *testing.T) {
 	position := writer.AppendEvents(writer.NewEvent("scanned", storedKey+"?source=gate", `{}`))
 	source.Publish()
 	shipment, _, err := GetShipment(t.Context(), v, viewtest.Shard, link, position)
-	if err == nil && shipment.Holder != "importer" {
-		err = fmt.Errorf("the holder is %q beside a second unlisted spelling", shipment.Holder)
+	if err != nil || shipment.Holder != "importer" {
+		t.Errorf("GetShipment returned %+v and %v beside a second unlisted spelling, expected the holder importer", shipment, err)
 	}
-	testutil.ExpectFailure(t, `the holder is ""`, err)
 }

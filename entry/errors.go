@@ -40,6 +40,7 @@ const (
 	CodeNotSubmittable     Code = "not_submittable"      // the entry has a stub or is a checkpoint
 	CodeSequenceConflict   Code = "sequence_conflict"    // another digest holds the sequence number
 	CodeConditionFailed    Code = "condition_failed"     // the key's latest event is not at the expected position
+	CodeNoncanonicalKey    Code = "noncanonical_key"     // an event's key is another spelling of an identifier
 	CodeInvalidArgument    Code = "invalid_argument"     // a parameter or an input line is not valid
 	CodeMalformedFrame     Code = "malformed_frame"      // a frame does not decode or is too large
 	CodeUnsupportedVersion Code = "unsupported_version"  // a file or message has an unknown format version

@@ -191,7 +191,7 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 func removeRepeatedSubjects(subjects []subject) (distinct []subject, sourceKeys []string) {
 	seenKeys := make(map[string]bool)
 	for _, subject := range subjects {
-		if key := normalizeSpelling(subject.identifier, nil); !seenKeys[key] {
+		if key := cmp.Or(convertSpelling(subject.identifier, nil), subject.identifier); !seenKeys[key] {
 			distinct, sourceKeys, seenKeys[key] = append(distinct, subject), append(sourceKeys, key), true
 		}
 	}

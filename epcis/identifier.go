@@ -1,6 +1,8 @@
 package epcis
 
 import (
+	"bytes"
+	"cmp"
 	"net/url"
 	"strings"
 )
@@ -72,13 +74,61 @@ var shortNames = map[string]string{
 	"cpsn": "8011", "gsrnp": "8017", "gsrn": "8018", "srin": "8019",
 }
 
-// NormalizeIdentifier returns the one spelling of a GS1 identifier that is used as a key: its
-// Digital Link on id.gs1.org, with only the most specific qualifier and no query. It accepts EPC
-// URNs and Digital Links on any host, also with short names such as /gtin/. It returns any other string
-// unchanged, including an identifier with a wrong length or check digit.
-func NormalizeIdentifier(identifier string) string { return normalizeSpelling(identifier, shortNames) }
+// NormalizeIdentifier returns the canonical spelling of an identifier, which is the only one that a shard admits as a key.
+//
+// For a GS1 identifier, that is its Digital Link on id.gs1.org, with only the most specific qualifier and no query. It accepts EPC
+// URNs and Digital Links on any host, with their scheme in any case, also with short names such as /gtin/. For the BIC URN of a container,
+// it is the ISO 6346 number. Any other string is returned unchanged, including an identifier with a wrong length or check digit.
+func NormalizeIdentifier(identifier string) string {
+	if number, isBIC := strings.CutPrefix(identifier, bicURNPrefix); isBIC && isContainerNumber(number) {
+		return number
+	}
+	return cmp.Or(convertSpelling(foldScheme(identifier), shortNames), identifier)
+}
 
-func normalizeSpelling(identifier string, names map[string]string) string {
+// NormalizeKey is NormalizeIdentifier for an event's key. It returns key itself if that is canonical.
+func NormalizeKey(key []byte) []byte {
+	// Writers and replicas call this for each event, so the common keys are not parsed.
+	if bytes.IndexByte(key, ':') < 0 || isPlainLink(key) {
+		return key
+	}
+	if canonical := NormalizeIdentifier(string(key)); canonical != string(key) {
+		return []byte(canonical)
+	}
+	return key
+}
+
+// NormalizeGS1Identifier is NormalizeIdentifier for only GS1 identifiers whose scheme is in lower case.
+// Hashes in logs and outboxes depend on its results, so they never change.
+func NormalizeGS1Identifier(identifier string) string {
+	return cmp.Or(convertSpelling(identifier, shortNames), identifier)
+}
+
+// foldScheme converts to lower case the scheme of a link, or the four leading fields of a URN.
+func foldScheme(identifier string) string {
+	const urnFieldCount = 4
+	var folded []byte
+	fieldCount := 1
+	if len(identifier) > len("urn:") && strings.EqualFold(identifier[:len("urn:")], "urn:") {
+		fieldCount = urnFieldCount
+	} else if !strings.Contains(identifier, "://") {
+		return identifier
+	}
+	for index := 0; index < len(identifier) && fieldCount > 0; index++ {
+		if character := identifier[index]; character == ':' {
+			fieldCount--
+		} else if 'A' <= character && character <= 'Z' {
+			if folded == nil {
+				folded = []byte(identifier)
+			}
+			folded[index] += 'a' - 'A'
+		}
+	}
+	return cmp.Or(string(folded), identifier)
+}
+
+// convertSpelling returns the Digital Link of a GS1 identifier, or "" for any other string.
+func convertSpelling(identifier string, names map[string]string) string {
 	var link string
 	switch {
 	case strings.HasPrefix(identifier, "urn:epc:"):
@@ -88,9 +138,6 @@ func normalizeSpelling(identifier string, names map[string]string) string {
 		if link = convertDigitalLink(identifier, nil); link == "" {
 			link = convertDigitalLink(identifier, names)
 		}
-	}
-	if link == "" {
-		return identifier
 	}
 	return link
 }

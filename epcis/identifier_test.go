@@ -1,7 +1,8 @@
 package epcis
 
 import (
-	"errors"
+	"encoding/json"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -53,7 +54,7 @@ func TestSpellingsOfAnIdentifierGiveOneKey(t *testing.T) {
 
 func TestOtherIdentifiersStayUnchanged(t *testing.T) {
 	for _, identifier := range []string{
-		"", "RCXU1234565", "urn:epc:id:bic:RCXU1234565", "urn:epc:id", "geo:51.95,4.14",
+		"", "CSQU3054384", "urn:epc:id:bic:CSQU3054384", "urn:epc:id", "geo:51.95,4.14",
 		"urn:epc:id:sscc:9521234.1", "urn:epc:id:sscc:95212341000000001.", "urn:epc:id:sgtin:9521234.000001",
 		"urn:epc:id:giai:9521234.%zz", "urn:epc:idpat:sgtin:9521234.*.*",
 		"https://id.gs1.org/00/195212340000000013", "https://shop.example/orders/01/7",
@@ -85,9 +86,32 @@ func FuzzNormalizeIdentifierIsIdempotent(f *testing.F) {
 }
 
 func TestSchemeInCapitalsIsNormalized(t *testing.T) {
-	var err error
 	if actual := NormalizeIdentifier("HTTPS://ID.GS1.ORG/00/195212340000000010"); actual != "https://id.gs1.org/00/195212340000000010" {
-		err = errors.New("the key is " + actual)
+		t.Errorf("the key is %s", actual)
 	}
-	testutil.ExpectFailure(t, "the key is HTTPS://", err)
+}
+
+// The TypeScript client checks the same file.
+func TestKeysMatchSharedVectors(t *testing.T) {
+	var vectors []struct {
+		Canonical string
+		Spellings []string
+	}
+	testutil.RequireNoError(t, json.Unmarshal(testutil.Must(os.ReadFile("../testdata/key_vectors.json")), &vectors))
+	for _, vector := range vectors {
+		for _, spelling := range append(vector.Spellings, vector.Canonical) {
+			if actual := NormalizeKey([]byte(spelling)); string(actual) != vector.Canonical {
+				t.Errorf("NormalizeKey(%q) = %q, expected %q", spelling, actual, vector.Canonical)
+			}
+		}
+	}
+}
+
+func TestContainerNumberAndItsURNListEachOther(t *testing.T) {
+	const number, urn = "CSQU3054383", "urn:epc:id:bic:CSQU3054383"
+	for _, expected := range [][]string{{number, urn}, {urn, number}} {
+		if actual := ListSpellings(expected[0]); !slices.Equal(actual, expected) {
+			t.Errorf("ListSpellings(%q) = %q, expected %q", expected[0], actual, expected)
+		}
+	}
 }

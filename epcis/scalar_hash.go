@@ -21,7 +21,7 @@ func hashStoredScalar(_, _ string, value gjson.Result) uint64 {
 	if value.Type == gjson.Number {
 		return hashTexts(math.Float64bits(value.Num))
 	}
-	return hashTexts(0, NormalizeIdentifier(normalizeTerm(jsonscan.GetString(value))))
+	return hashTexts(0, NormalizeGS1Identifier(normalizeTerm(jsonscan.GetString(value))))
 }
 
 var (
@@ -63,7 +63,7 @@ func hashNumber(value gjson.Result) uint64 {
 
 // hashString normalizes a GS1 identifier. If a link has more than the identifier, all that follows its host counts too.
 func hashString(text string) uint64 {
-	identifier := NormalizeIdentifier(text)
+	identifier := NormalizeGS1Identifier(text)
 	if identifier == text || strings.HasPrefix(text, "urn:") {
 		return hashTexts(0, identifier)
 	}

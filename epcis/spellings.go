@@ -20,11 +20,14 @@ var (
 )
 
 // ListSpellings returns, without duplicates, key, then its normalized form, then its EPC URNs: one
-// for each length of the company prefix, which a Digital Link does not state. For a key that is no
-// GS1 identifier it returns only key.
+// for each length of the company prefix, which a Digital Link does not state. A container number has
+// its BIC URN. For any other key it returns only key.
 func ListSpellings(key string) []string {
 	link := NormalizeIdentifier(key)
 	spellings := slices.Compact([]string{key, link})
+	if isContainerNumber(link) && key != bicURNPrefix+link {
+		return append(spellings, bicURNPrefix+link)
+	}
 	for urn := range formatURNs(link, minURNCompanyDigits, maxURNCompanyDigits) {
 		if urn != key && NormalizeIdentifier(urn) == link {
 			spellings = append(spellings, urn)

@@ -11,15 +11,11 @@ import (
 // NormalizeUnlisted returns the normalized form of key if key is an unlisted spelling: one that
 // ListSpellings of that form omits, such as a Digital Link on another host or with a query.
 func NormalizeUnlisted(key []byte) (link string, isUnlisted bool) {
-	// A replica calls this for each event, so the common keys are not parsed.
-	if bytes.IndexByte(key, ':') < 0 || isPlainLink(key) {
+	canonical := NormalizeKey(key)
+	if bytes.Equal(canonical, key) || isListedURN(string(key), string(canonical)) {
 		return "", false
 	}
-	spelling := string(key)
-	if link = NormalizeIdentifier(spelling); link == spelling || isListedURN(spelling, link) {
-		return "", false
-	}
-	return link, true
+	return string(canonical), true
 }
 
 // isPlainLink reports whether key has the form of a normalized SSCC, or of a normalized GTIN with
@@ -46,16 +42,21 @@ func isListedURN(spelling, link string) bool {
 			return true
 		}
 	}
-	return false
+	return spelling == bicURNPrefix+link
 }
 
 // HashUnlisted returns the hash under which a replica indexes the events of all unlisted spellings of
 // key. No key has that hash. It reports false if key cannot have such spellings.
 func HashUnlisted(shardID entry.Hash, key string) (_ entry.KeyHash, hasSpellings bool) {
 	link := NormalizeIdentifier(key)
-	if !strings.HasPrefix(link, digitalLinkPrefix) {
+	if !HasUnlistedSpellings(link) {
 		return entry.KeyHash{}, false
 	}
 	sum := codec.HashTagged("chainlog unlisted spellings\x00", append(shardID[:], link...))
 	return entry.KeyHash(sum[:]), true
+}
+
+// HasUnlistedSpellings reports whether canonicalKey can have spellings that ListSpellings omits.
+func HasUnlistedSpellings(canonicalKey string) bool {
+	return strings.HasPrefix(canonicalKey, digitalLinkPrefix)
 }

@@ -4,10 +4,10 @@ import (
 	"os"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
@@ -52,11 +52,9 @@ func TestErasedHoldStaysOpenInRunningAndRestoredViews(t *testing.T) {
 }
 
 func TestReleaseLiftsHoldUnderOtherSpelling(t *testing.T) {
-	c := startViewCluster(t)
+	t.Parallel()
+	c := viewCluster{harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ViewCount: 1}), t}
 	const link, urn = "https://id.gs1.org/00/195212340000000010", "urn:epc:id:sscc:9521234.1000000001"
-	// Unlike the command line, a Writer stores a key as given.
-	writer := c.Client.NewWriter("nl/rtm", client.WriterOptions{})
-	defer writer.Close()
 	for _, step := range []struct {
 		key, eventType string
 		expectedHold   bool
@@ -68,7 +66,7 @@ func TestReleaseLiftsHoldUnderOtherSpelling(t *testing.T) {
 		{urn, "customs_hold.vet", true},
 		{link, "customs_release.vet", false},
 	} {
-		testutil.Must(writer.Append(harness.NewContext(t), entry.Event{Type: step.eventType, Key: []byte(step.key), Payload: []byte("{}")}))
+		c.AppendVerbatim("nl/rtm", entry.NewEvent(step.eventType, []byte(step.key), []byte("{}")))
 		if state := c.getShipment(link).State; state.CustomsHold != step.expectedHold {
 			t.Errorf("after %s under %s, customs_hold is %t, expected %t", step.eventType, step.key, state.CustomsHold, step.expectedHold)
 		}

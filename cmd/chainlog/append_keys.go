@@ -17,14 +17,11 @@ type keyNormalizer struct {
 
 func (n *keyNormalizer) normalizeKeys(events []entry.Event) {
 	for index := range events {
-		if bytes.IndexByte(events[index].Key, ':') < 0 {
-			continue // A key that is no URI needs no conversion to a string.
-		}
-		spelling := string(events[index].Key)
-		if key := epcis.NormalizeIdentifier(spelling); key != spelling {
-			events[index].Key = []byte(key)
+		spelling := events[index].Key
+		if key := epcis.NormalizeKey(spelling); !bytes.Equal(key, spelling) {
+			events[index].Key = key
 			n.mutex.Lock()
-			n.changedCount, n.lastSpelling = n.changedCount+1, spelling
+			n.changedCount, n.lastSpelling = n.changedCount+1, string(spelling)
 			n.mutex.Unlock()
 		}
 	}
@@ -34,7 +31,7 @@ func (n *keyNormalizer) printSummary(app *application) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.changedCount > 0 {
-		app.printNotice("GS1 identifiers are stored as canonical Digital Links, for example %q as %q (keys converted: %d)",
+		app.printNotice("GS1 identifiers are stored as canonical Digital Links and BIC URNs as container numbers, for example %q as %q (keys converted: %d)",
 			n.lastSpelling, epcis.NormalizeIdentifier(n.lastSpelling), n.changedCount)
 	}
 }

@@ -55,7 +55,7 @@ func FindOtherHostLinks(ctx context.Context, views *Client, query Query, keys []
 	return links, err
 }
 
-// HasGS1Identifier reports whether any of keys has other spellings.
+// HasGS1Identifier reports whether any of keys can have unlisted spellings.
 func HasGS1Identifier(keys []string) bool {
-	return slices.ContainsFunc(keys, func(key string) bool { return len(epcis.ListSpellings(key)) > 1 })
+	return slices.ContainsFunc(keys, func(key string) bool { return epcis.HasUnlistedSpellings(epcis.NormalizeIdentifier(key)) })
 }

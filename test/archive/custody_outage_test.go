@@ -20,12 +20,10 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	t.Parallel()
 	store := filepath.Join(t.TempDir(), "store")
 	cluster := harness.StartCluster(t, devcluster.Options{
-		Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+		FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
-	writer := cluster.Client.NewWriter("nl", client.WriterOptions{})
-	defer writer.Close()
 	appendEvent := func(eventType, key string) uint64 {
-		return testutil.Must(writer.Append(t.Context(), entry.NewEvent(eventType, []byte(key), nil))).Position
+		return cluster.AppendVerbatim("nl", entry.NewEvent(eventType, []byte(key), nil))
 	}
 	openHold := func(key string) custody.Hold {
 		return custody.Hold{Shard: "nl", Key: key, Position: appendEvent("customs_hold", key)}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -20,17 +19,15 @@ func TestEvictedEventsUnderAnotherHostsLink(t *testing.T) {
 	const linkPrefix, storedPrefix = "https://id.gs1.org/01/09521234000013/21/", "https://brand.example/01/09521234000013/21/"
 	store := filepath.Join(t.TempDir(), "store")
 	cluster := harness.StartCluster(t, devcluster.Options{
-		NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+		FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
-	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{Timeout: harness.Timeout})
-	defer writer.Close()
 	cluster.MustRun(harness.FormatEvents("earlier", 1000), "append", "nl/rtm")
 	for _, serial := range []string{"A", "B"} {
-		testutil.Must(writer.Append(t.Context(), entry.NewEvent("inspected", []byte(storedPrefix+serial), []byte(`{"driver":1}`))))
+		cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(storedPrefix+serial), []byte(`{"driver":1}`)))
 	}
 	appendSegment(t, cluster)
 	waitUntilEvicted(t, cluster.Nodes[0])
-	local := testutil.Must(writer.Append(t.Context(), entry.NewEvent("inspected", []byte(linkPrefix+"A"), []byte(`{"driver":1}`))))
+	localPosition := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(linkPrefix+"A"), []byte(`{"driver":1}`)))
 	hasContent := func(key string) bool {
 		return strings.Contains(cluster.MustRun("", "history", "nl/rtm", key).Stdout, "driver")
 	}
@@ -44,7 +41,7 @@ func TestEvictedEventsUnderAnotherHostsLink(t *testing.T) {
 	if output := result.Stdout + result.Stderr; result.ExitCode == 0 || !strings.Contains(output, "may be incomplete") || !strings.Contains(output, "object store") {
 		t.Errorf("erase returned %v without the store, expected an incomplete erasure", result)
 	}
-	if record := testutil.Must(cluster.Client.GetRecord(harness.NewContext(t), "nl/rtm", local.Position)); !record.Entry.HasStubs() {
+	if record := testutil.Must(cluster.Client.GetRecord(harness.NewContext(t), "nl/rtm", localPosition)); !record.Entry.HasStubs() {
 		t.Error("the failed search prevented the erasure of the Digital Link")
 	}
 	testutil.RequireNoError(t, os.Rename(store+".offline", store))

@@ -16,11 +16,9 @@ import (
 func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	t.Parallel()
 	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "https://id.ridgeway.example/00/195212340000000010"
-	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1, ViewCount: 1})
-	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
-	defer writer.Close()
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1, ViewCount: 1})
 	appendEvent := func(eventType string) uint64 {
-		return testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent(eventType, []byte(storedKey), []byte(`{}`)))).Position
+		return cluster.AppendVerbatim("nl/rtm", entry.NewEvent(eventType, []byte(storedKey), []byte(`{}`)))
 	}
 	getShipment := func() custodyAnswer {
 		return harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", link))
@@ -46,10 +44,8 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
 	t.Parallel()
 	const storedKey = "urn:epc:id:sscc:9521234.1000000001"
-	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
-	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
-	defer writer.Close()
-	testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`))))
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1})
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`)))
 	if cluster.Run(`{"key":"`+storedKey+`","type":"customs_release","if_last_position":0}`, "append", "nl/rtm").ExitCode == 0 {
 		t.Error("the release was saved")
 	}
@@ -58,11 +54,9 @@ func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
 func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
 	t.Parallel()
 	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "https://id.ridgeway.example/00/195212340000000010"
-	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
-	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
-	defer writer.Close()
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1})
 	for _, key := range []string{link, storedKey} {
-		testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("inspected", []byte(key), []byte(`{"driver":1}`))))
+		cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(key), []byte(`{"driver":1}`)))
 	}
 	if notices := cluster.MustRun("", "erase", "nl/rtm", "--key", link).Stderr; !strings.Contains(notices, "another host's Digital Link are left out") {
 		t.Errorf("erase printed %q, expected a warning about other hosts' links", notices)
@@ -76,12 +70,10 @@ func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 	t.Parallel()
 	const link = "https://id.gs1.org/00/195212340000000010"
 	for _, storedKey := range []string{"urn:epc:id:sscc:9521234.1000000001", "https://id.ridgeway.example/00/195212340000000010"} {
-		cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+		cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
 		cluster.MustRun(harness.FormatEvents("early", 50), "append", "nl")
 		appendHold := func(shard entry.ShardName) uint64 {
-			writer := cluster.Client.NewWriter(shard, client.WriterOptions{})
-			defer writer.Close()
-			return testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`)))).Position
+			return cluster.AppendVerbatim(shard, entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`)))
 		}
 		appendRelease := func(lastPosition uint64) harness.Result {
 			return cluster.Run(fmt.Sprintf(`{"key":%q,"type":"customs_release","if_last_position":%d}`, link, lastPosition), "append", "nl/ams")
@@ -101,18 +93,18 @@ func TestReplicasFindUnlistedSpellings(t *testing.T) {
 		"https://brand.example/01/9521234000013/21/A%2FB", link + "?17=270101",
 		"https://id.gs1.org/gtin/09521234000013/ser/A%2FB", "urn:epc:id:sgtin:9521234.000001.A/B",
 	}
-	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial})
 	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{Timeout: harness.Timeout})
 	defer writer.Close()
 	var lastPosition uint64
 	for _, key := range storedKeys {
-		hold := testutil.Must(writer.Append(t.Context(), entry.NewEvent("customs_hold", []byte(key), []byte(`{"driver":1}`)),
-			entry.NewEvent("scanned", []byte("https://brand.example/01/9521234000013/21/C"), []byte(`{"other":1}`))))
+		holdPosition := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(key), []byte(`{"driver":1}`)),
+			entry.NewEvent("scanned", []byte("https://brand.example/01/9521234000013/21/C"), []byte(`{"other":1}`)))
 		_, err := writer.AppendIf(t.Context(), lastPosition, entry.NewEvent("customs_release", []byte(link), nil))
-		if failure := entry.AsError(err); failure == nil || failure.LastPosition != hold.Position {
-			t.Errorf("the release after the hold of %s returned %v, expected a failed condition with position %d", key, err, hold.Position)
+		if failure := entry.AsError(err); failure == nil || failure.LastPosition != holdPosition {
+			t.Errorf("the release after the hold of %s returned %v, expected a failed condition with position %d", key, err, holdPosition)
 		}
-		lastPosition = hold.Position
+		lastPosition = holdPosition
 	}
 	requireCount := func(key, text string, expected int) {
 		t.Helper()

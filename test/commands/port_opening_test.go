@@ -235,12 +235,14 @@ func TestGetAndFailedConditionGiveTheSumOfBothLastPositions(t *testing.T) {
 
 func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 	t.Parallel()
-	cluster, _ := openPortAfterHold(t)
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+	cluster.MustRun(harness.FormatEvents("early", 200), "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/ams")
 	ctx, release := harness.NewContext(t), entry.NewEvent("customs_release", []byte("https://id.gs1.org/00/195212340000000010"), nil)
 	countryPosition := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(fmt.Sprintf(`{"key":%q,"type":"gate_in"}`, release.Key), "append", "nl")).Position
 	writer := cluster.Client.NewWriter("nl/ams", client.WriterOptions{Timeout: harness.Timeout})
 	defer writer.Close()
-	sum := countryPosition + testutil.Must(writer.Append(ctx, entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))).Position
+	sum := countryPosition + cluster.AppendVerbatim("nl/ams", entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))
 	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", release.Key, countryPosition)
 	testutil.RequireNoError(t, err)
 	for _, lastPosition := range []uint64{0, countryPosition, sum + 1} {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -14,8 +15,8 @@ import (
 
 func TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), t.Context()
-	inspector, broker := newWriter(t, cluster), newWriter(t, cluster)
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.Context()
+	broker := newWriter(t, cluster)
 	for race := range 100 {
 		urn := fmt.Sprint("urn:epc:id:sgtin:9521234.000001.", race)
 		spellings := []string{urn, epcis.NormalizeIdentifier(urn)}
@@ -24,7 +25,11 @@ func TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling(t *testing.
 		var hold client.Receipt
 		var holdErr error
 		var racers sync.WaitGroup
-		racers.Go(func() { hold, holdErr = inspector.Append(ctx, newEvent("customs_hold", holdKey)) })
+		signedHold := cluster.SignVerbatim("nl/rtm", newEvent("customs_hold", holdKey))
+		racers.Go(func() {
+			result := cluster.Client.Submit(harness.NewContext(t), "nl/rtm", signedHold)[0]
+			hold, holdErr = result.Receipt, result.Err
+		})
 		release, releaseErr := broker.AppendIf(ctx, checked.Position, newEvent("customs_release", releaseKey))
 		racers.Wait()
 		testutil.RequireNoError(t, holdErr)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
@@ -101,7 +102,18 @@ func (t *Tester) Append(key, eventType, payload string) uint64 {
 }
 
 // AppendEvents appends events as one entry, under a grant with the given subject, and returns its position.
+// Like a client.Writer, it gives each key its canonical spelling.
 func (t *Tester) AppendEvents(subject string, events ...entry.Event) uint64 {
+	t.t.Helper()
+	events = slices.Clone(events)
+	for index := range events {
+		events[index].Key = epcis.NormalizeKey(events[index].Key)
+	}
+	return t.AppendVerbatim(subject, events...)
+}
+
+// AppendVerbatim is AppendEvents that keeps each key's spelling, as a log from before feature level 2 may.
+func (t *Tester) AppendVerbatim(subject string, events ...entry.Event) uint64 {
 	t.t.Helper()
 	if t.writers[subject] == nil {
 		t.writers[subject] = t.shard.Log.AddWriter(subject, entry.PermissionAppend)

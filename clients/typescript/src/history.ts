@@ -3,6 +3,7 @@ import { encodeEventKey, KEY_SIZE } from "./encoding.js";
 import { type EventBody, type EventStub, isStub, KEY_HASH_SIZE } from "./entry.js";
 import { formatTarget } from "./erasure.js";
 import { ensure } from "./errors.js";
+import { listSpellings } from "./identifier.js";
 import type { Head, WitnessPolicy } from "./head.js";
 import { isAscending } from "./authority.js";
 import { checkListBounds, computeListDigest, matchesSelector, type PositionList } from "./positions.js";
@@ -181,6 +182,7 @@ export function verifyHistory(text: string, trust: Trust, options: HistoryOption
     const expectedHashes = spellings.map((key) => computeKeyHash(shard.id, encodeEventKey(key)));
     const hasKeys = expectedHashes.every((expected) => keys.some(({ keyHash }) => keyHash.equals(expected)));
     ensure(hasKeys, "invalid_proof", "the file does not have the history of options.key or options.otherSpellings");
+    expectedHashes.push(...listSpellings(options.key).map((key) => computeKeyHash(shard.id, key)));
     for (const { key_hash: keyHash, lists } of file.keys) {
       ensure(
         expectedHashes.some((expected) => keyHash.equals(expected)) ||

@@ -5,6 +5,7 @@ export { ChainlogError } from "./errors.js";
 export { auditExport, type AuditOptions, type AuditReport } from "./export.js";
 export type { Head, WitnessPolicy } from "./head.js";
 export { type HistoryEvent, type HistoryOptions, type VerifiedHistory, verifyHistory } from "./history.js";
+export { normalizeKey } from "./identifier.js";
 export { SigningKey } from "./keys.js";
 export { type ProvedEntry, type VerifiedProof, verifyForkEvidence, verifyProof } from "./proof.js";
 export { type Receipt, type VerifiedReceipt, verifyReceipt } from "./receipt.js";

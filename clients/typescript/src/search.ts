@@ -1,8 +1,8 @@
 import type { Country } from "./country.js";
 import { checkErasureClaims, createStubError, getErasureClaims } from "./erasure.js";
-import { encodeEventKey } from "./encoding.js";
 import { ensure } from "./errors.js";
 import type { Head } from "./head.js";
+import { listSpellings } from "./identifier.js";
 import { checkListBounds, computeListDigest, KIND_NUMBERS, matchesSelector, type PositionList } from "./positions.js";
 import { verifyRecord } from "./proof.js";
 import { computeKeyHash, type DecodedRecord, type HashedRecord, hasValidSignatures } from "./record.js";
@@ -12,7 +12,10 @@ import { verifySignature } from "./signature.js";
 /** Signatures are verified on one thread, so a longer response could outlast the deadline of its request. */
 const MAX_REQUESTED_POSITION_COUNT = 200;
 
-/** Selects the entries with an event of `key` and the tombstones that name it, or the entries of `kind`. */
+/**
+ * Selects the entries with an event of `key` and the tombstones that name it, or the entries of `kind`.
+ * A key includes its canonical spelling, and a container number its BIC URN.
+ */
 export type Query = { key: string | Uint8Array } | { kind: keyof typeof KIND_NUMBERS };
 
 type ListScope = Pick<PositionList, "shardId" | "treeSize" | "selector" | "firstPosition">;
@@ -27,9 +30,29 @@ export class Search {
 
   /** Yields every accepted match up to a confirmed head, in order of position. */
   async *findRecords(query: Query): AsyncGenerator<DecodedRecord, void> {
-    const shardId = this.shard.id;
-    const selector = "kind" in query ? query : { keyHash: computeKeyHash(shardId, encodeEventKey(query.key)) };
     const { size: treeSize } = await this.country.getConfirmedHead(this.shard.name, this.createDeadline());
+    const selectors =
+      "kind" in query
+        ? [query]
+        : listSpellings(query.key).map((key) => ({ keyHash: computeKeyHash(this.shard.id, key) }));
+    const streams = selectors.map((selector) => this.findMatches(selector, treeSize));
+    const nextRecords: (DecodedRecord | undefined)[] = [];
+    for (let position = 0n; ;) {
+      for (const [index, stream] of streams.entries()) {
+        if (position === 0n || nextRecords[index]?.position === position)
+          nextRecords[index] = (await stream.next()).value ?? undefined;
+      }
+      const [earliest] = nextRecords
+        .filter((record) => record !== undefined)
+        .sort((a, b) => Number(a.position - b.position));
+      if (!earliest) return;
+      position = earliest.position;
+      yield earliest;
+    }
+  }
+
+  private async *findMatches(selector: ListScope["selector"], treeSize: bigint): AsyncGenerator<DecodedRecord, void> {
+    const shardId = this.shard.id;
     for (let firstPosition = 1n; firstPosition <= treeSize;) {
       const list = await this.fetchAgreedList({ shardId, treeSize, selector, firstPosition });
       for await (const record of this.streamRecords(list.positions, true)) {

@@ -6,6 +6,7 @@ import { type Country, isRetriable, sleepUntilAborted } from "./country.js";
 import { decodeEntry, type EventBody, isStub, SALT_SIZE } from "./entry.js";
 import { hasUnpairedSurrogate } from "./encoding.js";
 import { ChainlogError, ensure } from "./errors.js";
+import { normalizeKey } from "./identifier.js";
 import type { SigningKey } from "./keys.js";
 import { type Receipt, verifySavedResponse } from "./receipt.js";
 import { signEvents } from "./record.js";
@@ -13,7 +14,7 @@ import { ConnectionError } from "./transport.js";
 
 const MAX_QUEUE_LENGTH = 1024;
 
-/** An event to append. Strings are encoded as UTF-8. */
+/** An event to append. Strings are encoded as UTF-8, and the key is stored as the result of `normalizeKey`. */
 export interface NewEvent {
   type: string;
   key: string | Uint8Array;
@@ -219,7 +220,7 @@ export class Writer {
     const bodies = events.map(({ type, key, payload }) => ({
       type,
       salt: randomBytes(SALT_SIZE),
-      key: Buffer.from(key),
+      key: normalizeKey(key),
       payload: Buffer.from(payload),
     }));
     this.queueLength++;

@@ -160,10 +160,25 @@ test("a history file of the command verifies, with and without content", async (
 
 test("a history with entries of another key is refused", async () => {
   const [link, urn] = ["https://id.gs1.org/00/106141412345678908", "urn:epc:id:sscc:0614141.1234567890"];
-  const result = await writer.appendEvents([link, urn].map((key) => ({ type: "gate_in", key, payload: "" })));
+  const result = await writer.appendEvents([link, urn, "other"].map((key) => ({ type: "gate_in", key, payload: "" })));
   assert.equal(result.outcome, "saved");
-  await cluster.runCommand("prove", SHARD, "--key", link, "--output", "history.json", "--omit-content");
-  const text = await readFile(join(cluster.directory, "history.json"), "utf8");
-  assert.throws(() => verifyHistory(text, cluster.trust, { key: link }), { code: "invalid_proof" });
-  assert.equal(verifyHistory(text, cluster.trust, { key: link, otherSpellings: [urn] }).events.length, 2);
+  const proveKey = async (key: string) => {
+    await cluster.runCommand("prove", SHARD, "--key", key, "--output", "history.json", "--omit-content");
+    return JSON.parse(await readFile(join(cluster.directory, "history.json"), "utf8")) as {
+      keys: { key_hash: string }[];
+    };
+  };
+  const file = await proveKey(link);
+  for (const key of [link, urn])
+    assert.equal(verifyHistory(JSON.stringify(file), cluster.trust, { key }).events.length, 2);
+  file.keys.push(...(await proveKey("other")).keys);
+  file.keys.sort((a, b) => a.key_hash.localeCompare(b.key_hash));
+  assert.throws(() => verifyHistory(JSON.stringify(file), cluster.trust, { key: link }), /neither options.key nor/);
+});
+
+test("a search finds the events that were appended under any spelling", async () => {
+  const spellings = ["urn:epc:id:bic:CSQU3054383", "CSQU3054383"];
+  for (const key of spellings)
+    assert.equal((await writer.appendEvents([{ type: "gate_in", key, payload: "" }])).outcome, "saved");
+  for (const key of spellings) assert.equal((await admin.getHistory(SHARD, key)).length, spellings.length);
 });

@@ -34,6 +34,8 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				if result.Err.Code == entry.CodeSequenceUsed {
 					pending.outcome = outcomeRejected
 				}
+			} else if result.Err = checkCanonicalKeys(&result.Prepared.Entry, featureLevel); result.Err != nil {
+				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else {
 				valid = append(valid, pending)
 			}

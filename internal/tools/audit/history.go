@@ -100,7 +100,7 @@ func (b *historyBuilder) addKeys(ctx context.Context, keys [][]byte, omitContent
 
 func (b *historyBuilder) findLists(ctx context.Context, key []byte) (lists []verifier.SignedRange, _ error) {
 	entryCount := 0
-	for list, err := range b.source.Client.FindPositions(ctx, b.source.Shard, client.Query{Key: key, To: b.file.Head.Size}) {
+	for list, err := range b.source.Client.FindPositions(ctx, b.source.Shard, client.Query{Key: key, ExactSpelling: true, To: b.file.Head.Size}) {
 		if err != nil {
 			return nil, err
 		}

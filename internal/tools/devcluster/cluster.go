@@ -50,6 +50,8 @@ type Options struct {
 	BasePort int
 	// ObjectStore, if set, is a URL under which each country gets its object store.
 	ObjectStore string
+	// FeatureLevel is that of each new country. The default is the latest.
+	FeatureLevel entry.FeatureLevel
 	// ServerCPUs pins every node to these CPUs.
 	ServerCPUs []int
 	// ConfigureNode, if set, may change each node's configuration before it is written. It can

@@ -166,7 +166,7 @@ func (c *Cluster) initCountry(country string, roots entry.Roots) error {
 		}
 	}
 	_, err := provision.InitCountry(provision.CountryOptions{
-		Directory: c.Directory, Topology: c.buildTopology(country), Roots: roots,
+		Directory: c.Directory, Topology: c.buildTopology(country), Roots: roots, FeatureLevel: c.options.FeatureLevel,
 		ConfigureNode: func(config *node.Config) {
 			config.MarkerDirectory = filepath.Join(c.MarkerDirectory, config.Name)
 			config.ObjectStore = objectStore

@@ -34,6 +34,8 @@ type CountryOptions struct {
 	// AdministratorKeyFile is the key that signs every genesis. By default it is
 	// AdministratorKeyFileName in Directory, which is generated if it is missing.
 	AdministratorKeyFile string
+	// FeatureLevel defaults to entry.LatestFeatureLevel.
+	FeatureLevel entry.FeatureLevel
 	// ConfigureNode, if set, may change each node's configuration before it is written.
 	ConfigureNode func(*node.Config)
 }
@@ -120,7 +122,11 @@ func isMissing(path string) bool {
 
 // buildRegistryGenesis returns the signed genesis, which the registry's own rules have accepted.
 func (country *Country) buildRegistryGenesis(options CountryOptions, shards []entry.ShardName, ca *CA, administrator *entry.Signer) ([]byte, error) {
-	changes := []entry.Change{entry.SetFeatureLevel{Level: entry.LatestFeatureLevel}, entry.AddCA{Certificate: ca.Certificate.Raw}}
+	var changes []entry.Change
+	if level := cmp.Or(options.FeatureLevel, entry.LatestFeatureLevel); level != entry.FeatureLevelInitial {
+		changes = append(changes, entry.SetFeatureLevel{Level: level})
+	}
+	changes = append(changes, entry.AddCA{Certificate: ca.Certificate.Raw})
 	for _, node := range country.Nodes {
 		changes = append(changes, entry.PutNode{Node: node})
 	}
