@@ -123,3 +123,34 @@ func TestFailedSyncOfTheDirectoryInAFlushCausesNoPanic(t *testing.T) {
 	testutil.RequireNoError(t, database.Set([]byte("key"), nil, pebble.Sync))
 	testutil.RequireNoError(t, database.Flush())
 }
+
+// Pebble expects its logger's Fatalf not to return, and continues its flush when it does.
+func TestFatalErrorOfTheManifestGivesNoIncompleteAnswer(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSync} {
+		var isFaulty atomic.Bool
+		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFaulty.Load() && operation.Kind == kind && strings.Contains(operation.Path, "MANIFEST") {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		database := testutil.Must(Open(fileSystem, "/index", new(fileutil.WriteMonitor), slog.New(slog.DiscardHandler)))
+		x := testutil.Must(database.OpenIndex(1, 0, 0))
+		addPosting(x, Term{})
+		testutil.RequireNoError(t, x.Sync())
+		isFaulty.Store(true)
+		testutil.Must(database.pebble.AsyncFlush())
+		testutil.WaitUntil(t, "Pebble has called Fatalf", func() bool { return database.failure.Load() != nil })
+		if positions, err := findPositions(x, Term{}, 1, 1); !errors.Is(err, ErrFailed) {
+			t.Errorf("the lookup in the failed database returned %v, %v; expected ErrFailed", positions, err)
+		}
+		_ = x.Close()
+		// Database.Close would return at once, before Pebble releases its lock.
+		_ = database.pebble.Close()
+		isFaulty.Store(false)
+		x = testutil.Must(openTestDatabase(t, fileSystem, "/index").OpenIndex(1, 0, 1))
+		if positions, err := findPositions(x, Term{}, 1, 1); err != nil || !slices.Equal(positions, []uint64{1}) {
+			t.Errorf("the lookup after a restart returned %v, %v; expected position 1", positions, err)
+		}
+	}
+}

@@ -2,18 +2,15 @@ package objectstore
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 const (
@@ -27,31 +24,8 @@ const (
 type s3Bucket struct {
 	client         minio.Core
 	bucket, prefix string
-}
-
-func openS3(address *url.URL) (Bucket, error) {
-	query := address.Query()
-	// The region is never guessed, because records must stay in their country.
-	region, endpointText := query.Get("region"), query.Get("endpoint")
-	query.Del("region")
-	query.Del("endpoint")
-	endpoint, err := url.Parse(cmp.Or(endpointText, "https://s3."+region+".amazonaws.com"))
-	if err != nil || address.Host == "" || len(query) > 0 || region+endpointText == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
-		return nil, fmt.Errorf("%q is not s3://BUCKET/PREFIX with region=REGION, endpoint=https://HOST or both", address)
-	}
-	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
-	if err != nil {
-		return nil, err
-	}
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = MaxConcurrentRequestCount, MaxConcurrentRequestCount
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(region, "us-east-1"), MaxRetries: 3, Transport: transport,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &s3Bucket{*client, address.Host, strings.TrimPrefix(strings.TrimSuffix(address.Path, "/")+"/", "/")}, nil
+	// isDeletionPermanent is the operator's statement, for a server whose S3 API cannot show it.
+	isDeletionPermanent bool
 }
 
 // progressReader postpones a timer at each read.
@@ -63,6 +37,14 @@ type progressReader struct {
 func (r progressReader) Read(buffer []byte) (int, error) {
 	r.timer.Reset(partTimeout)
 	return r.Reader.Read(buffer)
+}
+
+// sentBytesObserver is a minio.PutObjectOptions.Progress, which gets each buffer that the connection has taken.
+type sentBytesObserver struct{ timer *time.Timer }
+
+func (o sentBytesObserver) Read(buffer []byte) (int, error) {
+	o.timer.Reset(partTimeout)
+	return len(buffer), nil
 }
 
 func (b *s3Bucket) Put(ctx context.Context, name string, write func(io.Writer) error) error {
@@ -77,15 +59,15 @@ func (b *s3Bucket) Put(ctx context.Context, name string, write func(io.Writer) e
 			return err
 		}
 		if len(firstPart) == partBytes {
-			return b.putMultipart(ctx, name, io.MultiReader(bytes.NewReader(firstPart), content))
+			return b.putMultipart(ctx, name, io.MultiReader(bytes.NewReader(firstPart), content), sentBytesObserver{timer})
 		}
-		return b.putObject(ctx, name, bytes.NewReader(firstPart), int64(len(firstPart)))
+		return b.putObject(ctx, name, bytes.NewReader(firstPart), int64(len(firstPart)), sentBytesObserver{timer})
 	})
 }
 
-// putObject uses a multipart upload if size is -1.
-func (b *s3Bucket) putObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true})
+// putObject uses a multipart upload if size is -1. progress may be nil.
+func (b *s3Bucket) putObject(ctx context.Context, name string, content io.Reader, size int64, progress io.Reader) error {
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true, Progress: progress})
 	return err
 }
 
@@ -150,13 +132,10 @@ func (b *s3Bucket) visitObjects(ctx context.Context, options minio.ListObjectsOp
 func (b *s3Bucket) Delete(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	// If the bucket had versioning at the upload, a deletion without the version's ID only hides the object.
+	// If the bucket has ever had versioning, a deletion without the version's ID only hides the object.
 	info, err := b.client.StatObject(ctx, b.bucket, b.prefix+name, minio.StatObjectOptions{})
 	if err != nil {
 		return ignoreCode(err, "NoSuchKey")
-	}
-	if info.VersionID == "null" {
-		info.VersionID = ""
 	}
 	return b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{VersionID: info.VersionID})
 }
@@ -167,6 +146,11 @@ func (b *s3Bucket) CheckDeletion(ctx context.Context) error {
 	versioning, err := b.client.GetBucketVersioning(requestCtx, b.bucket)
 	if versioning.Enabled() {
 		return fmt.Errorf("bucket %s keeps the versions of deleted objects, and so erased content; suspend its versioning", b.bucket)
+	}
+	// Google Cloud Storage has soft delete by default, which its S3 API does not report.
+	isUnverifiable := minio.ToErrorResponse(err).Code == "NotImplemented" || strings.HasSuffix(b.client.EndpointURL().Hostname(), ".googleapis.com")
+	if isUnverifiable && !b.isDeletionPermanent {
+		return fmt.Errorf("the server does not report whether bucket %s keeps deleted objects; disable its soft delete, and then add deletion=permanent to the store's URL", b.bucket)
 	}
 	if !versioning.Suspended() {
 		return ignoreCode(err, "NotImplemented")

@@ -32,10 +32,10 @@ func (r *markingReader) Read(buffer []byte) (int, error) {
 
 // putMultipart writes the marker when the client first reads content, which is after it has created the upload.
 // AbortUploads could delete an earlier marker without finding its upload.
-func (b *s3Bucket) putMultipart(ctx context.Context, name string, content io.Reader) error {
+func (b *s3Bucket) putMultipart(ctx context.Context, name string, content, progress io.Reader) error {
 	marker := uploadMarkerPrefix + name
-	putMarker := func() error { return b.putObject(ctx, marker, strings.NewReader(""), 0) }
-	if err := b.putObject(ctx, name, &markingReader{Reader: content, putMarker: putMarker}, -1); err != nil {
+	putMarker := func() error { return b.putObject(ctx, marker, strings.NewReader(""), 0, nil) }
+	if err := b.putObject(ctx, name, &markingReader{Reader: content, putMarker: putMarker}, -1, progress); err != nil {
 		return err
 	}
 	_ = b.Delete(ctx, marker) // AbortUploads removes what is left.
