@@ -159,7 +159,8 @@ func TestSubmittedEntryWithADelayedCopyIsNotRefusedForAGap(t *testing.T) {
 	data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: 2})
 	requireEqual(t, "outcome with a delayed copy", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
 	requireEqual(t, "outcome of a second call", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
-	testutil.RequireCode(t, f.NewClient(f.scanner.Signers[0]).Submit(t.Context(), shard, data)[0].Err, entry.CodeSequenceGap)
+	requireEqual(t, "outcome in another Client", f.NewClient(f.scanner.Signers[0]).Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
+	testutil.RequireCode(t, f.client.SubmitNew(t.Context(), shard, f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: 3}))[0].Err, entry.CodeSequenceGap)
 }
 
 func TestNewBrokerGrantsWhileOneReplicaLacksHistoryAndAnotherIsDown(t *testing.T) {

@@ -82,8 +82,6 @@ type sharedShard struct {
 	streamPools sync.Map
 	// rejectedTombstones holds the positions of the tombstones that a Consumer found invalid.
 	rejectedTombstones sync.Map
-	// unknownSubmissions holds the SHA-256 of each entry whose latest outcome from Submit is Unknown.
-	unknownSubmissions sync.Map
 }
 
 // LoadOptions reads the trust file and the key file that config names.

@@ -60,8 +60,8 @@ func (p *erasurePacer) waitToSend(ctx context.Context, content *entry.Entry) {
 	}
 }
 
-// submitPaced is Submit at the rate of an erasurePacer.
-func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries []*entry.Entry) (results []Result) {
+// submitPaced is submitEncoded at the rate of an erasurePacer.
+func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries []*entry.Entry, mayHaveCopies bool) (results []Result) {
 	encoded := make([][]byte, len(entries))
 	for index, content := range entries {
 		encoded[index] = content.Encode()
@@ -69,10 +69,10 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 	var pacer erasurePacer
 	for index := 0; index < len(entries)-1 && entries[index].Tombstone != nil; index++ {
 		pacer.waitToSend(ctx, entries[index])
-		if results = append(results, c.Submit(ctx, shard, encoded[index])...); results[index].Outcome != Saved {
+		if results = append(results, c.submitEncoded(ctx, shard, encoded[index:index+1], mayHaveCopies)...); results[index].Outcome != Saved {
 			break
 		}
 		pacer.addResult(results[index])
 	}
-	return append(results, c.Submit(ctx, shard, encoded[len(results):]...)...)
+	return append(results, c.submitEncoded(ctx, shard, encoded[len(results):], mayHaveCopies)...)
 }

@@ -15,6 +15,8 @@ type Proposal struct {
 	Entries []ProposedEntry
 	// Scope is what the entries are meant to cover. It is not signed, and SubmitProposal does not check it.
 	Scope ProposalScope
+	// IsUnsettled reports that a delayed copy of an entry may still be saved. SubmitProposal maintains it.
+	IsUnsettled bool
 }
 
 // ProposalScope lets 'chainlog submit' check for the shards and grants that were added while the root keys signed.
@@ -41,8 +43,9 @@ type proposalFile struct {
 	fileHeader
 	Entries []proposalFileEntry `json:"entries"`
 	// Geneses holds the genesis of each shard ID.
-	Geneses map[entry.Hash][]byte `json:"geneses,omitempty"`
-	Scope   ProposalScope         `json:"scope,omitzero"`
+	Geneses     map[entry.Hash][]byte `json:"geneses,omitempty"`
+	Scope       ProposalScope         `json:"scope,omitzero"`
+	IsUnsettled bool                  `json:"unsettled,omitempty"`
 }
 
 type proposalFileEntry struct {
@@ -97,7 +100,7 @@ func (p *Proposal) Sign(signer *entry.Signer) {
 
 // SaveProposal atomically replaces the file at path.
 func SaveProposal(path string, proposal *Proposal) error {
-	file := proposalFile{fileHeader: fileHeader{fileVersion}, Geneses: map[entry.Hash][]byte{}, Scope: proposal.Scope}
+	file := proposalFile{fileHeader: fileHeader{fileVersion}, Geneses: map[entry.Hash][]byte{}, Scope: proposal.Scope, IsUnsettled: proposal.IsUnsettled}
 	for _, proposed := range proposal.Entries {
 		if len(proposed.Genesis) > 0 {
 			file.Geneses[proposed.ShardID] = proposed.Genesis
@@ -116,7 +119,7 @@ func LoadProposal(path string) (*Proposal, error) {
 	if err := readJSONFile("proposal", path, &file); err != nil {
 		return nil, err
 	}
-	proposal := Proposal{Scope: file.Scope}
+	proposal := Proposal{Scope: file.Scope, IsUnsettled: file.IsUnsettled}
 	for i, saved := range file.Entries {
 		decoded, err := entry.Decode(saved.Entry)
 		if err != nil {
@@ -144,7 +147,8 @@ func isGenesisOf(genesis []byte, name entry.ShardName, shardID entry.Hash) bool 
 }
 
 // SubmitProposal submits each shard's entries in order, and returns one result for each entry.
-// Submitting again is safe, and finishes what an earlier call left undone.
+// Submitting again is safe, and finishes what an earlier call left undone. The results are those of Submit
+// if the proposal IsUnsettled, and otherwise those of SubmitNew.
 func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Result {
 	results := make([]Result, len(proposal.Entries))
 	indexes := map[entry.ShardName][]int{}
@@ -160,10 +164,11 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 		for _, index := range indexes[shard] {
 			entries = append(entries, &proposal.Entries[index].Entry)
 		}
-		for i, result := range c.submitPaced(ctx, shard, entries) {
+		for i, result := range c.submitPaced(ctx, shard, entries, proposal.IsUnsettled) {
 			results[indexes[shard][i]] = result
 		}
 		return struct{}{}
 	})
+	proposal.IsUnsettled = slices.ContainsFunc(results, func(result Result) bool { return result.Outcome == Unknown })
 	return results
 }

@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,23 +42,24 @@ type submission struct {
 // key may submit them. It retries until the deadline, and stops at the first refusal. Submitting an
 // entry again returns its original receipt.
 //
-// An entry on which the shard gives no verdict is Unknown, even if no node was reached, because an earlier call may
-// have sent it. Unlike a Writer's entries, these still exist after a refusal, and can be saved if submitted later.
+// Another call or process may have sent the same bytes. So an entry is Unknown without a verdict, and also after
+// one that a change of the shard's state could reverse, such as entry.CodeSequenceGap: a delayed copy would then be saved.
 func (c *Client) Submit(ctx context.Context, shard entry.ShardName, entries ...[]byte) []Result {
-	signed, isAmbiguous, unknownHashes := make([]signedEntry, len(entries)), make([]bool, len(entries)), &c.cluster.getShard(shard).unknownSubmissions
+	return c.submitEncoded(ctx, shard, entries, true)
+}
+
+// SubmitNew is Submit for entries that nobody has sent before, so every verdict against them is Refused.
+// Unlike a Writer's entries, these still exist after a refusal, and can be saved if submitted again.
+func (c *Client) SubmitNew(ctx context.Context, shard entry.ShardName, entries ...[]byte) []Result {
+	return c.submitEncoded(ctx, shard, entries, false)
+}
+
+func (c *Client) submitEncoded(ctx context.Context, shard entry.ShardName, entries [][]byte, mayHaveCopies bool) []Result {
+	signed := make([]signedEntry, len(entries))
 	for i, data := range entries {
 		signed[i].data = data
-		_, isAmbiguous[i] = unknownHashes.Load(sha256.Sum256(data))
 	}
-	results := c.submitEntries(ctx, shard, signed, isAmbiguous, false)
-	for i, data := range entries {
-		if results[i].Outcome == Unknown {
-			unknownHashes.Store(sha256.Sum256(data), true)
-		} else if isAmbiguous[i] {
-			unknownHashes.Delete(sha256.Sum256(data))
-		}
-	}
-	return results
+	return c.submitEntries(ctx, shard, signed, slices.Repeat([]bool{mayHaveCopies}, len(entries)), false)
 }
 
 // submitEntries is Submit. If isOutbox, it sets Result.Proof, and a failure covers only the attempts of this call:

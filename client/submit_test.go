@@ -1,7 +1,7 @@
 package client_test
 
 import (
-	"errors"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,7 +18,7 @@ func TestSubmitSavesNoEntryOfAnotherStreamAfterARefusal(t *testing.T) {
 	f := newFixture(t, 1)
 	reader := f.Log.AddWriter("reader", entry.PermissionRead)
 	content := entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("payload")}}
-	results := f.client.Submit(t.Context(), shard, reader.Sign(content), f.scanner.Sign(content))
+	results := f.client.SubmitNew(t.Context(), shard, reader.Sign(content), f.scanner.Sign(content))
 	testutil.RequireCode(t, results[0].Err, entry.CodePermissionDenied)
 	requireEqual(t, "second outcome", results[1].Outcome, client.Refused)
 	f.requirePayloads()
@@ -81,12 +81,30 @@ func TestSubmittedEntryWithADelayedCopyIsNotRefusedForARotatedKey(t *testing.T) 
 			data := f.scanner.Sign(entry.Entry{Kind: entry.KindEvents})
 			requireEqual(t, "outcome with a delayed copy", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
 			requireEqual(t, "outcome of a second call", f.client.Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
-			testutil.RequireCode(t, f.client.Submit(t.Context(), shard, f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("other")}}))[0].Err, code)
-			var err error
-			if f.NewClient(f.scanner.Signers[0]).Submit(t.Context(), shard, data)[0].Outcome == client.Refused {
-				err = errors.New("another Client reports a refusal")
-			}
-			testutil.ExpectFailure(t, "another Client reports a refusal", err)
+			testutil.RequireCode(t, f.client.SubmitNew(t.Context(), shard, f.scanner.Sign(entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{newEvent("other")}}))[0].Err, code)
+			requireEqual(t, "outcome in another Client", f.NewClient(f.scanner.Signers[0]).Submit(t.Context(), shard, data)[0].Outcome, client.Unknown)
 		})
+	}
+}
+
+func TestProposalFileRecordsAnUnansweredAttempt(t *testing.T) {
+	f := newFixture(t, 1)
+	path := filepath.Join(t.TempDir(), "proposal.json")
+	proposal := client.Proposal{Entries: testutil.Must(f.client.Prepare(t.Context(), shard, entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}))}
+	proposal.Sign(f.Country.RootSigners[0])
+	testutil.RequireNoError(t, client.SaveProposal(path, &proposal))
+	var attemptCount atomic.Int32
+	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+		if !testutil.Must(client.LoadProposal(path)).IsUnsettled {
+			t.Error("a kill during this attempt would leave no record of it in the file")
+		}
+		if attemptCount.Add(1) == 3 {
+			return newUnknownResult()
+		}
+		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeLimitExceeded})
+	})
+	for _, expected := range []client.Outcome{client.Refused, client.Refused, client.Unknown, client.Unknown} {
+		results := f.NewClient(f.scanner.Signers[0]).SubmitProposalFile(t.Context(), path, testutil.Must(client.LoadProposal(path)))
+		requireEqual(t, "outcome", results[0].Outcome, expected)
 	}
 }

@@ -40,7 +40,7 @@ a shard of their wildcard or port, or a grant of their key.`,
 				}
 				return tally.getError("This run sent no entry, but an earlier one may have. Submit the file again.")
 			}
-			for index, result := range logClient.SubmitProposal(command.Context(), proposal) {
+			for index, result := range logClient.SubmitProposalFile(command.Context(), arguments[0], proposal) {
 				app.printResultLine(proposal.Entries[index].Shard, result, &tally)
 			}
 			if entry.GetCode(tally.cause) == entry.CodeSequenceConflict {

@@ -44,7 +44,7 @@ func TestEntryWithoutAuthorityReachesNoDisk(t *testing.T) {
 			refused.Sequence = 1
 		}
 		refused.Sign(shardID, signer)
-		testutil.RequireCode(t, cluster.Client.Submit(ctx, "nl/rtm", refused.Encode())[0].Err, code)
+		testutil.RequireCode(t, cluster.Client.SubmitNew(ctx, "nl/rtm", refused.Encode())[0].Err, code)
 		requireNoMarkers(t, cluster.Directory, "MARKER-refused-payload")
 	}
 }

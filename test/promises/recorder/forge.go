@@ -23,7 +23,7 @@ func (s *Shard) submitForgeries(ctx context.Context) {
 		stream++
 		e := &entry.Entry{Kind: entry.KindEvents, Grant: grant, Stream: stream, Sequence: 1, Events: buildEvents(writer, 0)}
 		sign(e)
-		s.recordAppend(writer, 0, sentAt, convertResult(s.client.Submit(ctx, s.Name, e.Encode())[0]))
+		s.recordAppend(writer, 0, sentAt, convertResult(s.client.SubmitNew(ctx, s.Name, e.Encode())[0]))
 	}
 	signCorrectly := func(e *entry.Entry) { e.Sign(s.id, signer) }
 
