@@ -27,6 +27,8 @@ type Trust struct {
 	ReplicaSets []entry.Hash
 	// WitnessPolicy applies to the shard's head. Without Witnesses it uses the registry's.
 	WitnessPolicy proof.WitnessPolicy
+	// AllowPortOnly accepts a port's HistoryFile that lacks the earlier events in its country's shard.
+	AllowPortOnly bool
 }
 
 // VerifyCosignatures applies the witness policy to head and returns the cosigners' names.

@@ -28,6 +28,8 @@ type HistoryFile struct {
 	// AuthorityRecords are the genesis, and the grants and rotations that authorize Records, in
 	// ascending order of position.
 	AuthorityRecords []ProvedRecord `json:"authority_records"`
+	// Predecessor is set for a port whose earlier events are in its country's shard.
+	Predecessor *PredecessorHistory `json:"predecessor,omitempty"`
 }
 
 // KeyHistory is the positions of one key's events and tombstones.
@@ -49,11 +51,13 @@ type SignedRange struct {
 
 // HistoryResult is what a valid HistoryFile shows.
 type HistoryResult struct {
-	// Events are all events of the keys, in order.
+	// Coverage is CoverageComplete unless some of a port's earlier events may be missing.
+	Coverage Coverage
+	// Events are all events of the keys up to the heads, in order, the predecessor's first.
 	Events []HistoryEvent
 	// Tombstones are all those that name one of the keys, in order.
 	Tombstones []*ProvedEntry
-	// Witnesses are the names of the witnesses that cosigned the head.
+	// Witnesses are the names of the witnesses that cosigned the file's own head.
 	Witnesses []string
 }
 
@@ -88,25 +92,38 @@ func (f *HistoryFile) Verify(trust Trust) (*HistoryResult, error) {
 		return nil, err
 	}
 	result := new(HistoryResult)
-	if result.Witnesses, err = trust.VerifyCosignatures(f.Head, state); err != nil {
+	if result.Coverage, err = f.verifyCoverage(state, trust); err != nil {
 		return nil, err
 	}
+	for _, part := range f.ListParts() {
+		if result.Witnesses, err = trust.VerifyCosignatures(part.Head, state); err != nil {
+			return nil, err
+		}
+		if err := part.verifyEvents(state, result); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+// verifyEvents adds the events and tombstones of f's own shard to result. The caller has verified f.Head.
+func (f *HistoryFile) verifyEvents(state *Registry, result *HistoryResult) error {
 	shard, _ := state.GetShard(f.Shard)
 	if err := f.verifyKeys(state, shard); err != nil {
-		return nil, err
+		return err
 	}
 	if err := f.checkRecordPositions(); err != nil {
-		return nil, err
+		return err
 	}
 	entries, err := f.verifyRecords(shard.ID)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	stubs := f.newStubRule()
 	for i := range entries {
 		proved := &entries[i]
 		if !slices.ContainsFunc(f.Keys, func(key KeyHistory) bool { return proof.Selector{KeyHash: key.KeyHash}.MatchesEntry(proved.Entry) }) {
-			return nil, newProofError("entry at position %d concerns none of the keys", proved.Position)
+			return newProofError("entry at position %d concerns none of the keys", proved.Position)
 		}
 		if proved.Entry.Kind == entry.KindTombstone {
 			stubs.addTombstone(proved.Position, proved.Entry.Tombstone)
@@ -118,7 +135,7 @@ func (f *HistoryFile) Verify(trust Trust) (*HistoryResult, error) {
 		for index := range proved.Entry.Events {
 			event := &proved.Entry.Events[index]
 			if expected := stubs.getErasedBy(proved.Position, index, event.KeyHash); event.ErasedBy != expected {
-				return nil, entry.Errorf(entry.CodeInvalidStub, "event %d at position %d has erased_by %d, expected %d: its content is withheld, or must not be in the file",
+				return entry.Errorf(entry.CodeInvalidStub, "event %d at position %d has erased_by %d, expected %d: its content is withheld, or must not be in the file",
 					index, proved.Position, event.ErasedBy, expected)
 			}
 			if f.HasKey(event.KeyHash) {
@@ -126,7 +143,7 @@ func (f *HistoryFile) Verify(trust Trust) (*HistoryResult, error) {
 			}
 		}
 	}
-	return result, nil
+	return nil
 }
 
 func (f *HistoryFile) verifyKeys(state *Registry, shard registry.ShardDefinition) error {
@@ -224,7 +241,7 @@ func (f *HistoryFile) verifyRecords(shardID entry.Hash) ([]ProvedEntry, error) {
 			return nil, err
 		}
 		entries = append(entries, ProvedEntry{
-			Position: record.Position, Timestamp: record.Timestamp, ChainHash: chainHashes[index], Entry: decoded, Authority: tracer.listPath(decoded.Grant),
+			Shard: f.Shard, Position: record.Position, Timestamp: record.Timestamp, ChainHash: chainHashes[index], Entry: decoded, Authority: tracer.listPath(decoded.Grant),
 		})
 		index++
 	}

@@ -124,6 +124,22 @@ func (v *Verifier) judgeImportEnd(end *entry.InheritEnd, position uint64) (apply
 	}, v.partialImport.CheckComplete(v.partialImport.checkpoint)
 }
 
+// VerifyInheritedHead checks that a majority of one of the predecessor's replica sets signed the head of an accepted
+// start. The set need not cover the head's size, since a recovery may have ended it earlier.
+func VerifyInheritedHead(state *Registry, start *entry.InheritStart) error {
+	head, err := proof.ParseHead([]byte(start.Head))
+	if err != nil {
+		return err
+	}
+	predecessor, _ := state.GetShard(entry.ShardName(state.GetCountry()))
+	for _, set := range predecessor.ReplicaSets {
+		if proof.VerifyHead(head, state.ListReplicaKeys(set)) == nil {
+			return nil
+		}
+	}
+	return entry.Errorf(entry.CodeInvalidHead, "the port inherits its grants under a head of size %d that no majority of the replicas of %s signed", head.Size, predecessor.Name)
+}
+
 // checkInheritedSignatures verifies the signatures of the record in an inherit entry, if it has one.
 func checkInheritedSignatures(inherit *entry.Inherit) *entry.Error {
 	if inherit.Record == nil {

@@ -135,7 +135,7 @@ const (
 )
 
 func newSplitFixture(t testutil.TB) *splitFixture {
-	f := &splitFixture{country: logtest.NewCountry(t, "nl").CreateShard("nl")}
+	f := &splitFixture{country: logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")}
 	f.port = f.country.CreatePendingPort("nl/rtm")
 	f.broker = f.country.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.AllPermissions, Depth: 1})
 	f.scanner = f.broker.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend})
@@ -188,8 +188,13 @@ func TestImportFromAnotherCheckpointReplacesAPartialOne(t *testing.T) {
 	}
 }
 
-func TestAlteredImportLeavesThePortPending(t *testing.T) {
-	t.Parallel()
+// importAlteration changes the entries of splitFixture's import. An entry that it sets to nil is omitted.
+type importAlteration struct {
+	alter        func(f *splitFixture, parts []*entry.Inherit)
+	refusedIndex int
+}
+
+func listImportAlterations() map[string]importAlteration {
 	type parts = []*entry.Inherit
 	replaceKey := func(record *entry.InheritedRecord, shouldSign bool) {
 		decoded, stranger := testutil.Must(entry.Decode(record.Data)), logtest.NewSigner("stranger")
@@ -199,10 +204,7 @@ func TestAlteredImportLeavesThePortPending(t *testing.T) {
 		}
 		record.Data = decoded.Encode()
 	}
-	for name, testCase := range map[string]struct {
-		alter        func(f *splitFixture, p parts)
-		refusedIndex int
-	}{
+	return map[string]importAlteration{
 		"head of another shard": {func(f *splitFixture, p parts) { p[startIndex].Start.Head = string(new(f.port.GetHead()).Encode()) }, startIndex},
 		"unproved split":        {func(_ *splitFixture, p parts) { p[startIndex].Start.Split.Position-- }, startIndex},
 		"unproved checkpoint":   {func(_ *splitFixture, p parts) { p[startIndex].Start.Checkpoint.Timestamp-- }, startIndex},
@@ -226,28 +228,39 @@ func TestAlteredImportLeavesThePortPending(t *testing.T) {
 		"omitted rotation":     {func(_ *splitFixture, p parts) { p[brokerRotationIndex] = nil }, endIndex},
 		"omitted root keys":    {func(_ *splitFixture, p parts) { p[rootRotationIndex] = nil }, endIndex},
 		"other split position": {func(_ *splitFixture, p parts) { p[endIndex].End.SplitPosition++ }, endIndex},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newSplitFixture(t)
-			var altered parts
-			for _, data := range f.proposed {
-				altered = append(altered, testutil.Must(entry.Decode(data)).Inherit)
-			}
-			testCase.alter(f, altered)
-			state := f.port.CopyVerifier()
-			refusedIndex := slices.IndexFunc(altered, func(inherit *entry.Inherit) bool {
-				if inherit == nil {
-					return false
-				}
-				inherit.Index = uint64(state.GetInheritance().NextIndex)
-				data := (&entry.Entry{Kind: entry.KindInherit, Inherit: inherit}).Encode()
-				resolved, err := state.ResolveInherit(&verifier.Prepare(f.port.ID, [][]byte{data})[0], f.port.GetClock())
-				return err != nil || state.Apply(resolved, f.port.GetClock()).Err != nil
-			})
-			if refusedIndex != testCase.refusedIndex || !state.GetInheritance().IsPending {
-				t.Fatalf("first refused entry has index %d, expected %d", refusedIndex, testCase.refusedIndex)
-			}
-		})
+	}
+}
+
+// appendAlteredImport appends the altered import to f.port up to its first rejected entry, and returns that one's index.
+func (f *splitFixture) appendAlteredImport(alteration importAlteration) (refusedIndex int) {
+	unaltered := f.port.Fork(1)
+	unaltered.AppendInherited(f.proposed...)
+	var parts []*entry.Inherit
+	for _, record := range unaltered.ListRecords(2, unaltered.GetPosition()) {
+		parts = append(parts, testutil.Must(entry.Decode(record.Data)).Inherit)
+	}
+	alteration.alter(f, parts)
+	return slices.IndexFunc(parts, func(inherit *entry.Inherit) bool {
+		if inherit == nil {
+			return false
+		}
+		state := f.port.CopyVerifier()
+		inherit.Index = uint64(state.GetInheritance().NextIndex)
+		data := (&entry.Entry{Kind: entry.KindInherit, Inherit: inherit}).Encode()
+		if resolved, err := state.ResolveInherit(&verifier.Prepare(f.port.ID, [][]byte{data})[0], f.port.GetClock()); err == nil {
+			data = resolved.Data
+		}
+		return f.port.AppendData(data).Err != nil
+	})
+}
+
+func TestAlteredImportLeavesThePortPending(t *testing.T) {
+	t.Parallel()
+	for name, alteration := range listImportAlterations() {
+		f := newSplitFixture(t)
+		if refusedIndex := f.appendAlteredImport(alteration); refusedIndex != alteration.refusedIndex || !f.port.CopyVerifier().GetInheritance().IsPending {
+			t.Errorf("%s: first refused entry has index %d, expected %d", name, refusedIndex, alteration.refusedIndex)
+		}
 	}
 }
 

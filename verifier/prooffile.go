@@ -41,6 +41,7 @@ type ProvedGrant struct {
 
 // ProvedEntry is what a valid EntryProof shows.
 type ProvedEntry struct {
+	Shard     entry.ShardName
 	Position  uint64
 	Timestamp int64
 	ChainHash entry.Hash
@@ -150,7 +151,8 @@ func (p *EntryProof) verify(shardID entry.Hash, head proof.Head) (ProvedEntry, e
 	if err != nil {
 		return ProvedEntry{}, err
 	}
-	proved := ProvedEntry{Position: p.Record.Position, Timestamp: p.Record.Timestamp, ChainHash: chainHash, Entry: &prepared.Entry}
+	shard, _, _ := proof.ParseOrigin(head.Origin) // The caller has verified head.
+	proved := ProvedEntry{Shard: shard, Position: p.Record.Position, Timestamp: p.Record.Timestamp, ChainHash: chainHash, Entry: &prepared.Entry}
 	if kind := prepared.Entry.Kind; !kind.NeedsGrant() {
 		if len(p.AuthorityRecords) > 0 || p.Checkpoint != nil || len(p.Grants) > 0 {
 			return ProvedEntry{}, newProofError("proof of a %s entry has authority records, a checkpoint or grants", kind)

@@ -159,7 +159,7 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 		return newUsageError("--from-checkpoint, --min-position, --grant, --save-head and --progress-file need one shard, and %s names %d", pattern, len(sources))
 	}
 	if flags.key != "" && len(sources) == 1 {
-		if err := app.printUncoveredPredecessors(ctx, sources[0].Shard, "audit"); err != nil {
+		if err := app.printUncoveredPredecessors(ctx, sources[0].Shard); err != nil {
 			return err
 		}
 	}
@@ -248,4 +248,16 @@ func (app *application) printMatch(match audit.Match) error {
 		app.writeOutput(appendRecordText(fmt.Appendf(nil, "%s ", match.Shard), record))
 	}
 	return app.flushOutput()
+}
+
+// printUncoveredPredecessors names each further shard that has earlier events of shard's port.
+func (app *application) printUncoveredPredecessors(ctx context.Context, shard entry.ShardName) error {
+	covered, err := app.logClient.AddPredecessors(ctx, []entry.ShardName{shard})
+	if err != nil {
+		return err
+	}
+	for _, predecessor := range covered[1:] {
+		app.printNotice("events from before the port had its own shard are in %s, which needs a separate audit", predecessor)
+	}
+	return nil
 }

@@ -22,6 +22,7 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 	}
 	// An unconfirmed head could end before an acknowledged event.
 	source.MinPosition = entry.GenesisPosition
+	source.Trust.AllowPortOnly = flags.isPortOnly
 	file, result, err := audit.BuildHistoryProof(ctx, source, listKeySpellings(flags.key), flags.omitContent)
 	if err != nil {
 		return err
@@ -36,21 +37,32 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 	if err := fileutil.WriteFile(flags.outputPath, append(data, '\n'), 0o600); err != nil {
 		return err
 	}
-	app.printResult(map[string]any{"shard": file.Shard, "event_count": len(result.Events), "head_size": file.Head.Size, "file": flags.outputPath},
-		"Wrote the proof that key %q has exactly %d events in %s up to position %d, to %s", flags.key, len(result.Events), file.Shard, file.Head.Size, flags.outputPath)
-	return app.printUncoveredPredecessors(ctx, file.Shard, "proof")
-}
-
-// printUncoveredPredecessors names each further shard that has earlier events of shard's port.
-func (app *application) printUncoveredPredecessors(ctx context.Context, shard entry.ShardName, operation string) error {
-	covered, err := app.logClient.AddPredecessors(ctx, []entry.ShardName{shard})
-	if err != nil {
-		return err
-	}
-	for _, predecessor := range covered[1:] {
-		app.printNotice("events from before the port had its own shard are in %s, which needs a separate %s", predecessor, operation)
+	app.printResult(map[string]any{"shard": file.Shard, "event_count": len(result.Events), "head_size": file.Head.Size, "coverage": result.Coverage, "file": flags.outputPath},
+		"Wrote the proof that key %q has exactly %d events in %s, to %s", flags.key, len(result.Events), describeHistoryRanges(file), flags.outputPath)
+	if result.Coverage != verifier.CoverageComplete {
+		app.printNotice("%s", describeCoverageGap(file, result.Coverage))
 	}
 	return nil
+}
+
+func describeHistoryRanges(file *verifier.HistoryFile) string {
+	var ranges []string
+	for _, part := range file.ListParts() {
+		ranges = append(ranges, fmt.Sprintf("%s up to position %d", part.Shard, part.Head.Size))
+	}
+	return strings.Join(ranges, " and ")
+}
+
+// describeCoverageGap says why a file whose coverage is not complete may lack events.
+func describeCoverageGap(file *verifier.HistoryFile, coverage verifier.Coverage) string {
+	switch country := file.Shard.GetCountry(); coverage {
+	case verifier.CoveragePortOnly:
+		return fmt.Sprintf("the file lacks the events from before the port had its own shard, which are in %s", country)
+	case verifier.CoverageUnordered:
+		return fmt.Sprintf("%s was opened without a split, so the file cannot show that its head of %s is later than that", file.Shard, country)
+	default:
+		return fmt.Sprintf("only 'verify --key' shows that the key hashes in %s and %s are of the same key", country, file.Shard)
+	}
 }
 
 // verifyHistory checks a file from writeHistoryProof. expectedKey, if not empty, must be its only key, in every spelling.
@@ -61,26 +73,39 @@ func (app *application) verifyHistory(data []byte, trust verifier.Trust, expecte
 		return err
 	}
 	if expectedKey != "" {
-		_, shardID, _ := proof.ParseOrigin(file.Head.Origin) // Verify has checked the origin.
-		expectedHashes := map[entry.KeyHash]bool{}
-		for _, spelling := range listKeySpellings(expectedKey) {
-			keyHash := entry.HashKey(shardID, spelling)
-			if !file.HasKey(keyHash) {
-				return entry.Errorf(entry.CodeInvalidProof, "the file does not have the history of key %q", spelling)
+		for _, part := range file.ListParts() {
+			if err := checkHistoryKey(part, expectedKey); err != nil {
+				return err
 			}
-			expectedHashes[keyHash] = true
 		}
-		for _, key := range file.Keys {
-			if !expectedHashes[key.KeyHash] && epcis.NormalizeIdentifier(string(key.Key)) != epcis.NormalizeIdentifier(expectedKey) {
-				return entry.Errorf(entry.CodeInvalidProof, "the file also has the history of key hash %s, which is no listed spelling of %q; spell --key as it was given to 'prove'",
-					key.KeyHash, expectedKey)
-			}
+		if result.Coverage == verifier.CoverageUnlinkedKeys {
+			result.Coverage = verifier.CoverageComplete
 		}
 	}
 	if app.isJSON {
 		app.printJSON(formatProvedHistory(&file, result))
 	} else {
 		app.printProvedHistory(&file, result)
+	}
+	return nil
+}
+
+// checkHistoryKey fails unless the keys of part, which is verified, are the spellings of expectedKey.
+func checkHistoryKey(part *verifier.HistoryFile, expectedKey string) error {
+	_, shardID, _ := proof.ParseOrigin(part.Head.Origin) // Verify has checked the origin.
+	expectedHashes := map[entry.KeyHash]bool{}
+	for _, spelling := range listKeySpellings(expectedKey) {
+		keyHash := entry.HashKey(shardID, spelling)
+		if !part.HasKey(keyHash) {
+			return entry.Errorf(entry.CodeInvalidProof, "the file does not have the history of key %q in %s", spelling, part.Shard)
+		}
+		expectedHashes[keyHash] = true
+	}
+	for _, key := range part.Keys {
+		if !expectedHashes[key.KeyHash] && epcis.NormalizeIdentifier(string(key.Key)) != epcis.NormalizeIdentifier(expectedKey) {
+			return entry.Errorf(entry.CodeInvalidProof, "the file also has the history of key hash %s, which is no listed spelling of %q; spell --key as it was given to 'prove'",
+				key.KeyHash, expectedKey)
+		}
 	}
 	return nil
 }
@@ -96,22 +121,29 @@ func formatProvedHistory(file *verifier.HistoryFile, result *verifier.HistoryRes
 	}
 	for _, event := range result.Events {
 		events = append(events, map[string]any{
-			"position": event.Position, "index": event.Index, "chain_hash": event.ChainHash, "timestamp": string(appendTimestamp(nil, event.Timestamp)),
+			"shard": event.Shard, "position": event.Position, "index": event.Index, "chain_hash": event.ChainHash, "timestamp": string(appendTimestamp(nil, event.Timestamp)),
 			"grant": event.Entry.Grant, "authority": event.Authority, "event": formatProvedEvent(event.ProvedEntry, event.Index),
 		})
 	}
 	for _, tombstone := range result.Tombstones {
 		tombstones = append(tombstones, formatProvedEntry(tombstone))
 	}
-	return map[string]any{
-		"valid": true, "shard": file.Shard, "head_size": file.Head.Size, "witnesses": append([]string{}, result.Witnesses...),
+	output := map[string]any{
+		"valid": true, "coverage": result.Coverage, "shard": file.Shard, "head_size": file.Head.Size, "witnesses": append([]string{}, result.Witnesses...),
 		"keys": keys, "event_count": len(events), "events": events, "tombstones": tombstones,
 	}
+	if file.Predecessor != nil {
+		output["predecessor_head_size"] = file.Predecessor.Head.Size
+	}
+	return output
 }
 
 func (app *application) printProvedHistory(file *verifier.HistoryFile, result *verifier.HistoryResult) {
-	app.printText("The history is valid and complete: a majority of the replicas of %s signed that, up to position %d, exactly these %d events have the key",
-		file.Shard, file.Head.Size, len(result.Events))
+	conclusion := "The history is valid and complete: a"
+	if result.Coverage != verifier.CoverageComplete {
+		conclusion = "The file is valid, but events may be missing: " + describeCoverageGap(file, result.Coverage) + ".\nA"
+	}
+	app.printText("%s majority of the replicas signed that, in %s, exactly these %d events have the key", conclusion, describeHistoryRanges(file), len(result.Events))
 	for _, key := range file.Keys {
 		if key.Key == nil {
 			app.printText("  with the hash %s (check it with --key)", key.KeyHash)
@@ -127,7 +159,7 @@ func (app *application) printProvedHistory(file *verifier.HistoryFile, result *v
 		for _, grant := range slices.Backward(proved.Authority) {
 			grants = append(grants, fmt.Sprintf("%q (grant %d)", grant.Subject, grant.Position))
 		}
-		app.printText("\nPosition %d, %s\n  Time       %s\n  Authority  %s", proved.Position, description, entry.FormatTimestamp(proved.Timestamp), strings.Join(grants, " > "))
+		app.printText("\nPosition %d of %s, %s\n  Time       %s\n  Authority  %s", proved.Position, proved.Shard, description, entry.FormatTimestamp(proved.Timestamp), strings.Join(grants, " > "))
 	}
 	for _, event := range result.Events {
 		printLine(event.ProvedEntry, fmt.Sprintf("event %d: %s", event.Index, describeProvedEvent(event.ProvedEntry, event.Index)))

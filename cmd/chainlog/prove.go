@@ -15,6 +15,7 @@ type proveFlags struct {
 	key         string
 	outputPath  string
 	omitContent bool
+	isPortOnly  bool
 }
 
 func newProveCommand(app *application) *cobra.Command {
@@ -28,7 +29,8 @@ the grant was live, and the signed head. For erased content it has the tombstone
 The evidence comes from a checkpoint after the entry. If there is none yet, the shard writes one.
 
 With --key, the file has all of the key's events and tombstones up to the latest head, their delegation
-paths, and a majority's signatures that there are no others. It has no other key's content.`,
+paths, and a majority's signatures that there are no others. It has no other key's content. A port's
+file also has the key's history in the country's shard, which took the port's earlier events.`,
 		Example: "  chainlog prove nl/rtm 42 --output proof.json\n  chainlog prove nl/rtm --key CSQU3054383 --output proof.json\n  chainlog verify proof.json --trust trust.json",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -40,6 +42,8 @@ paths, and a majority's signatures that there are no others. It has no other key
 				return newUsageError("give either POSITION or --key KEY")
 			case flags.outputPath == "":
 				return newUsageError("--output FILE is required")
+			case hasPosition && flags.isPortOnly:
+				return newUsageError("--port-only goes with --key")
 			case !hasPosition:
 				return app.writeHistoryProof(command.Context(), arguments[0], flags)
 			}
@@ -49,6 +53,7 @@ paths, and a majority's signatures that there are no others. It has no other key
 	command.Flags().StringVar(&flags.key, "key", "", "prove the complete history of this event `KEY`")
 	command.Flags().StringVar(&flags.outputPath, "output", "", "proof `FILE` to write")
 	command.Flags().BoolVar(&flags.omitContent, "omit-content", false, "leave out event keys and payloads, so that the proof may leave the country")
+	command.Flags().BoolVar(&flags.isPortOnly, "port-only", false, "with --key, leave out a port's earlier events in its country's shard")
 	flags.trust.addWitnessFlags(command.Flags())
 	return command
 }

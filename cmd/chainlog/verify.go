@@ -23,6 +23,7 @@ type verifyFlags struct {
 	trust       trustFlags
 	receiptPath string
 	key         string
+	isPortOnly  bool
 }
 
 func newVerifyCommand(app *application) *cobra.Command {
@@ -46,6 +47,7 @@ cluster's signed heads. To check one offline, pass it as --receipt with the proo
 	command.Flags().StringVar(&flags.trust.path, "trust", "", "trust `FILE` (default: the configuration's)")
 	command.Flags().StringVar(&flags.receiptPath, "receipt", "", "also check that the proof matches a receipt in this `FILE`")
 	command.Flags().StringVar(&flags.key, "key", "", "also check that FILE is the history of this event `KEY`")
+	command.Flags().BoolVar(&flags.isPortOnly, "port-only", false, "accept a port's history that lacks the earlier events in its country's shard")
 	flags.trust.addWitnessFlags(command.Flags())
 	return command
 }
@@ -70,8 +72,8 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	if flags.receiptPath != "" && (isReceipts || first.Format == verifier.FormatFork || first.Format == verifier.FormatHistory) {
 		return newUsageError("--receipt goes with the proof of an entry, and %s is not one", path)
 	}
-	if flags.key != "" && first.Format != verifier.FormatHistory {
-		return newUsageError("--key goes with a file from 'chainlog prove --key', and %s is not one", path)
+	if (flags.key != "" || flags.isPortOnly) && first.Format != verifier.FormatHistory {
+		return newUsageError("--key or --port-only goes with a file from 'chainlog prove --key', and %s is not one", path)
 	}
 	if isReceipts {
 		return app.verifyReceipts(ctx, path, data, flags.trust)
@@ -84,6 +86,7 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	case verifier.FormatFork:
 		return app.verifyFork(data, trust)
 	case verifier.FormatHistory:
+		trust.AllowPortOnly = flags.isPortOnly
 		return app.verifyHistory(data, trust, flags.key)
 	case verifier.FormatReceipt:
 		return app.verifyReceiptFile(data, trust, flags.receiptPath)
@@ -132,7 +135,7 @@ func (app *application) verifyProof(data []byte, trust verifier.Trust, receiptPa
 		for i := range result.Tombstones {
 			tombstones = append(tombstones, formatProvedEntry(&result.Tombstones[i]))
 		}
-		output["valid"], output["shard"], output["head_size"] = true, file.Shard, file.Head.Size
+		output["valid"], output["head_size"] = true, file.Head.Size
 		output["tombstones"], output["witnesses"] = tombstones, append([]string{}, result.Witnesses...)
 		app.printJSON(output)
 		return nil
@@ -181,7 +184,7 @@ func formatProvedEntry(proved *verifier.ProvedEntry) map[string]any {
 		events = append(events, formatProvedEvent(proved, i))
 	}
 	output := map[string]any{
-		"position": proved.Position, "chain_hash": proved.ChainHash, "kind": proved.Entry.Kind, "grant": proved.Entry.Grant,
+		"shard": proved.Shard, "position": proved.Position, "chain_hash": proved.ChainHash, "kind": proved.Entry.Kind, "grant": proved.Entry.Grant,
 		"timestamp": string(appendTimestamp(nil, proved.Timestamp)), "events": events,
 		"authority": append([]entry.GrantState{}, proved.Authority...),
 	}

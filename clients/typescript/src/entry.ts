@@ -9,7 +9,15 @@ import {
 import { type Change, decodeChange } from "./changes.js";
 import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { ChainlogError } from "./errors.js";
-import { decodeShardName, getRegistryName } from "./names.js";
+import { decodeShardName, getRegistryName, isPort } from "./names.js";
+import {
+  decodeInherit,
+  decodePredecessor,
+  decodeSplit,
+  type Inherit,
+  INHERIT_KIND,
+  type Split,
+} from "./port_entries.js";
 import { SIGNATURE_SIZE } from "./signature.js";
 
 /** The size in bytes of an event's salt. */
@@ -55,12 +63,16 @@ export interface Genesis {
   roots: KeySet;
   creator: GrantFields;
   changes: Change[];
+  /** The ID of the country's shard, if this is a port that inherits its authority. */
+  predecessor: Buffer | undefined;
 }
 
 /** The kind of an entry, with its fields. */
 export type Fields =
   | { kind: "events"; events: (EventBody | EventStub)[] }
   | Genesis
+  | Split
+  | Inherit
   | { kind: "grant"; grant: GrantFields }
   | { kind: "revoke"; target: bigint }
   | { kind: "rotate"; target: bigint; keySet: KeySet }
@@ -89,6 +101,12 @@ export interface Entry extends Header {
 
 /** Reports whether an event's content is absent. */
 export const isStub = (event: EventBody | EventStub): event is EventStub => "erasedBy" in event;
+
+/** Reports whether replicas derive entries of `kind`, which nobody signs. */
+export const isDerived = (kind: Fields["kind"]): boolean => kind === "checkpoint" || kind === "inherit";
+
+/** Reports whether a grant, or the root keys, must authorize entries of `kind`. */
+export const needsGrant = (kind: Fields["kind"]): boolean => kind !== "genesis" && !isDerived(kind);
 
 function decodeEvents(decoder: Decoder): { fields: Fields; stubSize: number } {
   let stubSize = 0;
@@ -126,7 +144,8 @@ function decodeGenesis(decoder: Decoder): Genesis {
     nonce: decoder.readFixed(16),
     roots: decodeRoots(decoder),
     creator: decodeGrantFields(decoder),
-    changes: decoder.readList(() => decodeChange(decoder), 0, maxChangeCount),
+    changes: isPort(shard) ? [] : decoder.readList(() => decodeChange(decoder), 0, maxChangeCount),
+    predecessor: isPort(shard) ? decodePredecessor(decoder) : undefined,
   };
 }
 
@@ -172,6 +191,10 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       };
     case 9:
       return { kind: "configure", changes: decoder.readList(() => decodeChange(decoder), 1, MAX_LIST_LENGTH) };
+    case 10:
+      return decodeSplit(decoder);
+    case INHERIT_KIND:
+      return decodeInherit(decoder, decodeEntry);
     default:
       throw new ChainlogError("malformed_entry", `unknown kind ${kind}`);
   }
@@ -179,7 +202,7 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
 
 function decodeSignatures(decoder: Decoder, kind: Fields["kind"], grant: bigint): Entry["signatures"] {
   const decodeSignature = () => ({ key: decoder.readFixed(KEY_SIZE), signature: decoder.readFixed(SIGNATURE_SIZE) });
-  if (kind === "checkpoint") return decoder.readList(decodeSignature, 0, 0);
+  if (isDerived(kind)) return decoder.readList(decodeSignature, 0, 0);
   const signatures = decoder.readList(decodeSignature, 1, kind === "genesis" || grant !== 0n ? 1 : 16);
   decoder.ensure(isAscending(signatures.map(({ key }) => key)), "signature keys are not strictly ascending");
   return signatures;
@@ -202,7 +225,7 @@ export function decodeEntry(data: Buffer): Entry {
   const { fields, stubSize } =
     kind === 1 ? decodeEvents(decoder) : { fields: decodeControlFields(decoder, kind), stubSize: 0 };
   const encodedFields = data.subarray(encodedHeader.length, decoder.offset);
-  if (fields.kind === "genesis" || fields.kind === "checkpoint") {
+  if (!needsGrant(fields.kind)) {
     decoder.ensure(!Object.values(header).some(Boolean), `nonzero header field in a ${fields.kind}`);
   } else {
     decoder.ensure(header.sequence !== 0n, "sequence 0");

@@ -6,6 +6,7 @@ import { Decoder, HASH_SIZE } from "./encoding.js";
 import { getErasureClaims } from "./erasure.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { verifyInheritedHead } from "./inheritance.js";
 import { decodePage, type HashedRecord } from "./record.js";
 import type { Shard } from "./registry.js";
 import { Replay } from "./replay.js";
@@ -146,7 +147,7 @@ async function auditRecord(directory: string, replay: Replay, record: HashedReco
  */
 export async function auditExport(directory: string, trust: Trust, options: AuditOptions = {}): Promise<AuditReport> {
   const manifest = parseJson(await readFile(join(directory, "export.json"), "utf8"), manifestSchema, "invalid_proof");
-  const { shard, head } = verifyFileHead(trust, manifest, options);
+  const { registry, shard, head } = verifyFileHead(trust, manifest, options);
   const exportStart = manifest.first_position;
   ensure(exportStart >= 1n && exportStart <= head.size, "invalid_proof", `first_position is ${exportStart}`);
   // Nothing signs first_position, so it never chooses the start.
@@ -168,6 +169,8 @@ export async function auditExport(directory: string, trust: Trust, options: Audi
       const isOverlapped = record.position > position && existsSync(getPagePath(directory, record.position));
       ensure(!isOverlapped, "chain_mismatch", "two page files cover the position", record.position);
       await auditRecord(directory, replay, record, report);
+      const fields = record.entry?.fields;
+      if (fields?.kind === "inherit" && fields.part === "start") verifyInheritedHead(registry, fields, record.position);
     }
   }
   replay.checkComplete();

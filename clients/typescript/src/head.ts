@@ -56,7 +56,9 @@ function findSignatures(head: Head, name: string, algorithm: string, key: Buffer
   return head.signatures.filter((line) => line.name === name && line.keyId.equals(keyId)).map((line) => line.signature);
 }
 
-const formatOrigin = (shard: Shard) => `chainlog/${shard.name}/${shard.id.toString("hex")}`;
+/** Returns the first line of a shard's heads. */
+export const formatOrigin = (shard: Pick<Shard, "name" | "id">): string =>
+  `chainlog/${shard.name}/${shard.id.toString("hex")}`;
 
 /** Returns the unverified note of `tree`. `signatures` has each replica's key ID and signature, concatenated. */
 export function encodeReplicaHead(shard: Shard, { size, root }: Tree, signatures: Buffer): string {

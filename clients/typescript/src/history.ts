@@ -4,12 +4,13 @@ import { type EventBody, type EventStub, isStub, KEY_HASH_SIZE } from "./entry.j
 import { formatTarget } from "./erasure.js";
 import { ensure } from "./errors.js";
 import { listSpellings } from "./identifier.js";
-import type { Head, WitnessPolicy } from "./head.js";
+import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
 import { isAscending } from "./authority.js";
+import { getCountry } from "./names.js";
 import { checkListBounds, computeListDigest, matchesSelector, type PositionList } from "./positions.js";
 import { acceptRecord, type ProvedEntry, provedRecordSchema, verifyRecord } from "./proof.js";
-import { comparePositions, computeKeyHash, getKeyHash } from "./record.js";
-import type { Shard } from "./registry.js";
+import { comparePositions, computeKeyHash, getKeyHash, hasValidSignatures } from "./record.js";
+import type { Registry, Shard } from "./registry.js";
 import { bytesSchema, createHexSchema, fileSchema, parseJson, positionSchema } from "./schemas.js";
 import { verifySignature } from "./signature.js";
 import { copyGrantPath, createInitialState } from "./state.js";
@@ -26,14 +27,24 @@ const keyHistorySchema = z.strictObject({
     z.strictObject({ last_position: positionSchema, positions: z.array(positionSchema), signatures: signaturesSchema }),
   ),
 });
-const historySchema = fileSchema.extend({
-  format: z.literal("chainlog-history"),
+const shardHistorySchema = z.strictObject({
   head: z.string(),
   keys: z.array(keyHistorySchema).min(1).max(MAX_KEY_COUNT),
   records: z.array(provedRecordSchema),
   authority_records: z.array(provedRecordSchema).min(1),
 });
-type HistoryFile = z.infer<typeof historySchema>;
+const historySchema = fileSchema.extend({
+  format: z.literal("chainlog-history"),
+  ...shardHistorySchema.shape,
+  predecessor: shardHistorySchema.extend({ split: provedRecordSchema.optional() }).optional(),
+});
+type ShardHistory = z.infer<typeof shardHistorySchema>;
+
+/**
+ * Whether a file has all events of its keys. If not: it lacks the port's predecessor (`port_only`), the port has no split
+ * to date the predecessor's head (`unordered`), or only `HistoryOptions.key` can link the shards' key hashes (`unlinked_keys`).
+ */
+export type Coverage = "complete" | "port_only" | "unordered" | "unlinked_keys";
 
 /** The event at `index` of a proved entry. A stub that cites the entry's own position is omitted content. */
 export interface HistoryEvent extends ProvedEntry {
@@ -47,7 +58,10 @@ export interface VerifiedHistory {
   head: Head;
   /** `key` is undefined if the file omits content. */
   keys: { key: Buffer | undefined; keyHash: Buffer }[];
-  /** All events of the keys up to the head, in order. */
+  /** The head of the country's shard, if the file has a port's earlier events there. */
+  predecessorHead: Head | undefined;
+  coverage: Coverage;
+  /** All events of the keys up to the heads, in order, the predecessor's first. */
   events: HistoryEvent[];
   /** All tombstones up to the head that name one of the keys. */
   tombstones: ProvedEntry[];
@@ -59,6 +73,8 @@ export interface HistoryOptions extends WitnessPolicy {
   key?: string | Uint8Array;
   /** Further spellings of `key`, whose events are accepted too. */
   otherSpellings?: readonly (string | Uint8Array)[];
+  /** Accepts a port's file that lacks the earlier events in its country's shard. */
+  allowPortOnly?: boolean;
 }
 
 function verifyListSignatures(shard: Shard, list: PositionList, signatures: z.infer<typeof signaturesSchema>): void {
@@ -94,7 +110,7 @@ function verifyKeyHistory(shard: Shard, head: Head, history: z.infer<typeof keyH
   );
 }
 
-function checkRecordPositions({ keys, records }: HistoryFile): void {
+function checkRecordPositions({ keys, records }: ShardHistory): void {
   const listed = new Set(keys.flatMap(({ lists }) => lists.flatMap(({ positions }) => positions)));
   for (const [index, position] of [...listed].sort(comparePositions).entries()) {
     ensure(records[index]?.position === position, "invalid_proof", "the entry is missing or out of order", position);
@@ -104,7 +120,7 @@ function checkRecordPositions({ keys, records }: HistoryFile): void {
 }
 
 /** Returns the file's records, after checking their inclusion and their signers' authority. */
-function verifyRecords(shard: Shard, head: Head, file: HistoryFile): ProvedEntry[] {
+function verifyRecords(shard: Shard, head: Head, file: ShardHistory): ProvedEntry[] {
   let previousPosition = 0n;
   for (const { position } of file.authority_records) {
     ensure(position > previousPosition, "invalid_proof", "the authority record is out of order", position);
@@ -119,12 +135,12 @@ function verifyRecords(shard: Shard, head: Head, file: HistoryFile): ProvedEntry
     const record = verifyRecord(shard, head, proved);
     const { entry, position } = record;
     const isExpected = authorityRecords.has(proved)
-      ? ["genesis", "grant", "rotate"].includes(entry.fields.kind)
+      ? ["genesis", "grant", "rotate", "inherit"].includes(entry.fields.kind)
       : file.keys.some((key) => matchesSelector(shard.id, { keyHash: key.key_hash }, entry));
     ensure(isExpected, "invalid_proof", "the entry neither gives authority nor concerns one of the keys", position);
     const judged = acceptRecord(verifier, record);
     if (!authorityRecords.has(proved))
-      entries.push({ record: judged, authority: copyGrantPath(verifier.state, entry.grant) });
+      entries.push({ shard: shard.name, record: judged, authority: copyGrantPath(verifier.state, entry.grant) });
   }
   return entries;
 }
@@ -144,7 +160,7 @@ function indexTombstones(entries: readonly ProvedEntry[]): Map<string, bigint[]>
 }
 
 /** Returns the keys' events, after checking that exactly the erased and the omitted events are stubs. */
-function verifyEvents(shard: Shard, { keys }: HistoryFile, entries: readonly ProvedEntry[]): HistoryEvent[] {
+function verifyEvents(shard: Shard, { keys }: ShardHistory, entries: readonly ProvedEntry[]): HistoryEvent[] {
   const tombstones = indexTombstones(entries);
   return entries.flatMap((proved) => {
     const { entry, position } = proved.record;
@@ -170,10 +186,7 @@ function verifyEvents(shard: Shard, { keys }: HistoryFile, entries: readonly Pro
   });
 }
 
-/** Verifies the text of a file from `chainlog prove --key`, with no network. */
-export function verifyHistory(text: string, trust: Trust, options: HistoryOptions = {}): VerifiedHistory {
-  const file = parseJson(text, historySchema, "invalid_proof");
-  const { shard, head } = verifyFileHead(trust, file, options);
+function verifyShardHistory(shard: Shard, head: Head, file: ShardHistory, options: HistoryOptions) {
   const keys = file.keys.map(({ key, key_hash: keyHash }) => ({ key, keyHash }));
   ensure(isAscending(keys.map(({ keyHash }) => keyHash)), "invalid_proof", "the key hashes are out of order");
   ensure(new Set(keys.map(({ key }) => !key)).size === 1, "invalid_proof", "only some keys are omitted");
@@ -197,4 +210,52 @@ export function verifyHistory(text: string, trust: Trust, options: HistoryOption
   const entries = verifyRecords(shard, head, file);
   const tombstones = entries.filter(({ record }) => record.entry?.fields.kind === "tombstone");
   return { shard: shard.name, head, keys, events: verifyEvents(shard, file, entries), tombstones };
+}
+
+/** Checks what ties the predecessor in `file` to its port, and returns the predecessor's history. */
+function verifyPredecessor(registry: Registry, file: z.infer<typeof historySchema>, options: HistoryOptions) {
+  const { predecessor } = file;
+  const port = registry.getShard(file.shard);
+  ensure(predecessor && registry.hasPredecessor(port.name), "invalid_proof", `${port.name} has no predecessor`);
+  const country = registry.getShard(getCountry(port.name));
+  const head = verifyHead(predecessor.head, country);
+  checkCosignatures(head, registry, options);
+  const formatKeys = ({ keys }: ShardHistory) =>
+    keys
+      .map(({ key }) => key?.toString("hex"))
+      .sort()
+      .join();
+  ensure(formatKeys(file) === formatKeys(predecessor), "invalid_proof", "the predecessor has other keys");
+  let coverage: Coverage = "unordered";
+  if (predecessor.split) {
+    const { entry, digest } = verifyRecord(country, head, predecessor.split);
+    const { fields } = entry;
+    const isOwnSplit = fields.kind === "split" && fields.port === port.name && fields.portId.equals(port.id);
+    ensure(isOwnSplit && hasValidSignatures(entry, digest), "invalid_proof", `the split is not that of ${port.name}`);
+    coverage = file.keys[0]?.key === undefined && options.key === undefined ? "unlinked_keys" : "complete";
+  } else {
+    ensure(!port.inherits, "invalid_proof", `the history is incomplete: it lacks the split of ${port.name}`);
+  }
+  return { ...verifyShardHistory(country, head, predecessor, options), coverage };
+}
+
+/** Verifies the text of a file from `chainlog prove --key`, with no network. */
+export function verifyHistory(text: string, trust: Trust, options: HistoryOptions = {}): VerifiedHistory {
+  const file = parseJson(text, historySchema, "invalid_proof");
+  const { registry, shard, head } = verifyFileHead(trust, file, options);
+  const own = verifyShardHistory(shard, head, file, options);
+  if (!file.predecessor) {
+    const isPortOnly = registry.hasPredecessor(shard.name);
+    const detail = `the history is incomplete: it lacks shard ${getCountry(shard.name)}, which took the port's earlier events; see allowPortOnly`;
+    ensure(!isPortOnly || options.allowPortOnly, "invalid_proof", detail);
+    return { ...own, predecessorHead: undefined, coverage: isPortOnly ? "port_only" : "complete" };
+  }
+  const earlier = verifyPredecessor(registry, file, options);
+  return {
+    ...own,
+    predecessorHead: earlier.head,
+    coverage: earlier.coverage,
+    events: [...earlier.events, ...own.events],
+    tombstones: [...earlier.tombstones, ...own.tombstones],
+  };
 }

@@ -9,6 +9,9 @@ export const getCountry = (shard: string): string => shard.slice(0, 2);
 /** Returns the name of the registry of a shard or a country. */
 export const getRegistryName = (shard: string): string => `${getCountry(shard)}/_registry`;
 
+/** Reports whether a shard is a port: neither a country's shard nor its registry. */
+export const isPort = (shard: string): boolean => shard !== getCountry(shard) && shard !== getRegistryName(shard);
+
 /** Decodes a `text` that must be a shard name. */
 export function decodeShardName(decoder: Decoder): string {
   const name = decoder.readText();

@@ -13,6 +13,8 @@ export const KIND_NUMBERS = {
   attest: 7,
   checkpoint: 8,
   configure: 9,
+  split: 10,
+  inherit: 11,
 };
 
 /** Selects the entries of a kind, or those with an event or a tombstone target that has a key hash. */

@@ -1,8 +1,9 @@
 import { z } from "zod";
-import type { Entry } from "./entry.js";
+import { type Entry, needsGrant } from "./entry.js";
 import { checkErasureClaims, getErasureClaims } from "./erasure.js";
 import { ensure } from "./errors.js";
 import { type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { hasValidInheritedSignatures } from "./inheritance.js";
 import { type Tree, verifyConsistency, verifyInclusion } from "./merkle.js";
 import { comparePositions, type DecodedRecord, type HashedRecord, hashRecord } from "./record.js";
 import type { Shard } from "./registry.js";
@@ -47,14 +48,14 @@ export type ProvedRecord = z.infer<typeof provedRecordSchema>;
 
 /** An entry that a proof file proves. */
 export interface ProvedEntry {
+  shard: string;
   record: JudgedRecord;
-  /** The signer's grant followed by its ancestors; empty for a genesis or a checkpoint. */
+  /** The signer's grant followed by its ancestors; empty for a kind that needs no grant. */
   authority: Grant[];
 }
 
 /** What a proof file shows. */
 export interface VerifiedProof extends ProvedEntry {
-  shard: string;
   head: Head;
   /** The tombstones of the entry's erased events. */
   tombstones: ProvedEntry[];
@@ -99,14 +100,19 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
   const record = verifyRecord(shard, head, proof.record);
   const { entry, position } = record;
   const verifier = new Verifier(createInitialState(shard.id), true);
-  const needsAuthority = entry.fields.kind !== "genesis" && entry.fields.kind !== "checkpoint";
+  const needsAuthority = needsGrant(entry.fields.kind);
   ensureProved(needsAuthority === "grants" in proof, `wrong members for the kind ${entry.fields.kind}`, position);
   if (!("grants" in proof)) {
+    ensureProved(
+      entry.fields.kind !== "inherit" || hasValidInheritedSignatures(entry.fields),
+      "the inherited record has an invalid signature",
+      position,
+    );
     const isGenesis = entry.fields.kind === "genesis";
     const judged = isGenesis
       ? acceptRecord(verifier, record)
       : { ...record, verdict: "accepted", subject: "", issuers: [] };
-    return { record: judged, authority: [] };
+    return { shard: shard.name, record: judged, authority: [] };
   }
 
   let previousPosition = 0n;
@@ -133,7 +139,7 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
     ensureProved(proved, `grant ${expected.position} is missing`, position);
     checkGrant(expected, proved, { size: fields.grantCount, root: fields.grantsRoot }, position);
   }
-  return { record: judged, authority: path.filter((grant) => grant.position <= entry.grant) };
+  return { shard: shard.name, record: judged, authority: path.filter((grant) => grant.position <= entry.grant) };
 }
 
 /** Verifies the text of a file from `chainlog prove`, with no network. */
@@ -158,7 +164,7 @@ export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = 
       record,
     );
   }
-  return { ...proved, shard: shard.name, head, tombstones };
+  return { ...proved, head, tombstones };
 }
 
 /** Verifies the text of fork evidence, and returns the two conflicting heads. */

@@ -18,6 +18,10 @@ export interface Shard {
   readonly name: string;
   readonly id: Buffer;
   readonly replicaSets: readonly ReplicaSet[];
+  /** Whether the shard is a port whose genesis names the country's shard as its predecessor. */
+  readonly inherits?: boolean;
+  /** The position of the registry entry that created the shard. */
+  readonly createdAt: bigint;
 }
 
 /** Checks that a genesis is signed by its creator and gives authority only to valid keys. */
@@ -62,7 +66,7 @@ export class Registry {
     readonly name: string,
     readonly id: Buffer,
   ) {
-    this.shards = new Map([[name, { name, id, replicaSets: [] }]]);
+    this.shards = new Map([[name, { name, id, replicaSets: [], createdAt: 1n }]]);
   }
 
   /** The DER certificates of the country's certificate authorities. */
@@ -90,10 +94,8 @@ export class Registry {
 
   /** Returns whether the country's shard took the events of `port` before that had its own. */
   hasPredecessor(port: string): boolean {
-    // The map is in order of creation.
-    const names = [...this.shards.keys()];
-    const countryIndex = names.indexOf(getCountry(port));
-    return countryIndex >= 0 && countryIndex < names.indexOf(port);
+    const [country, shard] = [this.shards.get(getCountry(port)), this.shards.get(port)];
+    return !!country && !!shard && (shard.inherits === true || country.createdAt < shard.createdAt);
   }
 
   /** Returns the nodes of a shard's open replica sets. */
@@ -121,7 +123,8 @@ export class Registry {
     registry.featureLevel = this.featureLevel;
     const createdShards: Genesis[] = [];
     for (const change of changes) {
-      if (change.type === "createShard") createdShards.push(registry.createShard(change.genesis, change.nodes));
+      if (change.type === "createShard")
+        createdShards.push(registry.createShard(change.genesis, change.nodes, position));
       else if (change.type === "endorseRegistry") {
         ensureValid(changes.length === 1, "an endorsement must be its entry's only change");
         registry.endorsements = [...this.endorsements, readEndorsement(this.getShard(this.name), position, change)];
@@ -192,12 +195,23 @@ export class Registry {
     this.removedNodeNumbers.add(number);
   }
 
-  private createShard(data: Buffer, nodeNumbers: number[]): Genesis {
+  private createShard(data: Buffer, nodeNumbers: number[], position: bigint): Genesis {
     const genesis = decodeCreatedGenesis(data);
     const name = genesis.shard;
     ensureValid(!this.shards.has(name), `shard ${name} exists`);
     ensureValid(getCountry(name) === getCountry(this.name), `shard ${name} is in another country`);
-    this.shards.set(name, { name, id: computeShardId(data), replicaSets: [] });
+    const { predecessor } = genesis;
+    ensureValid(
+      !predecessor || this.shards.get(getCountry(name))?.id.equals(predecessor),
+      `the predecessor of ${name} is not the country's shard`,
+    );
+    this.shards.set(name, {
+      name,
+      id: computeShardId(data),
+      replicaSets: [],
+      inherits: predecessor !== undefined,
+      createdAt: position,
+    });
     this.addReplicaSet(name, nodeNumbers, 1n);
     return genesis;
   }

@@ -1,4 +1,5 @@
 import { Decoder, encodeBytes, encodeUint8 } from "./encoding.js";
+import { inheritanceSection, splitsSection } from "./port_state.js";
 import type { State } from "./state.js";
 
 /** An optional part of the encoded state. An empty section is omitted. */
@@ -11,7 +12,10 @@ export interface StateSection {
 
 /** Returns the sections in ascending order of tag. */
 function getSections(): Map<number, StateSection> {
-  return new Map<number, StateSection>([]);
+  return new Map<number, StateSection>([
+    [1, splitsSection],
+    [2, inheritanceSection],
+  ]);
 }
 
 /** Encodes the sections of a `state`. */

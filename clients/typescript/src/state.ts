@@ -5,6 +5,7 @@ import {
   encodeGrantFields,
   encodeRoots,
   type GrantFields,
+  isExpired,
 } from "./authority.js";
 import {
   Decoder,
@@ -18,6 +19,7 @@ import {
 } from "./encoding.js";
 import { Frontier } from "./merkle.js";
 import { decodeShardName } from "./names.js";
+import type { AcceptedSplit, Inheritance } from "./port_state.js";
 import { decodeSections, encodeSections } from "./sections.js";
 
 const STATE_VERSION = 1;
@@ -45,6 +47,9 @@ export interface State {
   /** By position, and inserted in ascending order. */
   grants: Map<bigint, Grant>;
   registryEntries: { position: bigint; data: Buffer }[];
+  splits: AcceptedSplit[];
+  /** Set if the genesis names a predecessor. */
+  inheritance?: Inheritance;
 }
 
 /** Returns the state before position 1. */
@@ -60,12 +65,24 @@ export function createInitialState(shardId: Buffer): State {
     pendingSince: 0n,
     grants: new Map(),
     registryEntries: [],
+    splits: [],
   };
 }
 
 /** Returns a grant that has not been used, rotated or revoked. */
 export function createGrant(fields: GrantFields, position: bigint, parent: bigint): Grant {
   return { ...fields, position, parent, revokedAt: 0n, rotations: [], streams: new Map() };
+}
+
+/** Reports whether a grant is neither revoked nor expired at `timestamp`. */
+export const isLive = (grant: Grant, timestamp: bigint): boolean =>
+  grant.revokedAt === 0n && !isExpired(grant, timestamp);
+
+/** Removes the grants that are not live at `timestamp`. */
+export function pruneGrants(state: State, timestamp: bigint): void {
+  for (const grant of state.grants.values()) {
+    if (!isLive(grant, timestamp)) state.grants.delete(grant.position);
+  }
 }
 
 /** Returns the grant at `position` followed by its ancestors, or nothing if it is not in `state`. */
@@ -158,6 +175,7 @@ export function decodeState(data: Buffer): State {
     pendingSince: decoder.readInt64(),
     grants: new Map(decoder.readList(() => decodeGrantWithStreams(decoder))),
     registryEntries: decoder.readList(() => ({ position: decoder.readVarint(), data: decoder.readBytes() })),
+    splits: [],
   };
   decodeSections(state, decoder);
   decoder.ensure(encodeState(state).equals(data), "non-canonical encoding");

@@ -72,10 +72,10 @@ export function verifyFileHead(
   trust: Trust,
   file: z.infer<typeof fileSchema> & { head: string },
   policy: WitnessPolicy,
-): { shard: Shard; head: Head } {
+): { registry: Registry; shard: Shard; head: Head } {
   const registry = verifyRegistry(trust, file.shard, file.registry);
   const shard = registry.getShard(file.shard);
   const head = verifyHead(file.head, shard);
   checkCosignatures(head, registry, policy);
-  return { shard, head };
+  return { registry, shard, head };
 }

@@ -10,10 +10,13 @@ import {
 } from "./authority.js";
 import type { Change } from "./changes.js";
 import { computeHash } from "./encoding.js";
-import { decodeEntry, type Entry, type Fields } from "./entry.js";
+import { decodeEntry, type Entry, type Fields, isDerived } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
+import { GrantImport, hasValidInheritedSignatures, InheritanceJudge } from "./inheritance.js";
 import { Frontier } from "./merkle.js";
-import { getRegistryName } from "./names.js";
+import { getCountry, getRegistryName } from "./names.js";
+import type { Inherit, Split } from "./port_entries.js";
+import { createInheritance } from "./port_state.js";
 import {
   computeShardId,
   type DecodedRecord,
@@ -24,16 +27,26 @@ import {
 } from "./record.js";
 import { checkGenesisKeys, Registry } from "./registry.js";
 import { isValidKey } from "./signature.js";
-import { createGrant, encodeGrantState, encodeState, getGrantPath, type Grant, type State } from "./state.js";
+import {
+  createGrant,
+  encodeGrantState,
+  encodeState,
+  getGrantPath,
+  type Grant,
+  isLive,
+  pruneGrants,
+  type State,
+} from "./state.js";
 
 const MAX_GRANT_COUNT = 1 << 20;
 const MAX_ROTATION_COUNT = 4096;
+const MAX_SPLIT_COUNT = 1 << 16;
 
 /** A record with its verdict. */
 export interface JudgedRecord extends HashedRecord {
   /** `accepted`, or the reason code of the rejection. */
   verdict: string;
-  /** The subject of the grant that authorized the entry; empty for a checkpoint or a rejected entry. */
+  /** The subject of the grant that authorized the entry; empty for a derived or a rejected entry. */
   subject: string;
   /** That grant's ancestors, from its issuer to the root keys. An issuer chooses the subject, so it proves nothing alone. */
   issuers: { grant: bigint; subject: string }[];
@@ -55,12 +68,13 @@ function checkSequence(grant: Grant, entry: Entry): void {
   ensure(!entry.continues || stream?.session === entry.session, "session_mismatch", "the stream has another session");
 }
 
-const isLive = (grant: Grant, timestamp: bigint) => grant.revokedAt === 0n && !isExpired(grant, timestamp);
-
 /** The state machine that gives each record of a shard its verdict. It checks no head. */
 export class Verifier {
   /** The configuration, if the shard is a registry. */
   registry: Registry | undefined;
+  private readonly inheritanceJudge: InheritanceJudge;
+  /** With `isSparse`, set while only `inherit` entries have followed the genesis of a port with a predecessor. */
+  private sparseImport: GrantImport | undefined;
 
   /** With `isSparse`, the records are a proof's subset of the log, and checks that need the others are skipped. */
   constructor(
@@ -75,7 +89,20 @@ export class Verifier {
         fields.changes,
       ).registry;
     }
+    this.inheritanceJudge = new InheritanceJudge(state, Verifier.applyInheritedAction);
+    for (const { position, data } of state.inheritance?.entries.splice(0) ?? []) {
+      const { fields } = decodeEntry(data);
+      ensure(fields.kind === "inherit", "invalid_state", `an entry of the import has the kind ${fields.kind}`);
+      this.inheritanceJudge.applyEntry(fields, position, data);
+    }
   }
+
+  private static readonly applyInheritedAction = (state: State, record: DecodedRecord): void => {
+    const { fields } = record.entry;
+    const verifier = new Verifier(state, true);
+    ensure(fields.kind === "grant" || fields.kind === "rotate", "invalid_inheritance", `an inherited ${fields.kind}`);
+    verifier.applyFields(record, verifier.authenticateSigner(record), fields);
+  };
 
   /** The last applied position. */
   get position(): bigint {
@@ -107,7 +134,7 @@ export class Verifier {
   }
 
   private listIssuers({ entry, position }: HashedRecord): JudgedRecord["issuers"] {
-    if (!entry || entry.fields.kind === "checkpoint") return [];
+    if (!entry || isDerived(entry.fields.kind)) return [];
     const path = getGrantPath(this.state, entry.fields.kind === "genesis" ? position : entry.grant);
     return path.slice(1).map((issuer) => ({ grant: issuer.position, subject: issuer.subject }));
   }
@@ -117,6 +144,11 @@ export class Verifier {
     const { entry, position, timestamp } = hashed;
     ensure(entry, "malformed_entry", "the entry does not decode");
     ensure(hasValidSignatures(entry, hashed.digest), "invalid_signature", "a signature does not match the digest");
+    ensure(
+      entry.fields.kind !== "inherit" || hasValidInheritedSignatures(entry.fields),
+      "invalid_signature",
+      "the inherited record has an invalid signature",
+    );
     ensure(
       this.isSparse || timestamp >= this.state.highestTimestamp,
       "timestamp_regression",
@@ -129,6 +161,12 @@ export class Verifier {
       this.applyCheckpoint(record, fields);
       return "";
     }
+    if (fields.kind === "inherit") {
+      this.applyInherit(record, fields);
+      return "";
+    }
+    ensure(this.state.inheritance?.openedAt !== 0n, "not_ready", "the port has not inherited its grants");
+    this.sparseImport = undefined;
     const signer = this.authenticateSigner(record);
     if (!this.isSparse) checkSequence(signer, entry);
     this.applyFields(record, signer, fields);
@@ -160,7 +198,26 @@ export class Verifier {
     state.shardName = genesis.shard;
     state.grants.set(0n, createGrant(createRootFields(genesis.roots), 0n, 0n));
     state.grants.set(1n, createGrant(genesis.creator, 1n, 0n));
+    if (genesis.predecessor && this.isSparse) {
+      state.grants.clear();
+      this.sparseImport = new GrantImport(state, genesis.predecessor, Verifier.applyInheritedAction);
+    } else if (genesis.predecessor) {
+      state.inheritance = createInheritance(genesis.predecessor);
+    }
     return genesis.creator.subject;
+  }
+
+  private applyInherit({ position, data }: DecodedRecord, inherit: Inherit): void {
+    if (this.sparseImport && inherit.part === "record") this.sparseImport.applyRecord(inherit.record, position);
+    else this.inheritanceJudge.applyEntry(inherit, position, data);
+  }
+
+  private addSplit({ position }: DecodedRecord, split: Split): void {
+    const { shardName, splits } = this.state;
+    ensure(shardName === getCountry(split.port), "invalid_target", "the shard is not that of the port's country");
+    ensure(!splits.some(({ portId }) => portId.equals(split.portId)), "invalid_target", "the port has a split");
+    ensure(splits.length < MAX_SPLIT_COUNT, "limit_exceeded", `the state has ${MAX_SPLIT_COUNT} splits`);
+    splits.push({ ...split, position });
   }
 
   private applyCheckpoint(record: DecodedRecord, fields: Extract<Fields, { kind: "checkpoint" }>): void {
@@ -169,9 +226,7 @@ export class Verifier {
     const hasSameGrants = fields.grantCount === grantTree.size && fields.grantsRoot.equals(grantTree.root);
     const hasSameState = fields.stateHash.equals(computeHash("CL1S", encodeState(state)));
     ensure(hasSameGrants && hasSameState, "invalid_checkpoint", "the checkpoint differs from the state");
-    for (const grant of state.grants.values()) {
-      if (!isLive(grant, record.timestamp)) state.grants.delete(grant.position);
-    }
+    pruneGrants(state, record.timestamp);
     state.checkpointCount++;
     state.lastCheckpointPosition = record.position;
     state.pendingSince = 0n;
@@ -191,7 +246,7 @@ export class Verifier {
   private applyFields(
     record: DecodedRecord,
     signer: Grant,
-    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" }>,
+    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" | "inherit" }>,
   ) {
     switch (fields.kind) {
       case "events": {
@@ -224,6 +279,11 @@ export class Verifier {
       case "attest":
         checkPermission(signer, "attest");
         ensure(fields.checkpointPosition < record.position, "invalid_target", "the checkpoint is not before the entry");
+        break;
+      case "split":
+        ensure(signer.parent === 0n, "permission_denied", `grant ${signer.position} is not from the root keys`);
+        checkPermission(signer, "configure");
+        if (!this.isSparse) this.addSplit(record, fields);
         break;
       case "configure":
         checkPermission(signer, "configure");

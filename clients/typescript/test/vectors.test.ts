@@ -10,14 +10,18 @@ import { verifyConsistency, verifyInclusion } from "../src/merkle.js";
 import { computeCommitment, computeDigest, computeKeyHash, signEvents } from "../src/record.js";
 import { Replay } from "../src/replay.js";
 import { isValidKey, verifySignature } from "../src/signature.js";
-import { createInitialState, decodeState, encodeState } from "../src/state.js";
+import { createInitialState } from "../src/state.js";
 import { verifyRegistry } from "../src/trust.js";
-
-type Strings<Key extends string> = Record<Key, string>;
-type Numbers<Key extends string> = Record<Key, number>;
-type RecordVector = Numbers<"position" | "timestamp"> &
-  Strings<"entry" | "kind" | "digest" | "chain_hash" | "root" | "subject" | "verdict">;
-type LogVector = Strings<"name" | "shard_id" | "state" | "head"> & { records: RecordVector[] };
+import {
+  checkLog,
+  checkRecord,
+  decodeHex,
+  decodeRecord,
+  type LogVector,
+  type Numbers,
+  type RecordVector,
+  type Strings,
+} from "./log_vectors.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../testdata/vectors.json", import.meta.url), "utf8")) as {
   signatures: (Strings<"description" | "public_key" | "message" | "signature"> &
@@ -36,12 +40,6 @@ const vectors = JSON.parse(readFileSync(new URL("../../../../testdata/vectors.js
   fork: Strings<"first_head">;
 };
 
-const decodeHex = (text: string) => Buffer.from(text, "hex");
-const decodeRecord = ({ position, timestamp, entry }: RecordVector) => ({
-  position: BigInt(position),
-  timestamp: BigInt(timestamp),
-  data: decodeHex(entry),
-});
 const [registryLog, shardLog] = vectors.logs;
 const trust = new Map([["nl", decodeHex(registryLog.shard_id)]]);
 const registry = verifyRegistry(trust, "nl", {
@@ -50,21 +48,6 @@ const registry = verifyRegistry(trust, "nl", {
 });
 const getRecord = (position: number) => shardLog.records[position - 1] ?? assert.fail(`no position ${position}`);
 const getTree = (size: number) => ({ size: BigInt(size), root: decodeHex(getRecord(size).root) });
-
-function checkRecord(replay: Replay, expected: RecordVector): void {
-  const [record] = replay.hashRecords([decodeRecord(expected)]).map((hashed) => replay.applyRecord(hashed));
-  assert.ok(record);
-  const actual = {
-    ...expected,
-    kind: record.entry?.fields.kind ?? "malformed",
-    digest: record.digest.toString("hex"),
-    chain_hash: record.chainHash.toString("hex"),
-    root: replay.state.frontier.root.toString("hex"),
-    subject: record.subject,
-    verdict: record.verdict,
-  };
-  assert.deepEqual(actual, expected);
-}
 
 test("the tests cover every member of the vectors", () => {
   const members =
@@ -100,14 +83,7 @@ test("signing reproduces every hash and the entry", () => {
 
 for (const log of vectors.logs) {
   test(`${log.name} has the expected hashes, verdicts and state, from any decoded state`, () => {
-    const continuous = new Replay(createInitialState(decodeHex(log.shard_id)));
-    continuous.expectHead(verifyHead(log.head, registry.getShard(log.name)));
-    for (const record of log.records) {
-      if (record.position > 1) checkRecord(new Replay(decodeState(encodeState(continuous.state))), record);
-      checkRecord(continuous, record);
-    }
-    continuous.checkComplete();
-    assert.equal(encodeState(continuous.state).toString("hex"), log.state);
+    checkLog(log, registry);
   });
 }
 

@@ -165,6 +165,14 @@ func (c *Cluster) CreateShard(name entry.ShardName) *logtest.Log {
 	return c.logs[name]
 }
 
+// ServeLog makes the nodes serve log, a registered shard of c.Country, and returns it.
+func (c *Cluster) ServeLog(log *logtest.Log) *logtest.Log {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.logs[log.Name] = log
+	return log
+}
+
 // SetLeader makes leader, which may be nil, the leader of every shard in a new term.
 func (c *Cluster) SetLeader(leader *Node) {
 	c.mutex.Lock()

@@ -246,6 +246,11 @@ func (s *ClusterSource) ProveConsistency(ctx context.Context, oldSize, newSize u
 	})
 }
 
+// GetRegistry implements Source.
+func (s *ClusterSource) GetRegistry(ctx context.Context) (*verifier.Registry, error) {
+	return s.Client.GetRegistry(ctx, s.Shard.GetCountry())
+}
+
 // GetRegistryLog implements OnlineSource.
 func (s *ClusterSource) GetRegistryLog(ctx context.Context) (verifier.RegistryLog, error) {
 	return s.Client.GetRegistryLog(ctx, s.Shard.GetCountry())

@@ -154,7 +154,7 @@ func (w *exportWriter) copyMissingStates(ctx context.Context, source Source, rep
 
 // auditFiles audits the directory up to head, as if it had that manifest.
 func (w *exportWriter) auditFiles(ctx context.Context, source Source, head proof.Head, options Options) (*Report, error) {
-	return Run(ctx, &ExportSource{layout: w.layout, manifest: manifest{Head: head}, verifyHead: source.VerifyHead}, options)
+	return Run(ctx, &ExportSource{layout: w.layout, manifest: manifest{Head: head}, verifyHead: source.VerifyHead, getRegistry: source.GetRegistry}, options)
 }
 
 // checkFiles fails unless auditFiles passes. The log has verified, so a failure is the directory's and has no integrity code.

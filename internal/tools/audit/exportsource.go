@@ -23,8 +23,9 @@ var pageFiles = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // ExportSource is the Source for an export directory.
 type ExportSource struct {
 	layout
-	manifest   manifest
-	verifyHead func(context.Context, proof.Head) error
+	manifest    manifest
+	verifyHead  func(context.Context, proof.Head) error
+	getRegistry func(context.Context) (*verifier.Registry, error)
 	// buckets caches directory listings, so that the whole audit sees one set of files.
 	buckets sync.Map
 }
@@ -44,6 +45,7 @@ func OpenExport(directory string, trust verifier.Trust) (*ExportSource, error) {
 	if err != nil {
 		return nil, err
 	}
+	source.getRegistry = func(context.Context) (*verifier.Registry, error) { return registry, nil }
 	source.verifyHead = func(_ context.Context, head proof.Head) error {
 		return registry.VerifyHead(source.manifest.Shard, head)
 	}
@@ -83,6 +85,11 @@ func (s *ExportSource) SelectRange(checkpoint, minPosition uint64) (uint64, erro
 
 // GetHead implements Source.
 func (s *ExportSource) GetHead(context.Context) (proof.Head, error) { return s.manifest.Head, nil }
+
+// GetRegistry implements Source.
+func (s *ExportSource) GetRegistry(ctx context.Context) (*verifier.Registry, error) {
+	return s.getRegistry(ctx)
+}
 
 // VerifyHead implements Source.
 func (s *ExportSource) VerifyHead(ctx context.Context, head proof.Head) error {

@@ -21,28 +21,44 @@ const maxHistoryEntries = 50_000
 var errErasedAfterHead = errors.New("an event was erased after the head")
 
 // BuildHistoryProof returns the file that proves all events of keys up to the newest head, after
-// verifying it against source.Trust. With omitContent the file has no event key or payload.
+// verifying it against source.Trust. With omitContent the file has no event key or payload. A port's file
+// also covers its predecessor, unless source.Trust.AllowPortOnly is set.
 func BuildHistoryProof(ctx context.Context, source *ClusterSource, keys [][]byte, omitContent bool) (*verifier.HistoryFile, *verifier.HistoryResult, error) {
 	isInvalid := func(key []byte) bool { return len(key) == 0 || len(key) > entry.MaxKeyBytes }
 	if len(keys) == 0 || len(keys) > verifier.MaxHistoryKeys || slices.ContainsFunc(keys, isInvalid) {
 		return nil, nil, entry.Errorf(entry.CodeInvalidArgument, "a history proof needs 1 to %d keys of 1 to %d bytes each", verifier.MaxHistoryKeys, entry.MaxKeyBytes)
 	}
-	shardID, err := source.Client.GetShardID(ctx, source.Shard)
+	builder, err := buildShardHistory(ctx, source, keys, omitContent)
+	if err == nil && !source.Trust.AllowPortOnly {
+		err = builder.addPredecessor(ctx, keys, omitContent)
+	}
+	if err == nil {
+		err = builder.addHeader(ctx)
+	}
 	if err != nil {
 		return nil, nil, err
+	}
+	result, err := builder.file.Verify(source.Trust)
+	if err != nil {
+		return nil, nil, err
+	}
+	return builder.file, result, nil
+}
+
+// buildShardHistory returns a builder whose file has all but its header and predecessor.
+func buildShardHistory(ctx context.Context, source *ClusterSource, keys [][]byte, omitContent bool) (*historyBuilder, error) {
+	shardID, err := source.Client.GetShardID(ctx, source.Shard)
+	if err != nil {
+		return nil, err
 	}
 	for {
 		head, err := source.GetHead(ctx)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		builder := historyBuilder{source: source, shardID: shardID, file: &verifier.HistoryFile{Head: head}}
-		result, err := builder.buildFile(ctx, keys, omitContent)
-		if err == nil {
-			return builder.file, result, nil
-		}
-		if !errors.Is(err, errErasedAfterHead) {
-			return nil, nil, err
+		builder := &historyBuilder{source: source, shardID: shardID, file: &verifier.HistoryFile{Head: head}}
+		if err := builder.addHistory(ctx, keys, omitContent); !errors.Is(err, errErasedAfterHead) {
+			return builder, err
 		}
 	}
 }
@@ -54,31 +70,36 @@ type historyBuilder struct {
 	file    *verifier.HistoryFile
 }
 
-func (b *historyBuilder) buildFile(ctx context.Context, keys [][]byte, omitContent bool) (*verifier.HistoryResult, error) {
+func (b *historyBuilder) addHistory(ctx context.Context, keys [][]byte, omitContent bool) error {
 	if err := b.addKeys(ctx, keys, omitContent); err != nil {
-		return nil, err
+		return err
 	}
 	if err := b.addRecords(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	grants, err := b.addGrants(ctx)
-	if err != nil {
-		return nil, err
+	if err != nil || len(b.file.Records) == 0 {
+		return err
 	}
+	if err := b.addInheritedRotations(ctx, grants); err != nil {
+		return err
+	}
+	return b.addRotations(ctx, grants)
+}
+
+// addHeader comes last, so that its registry has the replica sets that signed every head.
+func (b *historyBuilder) addHeader(ctx context.Context) error {
 	registryLog, err := b.source.GetRegistryLog(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	b.file.FileHeader = verifier.NewFileHeader(verifier.FormatHistory, b.source.Shard, registryLog)
-	if err := trimSignatures(&b.file.FileHeader, &b.file.Head, b.source.Trust); err != nil {
-		return nil, err
-	}
-	if len(b.file.Records) > 0 {
-		if err := b.addRotations(ctx, grants); err != nil {
-			return nil, err
+	if b.file.Predecessor != nil {
+		if err := trimSignatures(&b.file.ListParts()[0].FileHeader, &b.file.Predecessor.Head, b.source.Trust); err != nil {
+			return err
 		}
 	}
-	return b.file.Verify(b.source.Trust)
+	return trimSignatures(&b.file.FileHeader, &b.file.Head, b.source.Trust)
 }
 
 func (b *historyBuilder) addKeys(ctx context.Context, keys [][]byte, omitContent bool) error {
@@ -167,8 +188,8 @@ func (b *historyBuilder) addGrants(ctx context.Context) (map[uint64]bool, error)
 			if err != nil {
 				return nil, entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: %v", record.Position, err)
 			}
-			if !grants[decoded.Grant] {
-				grants[decoded.Grant], missing = true, append(missing, decoded.Grant)
+			if signer := decoded.GetAuthorityEntry().Grant; !grants[signer] {
+				grants[signer], missing = true, append(missing, signer)
 			}
 		}
 		if len(missing) == 0 {

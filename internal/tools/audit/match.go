@@ -31,7 +31,7 @@ func (a *auditor) checkIsGrant(ctx context.Context, position uint64) error {
 		if err != nil {
 			return err
 		}
-		if decoded, err := entry.Decode(record.Data); err == nil && decoded.Kind == entry.KindGrant {
+		if decoded, err := entry.Decode(record.Data); err == nil && decoded.GetCreatedGrant() != nil {
 			return nil
 		}
 	} else if err := checkEndIsConfirmed(a.source, position); err != nil {

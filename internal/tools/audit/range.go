@@ -137,6 +137,8 @@ type rangeJudge struct {
 	// heads in it that are still to be compared.
 	page      Page
 	pageHeads []proof.Head
+	// registry is nil until a page has an inherit entry.
+	registry *verifier.Registry
 }
 
 // diagnosePage is a batch.Checks.Diagnose. It verifies the page's head, and locates a mismatch.
@@ -160,7 +162,11 @@ func (t *rangeJudge) diagnosePage(ctx context.Context, candidate *batch.Candidat
 		return entry.Errorf(entry.CodeInvalidState, "a verifier state is stored for position %d, which is not a checkpoint", t.first)
 	}
 	t.page, t.pageHeads = page, t.listHeads(page.FirstPosition, anchor.Position)
-	return nil
+	var err error
+	if t.registry == nil && slices.ContainsFunc(records, func(record batch.Record) bool { return record.Entry.Kind == entry.KindInherit }) {
+		t.registry, err = t.source.GetRegistry(ctx)
+	}
+	return err
 }
 
 // isInHead reports whether path proves that the verified records, followed by chainHashes, are a prefix of head.
@@ -214,6 +220,11 @@ func (t *rangeJudge) Apply(prepared *verifier.Prepared, timestamp int64) verifie
 	isMatch := t.matcher.isMatch(&prepared.Entry, t.state)
 	verdict := t.state.Apply(prepared, timestamp)
 	t.countEntry(&prepared.Entry, verdict)
+	if inherit := prepared.Entry.Inherit; inherit != nil && inherit.Start != nil && verdict.Err == nil {
+		if err := verifier.VerifyInheritedHead(t.registry, inherit.Start); err != nil {
+			t.findings.addFailure(newFailure(verdict.Position, err))
+		}
+	}
 	for ; len(t.pageHeads) > 0 && t.pageHeads[0].Size == verdict.Position; t.pageHeads = t.pageHeads[1:] {
 		if t.pageHeads[0].Root != t.state.ComputeRoot() {
 			t.findings.addFailure(newForkFailure(t.pageHeads[0]))

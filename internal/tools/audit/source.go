@@ -21,6 +21,8 @@ type Source interface {
 	GetHead(ctx context.Context) (proof.Head, error)
 	// VerifyHead checks the origin and the signatures of head against the registry.
 	VerifyHead(ctx context.Context, head proof.Head) error
+	// GetRegistry returns the verified registry of the shard's country.
+	GetRegistry(ctx context.Context) (*verifier.Registry, error)
 	// ReadPage calls accept with a page that should start at from and end at or before to. If
 	// accept fails, the source may call it again with another copy.
 	ReadPage(ctx context.Context, from, to uint64, accept func(Page) error) error

@@ -93,6 +93,11 @@ func (s *Source) ProveConsistency(_ context.Context, oldSize, newSize uint64) ([
 	return s.log.ProveConsistency(oldSize, newSize), nil
 }
 
+// GetRegistry implements audit.Source.
+func (s *Source) GetRegistry(context.Context) (*verifier.Registry, error) {
+	return s.log.Country.GetRegistry(), nil
+}
+
 // GetRegistryLog implements audit.OnlineSource.
 func (s *Source) GetRegistryLog(context.Context) (verifier.RegistryLog, error) {
 	return s.log.Country.GetRegistryLog(), nil

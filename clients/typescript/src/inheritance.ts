@@ -1,0 +1,198 @@
+import { isUtf8 } from "node:buffer";
+import { createRootFields } from "./authority.js";
+import type { Fields } from "./entry.js";
+import { catchError, ChainlogError, ensure } from "./errors.js";
+import { formatOrigin, type Head, listSignerSets, parseHead } from "./head.js";
+import { Frontier, verifyInclusion } from "./merkle.js";
+import { getCountry } from "./names.js";
+import type { IncludedRecord, Inherit, InheritedRecord } from "./port_entries.js";
+import { computeDigest, computeShardId, type DecodedRecord, hashRecord, hasValidSignatures } from "./record.js";
+import { checkGenesisKeys, type Registry } from "./registry.js";
+import { createGrant, createInitialState, encodeGrantState, pruneGrants, type State } from "./state.js";
+
+type Start = Extract<Inherit, { part: "start" }>;
+
+/** Judges a grant or a rotation against `state` without its signatures and sequence number, and applies it. */
+export type ApplyAction = (state: State, record: DecodedRecord) => void;
+
+function ensureValid(condition: unknown, detail: string): asserts condition {
+  ensure(condition, "invalid_inheritance", detail);
+}
+
+/** Reports whether the record in an `inherit` entry, if it has one, is validly signed. */
+export function hasValidInheritedSignatures(inherit: Inherit): boolean {
+  if (inherit.part !== "record") return true;
+  const { entry, shardId } = inherit.record;
+  return hasValidSignatures(entry, computeDigest(shardId, entry));
+}
+
+/** Throws `invalid_head` unless a majority of any replica set of the country's shard signed the head of `start`. */
+export function verifyInheritedHead(registry: Registry, start: Start, position: bigint): void {
+  const shard = registry.getShard(getCountry(registry.name));
+  const replicaSets = shard.replicaSets.map(({ nodes }) => ({ nodes, start: 1n, end: undefined }));
+  const signerSets = listSignerSets(parseHead(start.head.toString()), { ...shard, replicaSets });
+  ensure(signerSets.length > 0, "invalid_head", `no majority of ${shard.name} signed the inherited head`, position);
+}
+
+/** Rebuilds a predecessor's grants in `state`, at the port's positions, from their signed records. */
+export class GrantImport {
+  private lastPosition = 0n;
+  private readonly portPositions = new Map([[0n, 0n]]);
+  private readonly origins = new Map<bigint, { position: bigint; revokedAt: bigint }>();
+
+  constructor(
+    readonly state: State,
+    private readonly predecessor: Buffer,
+    private readonly applyAction: ApplyAction,
+  ) {}
+
+  /** Applies `record` at the port's `position`. Every check precedes the first change. */
+  applyRecord(record: InheritedRecord, position: bigint): void {
+    const { entry, signerGrant, targetGrant, revokedAt } = record;
+    const { fields } = entry;
+    const target = fields.kind === "rotate" ? fields.target : 0n;
+    ensureValid(record.shardId.equals(this.predecessor), "the record is of another shard");
+    ensureValid(record.position > this.lastPosition, "the record is out of order");
+    ensureValid(
+      this.portPositions.get(entry.grant) === signerGrant && this.portPositions.get(target) === targetGrant,
+      "signer_grant or target_grant differs from the record's",
+    );
+    ensureValid(fields.kind !== "rotate" || revokedAt === 0n, "a rotation has a nonzero revoked_at");
+    if (fields.kind === "genesis") {
+      ensureValid(
+        record.position === 1n && computeShardId(record.data).equals(this.predecessor),
+        "the genesis is not the predecessor's",
+      );
+      checkGenesisKeys(entry, fields);
+      this.state.grants.set(0n, { ...createGrant(createRootFields(fields.roots), 0n, 0n), rotations: [position] });
+      this.state.grants.set(position, createGrant(fields.creator, position, 0n));
+    } else {
+      const translated = {
+        ...entry,
+        grant: signerGrant,
+        fields: fields.kind === "rotate" ? { ...fields, target: targetGrant } : fields,
+      };
+      const hashed = hashRecord(this.predecessor, this.predecessor, { ...record, position });
+      this.applyAction(this.state, { ...hashed, entry: translated });
+    }
+    this.lastPosition = record.position;
+    this.portPositions.set(record.position, position);
+    this.origins.set(position, { position: record.position, revokedAt });
+  }
+
+  /** Applies a part of the predecessor's authority that its grants and rotations do not define. */
+  applyFact(fact: Buffer): void {
+    ensureValid(false, `unknown fact type ${fact.readUInt8()}`);
+  }
+
+  /** Returns the tree of the grants so far, at the predecessor's positions. */
+  buildOriginalTree(): Frontier {
+    const getOriginalPosition = (position: bigint) => this.origins.get(position)?.position ?? 0n;
+    const leaves = [...this.state.grants.values()].map((grant) => {
+      const rotations = grant.rotations.slice(grant.position === 0n ? 1 : 0).map(getOriginalPosition);
+      return encodeGrantState({
+        ...grant,
+        ...this.origins.get(grant.position),
+        parent: getOriginalPosition(grant.parent),
+        rotations,
+      });
+    });
+    return new Frontier().appendLeaves(leaves);
+  }
+
+  /** Gives `port` the authority that the predecessor kept after its checkpoint at `timestamp`. */
+  replaceAuthority(port: State, timestamp: bigint): void {
+    for (const grant of this.state.grants.values()) grant.revokedAt = this.origins.get(grant.position)?.revokedAt ?? 0n;
+    pruneGrants(this.state, timestamp);
+    port.grants = this.state.grants;
+  }
+}
+
+function verifyIncludedRecord(shardId: Buffer, head: Head, record: IncludedRecord): Fields {
+  ensureValid(record.position >= 1n && record.position <= head.size, `position ${record.position} is not in the head`);
+  const { entry, digest, chainHash } = hashRecord(shardId, record.previousChainHash, record);
+  ensureValid(
+    verifyInclusion(chainHash, record.position - 1n, head, record.inclusionPath),
+    `position ${record.position} is not in the head`,
+  );
+  ensureValid(entry && hasValidSignatures(entry, digest), `the entry at position ${record.position} is not valid`);
+  return entry.fields;
+}
+
+/** Judges the `inherit` entries of the port whose state is `state`. */
+export class InheritanceJudge {
+  private partial:
+    { grants: GrantImport; checkpoint: Extract<Fields, { kind: "checkpoint" }>; timestamp: bigint } | undefined;
+
+  constructor(
+    private readonly state: State,
+    private readonly applyAction: ApplyAction,
+  ) {}
+
+  /** Applies the entry `data` at `position`, whose fields are `inherit`, or throws `invalid_inheritance`. */
+  applyEntry(inherit: Inherit, position: bigint, data: Buffer): void {
+    const result = catchError(() => this.applyPart(inherit, position));
+    if (result instanceof ChainlogError) ensureValid(false, result.detail);
+    if (result.openedAt === 0n) result.entries.push({ position, data });
+  }
+
+  private applyPart(inherit: Inherit, position: bigint) {
+    const { inheritance } = this.state;
+    ensureValid(inheritance?.openedAt === 0n, "the shard is not a pending port");
+    const partial = this.partial?.checkpoint.stateHash.equals(inherit.stateHash) ? this.partial : undefined;
+    if (inherit.part === "start") {
+      ensureValid(!partial, "the import has already started");
+      const { predecessor } = inheritance;
+      const checkpoint = this.verifyStart(inherit, predecessor);
+      const grants = new GrantImport(createInitialState(predecessor), predecessor, this.applyAction);
+      this.partial = { grants, checkpoint, timestamp: inherit.checkpoint.timestamp };
+      inheritance.splitPosition = inherit.split.position;
+      inheritance.checkpointPosition = inherit.checkpoint.position;
+      inheritance.entries = [];
+      return inheritance;
+    }
+    ensureValid(
+      partial && inherit.index === BigInt(inheritance.entries.length),
+      "the entry does not continue the import",
+    );
+    if (inherit.part === "record") {
+      partial.grants.applyRecord(inherit.record, position);
+    } else if (inherit.part === "fact") {
+      partial.grants.applyFact(inherit.fact);
+    } else {
+      const { size, root } = partial.grants.buildOriginalTree();
+      ensureValid(inherit.splitPosition === inheritance.splitPosition, "the end has another split position");
+      ensureValid(
+        size > 0n && size === partial.checkpoint.grantCount && root.equals(partial.checkpoint.grantsRoot),
+        "the grants differ from the checkpoint's",
+      );
+      partial.grants.replaceAuthority(this.state, partial.timestamp);
+      this.partial = undefined;
+      inheritance.openedAt = position;
+      inheritance.entries = [];
+    }
+    return inheritance;
+  }
+
+  private verifyStart(start: Start, predecessor: Buffer) {
+    const { shardName, shardId } = this.state;
+    ensureValid(isUtf8(start.head), "the head is not UTF-8");
+    const head = parseHead(start.head.toString());
+    ensureValid(
+      head.origin === formatOrigin({ name: getCountry(shardName), id: predecessor }),
+      "the head is not the predecessor's",
+    );
+    const split = verifyIncludedRecord(predecessor, head, start.split);
+    ensureValid(
+      split.kind === "split" && split.port === shardName && split.portId.equals(shardId),
+      "the split is not the port's",
+    );
+    const checkpoint = verifyIncludedRecord(predecessor, head, start.checkpoint);
+    ensureValid(
+      checkpoint.kind === "checkpoint" && checkpoint.stateHash.equals(start.stateHash),
+      "the checkpoint has another state hash",
+    );
+    ensureValid(start.checkpoint.position > start.split.position, "the checkpoint precedes the split");
+    return checkpoint;
+  }
+}
