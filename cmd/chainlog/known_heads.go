@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -83,11 +84,15 @@ func (app *application) checkHeadOrigins(ctx context.Context, pattern string, he
 			if shard.GetCountry() != country {
 				continue
 			}
+			// A recovery would continue the registry from one of the copies that lack the shard.
+			lostErr := entry.Errorf(entry.CodeTruncated, "a kept head shows %d entries of shard %s, but no reachable copy of the registry has such a shard: it was lost; %s", head.Size, shard, advice)
+			if isRecovery && operator.IsShardUnknownToAllNodes(ctx, logClient, shard) {
+				return lostErr
+			}
 			if err := entry.AsError(logClient.CheckHeadOrigin(ctx, head)); err != nil && err.Code == entry.CodeTruncated {
 				return entry.Errorf(err.Code, "%s; %s", err.Message, advice)
 			} else if err != nil && err.Code == entry.CodeNoQuorum && isRecovery {
-				// A recovery would continue the registry from one of the copies that lack the shard.
-				return entry.Errorf(entry.CodeTruncated, "a kept head shows %d entries of shard %s, but no reachable copy of the registry has such a shard: it was lost; %s", head.Size, shard, advice)
+				return lostErr
 			} else if err != nil {
 				return err
 			}

@@ -58,7 +58,7 @@ func checkRecoveryThatLosesAnErasure(t *testing.T, appendEvents func(*testing.T,
 		remedy = regexp.MustCompile("`chainlog (erase [^`]+)`").FindStringSubmatch(cluster.Run("", "status", shard).Stdout)
 		return remedy != nil
 	})
-	cluster.MustRun("", strings.Fields(remedy[1])...)
+	cluster.RunBeforeTimeout("", strings.Fields(remedy[1])...).RequireExitCode(t, 0)
 	cluster.MustRun("", "status", shard, "--wait")
 	cluster.MustRun("", "compact", shard)
 	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")

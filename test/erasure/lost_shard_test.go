@@ -94,7 +94,7 @@ func TestShardCreatedAfterTheBackupIsReportedAsLost(t *testing.T) {
 	requireLossIsReported := func(commands ...[]string) {
 		t.Helper()
 		for _, command := range commands {
-			if result := cluster.Run("", append(command, "--head", lostHead)...); result.ExitCode != 5 || !strings.Contains(result.Stderr, "nl/vli") {
+			if result := cluster.RunBeforeTimeout("", append(command, "--head", lostHead)...); result.ExitCode != 5 || !strings.Contains(result.Stderr, "nl/vli") {
 				t.Errorf("with the head of the lost shard, %v gave %s", command, result)
 			}
 		}

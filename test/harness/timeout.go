@@ -31,3 +31,14 @@ func (c *Cluster) RequireFailureAtTimeout(timeout time.Duration, expected Failur
 func NewRefusal(code entry.Code) Failure {
 	return Failure{ExitCode: 3, Texts: []string{fmt.Sprintf(`"code":%q`, code)}}
 }
+
+// RunBeforeTimeout is Run for a command that has its answer at once. It fails the test if the command waits out Timeout.
+func (c *Cluster) RunBeforeTimeout(stdin string, arguments ...string) Result {
+	c.t.Helper()
+	startTime := time.Now()
+	result := c.Run(stdin, arguments...)
+	if elapsed := time.Since(startTime); elapsed >= Timeout {
+		c.t.Errorf("the command took %s, expected an answer before its timeout: %s", elapsed, result)
+	}
+	return result
+}

@@ -227,6 +227,9 @@ func (s *ServedShard) newAnchoredPage(head *signedHead, last uint64) (*api.Page,
 
 // convertError reports a storage failure to the replica, and tells the caller to use another one.
 func (s *ServedShard) convertError(err error) error {
+	if storage.IsUncoveredStub(err) {
+		return entry.Errorf(entry.CodeRangeUnavailable, "this replica cannot serve an old record of shard %s: %v", s.name, err)
+	}
 	if errors.Is(err, storage.ErrObjectStore) {
 		return entry.Errorf(entry.CodeUnavailable, "this replica cannot read the old records of shard %s: %v", s.name, err)
 	}

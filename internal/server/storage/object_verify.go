@@ -25,6 +25,13 @@ func (e *uncoveredStubError) Error() string {
 
 func (*uncoveredStubError) Unwrap() error { return sealed.ErrInvalid }
 
+// IsUncoveredStub reports whether a read failed because the object store holds a stub for which the log has no
+// tombstone. Repeating the read fails likewise until the log has one.
+func IsUncoveredStub(err error) bool {
+	_, isStub := errors.AsType[*uncoveredStubError](err)
+	return isStub
+}
+
 // findPostings returns the postings of terms, which it reorders, from position from to position to.
 func (l *recordLog) findPostings(table index.Table, terms []index.Term, from, to uint64) (postings []index.Posting, _ error) {
 	slices.SortFunc(terms, index.Term.Compare)
