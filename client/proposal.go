@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
 // Proposal is a list of entries on their way to the root keys. Prepare creates it online, each
@@ -75,20 +74,6 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 		proposed[i] = ProposedEntry{Shard: shard, ShardID: state.shardID, Genesis: definition.Genesis, Entry: rootSession.addHeader(content, rootSession.firstSequence+uint64(i))}
 	}
 	return proposed, nil
-}
-
-// IsSequenceUsed reports whether the shard has an entry with the sequence number of proposed, so that
-// submitting it returns its original receipt or a conflict.
-func (c *Client) IsSequenceUsed(ctx context.Context, proposed ProposedEntry) (bool, error) {
-	state, err := callOneReplica(ctx, c, proposed.Shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
-		return c.callWriterState(ctx, proposed.Shard, newHeldGrantsQuery(c.signer.GetPublicKey()), endpoint.newAppendService().GetWriterState)
-	})
-	if err != nil {
-		return false, err
-	}
-	return proposed.Entry.Grant == entry.RootGrant && slices.ContainsFunc(state.rootStreams, func(stream *api.StreamState) bool {
-		return stream.GetStream() == uint32(proposed.Entry.Stream) && stream.GetNextSequence() > proposed.Entry.Sequence
-	}), nil
 }
 
 // Sign adds signer's signature to every entry.

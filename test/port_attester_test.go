@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -31,9 +30,5 @@ func TestPortGrantsAttestersWithoutAMajorityOfTheCountryShard(t *testing.T) {
 		cluster.GetNode(name).Kill()
 	}
 	cluster.MustRun("", present...)
-	var err error
-	if result := cluster.Run("", append(formatGrant("added"), "--timeout", "15s")...); result.ExitCode != 0 {
-		err = errors.New(result.Stdout)
-	}
-	testutil.ExpectFailure(t, "no majority of shard nl confirmed", err)
+	cluster.MustRun("", formatGrant("added")...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -34,18 +35,14 @@ type snapshotOffer struct {
 }
 
 // listDistinctGrants returns the grants of the attestations that count: those that checkGrant
-// accepts, and of which no two have a common key in links.
-func (o *snapshotOffer) listDistinctGrants(links *attesterLinks, checkGrant func(position uint64) error) (grants []uint64) {
-	isCounted := map[entry.PublicKey]bool{}
+// accepts, and that are independent of each other.
+func (o *snapshotOffer) listDistinctGrants(holders snapshot.GrantHolders, checkGrant func(position uint64) error) (grants []uint64) {
+	var counted []snapshot.Attester
 	for _, record := range o.attestations {
-		grant := record.Entry.Grant
-		keys := append([]entry.PublicKey{record.Entry.Signatures[0].PublicKey}, links.listKeys(grant)...)
-		if slices.Contains(grants, grant) || slices.ContainsFunc(keys, func(key entry.PublicKey) bool { return isCounted[key] }) || checkGrant(grant) != nil {
-			continue
-		}
-		grants = append(grants, grant)
-		for _, key := range keys {
-			isCounted[key] = true
+		signer := snapshot.Attester{Grant: record.Entry.Grant, Key: record.Entry.Signatures[0].PublicKey}
+		isRepeated := slices.ContainsFunc(counted, func(other snapshot.Attester) bool { return !holders.AreIndependent(signer, other) })
+		if !isRepeated && checkGrant(signer.Grant) == nil {
+			counted, grants = append(counted, signer), append(grants, signer.Grant)
 		}
 	}
 	return grants
@@ -108,8 +105,8 @@ type snapshotCatalog struct {
 	// invalidGrants and invalidManifests hold what a start has refused for good, with the reasons.
 	invalidGrants    map[uint64]error
 	invalidManifests map[entry.Hash]error
-	// links covers the attesters that a start has traced.
-	links attesterLinks
+	// holders covers the attesters that a start has traced.
+	holders snapshot.GrantHolders
 }
 
 // searchUpTo adds the attestations between the last search and head.
@@ -117,6 +114,7 @@ func (c *snapshotCatalog) searchUpTo(ctx context.Context, head uint64) error {
 	if c.searchedTo == 0 {
 		c.searchedAfter, c.searchedTo = head, head
 		c.invalidGrants, c.invalidManifests = map[uint64]error{}, map[entry.Hash]error{}
+		c.holders = snapshot.GrantHolders{}
 	}
 	if head > c.searchedTo {
 		if err := c.searchRange(ctx, c.searchedTo, head); err != nil {
@@ -155,14 +153,13 @@ func (c *snapshotCatalog) searchRange(ctx context.Context, after, to uint64) err
 	return nil
 }
 
-// checkOffer fails unless the offer has enough attestations, by distinct keys under
-// distinct grants, that no start has found invalid.
+// checkOffer fails unless the offer has enough independent attestations that no start has found invalid.
 func (c *snapshotCatalog) checkOffer(offer *snapshotOffer, minAttestationCount int) error {
 	if err := c.invalidManifests[offer.ManifestHash]; err != nil {
 		return err
 	}
 	var reasons strings.Builder
-	grants := offer.listDistinctGrants(&c.links, func(grant uint64) error {
+	grants := offer.listDistinctGrants(c.holders, func(grant uint64) error {
 		err := c.invalidGrants[grant]
 		if err != nil {
 			fmt.Fprintf(&reasons, "; one under grant %d does not count: %v", grant, err)
@@ -170,7 +167,7 @@ func (c *snapshotCatalog) checkOffer(offer *snapshotOffer, minAttestationCount i
 		return err
 	})
 	if len(grants) < minAttestationCount {
-		return entry.Errorf(entry.CodeInvalidSnapshot, "it has %d of %d attestations by distinct keys%s", len(grants), minAttestationCount, &reasons)
+		return entry.Errorf(entry.CodeInvalidSnapshot, "it has %d of %d attestations by distinct keys and subjects%s", len(grants), minAttestationCount, &reasons)
 	}
 	return nil
 }
@@ -194,14 +191,16 @@ func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Str
 			positions = state.ListAuthorityPositions(record.Entry.Grant, record.Position)
 		})
 		if verdict == nil {
-			authorityRecords, err := s.source.GetRecords(ctx, positions)
+			getRecords := func(positions []uint64) ([]entry.Record, error) { return s.source.GetRecords(ctx, positions) }
+			authorityRecords, err := getRecords(positions)
 			if err == nil {
-				err = s.catalog.links.addGrant(ctx, s.source, &grant.GrantState)
+				grant.Subject, verdict = traceAttester(s.id, authorityRecords, record.Record)
+				err = s.catalog.holders.AddGrant(&grant.GrantState, getRecords)
 			}
 			if err != nil && !entry.GetCode(err).IsIntegrityFailure() {
 				return err
 			}
-			verdict = cmp.Or(err, traceAttester(s.id, authorityRecords, record.Record))
+			verdict = cmp.Or(err, verdict)
 		}
 		if verdict != nil {
 			s.catalog.invalidGrants[record.Entry.Grant] = verdict
@@ -234,12 +233,13 @@ func checkLeafAttester(grant *entry.GrantState) error {
 	return nil
 }
 
-func traceAttester(shardID entry.Hash, authorityRecords []entry.Record, attestation entry.Record) error {
+// traceAttester returns the subject that the issuer of the attestation's grant signed.
+func traceAttester(shardID entry.Hash, authorityRecords []entry.Record, attestation entry.Record) (subject string, _ error) {
 	grants, err := verifier.TraceAuthority(shardID, authorityRecords, attestation)
 	if err != nil {
-		return fmt.Errorf("its authority does not derive from the genesis: %w", err)
+		return "", fmt.Errorf("its authority does not derive from the genesis: %w", err)
 	}
-	return checkLeafAttester(&grants[0])
+	return grants[0].Subject, checkLeafAttester(&grants[0])
 }
 
 // refuseSnapshot records a defect of the snapshot itself, which no other source can cure.

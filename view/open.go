@@ -114,7 +114,7 @@ func (s *shardView) attachCluster(cluster *viewsource.Cluster) error {
 // It fails if a shard stops, or if the client's key holds no leaf grant with the
 // attest permission in one of the shards.
 //
-// Run it in two processes with distinct keys before other views of a new version.
+// Run it in two processes with distinct keys and subjects before other views of a new version.
 func RunAttester(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) error {
 	options.Attest = true
 	v, err := Open(ctx, c, definition, shards, options)

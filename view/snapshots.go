@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -26,7 +27,7 @@ type Snapshot struct {
 	RowCount     uint64     `json:"row_count"`
 	ChunkCount   int        `json:"chunk_count"`
 	// Attesters are the subjects of the attestations that count: those under live leaf
-	// grants of which no two were ever held by one key.
+	// grants of which no two share a subject or a key that has held them.
 	Attesters []string `json:"attesters"`
 	// Disagreement names the first differing page if another snapshot of the same
 	// view version and checkpoint exists.
@@ -93,11 +94,11 @@ type snapshotLister struct {
 	filter     SnapshotFilter
 	searchedTo uint64
 	offers     offerList
-	links      attesterLinks
+	holders    snapshot.GrantHolders
 }
 
 func newSnapshotLister(c *client.Client, shard entry.ShardName, filter SnapshotFilter) *snapshotLister {
-	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint}
+	return &snapshotLister{source: &viewsource.Cluster{Client: c, Shard: shard}, filter: filter, searchedTo: filter.MinCheckpoint, holders: snapshot.GrantHolders{}}
 }
 
 func (l *snapshotLister) updateOffers(ctx context.Context) (hasChanged bool, err error) {
@@ -169,9 +170,9 @@ func (l *snapshotLister) describeOffers(ctx context.Context) ([]Snapshot, error)
 func (l *snapshotLister) listCountedGrants(ctx context.Context, state *verifier.Verifier, offer *snapshotOffer) ([]uint64, error) {
 	for _, record := range offer.attestations {
 		grant, _ := state.GetGrant(record.Entry.Grant)
-		if err := l.links.addGrant(ctx, l.source, &grant.GrantState); err != nil {
+		if err := l.holders.AddGrant(&grant.GrantState, func(positions []uint64) ([]entry.Record, error) { return l.source.GetRecords(ctx, positions) }); err != nil {
 			return nil, err
 		}
 	}
-	return offer.listDistinctGrants(&l.links, func(grant uint64) error { return checkAttesterGrant(state, grant) }), nil
+	return offer.listDistinctGrants(l.holders, func(grant uint64) error { return checkAttesterGrant(state, grant) }), nil
 }

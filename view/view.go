@@ -54,7 +54,7 @@ type Options struct {
 	// Attest makes the view upload and attest a snapshot at each checkpoint, in
 	// every shard where the client's key holds a leaf grant with the attest permission.
 	Attest bool
-	// MinAttestationCount is the number of matching attestations, by distinct keys,
+	// MinAttestationCount is the number of matching attestations, by distinct keys and subjects,
 	// that a snapshot needs. 0 selects DefaultMinAttestationCount.
 	MinAttestationCount int
 	// MaxReplayLength is the longest shard, in entries, that the view replays when no

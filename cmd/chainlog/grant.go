@@ -15,7 +15,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 )
 
 const (
@@ -189,10 +188,6 @@ func newGrantChange(shards []entry.ShardName, grants []client.GrantRequest, prep
 	return shardChange{
 		shards: shards, preparePath: preparePath,
 		planEntries: func(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entries []entry.Entry, err error) {
-			// Issuing a grant needs no read permission.
-			if err := operator.CheckNewAttesters(ctx, logClient, shard, grants); operator.IgnoreReadRefusal(err) != nil {
-				return nil, err
-			}
 			var issuers []client.HeldGrant
 			if preparePath == "" {
 				issuers, err = logClient.ListAcceptedGrants(ctx, shard, logClient.GetSigner().GetPublicKey())

@@ -117,10 +117,6 @@ func (app *application) copyGrants(ctx context.Context, source grantSource, shar
 	for _, grant := range selection.Unaccepted {
 		app.printNotice("the grant of %q allows no entry in %s: its key has not accepted grant %d of %s; 'chainlog grant' can issue it", grant.Subject, destination, grant.Position, shard)
 	}
-	for _, grant := range selection.RepeatedAttesters {
-		app.printNotice("key %s of %q gets no attest permission in %s, where its holder may attest under another key; rotate that grant, or use 'chainlog grant'",
-			grant.PublicKey, grant.Subject, destination)
-	}
 	issuers, err := app.logClient.ListAcceptedGrants(ctx, destination, app.logClient.GetSigner().GetPublicKey())
 	if err != nil {
 		return nil, 0, err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 )
 
 func newSubmitCommand(app *application) *cobra.Command {
@@ -32,14 +31,6 @@ a shard of their wildcard or port, or a grant of their key.`,
 				return err
 			}
 			var tally resultTally
-			if err := checkProposedAttesters(command.Context(), logClient, proposal.Entries); entry.GetCode(err) == entry.CodeAlreadyExists {
-				return fmt.Errorf("this run sent no entry: %w", err)
-			} else if err != nil {
-				for _, proposed := range proposal.Entries {
-					app.printResultLine(proposed.Shard, client.Result{Outcome: client.Unknown, Err: err}, &tally)
-				}
-				return tally.getError("This run sent no entry, but an earlier one may have. Submit the file again.")
-			}
 			for index, result := range logClient.SubmitProposalFile(command.Context(), arguments[0], proposal) {
 				app.printResultLine(proposal.Entries[index].Shard, result, &tally)
 			}
@@ -55,30 +46,6 @@ a shard of their wildcard or port, or a grant of their key.`,
 			return nil
 		},
 	}
-}
-
-// checkProposedAttesters repeats the check of --prepare for the attesters' grants that an earlier submission has not saved.
-func checkProposedAttesters(ctx context.Context, logClient *client.Client, entries []client.ProposedEntry) error {
-	grantsByShard := map[entry.ShardName][]client.GrantRequest{}
-	for _, proposed := range entries {
-		grant := proposed.Entry.NewGrant
-		if grant == nil || !grant.Permissions.Contains(entry.PermissionAttest) || grant.CanDelegate() {
-			continue
-		}
-		isUsed, err := logClient.IsSequenceUsed(ctx, proposed)
-		if operator.IgnoreReadRefusal(err) != nil {
-			return err
-		}
-		if !isUsed {
-			grantsByShard[proposed.Shard] = append(grantsByShard[proposed.Shard], client.GrantRequest{Grant: *grant})
-		}
-	}
-	for shard, grants := range grantsByShard {
-		if err := operator.CheckNewAttesters(ctx, logClient, shard, grants); operator.IgnoreReadRefusal(err) != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkProposalScope fails if a grant or a shard within scope was added after the proposal was prepared.

@@ -1,14 +1,40 @@
 package snapshot
 
-import "github.com/ridgeway-exchange/chainlog/entry"
+import (
+	"slices"
 
-// HeldKeys maps the position of each rotated grant to every key that has held it. Attestations
-// under grants with a common key count once.
-type HeldKeys map[uint64][]entry.PublicKey
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
 
-// AddGrant reads the keys of grant from the entries that issued and rotated it, unless h has them.
-func (h HeldKeys) AddGrant(grant *entry.GrantState, getRecords func(positions []uint64) ([]entry.Record, error)) error {
-	if len(grant.Rotations) == 0 || len(h[grant.Position]) > len(grant.Rotations) {
+// Attester is the signer of an attest entry.
+type Attester struct {
+	Grant uint64
+	Key   entry.PublicKey
+}
+
+// GrantHolders has the subject of each added grant, by position, and every key that has held it.
+type GrantHolders map[uint64]grantHolder
+
+type grantHolder struct {
+	subject string
+	keys    []entry.PublicKey
+}
+
+// AreIndependent reports whether the attestations of a and b count separately: their grants share neither a
+// subject nor a key that has held them. Of a grant that was not added, only the signing key is known.
+func (h GrantHolders) AreIndependent(a, b Attester) bool {
+	first, second := h[a.Grant], h[b.Grant]
+	hasHeldFirst := func(key entry.PublicKey) bool { return key == a.Key || slices.Contains(first.keys, key) }
+	return a.Grant != b.Grant && (first.subject == "" || first.subject != second.subject) && !hasHeldFirst(b.Key) && !slices.ContainsFunc(second.keys, hasHeldFirst)
+}
+
+// AddGrant adds grant, unless it is zero. If it was rotated, getRecords reads the entries that assigned its keys.
+func (h GrantHolders) AddGrant(grant *entry.GrantState, getRecords func(positions []uint64) ([]entry.Record, error)) error {
+	if grant.Position == 0 || len(h[grant.Position].keys) > len(grant.Rotations) {
+		return nil
+	}
+	// The subject counts even if the keys cannot be read.
+	if h[grant.Position] = (grantHolder{grant.Subject, h[grant.Position].keys}); len(grant.Rotations) == 0 {
 		return nil
 	}
 	records, err := getRecords(append([]uint64{grant.Position}, grant.Rotations...))
@@ -30,6 +56,6 @@ func (h HeldKeys) AddGrant(grant *entry.GrantState, getRecords func(positions []
 			return entry.Errorf(entry.CodeInvalidState, "position %d neither issues nor rotates grant %d", record.Position, grant.Position)
 		}
 	}
-	h[grant.Position] = keys
+	h[grant.Position] = grantHolder{grant.Subject, keys}
 	return nil
 }

@@ -36,11 +36,10 @@ func newSnapshotService(endpoint client.Endpoint) apiconnect.SnapshotServiceClie
 }
 
 // FindRecords implements Source. The result is complete unless no majority can search the range: a view
-// must start then too, and an omitted attestation or checkpoint cannot change its rows. An omitted
-// rotation can hide a link between two attesters.
+// must start then too, and an omitted attestation or checkpoint cannot change its rows.
 func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
 	var records []client.Record
-	for record, err := range c.StreamRecords(ctx, kind, from, to) {
+	for record, err := range c.streamRecords(ctx, kind, from, to) {
 		if err != nil {
 			return nil, err
 		}
@@ -49,8 +48,7 @@ func (c *Cluster) FindRecords(ctx context.Context, kind entry.Kind, from, to uin
 	return records, nil
 }
 
-// StreamRecords implements Source.
-func (c *Cluster) StreamRecords(ctx context.Context, kind entry.Kind, from, to uint64) iter.Seq2[client.Record, error] {
+func (c *Cluster) streamRecords(ctx context.Context, kind entry.Kind, from, to uint64) iter.Seq2[client.Record, error] {
 	return func(yield func(client.Record, error) bool) {
 		query := client.Query{Kind: kind, From: from, To: to, AllowIncomplete: c.lacksMajority.Load()}
 		for record, err := range c.Client.FindRecords(ctx, c.Shard, query) {

@@ -45,8 +45,6 @@ type Source interface {
 	// FindRecords returns the entries of a kind other than events from one position to
 	// another, inclusive. Their signatures are valid; their authority is not checked.
 	FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error)
-	// StreamRecords yields the result of FindRecords without holding it in memory. An error ends the sequence.
-	StreamRecords(ctx context.Context, kind entry.Kind, from, to uint64) iter.Seq2[client.Record, error]
 	// FindPositions returns the ascending positions of the accepted entries of a kind other than events,
 	// from one position to another, inclusive. A majority confirms that none is omitted.
 	FindPositions(ctx context.Context, kind entry.Kind, from, to uint64) ([]uint64, error)

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"errors"
 	"net/netip"
 	"strings"
 	"testing"
@@ -18,18 +17,4 @@ func TestRootKeysGrantAnAttesterFromOutsideTheAllowlist(t *testing.T) {
 		return strings.Contains(f.Run("", "read", "nl").Stdout, string(entry.CodeNetworkNotAllowed))
 	})
 	f.runAsRoot("grant", "nl", "--public-key", f.getKey("attester"), "--subject", "attester", "--allow", "read,attest")
-}
-
-func TestSubmitWithoutReadGivesNoHolderASecondAttester(t *testing.T) {
-	f := startFixture(t)
-	f.issueGrant("admin", "nl", "attester", "read,attest")
-	f.MustRun("", "shard", "create", "nl/ams")
-	proposal := f.signAsRoot("grant", "nl/ams", "--public-key", f.getKey("second"), "--subject", "attester", "--allow", "read,attest")
-	f.runAs("attester", "rotate", "nl", "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
-	f.getSigner("submitter")
-	var err error
-	if result := f.runAs("submitter", "submit", proposal); result.ExitCode != 3 {
-		err = errors.New(result.Stdout)
-	}
-	testutil.ExpectFailure(t, `"outcome":"saved"`, err)
 }

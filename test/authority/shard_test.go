@@ -223,56 +223,6 @@ func TestCopyIgnoresARevocationByAnUnrelatedBroker(t *testing.T) {
 	f.requireGrantCounts("nl/rtm", map[string]int{"inspector": 1, "scanner": 0})
 }
 
-func (f *fixture) requireAttesters(shard entry.ShardName, expected map[string]bool) {
-	f.t.Helper()
-	state := testutil.Must(f.Client.GetVerifier(harness.NewContext(f.t), shard))
-	for name, isAttester := range expected {
-		if key := f.getSigner(name).GetPublicKey(); state.HasPermission(key, entry.PermissionAttest, 0) != isAttester || !state.HasPermission(key, entry.PermissionRead, 0) {
-			f.t.Errorf("expected %s to have the read permission in %s, and attest = %t", name, shard, isAttester)
-		}
-	}
-}
-
-func TestCreatedShardHasOneAttesterForTheKeysOfARotatedGrant(t *testing.T) {
-	f := startFixture(t)
-	f.issueGrant("admin", "nl", "independent", "read,attest", "--subject", "attester")
-	f.issueGrant("admin", "nl", "attester", "read,attest", "--expires", "30d")
-	renewed := f.issueGrant("admin", "nl", "attester", "read,attest", "--expires", "395d")
-	f.runAs("attester", "rotate", "nl", "--grant", fmt.Sprint(renewed), "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
-	for range 2 {
-		f.MustRun("", "shard", "create", "nl/ams")
-		f.requireAttesters("nl/ams", map[string]bool{"independent": true, "attester": true, "second": false})
-	}
-}
-
-func TestCopyAddsNoAttesterForAKeyThatWasRotatedInAnotherShard(t *testing.T) {
-	f := startFixture(t)
-	f.issueGrant("admin", "nl/*", "attester", "read,attest")
-	f.runAs("attester", "rotate", "nl", "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
-	f.MustRun("", "shard", "create", "nl/ams")
-	f.requireAttesters("nl/ams", map[string]bool{"second": true})
-	for _, source := range []string{"nl", "nl/ams"} {
-		f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", source, "--keep-public-keys", f.getKey("attester"))
-		f.requireAttesters("nl/rtm", map[string]bool{"attester": true, "second": false})
-	}
-}
-
-func TestCopyRenewsARotatedAttesterWhoseFormerKeyHasAnExpiredGrant(t *testing.T) {
-	f := startFixture(t)
-	f.issueGrant("admin", "nl/*", "attester", "read,attest", "--expires", "30d")
-	f.issueGrant("admin", "nl/rtm", "attester", "read,attest", "--expires", "10s")
-	harness.WaitUntil(t, "the short grant expires", func() bool {
-		return len(testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl/rtm", f.getSigner("attester").GetPublicKey()))) == 1
-	})
-	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("attester"), "--new-public-key", f.getKey("second"))
-	f.issueGrant("admin", "nl", "second", "read,attest", "--subject", "attester")
-	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl")
-	grants := testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl/rtm", f.getSigner("second").GetPublicKey()))
-	if len(grants) != 2 || !grants[1].Permissions.Contains(entry.PermissionAttest) {
-		t.Errorf("the new key holds %+v, expected the rotated grant and a renewal with attest", grants)
-	}
-}
-
 func TestWildcardGrantNamesAShardThatWasCreatedWhileItRan(t *testing.T) {
 	f, runWhileCountryShardIsDown := startSplitFixture(t)
 	arguments := []string{"grant", "nl/*", "--public-key", f.getKey("scanner"), "--subject", "scanner", "--allow", "append"}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
 // attestationLevel orders snapshots by how many independent attesters they have.
@@ -13,25 +14,9 @@ type attestationLevel int
 const (
 	unattested attestationLevel = iota
 	singlyAttested
-	// fullyAttested is what a starting view requires by default: two grants that no one key has held.
+	// fullyAttested is what a starting view requires by default: two independent attesters.
 	fullyAttested
 )
-
-// attester is the signer of an attest entry. A rotation changes its key, but not its grant.
-type attester struct {
-	key   entry.PublicKey
-	grant uint64
-	// heldKeys is nil unless the grant was rotated.
-	heldKeys []entry.PublicKey
-}
-
-func (a attester) hasHeld(key entry.PublicKey) bool {
-	return a.key == key || slices.Contains(a.heldKeys, key)
-}
-
-func (a attester) isIndependentOf(other attester) bool {
-	return a.grant != other.grant && !a.hasHeld(other.key) && !slices.ContainsFunc(other.heldKeys, a.hasHeld)
-}
 
 // manifestOwner is the party whose limit a snapshot counts against.
 type manifestOwner struct {
@@ -39,12 +24,12 @@ type manifestOwner struct {
 	grant uint64
 }
 
-func (m *storedManifest) getLevel() attestationLevel {
+func (s *shardStore) getLevel(m *storedManifest) attestationLevel {
 	if len(m.attesters) == 0 {
 		return unattested
 	}
 	for index, signer := range m.attesters {
-		if slices.ContainsFunc(m.attesters[:index], signer.isIndependentOf) {
+		if slices.ContainsFunc(m.attesters[:index], func(other snapshot.Attester) bool { return s.holders.AreIndependent(signer, other) }) {
 			return fullyAttested
 		}
 	}
@@ -53,13 +38,13 @@ func (m *storedManifest) getLevel() attestationLevel {
 
 // getOwner returns the uploader's grant for an unattested snapshot, and the attester's for a
 // singly attested one. All fully attested snapshots have one owner.
-func (m *storedManifest) getOwner() manifestOwner {
-	owner := manifestOwner{level: m.getLevel()}
+func (s *shardStore) getOwner(m *storedManifest) manifestOwner {
+	owner := manifestOwner{level: s.getLevel(m)}
 	switch owner.level {
 	case unattested:
 		owner.grant = m.uploaderGrant
 	case singlyAttested:
-		owner.grant = m.attesters[0].grant
+		owner.grant = m.attesters[0].Grant
 	}
 	return owner
 }
@@ -81,8 +66,8 @@ func (s *shardStore) updateAttestations(log *storage.ShardStore) error {
 	return nil
 }
 
-// updateHeldKeys reads the keys of the attesters whose grants were rotated.
-func (s *shardStore) updateHeldKeys(log *storage.ShardStore) {
+// updateHolders reads the subjects and keys of the attesters' grants.
+func (s *shardStore) updateHolders(log *storage.ShardStore) {
 	getRecords := func(positions []uint64) (records []entry.Record, err error) {
 		records = make([]entry.Record, len(positions))
 		for index := 0; index < len(positions) && err == nil; index++ {
@@ -93,12 +78,10 @@ func (s *shardStore) updateHeldKeys(log *storage.ShardStore) {
 	// An unreadable old record must not stop erasure, so an error only ends the reads until the next call.
 	var err error
 	for _, manifest := range s.manifests {
-		for index := range manifest.attesters {
-			signer := &manifest.attesters[index]
+		for _, signer := range manifest.attesters {
 			if err == nil {
-				err = s.heldKeys.AddGrant(new(s.getGrant(signer.grant)), getRecords)
+				err = s.holders.AddGrant(new(s.getGrant(signer.Grant)), getRecords)
 			}
-			signer.heldKeys = s.heldKeys[signer.grant]
 		}
 	}
 }
@@ -106,16 +89,15 @@ func (s *shardStore) updateHeldKeys(log *storage.ShardStore) {
 func (s *shardStore) applyEntry(_ uint64, decoded *entry.Entry) {
 	if decoded.Kind == entry.KindRevoke {
 		for _, manifest := range s.manifests {
-			manifest.attesters = slices.DeleteFunc(manifest.attesters, func(a attester) bool { return a.grant == decoded.Revoke.Grant })
+			manifest.attesters = slices.DeleteFunc(manifest.attesters, func(a snapshot.Attester) bool { return a.Grant == decoded.Revoke.Grant })
 		}
 		return
 	}
-	attest, signer := decoded.Attest, attester{key: decoded.Signatures[0].PublicKey, grant: decoded.Grant}
-	isRepetition := func(other attester) bool { return other.key == signer.key && other.grant == signer.grant }
+	attest, signer := decoded.Attest, snapshot.Attester{Key: decoded.Signatures[0].PublicKey, Grant: decoded.Grant}
 	manifest := s.manifests[attest.ManifestHash]
 	// Views ignore an attestation that misdescribes its manifest.
 	if manifest != nil && !manifest.isStaged && attest.Checkpoint == manifest.Checkpoint && attest.ViewName == manifest.ViewName &&
-		attest.ViewVersion == manifest.ViewVersion && !slices.ContainsFunc(manifest.attesters, isRepetition) {
+		attest.ViewVersion == manifest.ViewVersion && !slices.Contains(manifest.attesters, signer) {
 		manifest.attesters = append(manifest.attesters, signer)
 	}
 }

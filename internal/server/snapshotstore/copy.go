@@ -131,7 +131,7 @@ func (c snapshotCopy) copyManifest(ctx context.Context, hash entry.Hash) error {
 	}
 	// A trial store reads the attestations without touching the disk.
 	trial := shardStore{manifests: map[entry.Hash]*storedManifest{hash: {Manifest: manifest}}}
-	if err := errors.Join(checkManifest(c.name, c.log, manifest), trial.updateAttestations(c.log)); err != nil || trial.manifests[hash].getLevel() == unattested {
+	if err := errors.Join(checkManifest(c.name, c.log, manifest), trial.updateAttestations(c.log)); err != nil || trial.getLevel(trial.manifests[hash]) == unattested {
 		return err
 	}
 	if err := c.checkSpace(len(data), nil); err != nil {
@@ -145,13 +145,13 @@ func (c snapshotCopy) copyManifest(ctx context.Context, hash entry.Hash) error {
 func (s *shardStore) planCopy(log *storage.ShardStore, hash entry.Hash) (manifestOwner, []entry.Hash, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if manifest := s.manifests[hash]; manifest == nil || manifest.getLevel() != unattested && len(s.listMissingChunks(manifest)) == 0 {
+	if manifest := s.manifests[hash]; manifest == nil || s.getLevel(manifest) != unattested && len(s.listMissingChunks(manifest)) == 0 {
 		return manifestOwner{}, nil, nil
 	}
 	err := s.applyRetention(log)
 	manifest := s.manifests[hash]
-	if err != nil || manifest == nil || manifest.getLevel() == unattested {
+	if err != nil || manifest == nil || s.getLevel(manifest) == unattested {
 		return manifestOwner{}, nil, err
 	}
-	return manifest.getOwner(), s.listMissingChunks(manifest), nil
+	return s.getOwner(manifest), s.listMissingChunks(manifest), nil
 }

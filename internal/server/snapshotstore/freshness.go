@@ -52,7 +52,7 @@ func (s *shardStore) listUsableCheckpoints(log *storage.ShardStore) (map[string]
 	checkpoints := map[string]uint64{}
 	for _, manifest := range s.manifests {
 		var checkpoint uint64
-		if manifest.getLevel() == fullyAttested {
+		if s.getLevel(manifest) == fullyAttested {
 			checkpoint = manifest.Checkpoint
 		}
 		if !s.isSuperseded(manifest) {

@@ -22,8 +22,8 @@ const (
 // findBase returns the latest attested snapshot that manifest succeeds, or nil.
 func (s *shardStore) findBase(manifest *storedManifest) (base *storedManifest) {
 	for _, other := range s.manifests {
-		if manifest.isSuccessorOf(other) && other.getLevel() != unattested &&
-			(base == nil || cmp.Or(cmp.Compare(other.Checkpoint, base.Checkpoint), cmp.Compare(other.getLevel(), base.getLevel())) > 0) {
+		if manifest.isSuccessorOf(other) && s.getLevel(other) != unattested &&
+			(base == nil || cmp.Or(cmp.Compare(other.Checkpoint, base.Checkpoint), cmp.Compare(s.getLevel(other), s.getLevel(base))) > 0) {
 			base = other
 		}
 	}

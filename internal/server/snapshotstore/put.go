@@ -90,7 +90,7 @@ func (s *shardStore) writeChunkFile(log *storage.ShardStore, manifest *storedMan
 	if err != nil {
 		return err
 	}
-	s.usage.addFile(manifest.getOwner(), len(data))
+	s.usage.addFile(s.getOwner(manifest), len(data))
 	defer s.unreadableChunks.Delete(chunk.Hash)
 	return fileutil.WriteFile(s.getChunkPath(chunk.Hash), data, 0o600)
 }
@@ -114,6 +114,6 @@ func (s *shardStore) writeComposite(log *storage.ShardStore, manifest *storedMan
 	if err != nil {
 		return err
 	}
-	s.usage.addFile(manifest.getOwner(), len(data))
+	s.usage.addFile(s.getOwner(manifest), len(data))
 	return fileutil.WriteFile(s.getCompositePath(hash), data, 0o600)
 }

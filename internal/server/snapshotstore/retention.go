@@ -66,11 +66,11 @@ func (s *shardStore) applyRetention(log *storage.ShardStore) error {
 	if err := errors.Join(s.loadUnreadableMetadata(), s.updateAttestations(log)); err != nil {
 		return err
 	}
-	s.updateHeldKeys(log)
+	s.updateHolders(log)
 	isKept := map[*storedManifest]bool{}
 	ownerCounts, levelCounts := map[manifestOwner]int{}, map[attestationLevel]int{}
 	for _, manifest := range slices.SortedFunc(maps.Values(s.manifests), compareLatestFirst) {
-		level, owner := manifest.getLevel(), manifest.getOwner()
+		level, owner := s.getLevel(manifest), s.getOwner(manifest)
 		if s.isSuperseded(manifest) || ownerCounts[owner] == limits[level].perOwner || levelCounts[level] == limits[level].perShard {
 			continue
 		}
@@ -88,13 +88,13 @@ func compareLatestFirst(a, b *storedManifest) int {
 // isSuperseded counts only later snapshots that are as well attested as the
 // candidate, so that one attester cannot displace those that views start from.
 func (s *shardStore) isSuperseded(candidate *storedManifest) bool {
-	level := candidate.getLevel()
+	level := s.getLevel(candidate)
 	if level == unattested {
 		return time.Since(candidate.uploadedAt) > unattestedLifetime
 	}
 	laterCheckpoints := map[uint64]struct{}{}
 	for _, other := range s.manifests {
-		if other.isSuccessorOf(candidate) && other.getLevel() >= level {
+		if other.isSuccessorOf(candidate) && s.getLevel(other) >= level {
 			laterCheckpoints[other.Checkpoint] = struct{}{}
 		}
 	}
@@ -113,14 +113,14 @@ func (s *shardStore) evictSpares() error {
 	defer s.mutex.Unlock()
 	manifests := slices.Collect(maps.Values(s.manifests))
 	err := s.removeManifests(func(candidate *storedManifest) bool {
-		owner := candidate.getOwner()
+		owner := s.getOwner(candidate)
 		return slices.ContainsFunc(manifests, func(other *storedManifest) bool {
 			if !other.isSuccessorOf(candidate) {
 				return false
-			} else if other.getLevel() == fullyAttested {
+			} else if s.getLevel(other) == fullyAttested {
 				return len(s.listMissingChunks(other)) == 0
 			}
-			return owner.level != fullyAttested && other.getOwner().grant == owner.grant
+			return owner.level != fullyAttested && s.getOwner(other).grant == owner.grant
 		})
 	})
 	if len(s.manifests) != len(manifests) {

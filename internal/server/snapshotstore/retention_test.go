@@ -175,3 +175,16 @@ func TestOneKeyWithTwoGrantsDisplacesNoFullyAttestedSnapshot(t *testing.T) {
 	f.compact(f.store)
 	f.expectRetention(true, "genuine")
 }
+
+func TestTwoKeysOfOneSubjectDisplaceNoFullyAttestedSnapshot(t *testing.T) {
+	f := newFixture(t)
+	f.upload(f.buildSnapshot("genuine"), f.attesters[:]...)
+	signer := entry.GenerateSigner()
+	grant := entry.Grant{PublicKey: signer.GetPublicKey(), Subject: "first", Permissions: entry.PermissionAttest}
+	renewed := f.Log.NewWriter(f.Log.Admin.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &grant}), signer)
+	for index := range 4 {
+		f.upload(f.buildSnapshot(fmt.Sprint("forged-", index)), f.attesters[0], renewed)
+	}
+	f.compact(f.store)
+	f.expectRetention(true, "genuine")
+}

@@ -33,7 +33,7 @@ type storedManifest struct {
 	// uploaderGrant first uploaded the manifest. It is unknownGrant after a restart.
 	uploaderGrant uint64
 	// attesters holds, in log order, the unrevoked attesters up to shardStore.attestedThrough.
-	attesters []attester
+	attesters []snapshot.Attester
 	demand    demand
 
 	// uploadErasures holds the tombstones after the checkpoint, while chunks arrive.
@@ -67,7 +67,7 @@ type shardStore struct {
 	manifests map[entry.Hash]*storedManifest
 	// attestedThrough is the position up to which attest entries were applied.
 	attestedThrough uint64
-	heldKeys        snapshot.HeldKeys
+	holders         snapshot.GrantHolders
 	// getGrant is Host.GetGrant for this shard.
 	getGrant func(position uint64) entry.GrantState
 	erased   erasurePoint
@@ -81,7 +81,7 @@ type shardStore struct {
 
 // loadShardStore reads a shard's directory, and removes what a crash left unfinished in it.
 func loadShardStore(directory string) (*shardStore, error) {
-	shard := &shardStore{directory: directory, heldKeys: snapshot.HeldKeys{}, manifests: map[entry.Hash]*storedManifest{}, filterChecksums: map[entry.Hash]uint32{}}
+	shard := &shardStore{directory: directory, holders: snapshot.GrantHolders{}, manifests: map[entry.Hash]*storedManifest{}, filterChecksums: map[entry.Hash]uint32{}}
 	// Without a valid point, every tombstone is applied again.
 	shard.erased, _ = readErasurePoint(filepath.Join(directory, erasurePointFileName))
 	if err := shard.loadMetadata(); err != nil {
@@ -186,7 +186,7 @@ func (s *shardStore) putManifest(manifest *snapshot.Manifest, data []byte, uploa
 		}
 		s.manifests[hash] = newStoredManifest(manifest, time.Now())
 		s.manifests[hash].uploaderGrant = uploaderGrant
-		s.usage.addFile(s.manifests[hash].getOwner(), len(data))
+		s.usage.addFile(s.getOwner(s.manifests[hash]), len(data))
 		// Another attester may have attested it before it reached this replica.
 		s.attestedThrough = min(s.attestedThrough, manifest.Checkpoint)
 	}

@@ -61,7 +61,7 @@ func (s *shardStore) measureUsage() {
 	// A chunk counts once for each grant that lists it, unless a fully attested snapshot needs it anyway.
 	ownedFiles := map[manifestOwner]map[entry.Hash]struct{}{}
 	for hash, manifest := range s.manifests {
-		owner := manifest.getOwner()
+		owner := s.getOwner(manifest)
 		if ownedFiles[owner] == nil {
 			ownedFiles[owner] = map[entry.Hash]struct{}{}
 		}

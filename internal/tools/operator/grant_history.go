@@ -12,10 +12,8 @@ import (
 type grantHistory map[uint64]*pastGrant
 
 type pastGrant struct {
-	parent     uint64
-	subject    string
-	isAttester bool
-	expiresAt  int64
+	parent  uint64
+	subject string
 	// signers are those of the entries that issued, rotated and revoked the grant.
 	signers []entrySigner
 	// keys has the first key and that of each rotation.
@@ -35,7 +33,7 @@ func newPastGrant(e *entry.Entry) *pastGrant {
 	if e.Kind == entry.KindGenesis {
 		issued = &e.Genesis.Creator
 	}
-	grant := &pastGrant{parent: e.Grant, subject: issued.Subject, isAttester: isAttester(issued), expiresAt: issued.ExpiresAt, keys: []entry.PublicKey{issued.PublicKey}}
+	grant := &pastGrant{parent: e.Grant, subject: issued.Subject, keys: []entry.PublicKey{issued.PublicKey}}
 	grant.addSigner(e)
 	return grant
 }

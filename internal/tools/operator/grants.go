@@ -48,9 +48,6 @@ type GrantSelection struct {
 	// Unaccepted are the delegated or rotated grants whose key has accepted neither them nor their subject. The
 	// other lists have only their read permission, because the key would accept a copy from the operator.
 	Unaccepted []entry.GrantState
-	// RepeatedAttesters are the grants whose holder may attest in the destination under another key. The other lists
-	// have them without the attest permission.
-	RepeatedAttesters []entry.GrantState
 }
 
 // SelectGrants reads the live grants of source that descend from the client's key. destination is
@@ -107,8 +104,7 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 			*list = append(*list, grant.GrantState)
 		}
 	}
-	err = selection.limitAttesters(ctx, logClient, source, history, state.GetTimestamp())
-	return selection, err
+	return selection, nil
 }
 
 // findWithdrawnGrants returns the positions of those grants of source whose key has lost a grant in destinationHistory.

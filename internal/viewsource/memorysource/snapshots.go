@@ -3,7 +3,6 @@ package memorysource
 import (
 	"bytes"
 	"context"
-	"iter"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -32,17 +31,6 @@ func (s *Source) GetBlob(hash entry.Hash) ([]byte, error) {
 // FindRecords implements viewsource.Source.
 func (s *Source) FindRecords(_ context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
 	return s.findRecords(kind, from, to), nil
-}
-
-// StreamRecords implements viewsource.Source.
-func (s *Source) StreamRecords(_ context.Context, kind entry.Kind, from, to uint64) iter.Seq2[client.Record, error] {
-	return func(yield func(client.Record, error) bool) {
-		for _, record := range s.findRecords(kind, from, to) {
-			if !yield(record, nil) {
-				return
-			}
-		}
-	}
 }
 
 // FindPositions implements viewsource.Source.

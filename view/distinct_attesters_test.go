@@ -1,0 +1,100 @@
+package view
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+)
+
+// addAttester grants the attest permission to the key named keyName.
+func addAttester(log *logtest.Log, subject, keyName string) *logtest.Writer {
+	signer := logtest.NewSigner(keyName)
+	grant := entry.Grant{PublicKey: signer.GetPublicKey(), Subject: subject, Permissions: entry.PermissionAttest}
+	return log.NewWriter(log.Admin.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &grant}), signer)
+}
+
+func TestGrantsOfOneSubjectCountOnceHoweverTheirKeysAreRelated(t *testing.T) {
+	rotateKey := func(log *logtest.Log, oldKeyName, newKeyName string) *logtest.Writer {
+		rotated := addAttester(log, "holder", oldKeyName)
+		rotated.Rotate(rotated, logtest.NewSigner(newKeyName))
+		return rotated
+	}
+	for name, relateKeys := range map[string]func(*logtest.Log){
+		"no rotation":               func(*logtest.Log) {},
+		"rotation of a third grant": func(log *logtest.Log) { rotateKey(log, "first key", "second key") },
+		"rotation in another shard": func(log *logtest.Log) { rotateKey(log.Country.CreateShard("nl"), "first key", "second key") },
+		"pruned rotations from one key": func(log *logtest.Log) {
+			for _, keys := range [][]string{{"origin", "first key"}, {"origin", "intermediate"}, {"intermediate", "second key"}} {
+				log.Admin.Revoke(rotateKey(log, keys[0], keys[1]))
+			}
+			log.AppendCheckpoint()
+			log.AppendCheckpoint()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newRestoreFixture(t)
+			relateKeys(f.Log)
+			f.attestManifest(f.forgeSnapshot(), addAttester(f.Log, "holder", "first key"), addAttester(f.Log, "holder", "second key"))
+			f.openView(f.Source, Options{}).requireState("e1;e2;")
+		})
+	}
+}
+
+func TestGrantsOfTwoSubjectsThatOneKeyHasHeldCountOnce(t *testing.T) {
+	f, _ := newRestoreFixture(t)
+	kept, rotated := addAttester(f.Log, "first subject", "first key"), addAttester(f.Log, "second subject", "first key")
+	rotated.Rotate(rotated, logtest.NewSigner("second key"))
+	f.attestManifest(f.forgeSnapshot(), kept, rotated)
+	f.openView(f.Source, Options{}).requireState("e1;e2;")
+}
+
+func TestLaterRotationsToTwoAttestersDoNotLinkThem(t *testing.T) {
+	f, checkpoint := newRestoreFixture(t)
+	for _, subject := range []string{"attester-1", "attester-2"} {
+		rotated := f.Log.AddWriter("third attester", entry.PermissionAttest)
+		rotated.Rotate(rotated, logtest.NewSigner(subject))
+	}
+	v := f.openView(f.Source, Options{})
+	if v.requireState("e1;e2;"); v.getStatus().RestoredFrom != checkpoint {
+		t.Errorf("RestoredFrom = %d, expected %d", v.getStatus().RestoredFrom, checkpoint)
+	}
+}
+
+// rotationCounter counts the rotations that a view searches for or reads.
+type rotationCounter struct {
+	viewsource.Source
+	rotationPosition uint64
+	count            atomic.Int64
+}
+
+func (s *rotationCounter) FindRecords(ctx context.Context, kind entry.Kind, from, to uint64) ([]client.Record, error) {
+	records, err := s.Source.FindRecords(ctx, kind, from, to)
+	if kind == entry.KindRotate {
+		s.count.Add(int64(len(records)))
+	}
+	return records, err
+}
+
+func (s *rotationCounter) GetRecords(ctx context.Context, positions []uint64) ([]entry.Record, error) {
+	if slices.Contains(positions, s.rotationPosition) {
+		s.count.Add(1)
+	}
+	return s.Source.GetRecords(ctx, positions)
+}
+
+func TestStartReadsNoRotationsOfWriters(t *testing.T) {
+	f, _ := newRestoreFixture(t)
+	writer := f.Log.AddWriter("scanner", entry.PermissionAppend)
+	source := &rotationCounter{Source: f.Source, rotationPosition: writer.Rotate(writer, logtest.NewSigner("rotated scanner"))}
+	f.attestManifest(f.forgeSnapshot(), f.Log.AddWriter("first key", entry.PermissionAttest), f.Log.AddWriter("second key", entry.PermissionAttest))
+	f.openView(source, Options{}).requireState("forged")
+	if count := source.count.Load(); count != 0 {
+		t.Errorf("the start read %d rotations, expected none", count)
+	}
+}
