@@ -82,6 +82,7 @@ func (b *Batch) Recycle() {
 type Consumer struct {
 	client  *Client
 	shard   entry.ShardName
+	shardID entry.Hash
 	options ConsumerOptions
 
 	ctx        context.Context
@@ -125,7 +126,7 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 		queueLength = relayQueueLength
 	}
 	consumer := &Consumer{
-		client: c, shard: shard, options: options, relay: relay,
+		client: c, shard: shard, shardID: route.shardID, options: options, relay: relay,
 		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, queueLength), verifier: state,
 	}
 	if err := consumer.heads.loadHead(ctx, c.cluster, options.HeadFile, route); err != nil {

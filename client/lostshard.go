@@ -49,7 +49,8 @@ func (c *Consumer) detectLostShard(cause error) {
 	ctx, cancel := c.client.withTimeout(c.ctx)
 	defer cancel()
 	own := c.client.cluster.countries[c.shard.GetCountry()]
-	known := own.current.Load().log.Head
+	kept := own.current.Load().findCopyWithShard(c.shard, c.shardID)
+	known := kept.log.Head
 	independent, err := own.newIndependentClient()
 	if err != nil {
 		return
@@ -64,7 +65,7 @@ func (c *Consumer) detectLostShard(cause error) {
 		return
 	}
 	conflict := &ConflictError{Known: known, Observed: observed}
-	expected, _ := own.current.Load().state.GetShard(c.shard)
+	expected, _ := kept.state.GetShard(c.shard)
 	if actual, found := current.state.GetShard(c.shard); observed.Size < known.Size && actual.ID != expected.ID && (found || isConfirmed) {
 		conflict.Err = entry.Errorf(entry.CodeTruncated, "shard %s with ID %s was lost: registry %s was rolled back from size %d to %d", c.shard, expected.ID, own.name, known.Size, observed.Size)
 		c.stopWithEvidence(conflict, rollbackFile{fileHeader{fileVersion}, own.name, known, observed, time.Now().UTC()})

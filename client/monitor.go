@@ -190,6 +190,8 @@ func (c *Consumer) monitorHeads() {
 			compareTime = time.Now()
 			turn++
 			c.compareWithReplicas(route.listReplicas(), turn, !isDelivering)
+		} else {
+			c.detectLostShard(err)
 		}
 	}
 }

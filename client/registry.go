@@ -46,10 +46,13 @@ type country struct {
 type registrySnapshot struct {
 	state         *Registry
 	log           verifier.RegistryLog
+	chainHashes   []entry.Hash
 	verifierState []byte
 	roots         entry.Roots
 	authorities   *x509.CertPool
 	locator       *transport.Locator
+	// abandoned is the last copy that a recovery replaced, or nil.
+	abandoned *registrySnapshot
 }
 
 // route is what the registry says about one shard.
@@ -221,17 +224,15 @@ func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition
 		return err
 	}
 	// Restoring verifies every shard's genesis, so a poll without new entries must end before it.
-	replay, log := verifier.New(c.registryID), verifier.RegistryLog{Head: firstPage.Head}
+	replay, head := verifier.New(c.registryID), firstPage.Head
 	if base != nil {
-		var err error
 		if replay, err = verifier.Restore(base.verifierState); err != nil {
 			return err
 		}
-		log.Records = slices.Clip(base.log.Records)
 	}
-	if expected := proof.FormatOrigin(c.name, c.registryID); log.Head.Origin != expected {
+	if expected := proof.FormatOrigin(c.name, c.registryID); head.Origin != expected {
 		return entry.Errorf(entry.CodeInvalidHead, "%s serves registry %.200q, but the trust file pins %q; it belongs to another or a recreated cluster",
-			endpoint.Node.Address, log.Head.Origin, expected)
+			endpoint.Node.Address, head.Origin, expected)
 	}
 	readPage := func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
 		if from == firstPage.FirstPosition {
@@ -239,23 +240,36 @@ func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition
 		}
 		return transport.NewPageSource(service, c.name)(ctx, from, to, accept)
 	}
-	batches, err := batch.Reader{ShardID: c.registryID, Source: readPage}.ReadRegistry(ctx, replay, log.Head, c.cluster.trustedSets)
+	batches, err := batch.Reader{ShardID: c.registryID, Source: readPage}.ReadRegistry(ctx, replay, head, c.cluster.trustedSets)
+	if base != nil && entry.GetCode(err).IsIntegrityFailure() {
+		return c.replaceFrom(ctx, endpoint, base, head)
+	}
 	if err != nil {
 		return err
 	}
-	for _, verified := range batches {
-		for _, record := range verified.GetRecords() {
-			log.Records = append(log.Records, record.Record)
-		}
+	snapshot := newRegistrySnapshot(base, replay, head)
+	if base != nil {
+		snapshot.log.Records, snapshot.chainHashes, snapshot.abandoned = slices.Clip(base.log.Records), slices.Clip(base.chainHashes), base.abandoned
 	}
-	c.publish(newRegistrySnapshot(base, replay, log), endpoint)
+	snapshot.appendRecords(batches)
+	c.publish(snapshot, endpoint)
 	return nil
 }
 
-func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, log verifier.RegistryLog) *registrySnapshot {
+// appendRecords must precede publish.
+func (s *registrySnapshot) appendRecords(batches []batch.Verified) {
+	for _, verified := range batches {
+		for _, record := range verified.GetRecords() {
+			s.log.Records, s.chainHashes = append(s.log.Records, record.Record), append(s.chainHashes, record.ChainHash)
+		}
+	}
+}
+
+// newRegistrySnapshot returns a snapshot without records.
+func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, head proof.Head) *registrySnapshot {
 	state := replay.GetRegistry()
 	rootGrant, _ := replay.GetGrant(entry.RootGrant)
-	snapshot := &registrySnapshot{state: state, log: log, verifierState: replay.EncodeState(), roots: rootGrant.Roots}
+	snapshot := &registrySnapshot{state: state, log: verifier.RegistryLog{Head: head}, verifierState: replay.EncodeState(), roots: rootGrant.Roots}
 	if base != nil && slices.EqualFunc(base.state.ListCAs(), state.ListCAs(), bytes.Equal) {
 		// Connections are pooled by target, so an unchanged pool keeps them open.
 		snapshot.authorities = base.authorities
@@ -268,7 +282,7 @@ func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, log 
 // publish installs snapshot, which source supplied, unless a concurrent update got further.
 func (c *country) publish(snapshot *registrySnapshot, source Endpoint) {
 	snapshot.locator = c.locator
-	for current := c.current.Load(); !current.reaches(snapshot.log.Head.Size); current = c.current.Load() {
+	for current := c.current.Load(); current.isBefore(snapshot); current = c.current.Load() {
 		if c.current.CompareAndSwap(current, snapshot) && current == nil {
 			go c.keepCurrent(source)
 		}

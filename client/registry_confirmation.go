@@ -58,6 +58,9 @@ func (c *cluster) refreshRegistry(ctx context.Context, code string) (_ *registry
 	if err == nil {
 		_, err = c.getRegistry(ctx, code, head.Size)
 	}
+	if err == nil {
+		err = country.reconcileWithHead(headCtx, head)
+	}
 	// Unreachable replicas of the registry must not block the other shards.
 	if err != nil && !retry.IsRetriable(entry.GetCode(err)) {
 		return nil, false, err

@@ -161,6 +161,9 @@ func (c *country) checkSource(ctx context.Context, source Endpoint) error {
 	if err != nil {
 		return err
 	}
+	if base := c.current.Load(); base.contradictsHead(head) {
+		return c.replaceFrom(ctx, source, base, head)
+	}
 	return c.updateFrom(ctx, source, head.Size)
 }
 
@@ -170,6 +173,10 @@ func (c *country) pollSource(source Endpoint, period time.Duration) error {
 	defer cancel()
 	// The node would answer a deadline with an error, which could arrive before ctx ends.
 	defer time.AfterFunc(period, cancel).Stop()
+	// A long poll misses a recovered history that is no longer than the copy.
+	if err := c.checkSource(ctx, source); err != nil && ctx.Err() == nil {
+		return err
+	}
 	for wait.Sleep(ctx, registryPollInterval) {
 		if err := c.updateFrom(ctx, source, c.current.Load().log.Head.Size+1); err != nil && ctx.Err() == nil {
 			return err

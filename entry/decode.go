@@ -93,6 +93,8 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 		e.Tombstone = &Tombstone{Targets: codec.ReadList(&reader, MaxTargets, readTarget)}
 	case KindAttest:
 		e.Attest = readAttest(&reader)
+	case KindEpoch:
+		e.Epoch = readEpoch(&reader)
 	case KindCheckpoint:
 		e.Checkpoint = readCheckpoint(&reader)
 	case KindConfigure:

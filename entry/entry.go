@@ -60,7 +60,7 @@ var kindNames = [...]string{
 	KindEvents: "events", KindGenesis: "genesis", KindGrant: "grant", KindRevoke: "revoke",
 	KindRotate: "rotate", KindTombstone: "tombstone", KindAttest: "attest",
 	KindCheckpoint: "checkpoint", KindConfigure: "configure",
-	KindSplit: "split", KindInherit: "inherit",
+	KindSplit: "split", KindInherit: "inherit", KindEpoch: "epoch",
 }
 
 // String returns the kind's name. The zero Kind, that of an undecodable entry, is "malformed".
@@ -68,14 +68,14 @@ func (k Kind) String() string {
 	switch {
 	case k == 0:
 		return "malformed"
-	case int(k) < len(kindNames):
+	case int(k) < len(kindNames) && kindNames[k] != "":
 		return kindNames[k]
 	}
 	return fmt.Sprintf("kind(%d)", uint8(k))
 }
 
 // IsDerived reports whether replicas derive entries of the kind, which nobody signs or submits.
-func (k Kind) IsDerived() bool { return k == KindCheckpoint || k == KindInherit }
+func (k Kind) IsDerived() bool { return k == KindCheckpoint || k == KindInherit || k == KindEpoch }
 
 // NeedsGrant reports whether a grant, or the root keys, must authorize entries of the kind.
 func (k Kind) NeedsGrant() bool { return k != KindGenesis && !k.IsDerived() }
@@ -106,6 +106,7 @@ type Entry struct {
 	Rotate     *Rotate
 	Tombstone  *Tombstone
 	Attest     *Attest
+	Epoch      *Epoch
 	Checkpoint *Checkpoint
 	Configure  *Configure
 	Split      *Split
@@ -173,6 +174,8 @@ func (e *Entry) getFields() fields {
 		return e.Tombstone
 	case e.Kind == KindAttest && e.Attest != nil:
 		return e.Attest
+	case e.Kind == KindEpoch && e.Epoch != nil:
+		return e.Epoch
 	case e.Kind == KindCheckpoint && e.Checkpoint != nil:
 		return e.Checkpoint
 	case e.Kind == KindConfigure && e.Configure != nil:

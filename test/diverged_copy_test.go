@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -28,10 +29,10 @@ func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
 	cluster.MustRun(harness.FormatEvents("first", 3), "append", "nl/rtm")
 	cluster.MustRun("", "backup", "nl/*", currentBackup)
 	cluster.MustRun(harness.FormatEvents("second", 3), "append", "nl/rtm")
-	stopLastReplicaAt(t, cluster, 7)
+	stopLastReplicaAt(t, cluster, 8)
 	cluster.MustStart(cluster.Nodes[0])
 
-	for directory, expected := range map[string]string{shortAbandonedBackup: "[{1 7 [nl-1]}]", abandonedBackup: "[{1 7 [nl-1]}]", currentBackup: "[{1 4 [nl-1 nl-2]} {5 7 [nl-1]}]"} {
+	for directory, expected := range map[string]string{shortAbandonedBackup: "[{1 8 [nl-1]}]", abandonedBackup: "[{1 8 [nl-1]}]", currentBackup: "[{1 5 [nl-1 nl-2]} {6 8 [nl-1]}]"} {
 		wipeNodes(t, cluster.Nodes[1])
 		restoreOnNode(cluster, cluster.Nodes[1], directory)
 		cluster.MustStart(cluster.Nodes[1])
@@ -40,5 +41,20 @@ func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
 			isDiverged := slices.ContainsFunc(status.Problems, func(problem operator.Problem) bool { return problem.Code == "diverged_replica" })
 			return err == nil && fmt.Sprint(status.UnderReplicated) == expected && isDiverged == (directory != currentBackup)
 		})
+	}
+
+	// Neither of two restored replicas votes, and the abandoned history is the longer one.
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.Nodes[0], abandonedBackup)
+	restoreOnNode(cluster, cluster.Nodes[1], currentBackup)
+	cluster.MustStart(cluster.Nodes[:2]...)
+	var diverged []operator.Problem
+	harness.WaitUntil(t, "status reports a diverged replica", func() bool {
+		status, _ := operator.GetShardStatus(harness.NewContext(t), cluster.Client, "nl/rtm")
+		diverged = slices.DeleteFunc(status.Problems, func(problem operator.Problem) bool { return problem.Code != "diverged_replica" })
+		return len(diverged) > 0
+	})
+	if len(diverged) != 1 || !strings.Contains(diverged[0].Message, "on nl-1 ends at position 13") || !strings.Contains(diverged[0].Remedy, "abandoned that history") {
+		t.Fatalf("status reports %v, expected only the abandoned replica on nl-1", diverged)
 	}
 }

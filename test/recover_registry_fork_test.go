@@ -1,53 +1,71 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// waitForRegistrySize returns the size of the registry that process serves, or 0 if it withholds its copy.
-func waitForRegistrySize(t *testing.T, process *devcluster.Process) (size uint64) {
+// waitForRegistryHead returns the head of the registry that process serves.
+func waitForRegistryHead(t *testing.T, process *devcluster.Process) (head proof.Head) {
 	t.Helper()
 	target := transport.Target{Address: process.Address, Unauthenticated: true}
 	httpClient := transport.NewHTTPClient(nil, target)
 	defer httpClient.CloseIdleConnections()
-	harness.WaitUntil(t, process.Name+" serves or withholds the registry", func() bool {
+	harness.WaitUntil(t, process.Name+" serves the registry", func() bool {
 		response, err := transport.Call(harness.NewContext(t), transport.NewReadClient(httpClient, target.GetURL()).GetHead, &api.GetHeadRequest{Shard: "nl/_registry"})
-		if err != nil {
-			return strings.Contains(err.Error(), "withholds its copy")
+		if err == nil {
+			head = testutil.Must(proof.ParseHead(response.Head))
 		}
-		size = testutil.Must(proof.ParseHead(response.Head)).Size
-		return true
+		return err == nil
 	})
-	return size
+	return head
 }
 
-// requireWithheldRegistry checks that returned reports its abandoned copy, and that the others apply a new change.
-func requireWithheldRegistry(t *testing.T, cluster *harness.Cluster, returned *devcluster.Process) {
+// openNewClient returns a Client that has no copy of the registry.
+func openNewClient(t *testing.T, cluster *harness.Cluster) *client.Client {
 	t.Helper()
-	if size := waitForRegistrySize(t, returned); size != 0 {
-		t.Fatalf("node %s serves the abandoned registry of size %d", returned.Name, size)
+	logClient := testutil.Must(client.New(testutil.Must(client.LoadOptions(testutil.Must(client.LoadConfig(cluster.ConfigPath))))))
+	t.Cleanup(logClient.Close)
+	return logClient
+}
+
+// startWithRecoveredRegistry starts returned, which has an abandoned copy, and requires that its first answer is the recovered head.
+func startWithRecoveredRegistry(t *testing.T, cluster *harness.Cluster, returned *devcluster.Process) {
+	t.Helper()
+	expected := testutil.Must(openNewClient(t, cluster).GetConfirmedHead(harness.NewContext(t), "nl/_registry", 0))
+	for _, process := range cluster.Nodes {
+		harness.WaitUntil(t, process.Name+" has copied the registry", func() bool { return process == returned || waitForRegistryHead(t, process).Root == expected.Root })
 	}
-	waitForProblem(t, cluster, "node "+returned.Name+" withholds its copy")
+	cluster.MustStart(returned)
+	if actual := waitForRegistryHead(t, returned); actual.Root != expected.Root {
+		t.Fatalf("node %s serves the abandoned registry of size %d", returned.Name, actual.Size)
+	}
+}
+
+// requireRecoveredRegistry checks that returned has quarantined its abandoned copy, and that it and the others apply a new change.
+func requireRecoveredRegistry(t *testing.T, cluster *harness.Cluster, returned *devcluster.Process) {
+	t.Helper()
+	harness.WaitUntil(t, returned.Name+" has quarantined its copy", func() bool {
+		return len(testutil.Must(filepath.Glob(filepath.Join(returned.DataDirectory, "quarantine", "registry-*.json")))) > 0
+	})
 	other := cluster.Nodes[(slices.Index(cluster.Nodes, returned)+1)%len(cluster.Nodes)]
 	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", other.Name)
 	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/ams")
 	cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/rtm")
 	cluster.MustRun("", "read", "nl/ams")
+	harness.WaitUntil(t, returned.Name+" follows the registry", func() bool { return waitForRegistryHead(t, returned).Root == waitForRegistryHead(t, other).Root })
 }
 
 func TestLostNodeDoesNotReplaceTheRecoveredRegistry(t *testing.T) {
@@ -59,24 +77,49 @@ func TestLostNodeDoesNotReplaceTheRecoveredRegistry(t *testing.T) {
 			for i := range changeCount {
 				cluster.MustRun("", "network", "set", "nl", fmt.Sprint("127.0.0.0/", 8+changeCount-1-i))
 			}
-			cluster.MustStart(lost)
-			requireWithheldRegistry(t, cluster, lost)
+			startWithRecoveredRegistry(t, cluster, lost)
+			requireRecoveredRegistry(t, cluster, lost)
 		})
 	}
 }
 
-func TestLostNodeThatStartsFirstDoesNotServeTheAbandonedRegistry(t *testing.T) {
+func TestLostNodeThatStartsFirstDoesNotReplaceTheRecoveredRegistry(t *testing.T) {
 	t.Parallel()
 	cluster, lost := restoreBeforeMove(t)
+	expected := testutil.Must(openNewClient(t, cluster).GetConfirmedHead(harness.NewContext(t), "nl/_registry", 0))
 	for _, process := range cluster.Nodes {
 		process.Stop()
 	}
 	cluster.MustStart(lost)
-	var err error
-	if size := waitForRegistrySize(t, lost); size != 0 {
-		err = fmt.Errorf("node %s serves the abandoned registry of size %d", lost.Name, size)
+	earlyClient := openNewClient(t, cluster)
+	abandoned := testutil.Must(earlyClient.GetCachedRegistry(harness.NewContext(t), "nl"))
+	cluster.MustStart(slices.DeleteFunc(slices.Clone(cluster.Nodes), func(process *devcluster.Process) bool { return process == lost })...)
+	for _, process := range cluster.Nodes {
+		harness.WaitUntil(t, process.Name+" serves the recovered registry", func() bool { return waitForRegistryHead(t, process).Root == expected.Root })
 	}
-	testutil.ExpectFailure(t, "serves the abandoned registry", err)
+	recovered := testutil.Must(earlyClient.GetConfirmedRegistry(harness.NewContext(t), "nl"))
+	if recovered.GetPosition() != expected.Size || slices.Equal(recovered.ListReplicaNodes("nl/rtm"), abandoned.ListReplicaNodes("nl/rtm")) {
+		t.Fatalf("the client keeps the abandoned move at position %d, expected the registry of size %d", recovered.GetPosition(), expected.Size)
+	}
+	requireRecoveredRegistry(t, cluster, lost)
+}
+
+func TestLostNodeThatReturnsWithoutARestartGivesUpItsRegistry(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", directory)
+	setThreeAllowlists(cluster)
+	lost := cluster.Nodes[2]
+	recoverWithoutNode(t, cluster, directory, cluster.Nodes[:2], lost, func() { testutil.RequireNoError(t, lost.Pause()) })
+	testutil.RequireNoError(t, lost.Resume())
+	requireRecoveredRegistry(t, cluster, lost)
+	cluster.MustRun("", "status", "--wait")
+}
+
+func setThreeAllowlists(cluster *harness.Cluster) {
+	for prefixLength := 8; prefixLength <= 10; prefixLength++ {
+		cluster.MustRun("", "network", "set", "nl", fmt.Sprint("127.0.0.0/", prefixLength))
+	}
 }
 
 func waitForCountryRecovery(t *testing.T, cluster *harness.Cluster, backupDirectory string) {
@@ -106,34 +149,35 @@ func restoreIntoRunningRegistry(t *testing.T, cluster *harness.Cluster, process 
 	t.Helper()
 	wipeNodes(t, process)
 	restoreOnNode(cluster, process, backupDirectory)
-	cluster.MustRun("", "network", "show", "nl") // waits for a majority of the registry
-	cluster.MustStart(process)
+	startWithRecoveredRegistry(t, cluster, process)
 }
 
 func TestRestoredNodeDoesNotReplaceTheRecoveredRegistry(t *testing.T) {
 	t.Parallel()
 	cluster, _ := restoreAbandonedBackup(t)
-	requireWithheldRegistry(t, cluster, cluster.Nodes[0])
+	requireRecoveredRegistry(t, cluster, cluster.Nodes[0])
 	wipeNodes(t, cluster.Nodes[0])
 	cluster.MustStart(cluster.Nodes[0])
 	cluster.MustRun("", "status", "--wait")
 }
 
-func TestCountryIsRecoveredAgainFromAWithheldRegistry(t *testing.T) {
+func TestCountryIsRecoveredAgainFromAnAbandonedBackup(t *testing.T) {
 	t.Parallel()
 	cluster, newerDirectory := restoreAbandonedBackup(t)
-	if size := waitForRegistrySize(t, cluster.Nodes[0]); size != 0 {
-		t.Fatalf("the restored node serves the abandoned registry of size %d", size)
-	}
-	wipeNodes(t, cluster.Nodes[1:]...)
-	cluster.MustStart(cluster.Nodes[1:]...)
+	abandonedEpoch := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetEpochNumber()
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.Nodes[0], newerDirectory)
+	cluster.MustStart(cluster.Nodes...)
 	waitForCountryRecovery(t, cluster, newerDirectory)
 	if result := cluster.MustRun("", "network", "show", "nl"); !strings.Contains(result.Stdout, "127.0.0.0/8") {
 		t.Fatalf("the registry lacks the newer backup's allowlist: %s", result)
 	}
+	if epoch := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetEpochNumber(); epoch <= abandonedEpoch {
+		t.Fatalf("the client has epoch %d, expected one above %d", epoch, abandonedEpoch)
+	}
 }
 
-func TestShardIsRecoveredFromANodeThatWithholdsItsRegistry(t *testing.T) {
+func TestShardIsRecoveredFromANodeWithAnAbandonedRegistry(t *testing.T) {
 	t.Parallel()
 	cluster, olderDirectory, newerDirectory := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
 	cluster.MustRun("", "backup", "nl/*", olderDirectory)
@@ -153,16 +197,16 @@ func TestShardIsRecoveredFromANodeThatWithholdsItsRegistry(t *testing.T) {
 	if result := cluster.MustRun("", "read", "nl/rtm"); !strings.Contains(result.Stdout, "newer-key") {
 		t.Fatalf("the shard lacks the newer backup's event: %s", result)
 	}
-	requireWithheldRegistry(t, cluster, restored)
+	requireRecoveredRegistry(t, cluster, restored)
 }
 
-func TestNodeThatWithholdsItsRegistryServesNoRecordOutsideTheAllowlist(t *testing.T) {
+func TestLostNodeServesNoRecordOutsideTheAllowlist(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
 	cluster.MustRun("", "backup", "nl/*", directory)
 	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
 	lost := cluster.Nodes[2]
-	recoverWithoutNode(t, cluster, directory, cluster.Nodes[:2], lost)
+	recoverWithoutNode(t, cluster, directory, cluster.Nodes[:2], lost, lost.Stop)
 	cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
 	cluster.MustStart(lost)
 	reader := cluster.Client.GetCertificate()
@@ -170,19 +214,19 @@ func TestNodeThatWithholdsItsRegistryServesNoRecordOutsideTheAllowlist(t *testin
 	harness.WaitUntil(t, "the lost node has the new record", func() bool {
 		return callFromAddress(t, 1, reader, lost, "ReadService/GetHead", fmt.Sprintf(`{"shard":"nl/rtm","minPosition":%d}`, receipt.Position)) == ""
 	})
-	if code := callFromAddress(t, 2, reader, lost, "ReadService/GetRecords", fmt.Sprintf(`{"shard":"nl/rtm","positions":[%d]}`, receipt.Position)); code != entry.CodeNotReady {
-		t.Fatalf("GetRecords from 127.0.0.2 has the code %q, expected %q", code, entry.CodeNotReady)
+	if code := callFromAddress(t, 2, reader, lost, "ReadService/GetRecords", fmt.Sprintf(`{"shard":"nl/rtm","positions":[%d]}`, receipt.Position)); code != entry.CodeNetworkNotAllowed {
+		t.Fatalf("GetRecords from 127.0.0.2 has the code %q, expected %q", code, entry.CodeNetworkNotAllowed)
 	}
 	cluster.MustRun("", "read", "nl/rtm")
 }
 
-// recoverWithoutNode stops lost once it has the whole registry, empties the other nodes, and recovers the country from backupDirectory.
-func recoverWithoutNode(t *testing.T, cluster *harness.Cluster, backupDirectory string, restored []*devcluster.Process, lost *devcluster.Process) {
+// recoverWithoutNode calls stopLost once lost has the whole registry, empties the other nodes, and recovers the country from backupDirectory.
+func recoverWithoutNode(t *testing.T, cluster *harness.Cluster, backupDirectory string, restored []*devcluster.Process, lost *devcluster.Process, stopLost func()) {
 	t.Helper()
 	cluster.MustRun("", "status", "--wait")
 	size := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetPosition()
-	harness.WaitUntil(t, lost.Name+" has copied the registry", func() bool { return waitForRegistrySize(t, lost) >= size })
-	lost.Stop()
+	harness.WaitUntil(t, lost.Name+" has copied the registry", func() bool { return waitForRegistryHead(t, lost).Size >= size })
+	stopLost()
 	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(process *devcluster.Process) bool { return process == lost })
 	wipeNodes(t, others...)
 	for _, process := range restored {
@@ -194,7 +238,7 @@ func recoverWithoutNode(t *testing.T, cluster *harness.Cluster, backupDirectory 
 	})
 }
 
-func TestLostNodeWithholdsARegistryThatMovedItsReplicas(t *testing.T) {
+func TestLostNodeGivesUpARegistryThatMovedItsReplicas(t *testing.T) {
 	t.Parallel()
 	for _, moveCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(moveCount, " abandoned moves"), func(t *testing.T) {
@@ -210,65 +254,76 @@ func TestLostNodeWithholdsARegistryThatMovedItsReplicas(t *testing.T) {
 			restored := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(process *devcluster.Process) bool {
 				return process == lost || !slices.Contains(replicas, process) && !slices.Contains(dataReplicas, process)
 			})
-			recoverWithoutNode(t, cluster, directory, restored, lost)
-			cluster.MustRun("", "network", "show", "nl") // waits for a majority of the registry
-			cluster.MustStart(lost)
-			requireWithheldRegistry(t, cluster, lost)
+			recoverWithoutNode(t, cluster, directory, restored, lost, lost.Stop)
+			startWithRecoveredRegistry(t, cluster, lost)
+			requireRecoveredRegistry(t, cluster, lost)
 		})
 	}
 }
 
-// startWithheldReplica returns a recovered cluster whose registry has size 2, and whose third node withholds a copy of size 4.
-func startWithheldReplica(t *testing.T) *harness.Cluster {
+// startReturnedReplica returns a recovered cluster whose registry has size 3, and whose third node has returned with a copy of size 4.
+func startReturnedReplica(t *testing.T) *harness.Cluster {
 	t.Helper()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
 	cluster.MustRun("", "backup", "nl/*", directory)
-	for prefixLength := 8; prefixLength <= 10; prefixLength++ {
-		cluster.MustRun("", "network", "set", "nl", fmt.Sprint("127.0.0.0/", prefixLength))
-	}
+	setThreeAllowlists(cluster)
 	lost := cluster.Nodes[2]
-	recoverWithoutNode(t, cluster, directory, cluster.Nodes[:2], lost)
+	recoverWithoutNode(t, cluster, directory, cluster.Nodes[:2], lost, lost.Stop)
 	cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
-	cluster.MustStart(lost)
-	if size := waitForRegistrySize(t, lost); size != 0 {
-		t.Fatalf("node %s serves the abandoned registry of size %d", lost.Name, size)
-	}
+	startWithRecoveredRegistry(t, cluster, lost)
 	return cluster
 }
 
-func TestRegistryIsRecoveredFromAWithheldCopyWhileALostNodeStaysDown(t *testing.T) {
+func TestRecoveredRegistrySurvivesOnTheNodeThatWasLost(t *testing.T) {
 	t.Parallel()
-	cluster := startWithheldReplica(t)
-	wipeNodes(t, cluster.Nodes[:2]...)
-	cluster.MustStart(cluster.Nodes[1])
-	harness.WaitUntil(t, "the registry resumes", func() bool {
-		return cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=4", "--lost-node", cluster.Nodes[0].Name).ExitCode == 0
-	})
-	if result := cluster.MustRun("", "network", "show", "nl"); !strings.Contains(result.Stdout, "127.0.0.0/10") {
-		t.Fatalf("the registry lacks the withheld copy's allowlist: %s", result)
-	}
-}
-
-func TestStatusWithoutALeaderDoesNotReportAWithheldRegistrysPosition(t *testing.T) {
-	t.Parallel()
-	cluster := startWithheldReplica(t)
-	harness.WaitUntil(t, "the first node has copied the registry", func() bool { return waitForRegistrySize(t, cluster.Nodes[0]) == 2 })
-	cluster.Nodes[1].Stop()
-	status := harness.DecodeLine[struct{ Position uint64 }](t, cluster.Run("", "status", "nl/_registry"))
-	if status.Position == 0 || status.Position > 2 {
-		t.Fatalf("status reports position %d, expected one of the recovered registry of size 2", status.Position)
-	}
-}
-
-func TestRegistryStaysWithheldWhileTheRecoveredOneIsOnlyDown(t *testing.T) {
-	t.Parallel()
-	cluster := startWithheldReplica(t)
+	cluster := startReturnedReplica(t)
 	cluster.Nodes[0].Stop()
 	wipeNodes(t, cluster.Nodes[1])
 	cluster.MustStart(cluster.Nodes[1])
-	var err error
-	if wait.PollUntil(harness.NewContext(t), 100*time.Millisecond, func() bool { return waitForRegistrySize(t, cluster.Nodes[2]) != 0 }) == nil {
-		err = errors.New("the lost node serves the abandoned registry")
+	if size := waitForRegistryHead(t, cluster.Nodes[1]).Size; size != 3 {
+		t.Fatalf("the empty node copied a registry of size %d, expected the recovered one of size 3", size)
 	}
-	testutil.ExpectFailure(t, "serves the abandoned registry", err)
+	harness.WaitUntil(t, "the registry resumes", func() bool {
+		return cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=3", "--lost-node", cluster.Nodes[0].Name).ExitCode == 0
+	})
+	if result := cluster.MustRun("", "network", "show", "nl"); !strings.Contains(result.Stdout, "127.0.0.1/32") {
+		t.Fatalf("the registry lacks the allowlist of the first recovery: %s", result)
+	}
+}
+
+func TestStatusWithoutALeaderDoesNotReportAnAbandonedRegistrysPosition(t *testing.T) {
+	t.Parallel()
+	cluster := startReturnedReplica(t)
+	cluster.Nodes[1].Stop()
+	status := harness.DecodeLine[struct{ Position uint64 }](t, cluster.Run("", "status", "nl/_registry"))
+	if status.Position == 0 || status.Position > 3 {
+		t.Fatalf("status reports position %d, expected one of the recovered registry of size 3", status.Position)
+	}
+}
+
+func TestShardWhoseOnlyReplicaWasLostServesReadersAndBackups(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	lost := cluster.Nodes[2]
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", lost.Name)
+	cluster.MustRun(`{"key":"kept-key","type":"gate_in"}`, "append", "nl/ams")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	setThreeAllowlists(cluster)
+	size := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetPosition()
+	harness.WaitUntil(t, lost.Name+" has copied the registry", func() bool { return waitForRegistryHead(t, lost).Size >= size })
+	lost.Stop()
+	wipeNodes(t, cluster.Nodes[:2]...)
+	restoreOnNode(cluster, cluster.Nodes[0], directory)
+	cluster.MustStart(cluster.Nodes[:2]...)
+	for _, shard := range []string{"nl/_registry", "nl/rtm"} {
+		headPath := filepath.Join(directory, "heads", strings.ReplaceAll(shard, "/", ".")+".head")
+		harness.WaitUntil(t, shard+" resumes", func() bool {
+			return cluster.Run("", "recover", shard, "--head", headPath, "--lost-node", lost.Name).ExitCode == 0
+		})
+	}
+	startWithRecoveredRegistry(t, cluster, lost)
+	if result := cluster.MustRun("", "read", "nl/ams"); !strings.Contains(result.Stdout, "kept-key") {
+		t.Fatalf("the shard lacks its event: %s", result)
+	}
+	cluster.MustRun("", "backup", "nl/*", directory)
 }

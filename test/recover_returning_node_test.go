@@ -1,17 +1,18 @@
 package test
 
 import (
-	"fmt"
+	"context"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
+
+const abandonedPayload = "payload-of-the-abandoned-history"
 
 // restoreBeforeMove restores a country to before a move of nl/rtm to the returned node, which is stopped and keeps its disk.
 func restoreBeforeMove(t *testing.T) (*harness.Cluster, *devcluster.Process) {
@@ -19,8 +20,10 @@ func restoreBeforeMove(t *testing.T) (*harness.Cluster, *devcluster.Process) {
 	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 4}), filepath.Join(t.TempDir(), "backup")
 	replicas, others := partitionNodes(t, cluster, "nl/rtm")
 	lost := others[0]
+	cluster.MustRun(harness.FormatEvents("before-backup", 1), "append", "nl/rtm")
 	cluster.MustRun("", "backup", "nl/*", directory)
 	cluster.MustRun("", "shard", "move", "nl/rtm", "--from", replicas[0].Name, "--to", lost.Name)
+	cluster.MustRun(`{"key":"erased-key","type":"gate_in","payload":"`+abandonedPayload+`"}`, "append", "nl/rtm")
 	cluster.MustRun("", "status", "--wait")
 	lost.Stop()
 	wipeNodes(t, replicas...)
@@ -34,26 +37,28 @@ func restoreBeforeMove(t *testing.T) (*harness.Cluster, *devcluster.Process) {
 	return cluster, lost
 }
 
-func TestCompactNamesAReplicaThatTheRegistryDoesNotList(t *testing.T) {
+func TestErasureReachesAReplicaThatTheRegistryDoesNotList(t *testing.T) {
 	t.Parallel()
 	cluster, lost := restoreBeforeMove(t)
-	// The registry becomes longer than the lost node's copy.
-	for prefixLength := 8; prefixLength < 12; prefixLength++ {
-		cluster.MustRun("", "network", "set", "nl", fmt.Sprint("127.0.0.0/", prefixLength))
-	}
-	// cluster.Client has cached the abandoned registry.
-	logClient := testutil.Must(client.New(testutil.Must(client.LoadOptions(testutil.Must(client.LoadConfig(cluster.ConfigPath))))))
-	defer logClient.Close()
-	testutil.Must(logClient.GetConfirmedRegistry(harness.NewContext(t), "nl"))
-	compactShard := func() error { return operator.CompactShard(harness.NewContext(t), logClient, "nl/rtm", 1, nil) }
-	cluster.MustStart(lost)
-	var err error
-	harness.WaitUntil(t, "compact names the unlisted replica", func() bool {
-		err = compactShard()
-		return err != nil && strings.Contains(err.Error(), "node "+lost.Name+" stores a replica of nl/rtm")
+	cluster.MustRun(`{"key":"erased-key","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased-key")
+
+	ctx, cancel := context.WithCancel(harness.NewContext(t))
+	defer cancel()
+	err := operator.CompactShard(ctx, openNewClient(t, cluster), "nl/rtm", 1, func(remaining []string) {
+		if slices.Equal(remaining, []string{lost.Name}) {
+			cancel()
+		}
 	})
-	t.Run("an erasure reaches it", func(t *testing.T) { testutil.ExpectFailure(t, "no erasure reaches it", err) })
-	wipeNodes(t, lost)
+	if err == nil || !strings.Contains(err.Error(), "replica "+lost.Name) {
+		t.Fatalf("CompactShard returned %v, expected it to wait for the stopped node %s", err, lost.Name)
+	}
+	if !hasFileWithText(t, lost.DataDirectory, abandonedPayload) {
+		t.Fatalf("node %s does not hold the abandoned event", lost.Name)
+	}
 	cluster.MustStart(lost)
-	testutil.RequireNoError(t, compactShard())
+	cluster.MustRun("", "compact", "nl/rtm")
+	if hasFileWithText(t, lost.DataDirectory, abandonedPayload) {
+		t.Fatalf("node %s holds the erased payload", lost.Name)
+	}
 }

@@ -77,7 +77,7 @@ func TestRecoverContinuesTheRegistryFromANodesCopy(t *testing.T) {
 	harness.WaitUntil(t, "the other node applies the allowlist", func() bool { return cluster.Run("", "read", "nl/ams").ExitCode == 3 })
 }
 
-func TestRegistryCopyThatMissedALossyRecoveryRaisesAnAlarm(t *testing.T) {
+func TestRegistryCopyThatMissedALossyRecoveryIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 4}), filepath.Join(t.TempDir(), "backup")
 	cluster.MustRun("", "backup", "nl/*", directory)
@@ -90,8 +90,8 @@ func TestRegistryCopyThatMissedALossyRecoveryRaisesAnAlarm(t *testing.T) {
 	waitForRecoverRefusal(t, cluster, "--lost-node "+copyHolder.Name, "nl/_registry", "--head", filepath.Join(directory, "heads"))
 	cluster.MustRun("", "recover", "nl/_registry", "--head", filepath.Join(directory, "heads"), "--lost-node", copyHolder.Name)
 	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
-	cluster.MustStart(copyHolder)
-	harness.WaitUntil(t, "the node reports registry_fork", func() bool { return strings.Contains(copyHolder.ReadLogTail(), "registry_fork") })
+	startWithRecoveredRegistry(t, cluster, copyHolder)
+	waitForProblem(t, cluster, "a shard that the registry has lost")
 }
 
 func TestRestoreNamesTheShardThatRecoverThenRefusesToEmpty(t *testing.T) {

@@ -17,6 +17,7 @@ func listStateSections() []stateSection {
 		0: {},
 		1: {(*Verifier).encodeSplits, (*Verifier).readSplits},
 		2: {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
+		5: {encodeEpochs, decodeEpochs},
 	}
 }
 

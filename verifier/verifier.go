@@ -33,6 +33,8 @@ type Verifier struct {
 	pendingSince int64
 	// nextCheckpoint caches the checkpoint that would be valid at the next position.
 	nextCheckpoint *checkpointContent
+	// epochs is replaced, never changed.
+	epochs []entry.Epoch
 
 	// registry is nil unless the shard is a registry. registryRecords are the accepted genesis and
 	// configure entries that produced it.
@@ -108,6 +110,8 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 		return judgment{}, entry.Errorf(entry.CodeTimestampRegression, "timestamp %d is below the earlier %d", timestamp, v.timestamp)
 	case e.Kind == entry.KindGenesis || position == entry.GenesisPosition:
 		return v.judgeGenesis(prepared, position)
+	case e.Kind == entry.KindEpoch:
+		return judgment{}, v.checkEpoch(e.Epoch)
 	case e.Kind == entry.KindCheckpoint:
 		if *e.Checkpoint != v.getNextCheckpoint().checkpoint {
 			return judgment{}, entry.Errorf(entry.CodeInvalidCheckpoint, "checkpoint at position %d does not match the verifier state", position)
@@ -178,6 +182,8 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 		v.inheritance = Inheritance{Predecessor: e.Genesis.Predecessor, IsPending: e.Genesis.Predecessor != entry.Hash{}}
 	case entry.KindInherit:
 		judged.applyInherit()
+	case entry.KindEpoch:
+		v.applyEpoch(*e.Epoch)
 	case entry.KindCheckpoint:
 		verdict.State = v.nextCheckpoint.state
 		v.checkpointCount++

@@ -35,6 +35,8 @@ func describeEntry(content *entry.Entry) string {
 		return describeInherit(content)
 	case entry.KindTombstone:
 		return fmt.Sprintf("tombstone with %d targets", len(content.Tombstone.Targets))
+	case entry.KindEpoch:
+		return fmt.Sprintf("epoch %d: a recovery from position %d, without the nodes numbered %v", content.Epoch.Number, content.Epoch.BaseSize, content.Epoch.LostNodes)
 	case entry.KindConfigure:
 		return "configure: " + strings.Join(describeChanges(content.Configure.Changes), "; ")
 	}

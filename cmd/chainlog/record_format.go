@@ -145,6 +145,8 @@ func getEntryDetails(content *entry.Entry) any {
 		return content.Tombstone
 	case entry.KindAttest:
 		return content.Attest
+	case entry.KindEpoch:
+		return content.Epoch
 	case entry.KindCheckpoint:
 		return content.Checkpoint
 	case entry.KindConfigure:

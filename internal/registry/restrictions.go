@@ -8,6 +8,7 @@ import (
 
 // Restrictions is the part of a State that withholds records from callers. The zero value withholds none.
 type Restrictions struct {
+	EpochNumber  uint64         `json:"epoch,omitempty"`
 	Position     uint64         `json:"position"`
 	Networks     []netip.Prefix `json:"networks"`
 	RemovedNodes []uint16       `json:"removed_nodes"`
@@ -15,7 +16,7 @@ type Restrictions struct {
 
 // GetRestrictions returns the allowlist and the numbers of the removed nodes.
 func (s *State) GetRestrictions() Restrictions {
-	return Restrictions{Position: s.position, Networks: s.networks, RemovedNodes: slices.Sorted(maps.Keys(s.removedKeys))}
+	return Restrictions{EpochNumber: s.GetEpochNumber(), Position: s.position, Networks: s.networks, RemovedNodes: slices.Sorted(maps.Keys(s.removedKeys))}
 }
 
 // IsEquivalent reports whether r and other differ at most in Position.

@@ -82,6 +82,7 @@ type State struct {
 	isUpgraded   bool
 	// endorsements start with that of the genesis.
 	endorsements []endorsement
+	epochs       []entry.Epoch
 }
 
 // GetName returns the registry shard's name.

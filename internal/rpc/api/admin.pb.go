@@ -80,6 +80,8 @@ type GetStatusResponse struct {
 	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// The last position of the node's verified copy of the registry.
 	RegistryPosition uint64 `protobuf:"varint,2,opt,name=registry_position,json=registryPosition,proto3" json:"registry_position,omitempty"`
+	// The number of the last epoch entry in that copy, or 0.
+	RegistryEpoch uint64 `protobuf:"varint,55,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
 	// Whether /readyz succeeds: every replica of the node is serving and knows a leader.
 	IsReady    bool           `protobuf:"varint,3,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	IsDraining bool           `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
@@ -145,6 +147,13 @@ func (x *GetStatusResponse) GetNodeName() string {
 func (x *GetStatusResponse) GetRegistryPosition() uint64 {
 	if x != nil {
 		return x.RegistryPosition
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
 	}
 	return 0
 }
@@ -297,6 +306,8 @@ type ShardStatus struct {
 	// The last position that this replica applied, and its chain hash.
 	Position  uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	ChainHash []byte `protobuf:"bytes,5,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	// The number of the last epoch entry that this replica applied, or 0.
+	Epoch uint64 `protobuf:"varint,55,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The size of this replica's newest majority-signed head.
 	HeadPosition uint64 `protobuf:"varint,6,opt,name=head_position,json=headPosition,proto3" json:"head_position,omitempty"`
 	// This replica's state, with the values of ReplicaStatus.state.
@@ -386,6 +397,13 @@ func (x *ShardStatus) GetChainHash() []byte {
 		return x.ChainHash
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetHeadPosition() uint64 {
@@ -1244,10 +1262,11 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xac\x04\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xd3\x04\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
-	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12\x19\n" +
+	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12%\n" +
+	"\x0eregistry_epoch\x187 \x01(\x04R\rregistryEpoch\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x120\n" +
@@ -1266,14 +1285,15 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xf2\x04\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\x88\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"chain_hash\x18\x05 \x01(\fR\tchainHash\x12#\n" +
+	"chain_hash\x18\x05 \x01(\fR\tchainHash\x12\x14\n" +
+	"\x05epoch\x187 \x01(\x04R\x05epoch\x12#\n" +
 	"\rhead_position\x18\x06 \x01(\x04R\fheadPosition\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x126\n" +
 	"\breplicas\x18\b \x03(\v2\x1a.chainlog.v1.ReplicaStatusR\breplicas\x12(\n" +

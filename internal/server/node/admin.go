@@ -74,7 +74,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 	version := n.registry.GetVersion()
 	self, _ := version.GetNode(n.env.Self)
 	response := &api.GetStatusResponse{
-		NodeName: n.config.Name, RegistryPosition: version.Size, IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
+		NodeName: n.config.Name, RegistryPosition: version.Size, RegistryEpoch: version.GetEpochNumber(), IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
 		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
 		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(),
 	}

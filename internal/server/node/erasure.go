@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
@@ -57,7 +58,7 @@ func (n *Node) runLogErasure(ctx context.Context) error {
 // next registry version closes, because a lagging copy makes a shard seem lost. Otherwise it returns nil.
 func (n *Node) updateLogErasureProblem() <-chan struct{} {
 	replaced := n.registry.GetVersion().Replaced
-	err := errors.Join(n.checkDiscardedLog(), n.checkUnopenedGroups())
+	err := errors.Join(n.checkDiscardedLog(), n.checkUnlistedShards())
 	n.health.recordProblem(n.logger, problemLogErasureOverdue, err)
 	if err == nil {
 		return nil
@@ -105,7 +106,11 @@ func (n *Node) confirmDeletion(ctx context.Context, definition registry.ShardDef
 // compactReplica implements Compact for a present or former replica.
 func (s *adminService) compactReplica(ctx context.Context, name string, minPosition uint64) (uint64, error) {
 	parsed, err := entry.ParseShardName(name)
-	if definition, _ := s.registry.GetVersion().GetShard(parsed); err == nil && definition.HadReplicaOn(s.env.Self) {
+	if definition, isListed := s.registry.GetVersion().GetShard(parsed); err == nil && isListed && !definition.HasReplicaOn(s.env.Self) {
+		// An abandoned history of the registry may have placed the shard here, or another of its name.
+		if err := (*Node)(s).checkUnlistedShards(); err != nil {
+			return 0, err
+		}
 		hosted := s.shards.Load().byName[parsed]
 		if hosted == nil || !hosted.abandoned.isDiverged.Load() {
 			return minPosition, (*Node)(s).confirmDeletion(ctx, definition)
@@ -131,14 +136,14 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 		err = entry.Errorf(entry.CodeUnavailable, "node %s has segments in an object store, but no object_store", s.config.Name)
 	}
 	if err == nil {
-		err = (*Node)(s).checkUnopenedGroups()
+		err = (*Node)(s).checkUnlistedShards()
 	}
 	return position, err
 }
 
-// checkUnopenedGroups fails if the write-ahead log has entries of a shard that the registry does not list.
+// checkUnlistedShards fails if the write-ahead log or the storage has entries of a shard that the registry does not list.
 // It may be an earlier shard of any name, and no erasure reaches it.
-func (n *Node) checkUnopenedGroups() error {
+func (n *Node) checkUnlistedShards() error {
 	version := n.registry.GetVersion()
 	for _, group := range n.env.Log.ListUnopenedGroups() {
 		if !slices.ContainsFunc(version.Creations, func(name entry.ShardName) bool {
@@ -149,5 +154,14 @@ func (n *Node) checkUnopenedGroups() error {
 				"if that persists while all shards are healthy, replace its disk", n.config.Name)
 		}
 	}
-	return nil
+	stored, err := n.env.Store.ListShards()
+	// A shard's files follow the version that lists it.
+	version = n.registry.GetVersion()
+	for _, name := range stored {
+		if _, isListed := version.GetShard(name); !isListed && !registrycopy.IsStorageName(name, version.GetName()) {
+			return entry.Errorf(entry.CodeNotReady, "node %s stores %s, a shard that the registry has lost, and no erasure reaches it; "+
+				"if that persists while all shards are healthy, replace its disk", n.config.Name, name)
+		}
+	}
+	return err
 }

@@ -42,7 +42,6 @@ const (
 	problemLogErasureOverdue   = "log_erasure_overdue"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
 	problemRegistryFork        = "registry_fork"
-	problemRegistryWithheld    = "registry_withheld"
 	problemReplicaNotOpen      = "replica_not_open"
 	problemWitnessConflict     = "witness_conflict"
 	problemWitnessRejected     = "witness_rejected"
@@ -59,8 +58,7 @@ var remedies = map[string]string{
 	problemObjectUnknown:       "no erasure reaches them; if a restore lost that shard, move or delete them",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
-	problemRegistryFork:        "this node applies no change of the registry; if the registry was recovered without this node, save this disk and replace it",
-	problemRegistryWithheld:    "a recovery gave up those records; save this disk and replace it once the other replicas of its shards are current",
+	problemRegistryFork:        "no epoch decides between the two histories; find the valid one with a recent head, then save and replace the disks of the nodes with the other",
 	problemReplicaNotOpen:      "free space in data_directory, repair the object store, or remove the files of another shard ID; the node retries by itself",
 	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/witnesses.md",
 	problemWitnessRejected:     "configure the witness for this shard (`chainlog witness origin` prints its keys), or correct or remove it with `chainlog witness`",

@@ -121,10 +121,14 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 	n.budgets = transport.NewBudgets(budget.GetDescriptorLimit())
 	n.metrics, n.collector = newMetrics(n), n.newCollector()
 	for _, step := range []func(context.Context) error{
-		n.checkDataDirectory, n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.openOwnLog, n.checkRegistryHistory, n.startServing,
+		n.checkDataDirectory, n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.openOwnLog, n.startServing,
 	} {
 		if err := step(ctx); err != nil {
-			return nil, errors.Join(err, n.runCleanups())
+			cleanupError := n.runCleanups()
+			if errors.Is(err, errRegistrySuperseded) && cleanupError == nil {
+				return Start(ctx, config, logger)
+			}
+			return nil, errors.Join(err, cleanupError)
 		}
 	}
 	go func() {
@@ -133,12 +137,18 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 		case <-ctx.Done():
 			n.handOverLeaderships()
 		case <-n.failure.Done():
-			n.logger.Error("stopping after a fatal error", "error", context.Cause(n.failure))
+			if cause := context.Cause(n.failure); !errors.Is(cause, errRegistrySuperseded) {
+				n.logger.Error("stopping after a fatal error", "error", cause)
+			}
 		}
 		n.health.isStopping.Store(true)
 		cleanupError := n.runCleanups()
 		if n.err = context.Cause(n.failure); n.err == nil {
 			n.err = cleanupError
+		} else if errors.Is(n.err, errRegistrySuperseded) {
+			if n.err = cleanupError; n.err == nil {
+				n.err = n.runSuccessor(ctx)
+			}
 		}
 	}()
 	return n, nil
@@ -227,12 +237,16 @@ func (n *Node) openFiles(ctx context.Context) error {
 	}
 	n.addCleanup(n.env.Store.Close)
 	n.registry, err = registrycopy.Open(n.env.Store, initial, n.logger, n.config.TrustedReplicaSets...)
-	if err == nil && n.registry.GetVersion().Size == 0 {
+	if err != nil {
+		return err
+	}
+	n.addCleanup(n.replaceSupersededRegistry)
+	if n.registry.GetVersion().Size == 0 {
 		if err := n.copyStoredRegistry(ctx); err != nil {
 			n.logger.Warn("the node's own replica cannot supply the registry", "error", err)
 		}
 	}
-	return err
+	return nil
 }
 
 // openOwnLog follows joinRegistry, because the node's number identifies its records.
@@ -259,6 +273,13 @@ func (n *Node) joinRegistry(ctx context.Context) error {
 			return transport.NewReadClient(n.credentials.getHTTPClient(target, false), target.GetURL())
 		},
 	}
+	if n.registry.GetVersion().Size > 0 {
+		// A node that is stopped meanwhile still serves briefly.
+		if n.registry.UpdateFromSources(context.WithoutCancel(ctx), sources); n.registry.IsSuperseded() {
+			return errRegistrySuperseded
+		}
+	}
+	n.startTask(n.waitForRegistrySupersession)
 	n.startTask(func(ctx context.Context) error { return n.registry.Follow(ctx, sources) })
 	var unlisted sync.WaitGroup
 	defer unlisted.Wait() // its listener must close before startServing
@@ -322,7 +343,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runWithheldRegistryChecks, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
@@ -363,7 +384,6 @@ func (n *Node) completeEnvironment() {
 	env.TrustDisk, env.MaxReplayedRecords = n.config.TrustDiskAfterReboot, n.config.MaxReplayedRecords
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }
-	env.CheckRegistry = (*registryReplica)(n).CheckServing
 	env.GetPeerClient = func(node entry.Node) apiconnect.PeerServiceClient {
 		target := getTarget(node)
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())

@@ -34,6 +34,7 @@ func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *a
 	if err := n.checkRegistryCopies(version, statuses, hosted.GetName(), request); err != nil {
 		return err
 	}
+	request.Epoch = n.planEpoch(hosted, statuses, request)
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ func (n *Node) fetchStatuses(ctx context.Context, nodes []entry.Node) []*api.Get
 }
 
 // waitForLongestRegistry asks every other node outside lostNodes for its status, and returns once this
-// node's copy of the registry is as long as that of each that answers.
+// node's copy of the registry is as recent, by epoch and size, as that of each that answers.
 func (n *Node) waitForLongestRegistry(ctx context.Context, lostNodes []replica.NodeID) (*registrycopy.Version, nodeStatuses, error) {
 	// A longer copy may list further nodes.
 	for statuses := (nodeStatuses{}); ; {
@@ -47,20 +48,17 @@ func (n *Node) waitForLongestRegistry(ctx context.Context, lostNodes []replica.N
 		}
 		for i, status := range n.fetchStatuses(ctx, nodes) {
 			statuses[nodes[i].Number] = status
-			if isRegistryWithheld(status) {
-				continue // an earlier recovery has accepted the loss of those records
-			}
-			if err := n.waitForRegistrySize(ctx, nodes[i], status.GetRegistryPosition()); err != nil {
+			if err := n.waitForRegistryCopy(ctx, nodes[i], status.GetRegistryEpoch(), status.GetRegistryPosition()); err != nil {
 				return nil, nil, err
 			}
 		}
 	}
 }
 
-func (n *Node) waitForRegistrySize(ctx context.Context, source entry.Node, size uint64) error {
+func (n *Node) waitForRegistryCopy(ctx context.Context, source entry.Node, epochNumber, size uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
 	defer cancel()
-	for version := n.registry.GetVersion(); size > version.Size; version = n.registry.GetVersion() {
+	for version := n.registry.GetVersion(); cmp.Or(cmp.Compare(epochNumber, version.GetEpochNumber()), cmp.Compare(size, version.Size)) > 0; version = n.registry.GetVersion() {
 		select {
 		case <-version.Replaced:
 		case <-ctx.Done():

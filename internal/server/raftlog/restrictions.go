@@ -7,7 +7,8 @@ import "github.com/ridgeway-exchange/chainlog/internal/registry"
 func (l *Log) RecordRestrictions(restrictions registry.Restrictions) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if known := l.GetRestrictionsAfter(0); restrictions.Position >= known.Position && !restrictions.IsEquivalent(known) {
+	known := l.GetRestrictionsAfter(0)
+	if restrictions.EpochNumber > known.EpochNumber || restrictions.Position >= known.Position && !restrictions.IsEquivalent(known) {
 		l.storeRestrictions(restrictions)
 	}
 }

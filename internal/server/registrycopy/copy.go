@@ -45,8 +45,11 @@ type Copy struct {
 	trustedSets []entry.Hash
 	// verifier is at the version's size. It is replaced, never changed.
 	verifier atomic.Pointer[verifier.Verifier]
-	// fork is the last conflict that a version has met, or nil.
-	fork atomic.Pointer[fork]
+	// fork and abandoned are the last conflicts with and without an error, or nil.
+	fork, abandoned atomic.Pointer[conflict]
+	// successor is set once, and superseded is then closed.
+	successor  atomic.Pointer[batch.RegistryHistory]
+	superseded chan struct{}
 	// extendMutex is held while the copy grows.
 	extendMutex sync.Mutex
 }
@@ -82,7 +85,7 @@ func DecodeGenesis(genesis []byte) (*registry.State, error) {
 // deleted, and then read again from other nodes.
 func Open(store *storage.Store, initial *registry.State, logger *slog.Logger, trustedSets ...entry.Hash) (*Copy, error) {
 	definition, _ := initial.GetShard(initial.GetName())
-	c := &Copy{name: definition.Name, id: definition.ID, logger: logger, trustedSets: trustedSets}
+	c := &Copy{name: definition.Name, id: definition.ID, logger: logger, trustedSets: trustedSets, superseded: make(chan struct{})}
 	first := &Version{State: initial, Replaced: make(chan struct{})}
 	for _, shard := range initial.ListShards() {
 		first.Creations = append(first.Creations, shard.Name)
@@ -170,7 +173,9 @@ type extension struct {
 func (c *Copy) extend(ctx context.Context, note []byte, openSource sourceOpener) error {
 	next, err := c.verifyExtension(ctx, note, openSource, c.trustedSets)
 	if next == nil {
-		c.detectFork(note, err)
+		if head, parseErr := proof.ParseHead(note); parseErr == nil && c.contradictsHead(head, err) {
+			return c.resolveConflict(ctx, head, openSource)
+		}
 		return err
 	}
 	c.extendMutex.Lock()
@@ -179,19 +184,40 @@ func (c *Copy) extend(ctx context.Context, note []byte, openSource sourceOpener)
 	if previous.Size >= next.version.Size {
 		return nil
 	}
-	for _, verified := range next.batches {
-		// A sync that found the disk full leaves the store ahead of the version.
-		if err := c.store.Append(verified.SkipThrough(c.store.GetPosition())); err != nil {
-			return err
-		}
+	if !next.continuesVersion(previous, c.store) {
+		return entry.Errorf(entry.CodeUnavailable, "the copy of %s took another history during the read", c.name)
 	}
-	if err := c.store.Sync(next.version.Size, note); err != nil {
+	if err := storeBatches(c.store, next.batches, next.version.Size, note); err != nil {
 		return err
 	}
 	c.verifier.Store(next.verifier)
 	c.version.Store(next.version)
 	close(previous.Replaced)
 	return nil
+}
+
+// continuesVersion reports whether e agrees with the records of a shorter version, which a concurrent call may have stored.
+func (e *extension) continuesVersion(version *Version, store *storage.ShardStore) bool {
+	for _, verified := range e.batches {
+		for _, record := range verified.GetRecords() {
+			if record.Position == version.Size {
+				chainHash, err := store.GetChainHash(version.Size)
+				return err == nil && chainHash == record.ChainHash
+			}
+		}
+	}
+	return true
+}
+
+// storeBatches appends the records that store lacks, and makes them durable with the head of size in note.
+func storeBatches(store *storage.ShardStore, batches []batch.Verified, size uint64, note []byte) error {
+	for _, verified := range batches {
+		// A sync that found the disk full leaves the store ahead of the version.
+		if err := store.Append(verified.SkipThrough(store.GetPosition())); err != nil {
+			return err
+		}
+	}
+	return store.Sync(size, note)
 }
 
 // verifyExtension advances a clone of the verifier to the head in note. It returns nil if the copy

@@ -29,8 +29,6 @@ const (
 	// otherSourceInterval is how many polls go to the registry's replicas for one that goes to
 	// another node or a seed, which helps when all the replicas that the copy lists are gone.
 	otherSourceInterval = 4
-	// forkCheckInterval is how many polls there are for one that first asks for a head of any size.
-	forkCheckInterval = 5
 )
 
 // Sources gives a Copy access to other nodes.
@@ -43,9 +41,9 @@ type Sources struct {
 	GetClient func(transport.Target) apiconnect.ReadServiceClient
 }
 
-// Follow extends the copy from other nodes until ctx ends. It returns early only if a write fails.
+// Follow extends the copy from other nodes until ctx ends or it is superseded. It fails only if a write does.
 func (c *Copy) Follow(ctx context.Context, sources Sources) error {
-	for turn := rand.N(1 << 16); ctx.Err() == nil; turn++ {
+	for turn := rand.N(1 << 16); ctx.Err() == nil && !c.IsSuperseded(); turn++ {
 		replicas, others := c.listTargets(sources)
 		targets, index := replicas, turn-turn/otherSourceInterval
 		if len(others) > 0 && (len(replicas) == 0 || turn%otherSourceInterval == 0) {
@@ -53,17 +51,18 @@ func (c *Copy) Follow(ctx context.Context, sources Sources) error {
 		}
 		delay := pollTimeout
 		if len(targets) > 0 {
-			target := targets[index%len(targets)]
-			if turn%forkCheckInterval == 0 {
-				c.compareWithSource(ctx, sources.GetClient(target))
+			target, version := targets[index%len(targets)], c.GetVersion()
+			// Only the first request finds another history that is no longer than the copy.
+			err := c.pollSource(ctx, sources.GetClient(target), 0)
+			if err == nil {
+				err = c.pollSource(ctx, sources.GetClient(target), c.GetVersion().Size+1)
 			}
-			err := c.pollSource(ctx, sources.GetClient(target))
 			if errors.Is(err, storage.ErrFailed) {
 				return err
 			}
 			if entry.GetCode(err).IsIntegrityFailure() {
 				c.logger.Error("a node sent registry records that do not verify", "address", target.Address, "error", err)
-			} else if delay = retryDelay; err == nil {
+			} else if delay = retryDelay; c.GetVersion() != version {
 				continue
 			}
 		}
@@ -92,9 +91,8 @@ func (c *Copy) listTargets(sources Sources) (replicas, others []transport.Target
 	return replicas, others
 }
 
-// pollSource waits for a head above the copy, and extends the copy to it.
-func (c *Copy) pollSource(ctx context.Context, client apiconnect.ReadServiceClient) error {
-	from := c.GetVersion().Size + 1
+// pollSource waits for a head of at least size from, and extends the copy to it.
+func (c *Copy) pollSource(ctx context.Context, client apiconnect.ReadServiceClient, from uint64) error {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	response, err := client.GetHead(pollContext, connect.NewRequest(&api.GetHeadRequest{Shard: string(c.name), MinPosition: from}))
@@ -108,5 +106,9 @@ func (c *Copy) pollSource(ctx context.Context, client apiconnect.ReadServiceClie
 	if head.Size < from {
 		return fmt.Errorf("received a head of size %d, expected at least %d", head.Size, from)
 	}
-	return c.extend(ctx, response.Msg.Head, func(proof.Head) batch.PageSource { return transport.NewPageSource(client, c.name) })
+	return c.extend(ctx, response.Msg.Head, c.readFromNode(client))
+}
+
+func (c *Copy) readFromNode(client apiconnect.ReadServiceClient) sourceOpener {
+	return func(proof.Head) batch.PageSource { return transport.NewPageSource(client, c.name) }
 }

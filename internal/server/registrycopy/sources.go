@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,10 +14,35 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
+// sourceTimeout bounds a round of requests to all sources.
+const sourceTimeout = 3 * time.Second
+
+// UpdateFromSources asks every source once, since abandoned records may have moved the registry's replicas. It returns
+// early once the copy is superseded, or half of the other replicas have answered, which includes one of every majority.
+func (c *Copy) UpdateFromSources(ctx context.Context, sources Sources) {
+	var group sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
+	replicas, others := c.listTargets(sources)
+	var answerCount atomic.Int64
+	for index, target := range slices.Concat(replicas, others) {
+		group.Go(func() {
+			client := sources.GetClient(target)
+			response, err := client.GetHead(ctx, connect.NewRequest(&api.GetHeadRequest{Shard: string(c.name)}))
+			if err == nil {
+				err = c.extend(ctx, response.Msg.Head, c.readFromNode(client))
+			}
+			if c.IsSuperseded() || err == nil && index < len(replicas) && 2*int(answerCount.Add(1)) >= len(replicas) {
+				cancel()
+			}
+		})
+	}
+	group.Wait()
+}
+
 // FetchLatestSize returns the largest unverified size of the registry that a source reports, or 0 if none answers.
 func (c *Copy) FetchLatestSize(ctx context.Context, sources Sources) uint64 {
-	const timeout = 3 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
 	targets := slices.Concat(c.listTargets(sources))
 	sizes := make([]uint64, len(targets))
@@ -35,5 +61,5 @@ func (c *Copy) FetchLatestSize(ctx context.Context, sources Sources) uint64 {
 
 // ExtendFromNode copies the records that one other node has beyond the copy.
 func (c *Copy) ExtendFromNode(ctx context.Context, client apiconnect.ReadServiceClient) error {
-	return c.pollSource(ctx, client)
+	return c.pollSource(ctx, client, 0)
 }

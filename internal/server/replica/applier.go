@@ -79,6 +79,7 @@ type Progress struct {
 	checkpointDueAt int64
 	// idleCheckpointDueAt is the timestamp from which the leader requests a checkpoint, or 0.
 	idleCheckpointDueAt int64
+	epochNumber         uint64
 }
 
 // Result answers a Submission or a checkpoint request.
@@ -197,7 +198,7 @@ func (a *Applier) Apply(batch Batch) Applied {
 		Position: v.GetPosition(), ChainHash: v.GetChainHash(), Root: cmp.Or(applied.Root, a.point.Root),
 		id: batch.id, membership: batch.membership, minTimestamp: minTimestamp,
 	}
-	applied.Progress = Progress{point: a.point, checkpointDueAt: a.findCheckpointDueTime()}
+	applied.Progress = Progress{point: a.point, checkpointDueAt: a.findCheckpointDueTime(), epochNumber: v.GetEpochNumber()}
 	if v.GetPosition() != 0 && !v.GetShardName().IsRegistry() {
 		applied.Progress.idleCheckpointDueAt = a.idleIntervalStart + IdleCheckpointInterval.Microseconds()
 	}
@@ -210,6 +211,7 @@ func (a *Applier) applyProposal(proposal *Proposal, conditions *batchConditions,
 	builder := batch.NewBuilder(v, len(proposal.prepared))
 	defer func() { applied.Verified = builder.GetBatch() }()
 	applied.Results = make([]Result, 0, len(proposal.tags))
+	a.appendEpochRecord(proposal.epoch, timestamp, builder)
 	for i, prepared := range proposal.prepared {
 		result := Result{Prepared: prepared, Timestamp: timestamp, Err: v.Check(prepared, timestamp)}
 		condition := conditions.takeCondition(i)

@@ -145,7 +145,7 @@ func (r *Replica) foundShard() {
 // startGeneration makes this replica, with its whole log, the only voter of a new generation. The
 // others join as learners, and appends wait until a majority of the replica set votes.
 func (r *Replica) startGeneration() {
-	own, generation := r.buildReport(), r.reports.drawGeneration()
+	own, generation, epoch := r.buildReport(), r.reports.drawGeneration(), r.reports.selectEpoch()
 	r.stopRaft()
 	r.cancelSnapshot()
 	if !r.hasLog() {
@@ -162,6 +162,7 @@ func (r *Replica) startGeneration() {
 		commit:     r.state.commit,
 		isFounder:  true,
 		origin:     own.getDataThrough(own.last).logVersion,
+		epoch:      epoch,
 	}
 	r.membership = newFounderMembership(r.state)
 	r.config.Logger.Info("starting a generation", "generation", generation, "raft_id", r.state.id, "position", r.applied.Position)
@@ -184,5 +185,5 @@ func (c *reportCollector) drawGeneration() uint64 {
 }
 
 func newFounderMembership(state durableState) membership {
-	return membership{generation: state.generation, voters: []uint64{state.id}, isProvisional: true, origin: state.origin}
+	return membership{generation: state.generation, voters: []uint64{state.id}, isProvisional: true, origin: state.origin, epoch: state.epoch}
 }

@@ -37,6 +37,7 @@ type leaderState struct {
 	// changeIndex is the index of the last membership change that this leader proposed.
 	changeIndex        uint64
 	hasProposedGenesis bool
+	hasProposedEpoch   bool
 	timerProposedAt    time.Duration
 	// readCount is the highest number of reads that a heartbeat has asked to confirm.
 	readCount uint64

@@ -57,6 +57,8 @@ type membership struct {
 	// its log holds no proposal beyond origin, which is zero afterwards.
 	isProvisional bool
 	origin        logVersion
+	// epoch is that of the recovery that the generation descends from, or nil.
+	epoch *Epoch
 }
 
 func (m membership) hasVoter(id uint64) bool { return slices.Contains(m.voters, id) }
@@ -143,7 +145,8 @@ func (m membership) isFollowedBy(change *raftpb.ConfChangeV2, next membership) b
 
 func appendMembership(buffer []byte, m membership) []byte {
 	buffer = appendNumbers(buffer, m.generation, m.version, m.removedVoter, m.targetSet, m.activeSet)
-	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, reservedFlag, m.isJoint(), reservedFlag), m.origin)
+	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, reservedFlag, m.isJoint(), reservedFlag, m.epoch != nil), m.origin)
+	buffer = appendEpoch(buffer, m.epoch)
 	if m.isJoint() {
 		buffer = appendNumbers(buffer, m.incomingVoter, m.outgoingVoter)
 	}
@@ -158,9 +161,9 @@ func (d *decoder) readMembership() membership {
 		targetSet:    d.ReadUvarint(),
 		activeSet:    d.ReadUvarint(),
 	}
-	var isJoint bool
-	d.readFlags(&m.isProvisional, new(bool), &isJoint)
-	if m.origin = d.readLogVersion(); isJoint {
+	var isJoint, hasEpoch bool
+	d.readFlags(&m.isProvisional, new(bool), &isJoint, new(bool), &hasEpoch)
+	if m.origin, m.epoch = d.readLogVersion(), d.readEpoch(hasEpoch); isJoint {
 		m.incomingVoter, m.outgoingVoter = d.ReadUvarint(), d.ReadUvarint()
 	}
 	m.voters, m.learners = d.readIDs(), d.readIDs()

@@ -40,7 +40,8 @@ type applyPipeline struct {
 	writtenCommit, commitSequence, durableCommit uint64
 	// recoveredIndex is the commit index that the WAL held at the start.
 	recoveredIndex uint64
-	// checkpointDueAt and idleCheckpointDueAt are those of the latest Progress.
+	// epochNumber, checkpointDueAt and idleCheckpointDueAt are those of the latest Progress.
+	epochNumber                          uint64
 	checkpointDueAt, idleCheckpointDueAt int64
 	// expiringIndex is released from memory at expiresAt.
 	expiringIndex uint64
@@ -156,6 +157,7 @@ func (r *Replica) emitBatches() {
 func (r *Replica) ReportApplied(progress Progress) {
 	r.applied, r.isAppliedUnstored = progress.point, true
 	r.pipeline.checkpointDueAt, r.pipeline.idleCheckpointDueAt = progress.checkpointDueAt, progress.idleCheckpointDueAt
+	r.pipeline.epochNumber = progress.epochNumber
 	r.pipeline.outstandingCount--
 }
 

@@ -24,6 +24,7 @@ type Proposal struct {
 
 	timestamp       int64
 	needsCheckpoint bool
+	epoch           *Epoch
 	prepared        []*verifier.Prepared
 	// tags is parallel to prepared, or nil. It is set at the commit, for this replica's submissions.
 	tags []any
@@ -42,17 +43,26 @@ func (p *Proposal) appendHeader(buffer []byte) []byte {
 	for _, b := range p.bundles {
 		entryCount += b.entryCount
 	}
-	return appendNumbers(appendFlags(append(buffer, formatVersion), p.needsCheckpoint), uint64(p.timestamp), uint64(entryCount))
+	buffer = appendEpoch(appendFlags(append(buffer, formatVersion), p.needsCheckpoint, p.epoch != nil), p.epoch)
+	return appendNumbers(buffer, uint64(p.timestamp), uint64(entryCount))
 }
 
-func (d *decoder) readProposalHeader() (needsCheckpoint bool, timestamp int64, entryCount int) {
-	d.readFlags(&needsCheckpoint)
+// derivedEntries says which entries a proposal asks the Applier to derive.
+type derivedEntries struct {
+	needsCheckpoint bool
+	epoch           *Epoch
+}
+
+func (d *decoder) readProposalHeader() (derived derivedEntries, timestamp int64, entryCount int) {
+	var hasEpoch bool
+	d.readFlags(&derived.needsCheckpoint, &hasEpoch)
+	derived.epoch = d.readEpoch(hasEpoch)
 	timestamp, count := int64(d.ReadUvarint()), d.ReadUvarint()
 	if count > maxProposalEntries {
 		d.Fail("a proposal has %d entries, expected at most %d", count, maxProposalEntries)
-		return false, 0, 0
+		return derivedEntries{}, 0, 0
 	}
-	return needsCheckpoint, timestamp, int(count)
+	return derived, timestamp, int(count)
 }
 
 // listBundles yields the bundles with their offsets in the encoding, which has encodedBytes.
@@ -93,7 +103,7 @@ func (p *Proposal) Prepare() {
 // others, if not nil, are the remaining entries.
 func (p *Proposal) prepareData(others []*verifier.Prepared) {
 	d, references := newDecoder(p.data), p.references
-	needsCheckpoint, timestamp, entryCount := d.readProposalHeader()
+	derived, timestamp, entryCount := d.readProposalHeader()
 	var encodings [][]byte
 	p.prepared = make([]*verifier.Prepared, entryCount)
 	for index := 0; index < entryCount && d.GetError() == nil; {
@@ -111,7 +121,7 @@ func (p *Proposal) prepareData(others []*verifier.Prepared) {
 		p.prepared = prepareEncodings(p.shardID, make([][]byte, entryCount))
 		return
 	}
-	p.timestamp, p.needsCheckpoint = timestamp, needsCheckpoint
+	p.timestamp, p.needsCheckpoint, p.epoch = timestamp, derived.needsCheckpoint, derived.epoch
 	if others == nil {
 		others = prepareEncodings(p.shardID, encodings)
 	}

@@ -160,6 +160,7 @@ func (r *Replica) proposeQueued() {
 			return
 		}
 	}
+	r.proposeEpoch()
 	for len(p.queue)+len(p.checkpointTags) > 0 && r.getProposalDelay() == 0 && r.canPropose() {
 		var bundles []*bundle
 		count, size, entryCount := 0, 0, 0
@@ -216,6 +217,7 @@ func (r *Replica) propose(bundles []*bundle, checkpointTags []any) bool {
 	if dueAt := r.pipeline.idleCheckpointDueAt; len(bundles) == 0 && dueAt != 0 && timestamp >= dueAt {
 		proposal.needsCheckpoint = true
 	}
+	proposal.epoch = r.getPendingEpoch()
 	p.buffer = proposal.appendEncoding(p.buffer[:0])
 	if !r.leadership.needsHeartbeat() {
 		r.leadership.heartbeatAt = r.now.Monotonic // the append to an idle shard serves as its heartbeat

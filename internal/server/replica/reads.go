@@ -51,9 +51,9 @@ func (r *Replica) RequestRead(tag any) {
 }
 
 // isServingReads reports whether the leader's commit index covers every receipt. The library does
-// not check this for a single voter.
+// not check this for a single voter. A confirmed position also covers the record of the last recovery.
 func (q *readQueue) isServingReads() bool {
-	return q.hasCommittedInTerm() && q.config.Placement.hasEnoughVoters(q.membership)
+	return q.hasCommittedInTerm() && q.config.Placement.hasEnoughVoters(q.membership) && q.getPendingEpoch() == nil
 }
 
 func (r *Replica) advanceReads() {

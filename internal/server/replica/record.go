@@ -24,6 +24,8 @@ type durableState struct {
 	// For a replica without a log, origin is the intact log that it has set aside, or zero.
 	isFounder bool
 	origin    logVersion
+	// epoch is that of a founder's first membership, or nil.
+	epoch *Epoch
 	// isNew is Config.IsNew, kept until the replica first has a log.
 	isNew bool
 	// hasLostWrites is Config.HasLostWrites, kept until the replica gives up this Raft ID.
@@ -76,10 +78,10 @@ func (d *decoder) readEntries(previousIndex uint64) []*raftpb.Entry {
 
 func encodeRecord(record walRecord) [][]byte {
 	s := record.state
-	header := appendFlags(append(make([]byte, 0, 96), formatVersion), record.isPartial, s.isFounder, s.isNew, s.hasLostWrites, record.isFragment, s.hasSupersededDisk)
+	header := appendFlags(append(make([]byte, 0, 96), formatVersion), record.isPartial, s.isFounder, s.isNew, s.hasLostWrites, record.isFragment, s.hasSupersededDisk, s.epoch != nil)
 	header = appendNumbers(header, s.id, s.generation, s.diskEpoch, s.term, s.vote, s.commit)
 	header = appendNumbers(header, s.floor.term, s.floor.index, record.previous.term, record.previous.index)
-	return appendEntryParts(appendLogVersion(header, s.origin), record.entries)
+	return appendEntryParts(appendEpoch(appendLogVersion(header, s.origin), s.epoch), record.entries)
 }
 
 func (d *decoder) readEntryID() entryID {
@@ -88,10 +90,12 @@ func (d *decoder) readEntryID() entryID {
 
 func decodeRecord(data []byte) (record walRecord, err error) {
 	d, s := newDecoder(data), &record.state
-	d.readFlags(&record.isPartial, &s.isFounder, &s.isNew, &s.hasLostWrites, &record.isFragment, &s.hasSupersededDisk)
+	var hasEpoch bool
+	d.readFlags(&record.isPartial, &s.isFounder, &s.isNew, &s.hasLostWrites, &record.isFragment, &s.hasSupersededDisk, &hasEpoch)
 	s.id, s.generation, s.diskEpoch = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	s.term, s.vote, s.commit = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	s.floor, record.previous, s.origin = d.readEntryID(), d.readEntryID(), d.readLogVersion()
+	s.epoch = d.readEpoch(hasEpoch)
 	record.entries = d.readEntries(record.previous.index)
 	return record, d.Finish()
 }

@@ -24,8 +24,11 @@ func listRecordProposals(walRecords [][]byte) iter.Seq[[]byte] {
 // CountProposedRecords returns an upper bound for the positions that the proposals of walRecords have filled.
 func CountProposedRecords(walRecords [][]byte) (count uint64) {
 	for proposal := range listRecordProposals(walRecords) {
-		_, _, entryCount := newDecoder(proposal).readProposalHeader()
+		derived, _, entryCount := newDecoder(proposal).readProposalHeader()
 		count += uint64(entryCount) + 1 // a checkpoint may follow
+		if derived.epoch != nil {
+			count++
+		}
 	}
 	return count
 }

@@ -38,6 +38,8 @@ type RecoveryRequest struct {
 	// AcceptLossAfter, if not nil, does the same for a log that ends at exactly that position.
 	// A log that ends earlier is refused.
 	AcceptLossAfter *uint64
+	// Epoch, if not nil, is recorded after the log, with a higher Number if a peer knows that one.
+	Epoch *Epoch
 	// TrialPosition, if not 0, is the position to which the caller would restore a replica without a log.
 	// Recover then changes nothing, and answers with the refusal or the Plan of that restored replica.
 	TrialPosition uint64

@@ -89,7 +89,7 @@ func (r *Replica) ReportSnapshot(isInstalled bool) {
 	r.stopRaft()
 	r.resetLog(memoryLog{base: point.id}, point.membership)
 	r.state.commit, r.state.isNew = point.id.index, false
-	r.state.isFounder, r.state.origin = false, logVersion{}
+	r.state.isFounder, r.state.origin, r.state.epoch = false, logVersion{}, nil
 	r.clearReachedFloor()
 	r.disk.rewriteAndHold()
 	if !r.isUnconfirmed() {

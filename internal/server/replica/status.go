@@ -33,6 +33,8 @@ type Status struct {
 	RaftID, Generation, Term uint64
 	CommitIndex, LastIndex   uint64
 	AppliedPosition          uint64
+	// EpochNumber is that of the generation's Epoch, which may have no record yet, or 0.
+	EpochNumber uint64
 	// Leader is 0 if the replica knows of none.
 	Leader                   NodeID
 	IsLeader, AcceptsAppends bool
@@ -87,6 +89,7 @@ func (r *Replica) GetStatus() Status {
 		CommitIndex:     r.state.commit,
 		LastIndex:       r.log.getLastIndex(),
 		AppliedPosition: r.applied.Position,
+		EpochNumber:     r.membership.epoch.getNumber(),
 		Leader:          getNode(r.leader),
 		IsLeader:        r.isLeader(),
 		AcceptsAppends:  summary.acceptsAppends,

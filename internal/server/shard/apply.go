@@ -116,5 +116,8 @@ func (s *Runner) storeBatch(verified batch.Verified) error {
 // publishApplied must be called by the goroutine that changes the applier, once the store has its records.
 func (s *Runner) publishApplied() {
 	point := s.applier.GetPoint()
+	if state := s.applier.GetVerifier(); s.epochs.Load() == nil || s.GetEpochNumber() != state.GetEpochNumber() {
+		s.epochs.Store(new(state.ListEpochs()))
+	}
 	s.applied.Store(&Receipt{point.Position, point.ChainHash})
 }

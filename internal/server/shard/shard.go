@@ -75,8 +75,6 @@ type Environment struct {
 	MayHaveClockRegressed bool
 	// GetRegistry returns the node's current registry.
 	GetRegistry func() *registry.State
-	// CheckRegistry fails while GetRegistry returns a history that a recovery gave up.
-	CheckRegistry func() error
 	// AuthenticateNode fails unless the caller is a node of the registry.
 	AuthenticateNode func(transport.Peer) error
 	// GetPeerClient returns the PeerService of another node.
@@ -129,6 +127,7 @@ type Runner struct {
 	verifierMutex sync.Mutex
 	applier       *replica.Applier
 	applied       atomic.Pointer[Receipt]
+	epochs        atomic.Pointer[[]entry.Epoch]
 	isCatchingUp  atomic.Bool
 	// hasStoreFailed is set once the store lacks an applied record.
 	hasStoreFailed atomic.Bool

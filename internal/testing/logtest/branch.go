@@ -13,3 +13,11 @@ func (c *Country) BranchRegistry(address string) *Country {
 	forged.Configure(entry.PutNode{Node: node}, entry.AddReplicaSet{Shard: c.Registry.Name, Nodes: forged.nodeNumbers, StartPosition: entry.GenesisPosition})
 	return &forged
 }
+
+// Recover returns the history that a recovery from the first size records starts, with an epoch of number.
+func (l *Log) Recover(size, number uint64, lostNodes ...uint16) *Log {
+	l.t.Helper()
+	recovered := l.Fork(size)
+	recovered.requireAccepted(recovered.AppendData(recovered.CopyVerifier().BuildEpoch(number, lostNodes).Data))
+	return recovered
+}

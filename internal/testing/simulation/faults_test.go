@@ -414,7 +414,9 @@ func (f *faultInjector) followRecoveryAdvice(n *node, options *replica.RecoveryR
 			if err != nil || position < c.checker.lastReceiptPosition {
 				c.failf("lost receipt: recover offers to continue after position %s, expected at least %d", text, c.checker.lastReceiptPosition)
 			}
-			c.schedule(time.Millisecond, func() { f.followRecoveryAdvice(n, &replica.RecoveryRequest{AcceptLossAfter: &position}) })
+			c.schedule(time.Millisecond, func() {
+				f.followRecoveryAdvice(n, &replica.RecoveryRequest{AcceptLossAfter: &position, Epoch: &replica.Epoch{Number: 1}})
+			})
 		}
 	})
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -24,7 +23,7 @@ const compactRetryInterval = 200 * time.Millisecond
 
 // CompactShard returns once no present or former replica holds content that a tombstone at or before
 // position erases. It retries a replica that is away until ctx ends, and then names it in the
-// error. An object or a replica of another history, which only an operator removes, fails it without retries.
+// error. An object of another history, which only an operator removes, fails it without retries.
 // onProgress, if not nil, receives the replicas that remain: at first, and after each one.
 func CompactShard(ctx context.Context, logClient *client.Client, shard entry.ShardName, position uint64, onProgress func(remaining []string)) error {
 	endpoints, err := listHolders(ctx, logClient, shard)
@@ -43,8 +42,7 @@ func CompactShard(ctx context.Context, logClient *client.Client, shard entry.Sha
 
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	errs := make([]error, len(endpoints)+1)
-	group.Go(func() { errs[len(endpoints)] = checkUnlistedReplicas(ctx, logClient, shard) })
+	errs := make([]error, len(endpoints))
 	for index, endpoint := range endpoints {
 		group.Go(func() {
 			if errs[index] = compactReplica(ctx, endpoint, shard, position); errs[index] == nil {
@@ -60,54 +58,35 @@ func CompactShard(ctx context.Context, logClient *client.Client, shard entry.Sha
 	return errors.Join(slices.CompactFunc(errs, func(a, b error) bool { return a != nil && b != nil && a.Error() == b.Error() })...)
 }
 
-// listHolders returns the endpoints of a shard's replicas, and of the former ones on registered nodes.
+// listHolders returns the endpoints of the registered nodes that may hold records of shard: its present and former
+// replicas, the nodes that a recovery of the registry named as lost, and any other that reports its files.
 func listHolders(ctx context.Context, logClient *client.Client, shard entry.ShardName) (endpoints []client.Endpoint, _ error) {
 	state, err := getRegistry(ctx, logClient, shard.GetCountry())
 	if err != nil {
 		return nil, err
 	}
 	definition, err := findShard(state, shard)
-	for _, node := range state.ListNodes() {
-		if err == nil && isListedHolder(definition, node) {
+	if err != nil {
+		return nil, err
+	}
+	nodes := state.ListNodes()
+	isHolder := make([]bool, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() {
+			isHolder[index] = definition.HasReplicaOn(node.Number) || definition.HadReplicaOn(node.Number) || state.IsLostNode(node.Number) ||
+				reportsStoredShard(ctx, logClient, node, shard)
+		})
+	}
+	group.Wait()
+	for index, node := range nodes {
+		if err == nil && isHolder[index] {
 			var endpoint client.Endpoint
 			endpoint, err = logClient.GetEndpoint(ctx, shard.GetCountry(), node.Name)
 			endpoints = append(endpoints, endpoint)
 		}
 	}
 	return endpoints, err
-}
-
-func isListedHolder(definition registry.ShardDefinition, node entry.Node) bool {
-	return definition.HasReplicaOn(node.Number) || definition.HadReplicaOn(node.Number)
-}
-
-// checkUnlistedReplicas fails if a node outside all replica sets of shard reports that it stores the shard,
-// as the target of a move does after the registry was restored to before that move.
-func checkUnlistedReplicas(ctx context.Context, logClient *client.Client, shard entry.ShardName) error {
-	state, err := logClient.GetCachedRegistry(ctx, shard.GetCountry())
-	if err != nil {
-		return err
-	}
-	definition, _ := state.GetShard(shard)
-	nodes := slices.DeleteFunc(state.ListNodes(), func(node entry.Node) bool { return isListedHolder(definition, node) })
-	errs := make([]error, len(nodes))
-	var group sync.WaitGroup
-	for index, node := range nodes {
-		group.Go(func() {
-			if !reportsStoredShard(ctx, logClient, node, shard) {
-				return
-			}
-			// A move to node may have started after state was read.
-			latest, err := getRegistry(ctx, logClient, shard.GetCountry())
-			if err != nil {
-				errs[index] = err
-			} else if definition, _ := latest.GetShard(shard); !isListedHolder(definition, node) {
-				errs[index] = entry.Errorf(entry.CodeAlreadyExists, "node %s stores a replica of %s that the registry does not list, and no erasure reaches it; replace its disk", node.Name, shard)
-			}
-		})
-	}
-	group.Wait()
-	return errors.Join(errs...)
 }
 
 // reportsStoredShard reports whether node answers within probeTimeout that it stores shard.

@@ -46,27 +46,8 @@ func (s *clusterState) getHistoryMatch(status *ShardStatus, replica ReplicaStatu
 	return s.historyMatches[replica.report]
 }
 
-// compareHistories is fetchHistoryMatches. If a voter's history differs from that of a longer stale replica, it
-// selects the voters' as the shard's, and compares again.
+// compareHistories resolves historyUnknown for the replicas of shards, as far as their peers answer within replicationTimeout.
 func (s *clusterState) compareHistories(ctx context.Context, logClient *client.Client, shards ...registry.ShardDefinition) {
-	s.fetchHistoryMatches(ctx, logClient, shards...)
-	s.hasDivergedVoter = map[entry.ShardName]bool{}
-	for _, shard := range shards {
-		for _, replica := range s.getShardStatus(shard).Replicas {
-			if replica.history == historyDiverged && !s.isWithheld(shard, replica) &&
-				(replica.isVoting() || replica.State == stateCandidate || replica.State == stateUnconfirmed) {
-				s.hasDivergedVoter[shard.Name] = true
-			}
-		}
-	}
-	if len(s.hasDivergedVoter) > 0 {
-		s.historyMatches = nil
-		s.fetchHistoryMatches(ctx, logClient, shards...)
-	}
-}
-
-// fetchHistoryMatches resolves historyUnknown for the replicas of shards, as far as their peers answer within replicationTimeout.
-func (s *clusterState) fetchHistoryMatches(ctx context.Context, logClient *client.Client, shards ...registry.ShardDefinition) {
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	matches := map[*api.ShardStatus]historyMatch{}
@@ -120,7 +101,9 @@ func (s *ShardStatus) listDivergenceProblems() (problems []Problem) {
 			continue
 		}
 		remedy := "if it does not rejoin by itself, save its disk and replace it once the other replicas hold every position"
-		if s.Leader == "" || replica.isVoting() {
+		if replica.report.Epoch < s.Epoch {
+			remedy = fmt.Sprintf("the recovery of epoch %d abandoned that history; save its disk and replace it once the other replicas hold every position", s.Epoch)
+		} else if s.Leader == "" || replica.isVoting() || replica.report.Epoch > s.Epoch {
 			remedy = "either history may hold the valid receipts; copy those disks before you run 'chainlog recover' or replace one"
 		}
 		problems = append(problems, Problem{"diverged_replica", fmt.Sprintf("the replica of %s on %s ends at position %d of another history than that on nodes %v, and counts as no copy of it",

@@ -4,6 +4,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -67,6 +68,8 @@ type ShardStatus struct {
 	Position  uint64          `json:"position"`
 	ChainHash entry.Hash      `json:"chain_hash"`
 	Replicas  []ReplicaStatus `json:"replicas"`
+	// Epoch is the number of the last recovery in the history that ends at Position, or 0.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// UnderReplicated lists the ranges of which the nodes that answer hold fewer copies than the shard has replicas.
 	UnderReplicated []RangeCopies `json:"under_replicated,omitempty"`
 	// Problems includes those of the replicas' nodes, and for a registry those of the queried nodes without a replica.
@@ -99,15 +102,13 @@ type clusterState struct {
 	connectionProblems map[uint16][]Problem
 	// historyMatches holds the results of compareHistories for elements of reports.
 	historyMatches map[*api.ShardStatus]historyMatch
-	// hasDivergedVoter has the shards whose position no stale replica may determine.
-	hasDivergedVoter map[entry.ShardName]bool
 }
 
 // fetchNodeStates asks nodes concurrently about shards, or about all their shards if there are none.
 func fetchNodeStates(ctx context.Context, logClient *client.Client, state *registry.State, nodes []entry.Node, shards ...string) *clusterState {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem), nil, nil}
+	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem), nil}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range nodes {
@@ -243,16 +244,10 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 			status.Leader, leaderReport = replica.Name, replica.report
 		}
 	}
-	hasServedHistory := slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool {
-		return replica.report.GetPosition() > 0 && !s.isWithheld(shard, replica)
-	})
 	for _, replica := range status.Replicas {
-		if hasServedHistory && s.isWithheld(shard, replica) || replica.State == stateStale && s.hasDivergedVoter[shard.Name] {
-			continue
-		}
-		// Beside a leader, a replica that does not vote may hold a history that a recovery has abandoned.
-		if replica.report.GetPosition() > status.Position && (status.Leader == "" || replica.isVoting()) {
-			status.Position = replica.report.Position
+		isLater := cmp.Or(cmp.Compare(replica.report.GetEpoch(), status.Epoch), cmp.Compare(replica.report.GetPosition(), status.Position)) > 0
+		if isLater && (status.Leader == "" || replica.isVoting()) {
+			status.Epoch, status.Position = replica.report.Epoch, replica.report.Position
 			copy(status.ChainHash[:], replica.report.ChainHash)
 		}
 	}
@@ -271,11 +266,6 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		status.Problems = append(status.Problems, copies.describeProblem(shard.Name, expectedCount))
 	}
 	return status
-}
-
-func (s *clusterState) isWithheld(shard registry.ShardDefinition, replica ReplicaStatus) bool {
-	return shard.Name.IsRegistry() &&
-		slices.ContainsFunc(s.reports[replica.node.Number].GetProblems(), func(problem *api.Problem) bool { return problem.Code == "registry_withheld" })
 }
 
 // setLag prefers the leader's figure, which compares positions at one moment.

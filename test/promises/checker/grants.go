@@ -47,7 +47,7 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 		t.rootThreshold, t.rootKeys = e.RootThreshold, e.RootKeys
 		t.addGrant(position, e.NewGrant, t.grants[0])
 		return nil
-	case e.Kind == spec.KindCheckpoint:
+	case e.Kind == spec.KindCheckpoint, e.Kind == spec.KindEpoch:
 		return nil
 	}
 	signer := t.grants[e.Grant]

@@ -27,6 +27,7 @@ const (
 	KindTombstone
 	KindAttest
 	KindCheckpoint
+	KindEpoch = 14
 )
 
 // The permission bits that entries need.
@@ -185,6 +186,11 @@ func (e *Entry) readFields(r *reader) {
 		r.readVarint()      // checkpoint position
 		r.readBytes()       // view name
 		r.readFixed(4 + 32) // view version and manifest hash
+	case KindEpoch:
+		r.readVarint()                 // number
+		r.readVarint()                 // base size
+		r.readFixed(32)                // base root
+		r.readFixed(2 * r.readCount()) // lost nodes
 	case KindCheckpoint:
 		r.readFixed(32) // state hash
 		r.readVarint()  // grant count

@@ -1,0 +1,41 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// ApplyEpochs returns the state with epochs, which are all that the registry has accepted, and at least one.
+func (s *State) ApplyEpochs(epochs []entry.Epoch) *State {
+	next := *s
+	next.epochs, next.position = epochs, max(s.position, epochs[len(epochs)-1].BaseSize+1)
+	return &next
+}
+
+// GetEpochNumber returns the number of the registry's last epoch, or 0 if it has none.
+func (s *State) GetEpochNumber() uint64 {
+	if len(s.epochs) == 0 {
+		return 0
+	}
+	return s.epochs[len(s.epochs)-1].Number
+}
+
+// IsLostNode reports whether a recovery of the registry named the node as lost. Its disk may then hold
+// a replica of any shard, which only abandoned entries assigned to it.
+func (s *State) IsLostNode(number uint16) bool {
+	return slices.ContainsFunc(s.epochs, func(epoch entry.Epoch) bool { return slices.Contains(epoch.LostNodes, number) })
+}
+
+// IsSignedByNodesOf reports whether the current nodes of other include a majority of one of the
+// registry's own replica sets that signed head.
+func (s *State) IsSignedByNodesOf(other *State, head proof.Head) bool {
+	return slices.ContainsFunc(s.listSignerSets(head), func(set ReplicaSet) bool {
+		validKeys := slices.DeleteFunc(s.ListReplicaKeys(set), func(key entry.PublicKey) bool {
+			_, isListed := other.FindNodeByKey(key)
+			return !isListed || proof.VerifyHead(head, []entry.PublicKey{key}) != nil
+		})
+		return len(validKeys) > len(set.Nodes)/2
+	})
+}

@@ -1,0 +1,86 @@
+package registrycopy
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// conflict is a verified history that contradicts a version and does not replace it.
+type conflict struct {
+	version *Version
+	root    entry.Hash
+	// err is nil if the version's epoch has abandoned that history.
+	err error
+}
+
+// CheckFork fails if the copy has met a history that no epoch orders before or after it, and has not grown since.
+func (c *Copy) CheckFork() error {
+	if found := c.fork.Load(); found != nil && found.version == c.GetVersion() {
+		return found.err
+	}
+	return nil
+}
+
+// contradictsHead reports whether head is of another history. extensionErr is the result of extending the copy to it.
+func (c *Copy) contradictsHead(head proof.Head, extensionErr error) bool {
+	size := c.GetVersion().Size
+	if head.Size > size {
+		return size > 0 && entry.GetCode(extensionErr).IsIntegrityFailure()
+	}
+	root, err := c.store.GetRoot(head.Size)
+	return err == nil && root != head.Root
+}
+
+// resolveConflict makes the history up to head, which contradicts the copy, its successor if it has a later epoch.
+func (c *Copy) resolveConflict(ctx context.Context, head proof.Head, openSource sourceOpener) error {
+	c.extendMutex.Lock()
+	version, current := c.GetVersion(), c.verifier.Load()
+	c.extendMutex.Unlock()
+	for _, known := range []*conflict{c.fork.Load(), c.abandoned.Load()} {
+		if known != nil && known.version == version && known.root == head.Root {
+			return known.err
+		}
+	}
+	rootGrant, _ := current.GetGrant(entry.RootGrant)
+	later, err := batch.Reader{ShardID: c.id, Source: openSource(head)}.ReadLaterRegistry(ctx, version.State, rootGrant.Roots, head, c.trustedSets)
+	switch {
+	case later != nil:
+		if c.successor.CompareAndSwap(nil, later) {
+			close(c.superseded)
+		}
+	case err == nil:
+		c.abandoned.Store(&conflict{version, head.Root, nil})
+	case entry.GetCode(err) == entry.CodeForkDetected:
+		c.fork.Store(&conflict{version, head.Root, err})
+	}
+	return err
+}
+
+// GetSupersession returns a channel that is closed once a recovery is known to have abandoned records of the copy.
+// The owner must then stop using the copy, call InstallSuccessor, and open it again.
+func (c *Copy) GetSupersession() <-chan struct{} { return c.superseded }
+
+// IsSuperseded reports whether the channel of GetSupersession is closed.
+func (c *Copy) IsSuperseded() bool { return c.successor.Load() != nil }
+
+// InstallSuccessor replaces the stored records of a superseded copy, whose store it closes, and does nothing
+// for any other. A crash leaves the old copy, the new one, or an empty one.
+func (c *Copy) InstallSuccessor(store *storage.Store) error {
+	successor := c.successor.Load()
+	if successor == nil {
+		return nil
+	}
+	if err := store.RemoveShard(getStorageName(c.name)); err != nil {
+		return err
+	}
+	records, err := store.OpenShard(getStorageName(c.name), c.id)
+	if err != nil {
+		return err
+	}
+	return errors.Join(storeBatches(records, successor.Batches, successor.Head.Size, successor.Head.Encode()), records.Close())
+}

@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+)
+
+// recoverWithEpoch restores A, empties the other disks, and recovers. It returns the position of the backup.
+func (s *transcript) recoverWithEpoch(number uint64) uint64 {
+	s.appendEntry()
+	s.waitUntilConverged()
+	backup, request := s.createBackup(s.a), s.acceptLossAfterLatestHead()
+	for _, n := range s.nodes {
+		n.kill()
+	}
+	s.a.replaceDisk(backup)
+	s.b.wipeDisk()
+	s.c.wipeDisk()
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.runFor(time.Second)
+	request.Epoch = &replica.Epoch{Number: number}
+	s.requireRecoverSuccess(s.a, request)
+	return request.Heads[0].Size
+}
+
+func (s *transcript) listEpochs() (positions, numbers []uint64) {
+	for _, record := range s.checker.chain {
+		if record.Entry.Kind == entry.KindEpoch {
+			positions, numbers = append(positions, record.Position), append(numbers, record.Entry.Epoch.Number)
+		}
+	}
+	return positions, numbers
+}
+
+func TestEpochPrecedesEveryNewEntryDespiteARestartOfTheFounder(t *testing.T) {
+	for _, delay := range []time.Duration{20, 50, 100, 200, 400} {
+		runWithLeader(t, threeLedByB, func(s *transcript) {
+			basePosition := s.recoverWithEpoch(7)
+			s.waitUntil("the generation is durable", func() bool { return s.a.getStatus().IsLeader })
+			s.runFor((delay - 20) * time.Millisecond)
+			s.a.kill()
+			s.a.start()
+			s.appendEntry()
+			positions, numbers := s.listEpochs()
+			s.require(slices.Equal(positions, []uint64{basePosition + 1}) && numbers[0] == 7, "epochs %v are at positions %v, expected 7 at %d", numbers, positions, basePosition+1)
+		})
+	}
+}
+
+func TestRecoveryThatNoMajorityJoinsLeavesNoEpoch(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		basePosition := s.recoverWithEpoch(7)
+		s.network.isolateNode(s.a)
+		s.requireNever("the founder applied a record alone", func() bool { return s.checker.getSize() > basePosition })
+		s.network.connectPair(s.a, s.b)
+		s.network.connectPair(s.a, s.c)
+		s.waitUntil("the idle shard records its epoch", func() bool { return s.checker.getSize() == basePosition+1 })
+	})
+}
