@@ -16,7 +16,8 @@ import (
 )
 
 func newRestoreCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var uploadsMissing bool
+	command := &cobra.Command{
 		Use:   "restore SHARD DIRECTORY --config NODE_CONFIG",
 		Short: "Fill a stopped node's disk from a backup, verifying every entry",
 		Long: `Verifies a backup from the registry's genesis and installs it in the data directory of a stopped node.
@@ -30,12 +31,14 @@ newest signed heads that you can find, which it must reach.`,
   chainlog recover 'nl/*' --head /backup/nl/heads --head /var/cache/chainlog/custody.heads`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return app.runRestore(command.Context(), arguments[0], arguments[1])
+			return app.runRestore(command.Context(), arguments[0], arguments[1], uploadsMissing)
 		},
 	}
+	command.Flags().BoolVar(&uploadsMissing, "upload-missing", false, "if the backup is too large for the disk, upload the segments that the object store lacks; not for a rehearsal")
+	return command
 }
 
-func (app *application) runRestore(ctx context.Context, pattern, directory string) (err error) {
+func (app *application) runRestore(ctx context.Context, pattern, directory string, uploadsMissing bool) (err error) {
 	country, isWildcard := parseWildcard(pattern)
 	if isWildcard {
 		pattern = country
@@ -48,7 +51,7 @@ func (app *application) runRestore(ctx context.Context, pattern, directory strin
 	if err != nil {
 		return err
 	}
-	restorer, err := node.OpenRestorer(ctx, config, directory, app.newLevelLogger(slog.LevelWarn))
+	restorer, err := node.OpenRestorer(ctx, config, directory, uploadsMissing, app.newLevelLogger(slog.LevelWarn))
 	if err != nil {
 		return err
 	}

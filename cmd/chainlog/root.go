@@ -96,7 +96,7 @@ func addCommands(root *cobra.Command, app *application) {
 	addCommandGroup(root, "Operating:",
 		newBackupCommand(app), newBenchCommand(app), newCertificateCommand(app), newControllerCommand(app), newFsckCommand(app),
 		newInitCommand(app), newNetworkCommand(app), newUpgradeCommand(app), newNodeCommand(app), newRecoverCommand(app),
-		newRestoreCommand(app), newServeCommand(app), newShardCommand(app), newStatusCommand(app),
+		newRestoreCommand(app), newServeCommand(app), newShardCommand(app), newStatusCommand(app), newStoreCommand(app),
 		newWitnessCommand(app))
 }
 

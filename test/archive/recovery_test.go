@@ -53,6 +53,7 @@ func checkRecoveryThatLosesAnErasure(t *testing.T, appendEvents func(*testing.T,
 	testutil.RequireNoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(image)))
 	cluster.MustStart(cluster.Nodes...)
 	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
+	cluster.MustRun("", "store", "take-over", "nl/*")
 	var remedy []string
 	harness.WaitUntil(t, "status names the erasure", func() bool {
 		remedy = regexp.MustCompile("`chainlog (erase [^`]+)`").FindStringSubmatch(cluster.Run("", "status", shard).Stdout)
@@ -96,6 +97,7 @@ func checkRepairFromObjectStore(t *testing.T, corruptRecords func([]byte) []byte
 	testutil.RequireNoError(t, os.WriteFile(path, corruptRecords(testutil.Must(os.ReadFile(path))), 0o600))
 	cluster.MustStart(cluster.Nodes...)
 	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
+	cluster.MustRun("", "store", "take-over", "nl/*")
 	cluster.MustRun("", "status", shard, "--wait")
 	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
 }

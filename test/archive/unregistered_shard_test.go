@@ -19,6 +19,8 @@ func TestStatusNamesTheObjectsOfAShardThatTheRegistryLacks(t *testing.T) {
 	testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 	testutil.RequireNoError(t, os.WriteFile(path, []byte(oldEvents), 0o600))
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
+	waitForProblem(t, cluster, "store_not_owned")
+	cluster.MustRun("", "store", "take-over", "nl/*")
 	waitForProblem(t, cluster, "object_unknown")
 	requireOutput(t, cluster.Run("", "status"), directory)
 	testutil.RequireNoError(t, os.Remove(path))

@@ -1032,6 +1032,104 @@ func (x *RecoverResponse) GetPreviousState() string {
 	return ""
 }
 
+type TakeOverStoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The number of the last epoch in the confirmed registry. A node with another answers `not_ready`.
+	RegistryEpoch uint64 `protobuf:"varint,2,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeOverStoreRequest) Reset() {
+	*x = TakeOverStoreRequest{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeOverStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeOverStoreRequest) ProtoMessage() {}
+
+func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
+func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TakeOverStoreRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *TakeOverStoreRequest) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
+	}
+	return 0
+}
+
+type TakeOverStoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the shard's last epoch, or 0.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeOverStoreResponse) Reset() {
+	*x = TakeOverStoreResponse{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeOverStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeOverStoreResponse) ProtoMessage() {}
+
+func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
+func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TakeOverStoreResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type TransferLeadershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1043,7 +1141,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1153,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1166,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1094,7 +1192,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1204,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1217,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1145,7 +1243,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1255,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1268,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1213,7 +1311,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1323,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1336,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1342,7 +1440,12 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x11accept_loss_after\x18\x04 \x01(\x04H\x00R\x0facceptLossAfter\x88\x01\x01B\x14\n" +
 	"\x12_accept_loss_after\"8\n" +
 	"\x0fRecoverResponse\x12%\n" +
-	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\"N\n" +
+	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\"S\n" +
+	"\x14TakeOverStoreRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
+	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\"-\n" +
+	"\x15TakeOverStoreResponse\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"N\n" +
 	"\x19TransferLeadershipRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\"4\n" +
@@ -1355,14 +1458,15 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x0fprefix_position\x18\x04 \x01(\x04R\x0eprefixPosition\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06grants\x18\x02 \x03(\fR\x06grants2\xf4\x04\n" +
+	"\x06grants\x18\x02 \x03(\fR\x06grants2\xcc\x05\n" +
 	"\fAdminService\x12O\n" +
 	"\tGetStatus\x12\x1d.chainlog.v1.GetStatusRequest\x1a\x1e.chainlog.v1.GetStatusResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x10CompareChainHash\x12$.chainlog.v1.CompareChainHashRequest\x1a%.chainlog.v1.CompareChainHashResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x10CreateCheckpoint\x12$.chainlog.v1.CreateCheckpointRequest\x1a%.chainlog.v1.CreateCheckpointResponse\x12D\n" +
 	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12D\n" +
 	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12Y\n" +
-	"\x0eListLiveGrants\x12\".chainlog.v1.ListLiveGrantsRequest\x1a#.chainlog.v1.ListLiveGrantsResponse\x12e\n" +
+	"\x0eListLiveGrants\x12\".chainlog.v1.ListLiveGrantsRequest\x1a#.chainlog.v1.ListLiveGrantsResponse\x12V\n" +
+	"\rTakeOverStore\x12!.chainlog.v1.TakeOverStoreRequest\x1a\".chainlog.v1.TakeOverStoreResponse\x12e\n" +
 	"\x12TransferLeadership\x12&.chainlog.v1.TransferLeadershipRequest\x1a'.chainlog.v1.TransferLeadershipResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 
 var (
@@ -1377,7 +1481,7 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
@@ -1393,10 +1497,12 @@ var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*CompactResponse)(nil),            // 11: chainlog.v1.CompactResponse
 	(*RecoverRequest)(nil),             // 12: chainlog.v1.RecoverRequest
 	(*RecoverResponse)(nil),            // 13: chainlog.v1.RecoverResponse
-	(*TransferLeadershipRequest)(nil),  // 14: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 15: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 16: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 17: chainlog.v1.ListLiveGrantsResponse
+	(*TakeOverStoreRequest)(nil),       // 14: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 15: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 16: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 17: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 18: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 19: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
@@ -1409,17 +1515,19 @@ var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	8,  // 7: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
 	10, // 8: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
 	12, // 9: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	16, // 10: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	14, // 11: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 12: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	7,  // 13: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	9,  // 14: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	11, // 15: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	13, // 16: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	17, // 17: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	15, // 18: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	12, // [12:19] is the sub-list for method output_type
-	5,  // [5:12] is the sub-list for method input_type
+	18, // 10: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	14, // 11: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	16, // 12: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 13: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	7,  // 14: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	9,  // 15: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	11, // 16: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	13, // 17: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	19, // 18: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	15, // 19: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	17, // 20: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	13, // [13:21] is the sub-list for method output_type
+	5,  // [5:13] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1438,7 +1546,7 @@ func file_chainlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

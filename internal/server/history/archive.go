@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -37,6 +38,8 @@ type ArchiveConfig struct {
 	IsLeader    func() bool
 	// ConfirmPosition succeeds once the replica has applied every acknowledged entry.
 	ConfirmPosition func(context.Context) (uint64, error)
+	// CheckOwnership fails unless the replica may change the store. It may reuse a success that is younger than maxAge.
+	CheckOwnership func(ctx context.Context, maxAge time.Duration) error
 	// SyncTombstones makes the applied tombstones durable in Store.
 	SyncTombstones func() error
 	// ReportError receives each failure, which may be local damage.
@@ -53,6 +56,8 @@ type Archive struct {
 
 	mutex   sync.Mutex
 	lastErr error
+	// ownershipErr is the last result of ArchiveConfig.CheckOwnership.
+	ownershipErr error
 	// advancedAt is the last time at which the archive made progress or had nothing to do.
 	advancedAt time.Time
 }
@@ -80,7 +85,15 @@ func (a *Archive) GetStatus() storage.ArchiveStatus { return a.archiver.GetStatu
 // Run uploads, verifies and evicts segments until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
 	for delay := archiveInterval; ctx.Err() == nil; {
+		ownershipErr := a.checkOwnership(ctx, a.config.ListingInterval)
+		// Without the ownership, a step still finds the objects that the owner has replaced.
 		hasProgressed, err := a.archiver.RunStep(ctx)
+		if status := a.GetStatus(); ownershipErr == nil && len(status.UnknownNames)+len(status.LostRanges) > 0 {
+			ownershipErr = a.checkOwnership(ctx, maxArchiveInterval) // A later owner causes both.
+		}
+		if err == nil && errors.Is(ownershipErr, objectstore.ErrNotOwner) {
+			err = ownershipErr
+		}
 		if ctx.Err() == nil && !errors.Is(err, storage.ErrClosed) && !errors.Is(err, context.Canceled) {
 			a.recordStep(hasProgressed || a.GetStatus().PendingCount == 0, err)
 		}
@@ -97,6 +110,24 @@ func (a *Archive) Run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (a *Archive) checkOwnership(ctx context.Context, maxAge time.Duration) error {
+	err := a.config.CheckOwnership(ctx, maxAge)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.ownershipErr = err
+	return err
+}
+
+func (a *Archive) getOwnershipError() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.ownershipErr
+}
+
+func (a *Archive) getHandoverRemedy() string {
+	return fmt.Sprintf("if this cluster replaces the owner, as after a recovery, run `chainlog store take-over '%s/*'`; in a rehearsal, do nothing", a.config.Shard.GetCountry())
 }
 
 func (a *Archive) recordStep(hasAdvanced bool, err error) {
@@ -177,6 +208,12 @@ func (p RemotePeer) ListReferences(ctx context.Context, from uint64) ([]storage.
 
 // WaitUntilErased returns once no object holds content that a compacted tombstone up to position erases.
 func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
+	switch err := a.checkOwnership(ctx, 0); {
+	case errors.Is(err, objectstore.ErrNotOwner):
+		return entry.Errorf(entry.CodeAlreadyExists, "the object store may still hold erased content: %v; %s", err, a.getHandoverRemedy())
+	case err != nil:
+		return entry.Errorf(entry.CodeUnavailable, "the object store may still hold erased content: %v", err)
+	}
 	// The last listing may precede a late upload or a recovery.
 	a.archiver.RequestListing()
 	for a.RequestStep(); !a.archiver.HasErasedThrough(position); {
@@ -227,10 +264,15 @@ func (a *Archive) findObstacle() *api.Problem {
 
 // ListProblems returns what an operator should know about the shard's objects.
 func (a *Archive) ListProblems() (problems []*api.Problem) {
+	ownershipErr := a.getOwnershipError()
+	if errors.Is(ownershipErr, objectstore.ErrNotOwner) {
+		return []*api.Problem{{Code: "store_not_owned", Message: ownershipErr.Error(), Remedy: a.getHandoverRemedy()}}
+	}
 	if problem := a.findObstacle(); problem != nil {
 		problems = append(problems, problem)
 	}
-	if names := a.GetStatus().UnknownNames; len(names) > 0 {
+	// To any but the owner, an unknown object may be live data.
+	if names := a.GetStatus().UnknownNames; len(names) > 0 && ownershipErr == nil {
 		problems = append(problems, &api.Problem{
 			Code:    "object_unknown",
 			Message: fmt.Sprintf("%d objects are not of this shard's history, such as %q", len(names), names[:min(len(names), maxReportedItems)]),

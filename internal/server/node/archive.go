@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -29,6 +30,9 @@ func (n *Node) attachArchive(hosted *hostedShard) {
 	}
 	hosted.archive = history.NewArchive(history.ArchiveConfig{
 		Shard: hosted.GetName(), Store: hosted.GetStore(), ConfirmPosition: hosted.ConfirmPosition, ReportError: hosted.ReportError,
+		CheckOwnership: func(ctx context.Context, maxAge time.Duration) error {
+			return n.checkStoreOwnership(ctx, hosted, maxAge)
+		},
 		SyncTombstones:  hosted.SyncTombstones,
 		ListMembers:     func() ([]history.RemotePeer, int, bool) { return n.listMembers(hosted) },
 		IsLeader:        func() bool { return hosted.Runner.GetStatus().Leader == n.config.Name },

@@ -32,6 +32,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/server/witness"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -62,6 +63,8 @@ type Node struct {
 	levelGate   transport.LevelGate
 	collector   *witness.Collector
 	logClients  logClientCache
+	// objects is nil without an object store. The storage changes it only through openGuardedObjectStore.
+	objects objectstore.Bucket
 	// witness cosigns for other countries. It is nil unless the configuration enables it.
 	witness *witness.Service
 
@@ -221,7 +224,7 @@ func (n *Node) openFiles(ctx context.Context) error {
 		n.credentials.closeClients()
 		return nil
 	})
-	objects, err := n.config.openObjectStore()
+	objects, err := n.openGuardedObjectStore()
 	if err != nil {
 		return err
 	}

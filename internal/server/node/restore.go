@@ -45,7 +45,8 @@ type RestoreResult struct {
 
 // OpenRestorer verifies the registry in backupDirectory against the node's
 // genesis file, and gives it to the node unless the node has a newer copy.
-func OpenRestorer(ctx context.Context, config Config, backupDirectory string, logger *slog.Logger) (_ *Restorer, err error) {
+// Only with uploadsMissing does the Restorer change an object store that has an owner.
+func OpenRestorer(ctx context.Context, config Config, backupDirectory string, uploadsMissing bool, logger *slog.Logger) (_ *Restorer, err error) {
 	initial, err := loadGenesis(config)
 	if err != nil {
 		return nil, err
@@ -76,6 +77,9 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, lo
 	options := storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt}
 	if options.Objects, err = config.openObjectStore(); err == nil && options.Objects != nil {
 		options.EvictsRestored, err = exceedsDisk(backupDirectory, config.DataDirectory)
+		if !uploadsMissing {
+			options.Objects = guardRestoreUploads(options.Objects)
+		}
 	}
 	if err != nil {
 		return nil, err

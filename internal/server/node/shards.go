@@ -35,6 +35,7 @@ type hostedShard struct {
 	archive       *history.Archive
 	cancelArchive context.CancelFunc
 	archiveTask   sync.WaitGroup
+	ownership     atomic.Pointer[ownershipCheck]
 	abandoned     abandonedErasure
 }
 

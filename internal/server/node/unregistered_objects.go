@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -23,6 +24,9 @@ func (n *Node) runObjectListing(ctx context.Context) error {
 		if hosted := n.findRegistryReplica(); hosted == nil || !hosted.IsReady() || n.registry.GetVersion().Size < hosted.GetApplied().Position {
 			continue
 		}
+		if !n.ownsObjectStore(ctx) {
+			continue // The replicas report store_not_owned.
+		}
 		prefixes, err := n.env.Store.ListArchivedShards(ctx)
 		if err != nil {
 			continue // The replicas report archive_failed.
@@ -35,11 +39,11 @@ func (n *Node) runObjectListing(ctx context.Context) error {
 	return nil
 }
 
-// reportUnregisteredObjects holds problemObjectUnknown until the registry lists name, prefix has no objects, or ctx ends.
+// reportUnregisteredObjects holds problemObjectUnknown until the registry lists name, prefix has no objects, the store has another owner, or ctx ends.
 func (n *Node) reportUnregisteredObjects(ctx context.Context, name entry.ShardName, prefix string) {
 	defer n.health.recordProblem(n.logger, problemObjectUnknown, nil)
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, objectRecheckInterval) {
-		if _, isListed := n.registry.GetVersion().GetShard(name); isListed {
+		if _, isListed := n.registry.GetVersion().GetShard(name); isListed || !n.ownsObjectStore(ctx) {
 			return
 		}
 		if hasObjects, err := n.env.Store.HasObjectsWithPrefix(ctx, prefix); err == nil && !hasObjects {
@@ -47,4 +51,8 @@ func (n *Node) reportUnregisteredObjects(ctx context.Context, name entry.ShardNa
 		}
 		n.health.recordProblem(n.logger, problemObjectUnknown, fmt.Errorf("the objects in %q are of shard %q, which the registry does not list", prefix, name))
 	}
+}
+
+func (n *Node) ownsObjectStore(ctx context.Context) bool {
+	return storage.Claimant{Registry: n.registry.GetVersion().State}.CheckOwnership(ctx, n.objects) == nil
 }

@@ -101,6 +101,8 @@ func (*memoryBucket) ListUploads(context.Context, string) ([]string, error) { re
 
 func (*memoryBucket) AbortUploads(context.Context, string) error { return nil }
 
+func (*memoryBucket) Create(context.Context, string, []byte) error { return errors.ErrUnsupported }
+
 func (b *memoryBucket) CheckDeletion(context.Context) error { return b.deletionError }
 
 func newMarkedBucket() *memoryBucket {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
 
@@ -12,8 +13,12 @@ import (
 // is synced. The backup is their other copy, so no peer confirms them. The Archiver verifies them after the start.
 func (b *backfill) evictRestoredSegments(ctx context.Context, position uint64) error {
 	l := b.prefix
-	for source := l.getSegment(l.evictedPosition.Load() + 1); source.last <= min(position, l.getCompactedPosition()); source = l.getSegment(source.last + 1) {
+	for source := l.getSegment(l.evictedPosition.Load() + 1); !b.keepsRestoredSegments && source.last <= min(position, l.getCompactedPosition()); source = l.getSegment(source.last + 1) {
 		object, err := b.provideRestoredObject(ctx, source)
+		if b.keepsRestoredSegments = errors.Is(err, objectstore.ErrNotOwner); b.keepsRestoredSegments {
+			l.store.options.Logger.Warn("the object store has an owner and lacks a segment, so this and all later ones stay on the disk; --upload-missing would upload it", "shard", b.shard.name, "first_position", source.first)
+			return nil
+		}
 		if err == nil {
 			_, err = l.setReference(Reference{Object: object})
 		}

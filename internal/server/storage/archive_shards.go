@@ -16,9 +16,8 @@ func (s *Store) ListArchivedShards(ctx context.Context) (map[entry.ShardName]str
 	}
 	prefixes := map[entry.ShardName]string{}
 	for _, name := range names {
-		if match := objectPrefixPattern.FindStringSubmatch(name); match != nil {
-			directory := strings.TrimSuffix(strings.TrimPrefix(match[1], shardsDirectory+"/"), "-")
-			prefixes[entry.ShardName(strings.ReplaceAll(directory, ".", "/"))] = match[0]
+		if shard, prefix := parseObjectPrefix(name); prefix != "" {
+			prefixes[shard] = prefix
 		}
 	}
 	return prefixes, nil
@@ -40,4 +39,18 @@ func (s *Store) listObjectsAndUploads(ctx context.Context, prefix string) ([]str
 		names = append(names, object.Name)
 	}
 	return names, err
+}
+
+func formatObjectPrefix(shardDirectory string, shardID entry.Hash) string {
+	return fmt.Sprintf("%s-%x/", shardDirectory, shardID[:8])
+}
+
+// parseObjectPrefix returns the result of formatObjectPrefix with which objectName starts, or "", and the shard in it.
+func parseObjectPrefix(objectName string) (_ entry.ShardName, prefix string) {
+	match := objectPrefixPattern.FindStringSubmatch(objectName)
+	if match == nil {
+		return "", ""
+	}
+	directory := strings.TrimSuffix(strings.TrimPrefix(match[1], shardsDirectory+"/"), "-")
+	return entry.ShardName(strings.ReplaceAll(directory, ".", "/")), match[0]
 }

@@ -151,6 +151,9 @@ func (b *backfill) run(ctx context.Context) error {
 
 // backfill extends prefix to the start of log and joins the two.
 type backfill struct {
+	// keepsRestoredSegments is set once the object store has refused the upload of one.
+	keepsRestoredSegments bool
+
 	shard       *ShardStore
 	log, prefix *recordLog
 	copies      []batch.Copy

@@ -56,7 +56,7 @@ func (f *logFiles) isArchivable() bool { return f.evictedPosition.Load() >= f.ba
 
 // getObjectPrefix returns the start of the names of the shard's objects.
 func (f *logFiles) getObjectPrefix() string {
-	return fmt.Sprintf("%s-%x/", path.Dir(f.directory), f.codec.shardID[:8])
+	return formatObjectPrefix(path.Dir(f.directory), f.codec.shardID)
 }
 
 func (l *recordLog) fetchRange(ctx context.Context, name sealed.Name, offset, length int64) ([]byte, error) {

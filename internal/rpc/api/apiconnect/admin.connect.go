@@ -48,6 +48,9 @@ const (
 	// AdminServiceListLiveGrantsProcedure is the fully-qualified name of the AdminService's
 	// ListLiveGrants RPC.
 	AdminServiceListLiveGrantsProcedure = "/chainlog.v1.AdminService/ListLiveGrants"
+	// AdminServiceTakeOverStoreProcedure is the fully-qualified name of the AdminService's
+	// TakeOverStore RPC.
+	AdminServiceTakeOverStoreProcedure = "/chainlog.v1.AdminService/TakeOverStore"
 	// AdminServiceTransferLeadershipProcedure is the fully-qualified name of the AdminService's
 	// TransferLeadership RPC.
 	AdminServiceTransferLeadershipProcedure = "/chainlog.v1.AdminService/TransferLeadership"
@@ -75,6 +78,9 @@ type AdminServiceClient interface {
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
 	ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error)
+	// TakeOverStore makes the running history of a shard the owner of its objects, and that of the
+	// registry the owner of the object store. Call any replica. It needs `configure` in the registry.
+	TakeOverStore(context.Context, *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error)
 	// TransferLeadership returns once the chosen replica leads. Call any replica. The choice
 	// overrides the even spread of leaders until the registry changes or a replica restarts. It needs
 	// `configure` in the registry.
@@ -130,6 +136,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListLiveGrants")),
 			connect.WithClientOptions(opts...),
 		),
+		takeOverStore: connect.NewClient[api.TakeOverStoreRequest, api.TakeOverStoreResponse](
+			httpClient,
+			baseURL+AdminServiceTakeOverStoreProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("TakeOverStore")),
+			connect.WithClientOptions(opts...),
+		),
 		transferLeadership: connect.NewClient[api.TransferLeadershipRequest, api.TransferLeadershipResponse](
 			httpClient,
 			baseURL+AdminServiceTransferLeadershipProcedure,
@@ -147,6 +159,7 @@ type adminServiceClient struct {
 	compact            *connect.Client[api.CompactRequest, api.CompactResponse]
 	recover            *connect.Client[api.RecoverRequest, api.RecoverResponse]
 	listLiveGrants     *connect.Client[api.ListLiveGrantsRequest, api.ListLiveGrantsResponse]
+	takeOverStore      *connect.Client[api.TakeOverStoreRequest, api.TakeOverStoreResponse]
 	transferLeadership *connect.Client[api.TransferLeadershipRequest, api.TransferLeadershipResponse]
 }
 
@@ -180,6 +193,11 @@ func (c *adminServiceClient) ListLiveGrants(ctx context.Context, req *connect.Re
 	return c.listLiveGrants.CallUnary(ctx, req)
 }
 
+// TakeOverStore calls chainlog.v1.AdminService.TakeOverStore.
+func (c *adminServiceClient) TakeOverStore(ctx context.Context, req *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error) {
+	return c.takeOverStore.CallUnary(ctx, req)
+}
+
 // TransferLeadership calls chainlog.v1.AdminService.TransferLeadership.
 func (c *adminServiceClient) TransferLeadership(ctx context.Context, req *connect.Request[api.TransferLeadershipRequest]) (*connect.Response[api.TransferLeadershipResponse], error) {
 	return c.transferLeadership.CallUnary(ctx, req)
@@ -207,6 +225,9 @@ type AdminServiceHandler interface {
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
 	ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error)
+	// TakeOverStore makes the running history of a shard the owner of its objects, and that of the
+	// registry the owner of the object store. Call any replica. It needs `configure` in the registry.
+	TakeOverStore(context.Context, *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error)
 	// TransferLeadership returns once the chosen replica leads. Call any replica. The choice
 	// overrides the even spread of leaders until the registry changes or a replica restarts. It needs
 	// `configure` in the registry.
@@ -258,6 +279,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListLiveGrants")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceTakeOverStoreHandler := connect.NewUnaryHandler(
+		AdminServiceTakeOverStoreProcedure,
+		svc.TakeOverStore,
+		connect.WithSchema(adminServiceMethods.ByName("TakeOverStore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceTransferLeadershipHandler := connect.NewUnaryHandler(
 		AdminServiceTransferLeadershipProcedure,
 		svc.TransferLeadership,
@@ -278,6 +305,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRecoverHandler.ServeHTTP(w, r)
 		case AdminServiceListLiveGrantsProcedure:
 			adminServiceListLiveGrantsHandler.ServeHTTP(w, r)
+		case AdminServiceTakeOverStoreProcedure:
+			adminServiceTakeOverStoreHandler.ServeHTTP(w, r)
 		case AdminServiceTransferLeadershipProcedure:
 			adminServiceTransferLeadershipHandler.ServeHTTP(w, r)
 		default:
@@ -311,6 +340,10 @@ func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Reques
 
 func (UnimplementedAdminServiceHandler) ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.ListLiveGrants is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) TakeOverStore(context.Context, *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.TakeOverStore is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) TransferLeadership(context.Context, *connect.Request[api.TransferLeadershipRequest]) (*connect.Response[api.TransferLeadershipResponse], error) {

@@ -58,7 +58,7 @@ func (d directory) getPath(name string) string {
 
 func (d directory) Put(ctx context.Context, name string, write func(io.Writer) error) error {
 	return runPipe(write, func(content io.Reader) error {
-		_, err := runInterruptibly(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), content) })
+		_, err := runInterruptibly(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), content, os.Rename) })
 		return err
 	})
 }
@@ -81,7 +81,7 @@ func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
 	return err
 }
 
-func writeObjectFile(path string, content io.Reader) error {
+func writeObjectFile(path string, content io.Reader, moveFile func(source, target string) error) error {
 	if err := fileutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func writeObjectFile(path string, content io.Reader) error {
 	}
 	_, err = io.Copy(file, content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = moveFile(file.Name(), path)
 	}
 	if err != nil {
 		_ = os.Remove(file.Name()) // AbortUploads removes what is left.

@@ -22,6 +22,8 @@ type Bucket interface {
 	// Put stores the bytes that write produces. The object appears whole or not at all, and is durable
 	// when Put succeeds. It may also appear after Put has failed.
 	Put(ctx context.Context, name string, write func(io.Writer) error) error
+	// Create is Put of a small object. It fails with fs.ErrExist if another call has created or is creating name.
+	Create(ctx context.Context, name string, content []byte) error
 	// ReadRange returns exactly length bytes. It fails with fs.ErrNotExist if the object is missing,
 	// and with io.ErrUnexpectedEOF if it is too short.
 	ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error)

@@ -151,4 +151,6 @@ func (connection) ListUploads(context.Context, string) ([]string, error) { retur
 
 func (connection) AbortUploads(context.Context, string) error { return nil }
 
+func (connection) Create(context.Context, string, []byte) error { return errors.ErrUnsupported }
+
 func (connection) CheckDeletion(context.Context) error { return nil }

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestOnlyTheLastHandoversHistoryOwnsTheStore(t *testing.T) {
+	t.Parallel()
+	const shard = "nl/rtm"
+	country, otherCountry := logtest.NewCountryAtLevel(t, entry.FeatureLevelInitial, "nl"), logtest.NewCountry(t, "nl")
+	country.CreateShard(shard)
+	otherCountry.CreateShard(shard)
+	beforeUpgrade := Claimant{country.GetRegistry(), shard, 0}
+	size := country.Configure(entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
+	claimants := []Claimant{
+		{country.GetRegistry(), shard, 0},
+		{country.GetRegistry(), shard, 5},
+		{country.Registry.Recover(size, 7).CopyVerifier().GetRegistry(), shard, 0},
+		{otherCountry.GetRegistry(), shard, 0},
+		beforeUpgrade,
+	}
+	bucket := testutil.Must(objectstore.Open("file://" + t.TempDir()))
+	if err := claimants[0].TakeOwnership(t.Context(), bucket); !errors.Is(err, objectstore.ErrUnclaimed) {
+		t.Fatalf("TakeOwnership of an unmarked store returned %v, expected ErrUnclaimed", err)
+	}
+	testutil.RequireNoError(t, errors.Join(objectstore.Claim(t.Context(), bucket, "nl"), beforeUpgrade.CheckOwnership(t.Context(), bucket)))
+	for step, ownerIndex := range []int{0, 1, 2, 3, 1, 0} {
+		if step > 0 {
+			testutil.RequireNoError(t, claimants[ownerIndex].TakeOwnership(t.Context(), bucket))
+		}
+		for index, claimant := range claimants {
+			if err := claimant.CheckOwnership(t.Context(), bucket); index == ownerIndex && err != nil || index != ownerIndex && !errors.Is(err, objectstore.ErrNotOwner) {
+				t.Errorf("step %d: claimant %d got %v while claimant %d owns the store", step, index, err, ownerIndex)
+			}
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"os"
+
+	"github.com/minio/minio-go/v7"
+)
+
+func (d directory) Create(ctx context.Context, name string, content []byte) error {
+	// Unlike a rename, a link fails if its target exists.
+	link := func(source, target string) error { return errors.Join(os.Link(source, target), os.Remove(source)) }
+	_, err := runRequest(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), bytes.NewReader(content), link) })
+	return err
+}
+
+func (b *s3Bucket) Create(ctx context.Context, name string, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(content), int64(len(content)), options)
+	if response := minio.ToErrorResponse(err); response.StatusCode == http.StatusPreconditionFailed || response.Code == "ConditionalRequestConflict" {
+		return fs.ErrExist
+	}
+	return err
+}

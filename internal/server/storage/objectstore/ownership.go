@@ -1,0 +1,86 @@
+package objectstore
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// The owner of a scope is the last of its numbered records. Each is written once, by Bucket.Create, so of
+// two claims to succeed a record exactly one does.
+const (
+	ownersPrefix  = "owners/"
+	maxOwnerBytes = 4096
+)
+
+// ErrNotOwner means that a store belongs to another cluster or epoch.
+var ErrNotOwner = errors.New("this cluster does not own the object store, and only reads it")
+
+// Owner identifies one history of a shard or of a registry.
+type Owner struct {
+	ShardID entry.Hash `json:"shard_id"`
+	Epoch   uint64     `json:"epoch"`
+	// FeatureLevel is set only for a registry. It distinguishes a restored one that is too old to record epochs.
+	FeatureLevel entry.FeatureLevel `json:"feature_level,omitempty"`
+}
+
+// Ownership is the last record of a scope.
+type Ownership struct {
+	// Owner is the zero value if there is no record, or if it is damaged.
+	Owner
+	scope    string
+	sequence uint64
+}
+
+// IsRecorded reports whether the scope has a record.
+func (o Ownership) IsRecorded() bool { return o.sequence > 0 }
+
+func getOwnerName(scope string, sequence uint64) string {
+	return fmt.Sprintf("%s%s/%020d", ownersPrefix, scope, sequence)
+}
+
+// ReadOwnership returns the last record of scope, which has no slash.
+func ReadOwnership(ctx context.Context, bucket Bucket, scope string) (Ownership, error) {
+	prefix, ownership := ownersPrefix+scope+"/", Ownership{scope: scope}
+	records, err := bucket.List(ctx, prefix)
+	var last Object
+	for _, record := range records {
+		if sequence, err := strconv.ParseUint(strings.TrimPrefix(record.Name, prefix), 10, 63); err == nil && sequence > ownership.sequence {
+			last, ownership.sequence = record, sequence
+		}
+	}
+	if err != nil || last.Size == 0 || last.Size > maxOwnerBytes {
+		return ownership, err
+	}
+	content, err := bucket.ReadRange(ctx, last.Name, 0, last.Size)
+	if err == nil && json.Unmarshal(content, &ownership.Owner) != nil {
+		ownership.Owner = Owner{}
+	}
+	return ownership, err
+}
+
+// TransferTo records owner as the successor of o, unless another has succeeded it. It returns the resulting ownership.
+func (o Ownership) TransferTo(ctx context.Context, bucket Bucket, owner Owner) (Ownership, error) {
+	content, err := json.Marshal(owner)
+	if err == nil {
+		err = bucket.Create(ctx, getOwnerName(o.scope, o.sequence+1), content)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return o, fmt.Errorf("record the owner in %s: %w", getOwnerName(o.scope, o.sequence+1), err)
+	}
+	return ReadOwnership(ctx, bucket, o.scope)
+}
+
+// RequireOwner fails with ErrNotOwner unless o names expected.
+func (o Ownership) RequireOwner(expected Owner) error {
+	if o.Owner == expected {
+		return nil
+	}
+	return fmt.Errorf("%w: the owner of %s%s is %+v, expected %+v", ErrNotOwner, ownersPrefix, o.scope, o.Owner, expected)
+}

@@ -1,0 +1,100 @@
+package archive
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func listStoreFiles(t *testing.T, store string) (names []string) {
+	t.Helper()
+	testutil.RequireNoError(t, fs.WalkDir(os.DirFS(store), ".", func(name string, _ fs.DirEntry, err error) error {
+		names = append(names, name)
+		return err
+	}))
+	return names
+}
+
+// requireReadOnlyStore checks that an erasure in cluster leaves store with the expected files, and that nothing advises a deletion.
+func requireReadOnlyStore(t *testing.T, cluster *harness.Cluster, store string, expected []string) {
+	t.Helper()
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	compaction := cluster.Run("", "compact", shard)
+	if actual := listStoreFiles(t, store); !slices.Equal(actual, expected) {
+		t.Fatalf("the store has the files %q, expected %q", actual, expected)
+	}
+	requireOutput(t, compaction.RequireExitCode(t, 3), "store take-over")
+	waitForProblem(t, cluster, "store_not_owned")
+	if output := compaction.Stdout + cluster.Run("", "status").Stdout; strings.Contains(output, "delete") {
+		t.Fatalf("a cluster that does not own the store advises a deletion: %s", output)
+	}
+}
+
+func TestRestoredCountryChangesTheStoreOnlyAfterAHandover(t *testing.T) {
+	t.Parallel()
+	store, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
+	appendSegment(t, cluster)
+	waitUntilEvicted(t, cluster.Nodes...)
+	cluster.MustRun("", "backup", "nl/*", backup)
+	for _, process := range cluster.Nodes {
+		process.Stop()
+		testutil.RequireNoError(t, errors.Join(os.Rename(process.DataDirectory, process.DataDirectory+".original"), process.SimulateReboot()))
+	}
+	originalFiles := listStoreFiles(t, store)
+
+	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0])).RequireExitCode(t, 0)
+	cluster.MustStart(cluster.Nodes...)
+	// The shard runs before the registry has a new epoch.
+	for _, name := range []string{shard, "nl/_registry"} {
+		headPath := filepath.Join(backup, "heads", strings.ReplaceAll(name, "/", ".")+".head")
+		harness.WaitUntil(t, name+" resumes", func() bool { return cluster.Run("", "recover", name, "--head", headPath).ExitCode == 0 })
+		waitForProblem(t, cluster, "store_not_owned")
+	}
+	requireReadOnlyStore(t, cluster, store, originalFiles)
+	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
+
+	cluster.MustRun("", "store", "take-over", "nl/*")
+	cluster.MustRun("", "compact", shard)
+	if _, content := readOnlyObject(t, filepath.Join(store, "nl")); strings.Contains(content, "MARKER-erased") {
+		t.Fatal("the new owner's erasure missed the store")
+	}
+	cluster.MustRun("", "status", "--wait")
+
+	for _, process := range cluster.Nodes {
+		testutil.RequireNoError(t, errors.Join(process.Wipe(), os.Rename(process.DataDirectory+".original", process.DataDirectory), process.SimulateReboot()))
+	}
+	handedOverFiles := listStoreFiles(t, store)
+	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun(oldEvents, "append", shard)
+	cluster.MustRun("", "erase", shard, "--key", "kept")
+	cluster.Run("", "compact", shard).RequireExitCode(t, 3)
+	if actual := listStoreFiles(t, store); !slices.Equal(actual, handedOverFiles) {
+		t.Fatalf("the former owner left the files %q, expected %q", actual, handedOverFiles)
+	}
+}
+
+func TestSecondClusterOnlyReadsTheStore(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	first := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
+	first.MustRun("", "compact", shard)
+	for _, process := range first.Nodes {
+		process.Stop()
+	}
+	createPartialUpload(t, store, "nl.rtm-0123456789abcdef", 1)
+	createPartialUpload(t, store, "nl.ams-0123456789abcdef", 1)
+	expected := listStoreFiles(t, store)
+	second := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
+	second.MustRun(oldEvents, "append", shard)
+	requireReadOnlyStore(t, second, store, expected)
+}
