@@ -18,7 +18,7 @@ type Configure struct {
 
 // Change is a value of one of these types: PutNode, RemoveNode, AddCA, RemoveCA, PutWitness,
 // RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet, ExtendReplicaSet, EndorseRegistry,
-// SetFeatureLevel.
+// FenceReplicaSets, SetFeatureLevel.
 type Change interface{ fields }
 
 // Node describes one node of a country.
@@ -180,6 +180,8 @@ func readChange(reader *codec.Reader) Change {
 		reader.ReadInto(change.Root[:])
 		change.Head = append(change.Head, reader.ReadBytes()...)
 		return change
+	case changeFenceReplicaSets:
+		return FenceReplicaSets{Shard: ShardName(reader.ReadString()), ObservedPosition: reader.ReadUvarint()}
 	case changeSetFeatureLevel:
 		return SetFeatureLevel{Level: FeatureLevel(reader.ReadUint8())}
 	case changeSetPredecessor:

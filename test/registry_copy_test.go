@@ -66,8 +66,8 @@ func TestRecoverResumesWhenNoNodeHasASignedHeadOfTheRegistry(t *testing.T) {
 	cluster.MustRun("", "recover", "nl/_registry", "--timeout", "15s", "--accept-loss-after", "nl/_registry=0", "--key-file", keyFile)
 	waitForRecoverRefusal(t, cluster, fmt.Sprint("--accept-loss-after nl/rtm=", position), "nl/rtm")
 	cluster.MustRun("", "recover", "nl/*", "--timeout", "15s", "--accept-loss-after", fmt.Sprint("nl/_registry=0,nl/rtm=", position))
-	if next := harness.AppendAndGetPosition(t, cluster, 1); next != position+1 {
-		t.Errorf("the next receipt has position %d, expected %d", next, position+1)
+	if next := harness.AppendAndGetPosition(t, cluster, 1); next != position+2 {
+		t.Errorf("the next receipt has position %d, expected %d, after the epoch", next, position+2)
 	}
 	cluster.MustRun("", "audit", "nl/rtm")
 }

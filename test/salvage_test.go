@@ -327,8 +327,8 @@ func TestRecoverCanKeepALongLogWithDamageBeforeItsCheckpoint(t *testing.T) {
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "by giving position 16", "nl/rtm")
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=16")
-	if position := appendForReceipts(t, cluster, 1)[0].Position; position != 17 {
-		t.Errorf("the next receipt has position %d, expected 17", position)
+	if position := appendForReceipts(t, cluster, 1)[0].Position; position != 18 {
+		t.Errorf("the next receipt has position %d, expected 18, after the epoch", position)
 	}
 }
 

@@ -17,6 +17,7 @@ const epochVectorsPath = "../testdata/epoch_vectors.json"
 type epochVectorFile struct {
 	RegistryID entry.Hash           `json:"registry_id"`
 	Registry   verifier.RegistryLog `json:"registry"`
+	Abandoned  verifier.RegistryLog `json:"abandoned_registry"`
 	Verdicts   []entry.Code         `json:"verdicts"`
 	State      []byte               `json:"state"`
 }
@@ -50,7 +51,9 @@ func buildEpochVectors(t *testing.T) epochVectorFile {
 	appendEpoch(entry.CodeMalformedEntry, 6, func(e *entry.Entry) { e.Sign(log.ID, country.AdminSigner) })
 	appendEpoch(accepted, entry.MaxEpochNumber, nil)
 	log.AppendCheckpoint()
-	return epochVectorFile{log.ID, country.GetRegistryLog(), append(verdicts, accepted), log.CopyVerifier().EncodeState()}
+	abandoned := log.Fork(entry.GenesisPosition)
+	abandonedLog := verifier.RegistryLog{Records: abandoned.ListRecords(1, abandoned.AppendCheckpoint()), Head: abandoned.GetHead()}
+	return epochVectorFile{log.ID, country.GetRegistryLog(), abandonedLog, append(verdicts, accepted), log.CopyVerifier().EncodeState()}
 }
 
 func TestEpochVectorsAreReproduced(t *testing.T) {

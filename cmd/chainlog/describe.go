@@ -117,6 +117,8 @@ func describeChange(change entry.Change) string {
 		return fmt.Sprintf("endorse the replica sets of the registry whose Merkle root is %s", change.Root)
 	case entry.SetFeatureLevel:
 		return fmt.Sprintf("raise the feature level to %d", change.Level)
+	case entry.FenceReplicaSets:
+		return fmt.Sprintf("fence the replica sets of %s", change.Shard)
 	case entry.EndReplicaSet:
 		return fmt.Sprintf("end replica set %d of %s at position %d", change.Index, change.Shard, change.EndPosition)
 	}

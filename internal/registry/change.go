@@ -143,6 +143,8 @@ func (s *State) applyChange(change entry.Change) error {
 		return s.endReplicaSet(change)
 	case entry.ExtendReplicaSet:
 		return s.extendReplicaSet(change)
+	case entry.FenceReplicaSets:
+		return s.fenceReplicaSets(change)
 	case entry.EndorseRegistry:
 		return s.applyEndorsement(change)
 	case entry.SetFeatureLevel:

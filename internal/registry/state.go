@@ -46,7 +46,8 @@ type ShardDefinition struct {
 	// Inherits is true for a port whose genesis names the country's shard as its predecessor.
 	Inherits bool
 	// ReplicaSets are in the order in which they were added.
-	ReplicaSets []ReplicaSet
+	ReplicaSets   []ReplicaSet
+	fencePosition uint64
 }
 
 // ListOpenSets returns the one or two open replica sets, the older first.

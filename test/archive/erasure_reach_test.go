@@ -26,6 +26,7 @@ func TestCompactNamesTheObjectsOfALostShardWithItsName(t *testing.T) {
 	}
 	cluster.MustRun(oldEvents, "append", shard)
 	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", shard) // The cluster then owns the store.
 	createObject("nl.rtm-2-0123456789abcdef")
 	cluster.MustRun("", "compact", shard)
 	path := createObject("nl.rtm-0123456789abcdef")

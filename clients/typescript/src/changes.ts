@@ -29,6 +29,7 @@ export type Change =
   | { type: "createShard"; genesis: Buffer; nodes: number[] }
   | { type: "endorseRegistry"; root: Buffer; head: Buffer }
   | { type: "setFeatureLevel"; level: number }
+  | { type: "fenceReplicaSets"; shard: string; observedPosition: bigint }
   | { type: "addReplicaSet"; shard: string; nodes: number[]; start: bigint }
   | { type: "endReplicaSet"; shard: string; index: number; end: bigint }
   | { type: "extendReplicaSet"; shard: string; index: number; start: bigint };
@@ -106,6 +107,8 @@ export function decodeChange(decoder: Decoder): Change {
       return { type: "endorseRegistry", root: decoder.readFixed(HASH_SIZE), head: decoder.readBytes() };
     case 13:
       return { type: "setFeatureLevel", level: decoder.readUint8() };
+    case 16:
+      return { type: "fenceReplicaSets", shard: decodeShardName(decoder), observedPosition: decoder.readVarint() };
     default:
       throw new ChainlogError("malformed_entry", `unknown change type ${type}`);
   }

@@ -1,12 +1,13 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import type { RegisteredNode } from "./changes.js";
-import { ChainlogError, ensure } from "./errors.js";
+import { catchError, ChainlogError, ensure } from "./errors.js";
 import { type Head, parseHead, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
 import { closeWhenSilent } from "./liveness.js";
 import { getRegistryName } from "./names.js";
 import { decodePage } from "./record.js";
+import { checkReplacement, includesHead } from "./recovery.js";
 import type { Registry } from "./registry.js";
 import { Endpoint } from "./transport.js";
 import { type RegistryLog, type Trust, verifyRegistry } from "./trust.js";
@@ -176,7 +177,13 @@ export class Country {
   private async confirmRegistry(shard: string, signal: AbortSignal): Promise<void> {
     const name = getRegistryName(this.name);
     try {
-      await this.getRegistry(name, signal, (await this.getConfirmedHead(name, signal)).size);
+      const { size, note } = await this.getConfirmedHead(name, signal);
+      const registry = await this.getRegistry(name, signal, size);
+      const isIncluded = () => includesHead(registry, this.registryLog, note);
+      if (isIncluded()) return;
+      await this.fetchFromAnySource(signal, () => {
+        ensure(isIncluded(), "not_ready", `no node served the confirmed history of ${name}`);
+      });
     } catch (error) {
       if (!(error instanceof ChainlogError) || !TRANSIENT_CODES.has(error.code)) throw error;
       throw new ChainlogError("no_quorum", `it is unknown whether shard ${shard} exists: ${error.message}`);
@@ -212,27 +219,32 @@ export class Country {
     }
   }
 
-  /** Fetches the records after the known ones, so that the registry can neither shrink nor fork. */
-  private async fetchRegistry(endpoint: Endpoint, signal: AbortSignal): Promise<void> {
+  /** Extends the registry. Only a history with a later epoch can replace its known records. */
+  private async fetchRegistry(endpoint: Endpoint, signal: AbortSignal, prefix = this.registryLog.records): Promise<void> {
     const shard = getRegistryName(this.name);
-    let records = this.registryLog.records;
+    let records = prefix;
     for (let fetchedSize = 0; ;) {
       const fromPosition = BigInt(records.length + 1);
       const { page } = await endpoint.callMethod("ReadService/Read", { shard, fromPosition }, signal);
       const { size } = parseHead(page.head);
-      if (this.registry && size <= this.registryLog.records.length) return;
+      if (this.registry && includesHead(this.registry, this.registryLog, page.head)) return;
+      if (prefix.length > 0 && size <= prefix.length) return this.fetchRegistry(endpoint, signal, []);
       fetchedSize += page.records.length;
       ensure(page.records.length > 0, "chain_mismatch", `${shard} has no record below its head`, fromPosition);
       ensure(fetchedSize <= MAX_REGISTRY_SIZE, "limit_exceeded", `${shard} exceeds ${MAX_REGISTRY_SIZE} bytes`);
       records = records.concat(decodePage(page.records, fromPosition));
       if (records.length < size) continue;
-      const isExtension = isDeepStrictEqual(
-        records.slice(0, this.registryLog.records.length),
-        this.registryLog.records,
-      );
-      ensure(isExtension, "fork_detected", `two sources serve different records of ${shard}`);
       const registryLog = { records, head: page.head };
-      this.registry = verifyRegistry(this.trust, shard, registryLog, this.registry);
+      const registry = catchError(() => verifyRegistry(this.trust, shard, registryLog, this.registry));
+      if (registry instanceof ChainlogError) {
+        if (prefix.length === 0) throw registry;
+        return this.fetchRegistry(endpoint, signal, []);
+      }
+      const known = this.registryLog.records;
+      if (this.registry && !isDeepStrictEqual(records.slice(0, known.length), known)) {
+        checkReplacement(this.registry, registry, page.head);
+      }
+      this.registry = registry;
       this.registryLog = registryLog;
       return;
     }

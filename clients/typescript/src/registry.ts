@@ -1,6 +1,7 @@
 import type { Change, RegisteredNode, Witness } from "./changes.js";
 import { type Endorsement, readEndorsement } from "./endorsement.js";
 import { decodeEntry, type Entry, type Genesis } from "./entry.js";
+import type { Epoch } from "./epoch.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { getCountry } from "./names.js";
 import { computeDigest, computeShardId, hasValidSignatures } from "./record.js";
@@ -22,6 +23,8 @@ export interface Shard {
   readonly inherits?: boolean;
   /** The position of the registry entry that created the shard. */
   readonly createdAt: bigint;
+  /** The position of the last fence of the replica sets. */
+  readonly fencePosition?: bigint;
 }
 
 /** Checks that a genesis is signed by its creator and gives authority only to valid keys. */
@@ -55,6 +58,8 @@ export class Registry {
   endorsements: readonly Endorsement[] = [];
   /** Selects the entry kinds, messages and refusals that the country uses. */
   featureLevel = 1;
+  /** The number of the last epoch, or 0. */
+  epochNumber = 0n;
   private nodes = new Map<number, RegisteredNode>();
   private removedNodeNumbers = new Set<number>();
   private certificates = new Map<string, Buffer>();
@@ -120,6 +125,7 @@ export class Registry {
     registry.witnessesByName = new Map(this.witnessesByName);
     registry.shards = new Map(this.shards);
     registry.endorsements = this.endorsements;
+    registry.epochNumber = this.epochNumber;
     registry.featureLevel = this.featureLevel;
     const createdShards: Genesis[] = [];
     for (const change of changes) {
@@ -128,7 +134,7 @@ export class Registry {
       else if (change.type === "endorseRegistry") {
         ensureValid(changes.length === 1, "an endorsement must be its entry's only change");
         registry.endorsements = [...this.endorsements, readEndorsement(this.getShard(this.name), position, change)];
-      } else registry.applyChange(change);
+      } else registry.applyChange(change, position);
     }
     if (position === 1n) {
       registry.endorsements = [{ signerSets: [], setCount: registry.getShard(this.name).replicaSets.length }];
@@ -136,7 +142,24 @@ export class Registry {
     return { registry, createdShards };
   }
 
-  private applyChange(change: Exclude<Change, { type: "createShard" | "endorseRegistry" }>): void {
+  /** Returns the registry with `epoch` as its last one, which fences its own replica sets. */
+  applyEpoch({ number, baseSize }: Epoch): Registry {
+    const { registry } = this.applyChanges(baseSize + 1n, []);
+    registry.epochNumber = number;
+    // A restored state applies its last epoch after all changes, including later fences.
+    const { fencePosition = 0n } = this.getShard(this.name);
+    if (fencePosition <= baseSize) registry.fenceReplicaSets(this.name, baseSize, baseSize + 1n);
+    return registry;
+  }
+
+  private fenceReplicaSets(name: string, observedPosition: bigint, fencePosition: bigint): void {
+    const shard = this.shards.get(name);
+    ensureValid(shard, `shard ${name} does not exist`);
+    ensureValid((shard.fencePosition ?? 0n) <= observedPosition, `${name} was fenced after ${observedPosition}`);
+    this.shards.set(name, { ...shard, fencePosition });
+  }
+
+  private applyChange(change: Exclude<Change, { type: "createShard" | "endorseRegistry" }>, position: bigint): void {
     switch (change.type) {
       case "putNode":
         this.putNode(change.node);
@@ -163,6 +186,9 @@ export class Registry {
       case "setFeatureLevel":
         ensureValid(change.level > this.featureLevel, `feature level ${change.level} is not above the current level`);
         this.featureLevel = change.level;
+        break;
+      case "fenceReplicaSets":
+        this.fenceReplicaSets(change.shard, change.observedPosition, position);
         break;
       case "addReplicaSet":
         this.addReplicaSet(change.shard, change.nodes, change.start);

@@ -150,7 +150,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 			n.err = cleanupError
 		} else if errors.Is(n.err, errRegistrySuperseded) {
 			if n.err = cleanupError; n.err == nil {
-				n.err = n.runSuccessor(ctx)
+				n.err = runSuccessor(ctx, config, logger)
 			}
 		}
 	}()

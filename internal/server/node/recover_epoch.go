@@ -11,10 +11,14 @@ import (
 // planEpoch returns the epoch that records a recovery of hosted, or nil if the operator's request accepts no
 // loss or the country's readers may not know epochs.
 func (n *Node) planEpoch(hosted *hostedShard, statuses nodeStatuses, request replica.RecoveryRequest) *replica.Epoch {
-	if !request.AcceptsLossAfterHeads && request.AcceptLossAfter == nil && len(request.LostNodes) == 0 {
+	version := n.registry.GetVersion()
+	// The epoch is also the registry's entry.FenceReplicaSets.
+	definition, _ := version.GetShard(hosted.GetName())
+	needsFence := definition.Name.IsRegistry() && len(definition.ListOpenSets()) > 1
+	if !needsFence && !request.AcceptsLossAfterHeads && request.AcceptLossAfter == nil && len(request.LostNodes) == 0 {
 		return nil
 	}
-	version, knownNumber := n.registry.GetVersion(), hosted.GetEpochNumber()
+	knownNumber := hosted.GetEpochNumber()
 	for _, status := range statuses {
 		knownNumber = max(knownNumber, findShardStatus(status, hosted.GetName()).GetEpoch())
 	}

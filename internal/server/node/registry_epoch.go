@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -39,8 +40,8 @@ func (n *Node) replaceSupersededRegistry() error {
 }
 
 // runSuccessor starts the stopped node again, and returns the result of its Wait.
-func (n *Node) runSuccessor(ctx context.Context) error {
-	successor, err := Start(ctx, n.config, n.logger)
+func runSuccessor(ctx context.Context, config Config, logger *slog.Logger) error {
+	successor, err := Start(ctx, config, logger)
 	switch {
 	case err == nil:
 		return successor.Wait()

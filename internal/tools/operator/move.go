@@ -119,7 +119,7 @@ func extendSet(name entry.ShardName, set registry.ReplicaSet, position uint64) e
 }
 
 // changeSets appends changes that were planned from shard. It returns false and no error if they are
-// invalid because another command has changed the shard's open sets since.
+// invalid because another command has changed or fenced the shard's open sets since.
 func (o *Operator) changeSets(ctx context.Context, shard registry.ShardDefinition, changes ...entry.Change) (isApplied bool, _ error) {
 	_, err := o.Client.Configure(ctx, o.Country, changes...)
 	if entry.GetCode(err) != entry.CodeInvalidConfiguration {
@@ -130,6 +130,10 @@ func (o *Operator) changeSets(ctx context.Context, shard registry.ShardDefinitio
 		return false, registryErr
 	}
 	current, _ := state.GetShard(shard.Name)
+	fence, isFenced := changes[0].(entry.FenceReplicaSets)
+	if isFenced && state.GetFencePosition(shard.Name) > fence.ObservedPosition {
+		return false, nil
+	}
 	if slices.EqualFunc(current.ListOpenSets(), shard.ListOpenSets(), func(a, b registry.ReplicaSet) bool { return a.Index == b.Index }) {
 		return false, err
 	}
@@ -277,7 +281,7 @@ func (o *Operator) tryFinishOpenMove(ctx context.Context, cluster *clusterState,
 	if err != nil || status.Leader == "" {
 		return fmt.Sprintf("a leader of %s", name), err
 	}
-	isApplied, err := o.changeSets(ctx, shard, status.endOlderSet(openSets))
+	isApplied, err := o.changeSets(ctx, shard, append(listFence(cluster.registry, name, cluster.registry.GetPosition()), status.endOlderSet(openSets))...)
 	if err != nil {
 		return "", fmt.Errorf("finish moving %s to %s: %w", name, move.To, err)
 	}

@@ -55,6 +55,9 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 	if err := o.rollBackMoveToLostNodes(ctx, status, options.LostNodes); err != nil {
 		return "", fmt.Errorf("recover %s: cancel its move, which needs a leader of %s: %w", name, entry.GetRegistryName(o.Country), err)
 	}
+	if err := o.fenceOpenMove(ctx, name); err != nil {
+		return "", fmt.Errorf("recover %s: fence its open move, which needs a leader of %s: %w", name, entry.GetRegistryName(o.Country), err)
+	}
 	candidates, err := o.listRecoveryCandidates(ctx, status)
 	if err != nil {
 		return "", err

@@ -30,6 +30,16 @@ type Owner struct {
 	FeatureLevel entry.FeatureLevel `json:"feature_level,omitempty"`
 }
 
+func (o Owner) String() string {
+	switch {
+	case o == Owner{}:
+		return "no owner"
+	case o.FeatureLevel == 0:
+		return fmt.Sprintf("epoch %d", o.Epoch)
+	}
+	return fmt.Sprintf("epoch %d of registry %x at feature level %d", o.Epoch, o.ShardID[:8], o.FeatureLevel)
+}
+
 // Ownership is the last record of a scope.
 type Ownership struct {
 	// Owner is the zero value if there is no record, or if it is damaged.
@@ -82,5 +92,5 @@ func (o Ownership) RequireOwner(expected Owner) error {
 	if o.Owner == expected {
 		return nil
 	}
-	return fmt.Errorf("%w: the owner of %s%s is %+v, expected %+v", ErrNotOwner, ownersPrefix, o.scope, o.Owner, expected)
+	return fmt.Errorf("%w: %s%s names %s, expected %s", ErrNotOwner, ownersPrefix, o.scope, o.Owner, expected)
 }
