@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -48,7 +49,8 @@ func TestRecoverDoesNotReplaceADamagedRecordByAnUnappliedEntry(t *testing.T) {
 // buildContradictingLog returns a stopped cluster whose first node has the last copy. Its damaged store
 // has input from position 7 on, and its write-ahead log has another, unapplied entry for that position.
 func buildContradictingLog(t *testing.T, input string) (*harness.Cluster, []harness.ResultLine) {
-	cluster, backupDirectory := startClusterAfterLogErasure(t), t.TempDir()
+	// At this level no epoch takes position 7, or tells the two histories apart.
+	cluster, backupDirectory := startClusterAtLevelAfterLogErasure(t, entry.FeatureLevelInitial), t.TempDir()
 	survivor := cluster.Nodes[0]
 	logDirectory, logImage := filepath.Join(survivor.DataDirectory, "wal"), filepath.Join(t.TempDir(), "wal")
 	appendForReceipts(t, cluster, 5)

@@ -18,7 +18,12 @@ import (
 // node's start. That log then holds the whole shard until the next wipe, 15 minutes later.
 func startClusterAfterLogErasure(t *testing.T) *harness.Cluster {
 	t.Helper()
-	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/vli"}})
+	return startClusterAtLevelAfterLogErasure(t, entry.LatestFeatureLevel)
+}
+
+func startClusterAtLevelAfterLogErasure(t *testing.T, level entry.FeatureLevel) *harness.Cluster {
+	t.Helper()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/vli"}, FeatureLevel: level})
 	harness.WaitUntil(t, "the first node has deleted the first file of its write-ahead log", func() bool {
 		return len(testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "wal", "*-0000000000000001.wal")))) == 0
 	})

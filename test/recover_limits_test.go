@@ -118,7 +118,7 @@ func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testin
 	})
 	cluster.MustRun("", "status", "--wait")
 	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
-	waitForPositionOnFirstNode(t, cluster, "nl/rtm", 2)
+	waitForPositionOnFirstNode(t, cluster, "nl/rtm", 3)
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
 	waitForCompactFailure := func(shard string) {
 		harness.WaitUntil(t, "compact names the lost shard's entries", func() bool {

@@ -220,7 +220,11 @@ export class Country {
   }
 
   /** Extends the registry. Only a history with a later epoch can replace its known records. */
-  private async fetchRegistry(endpoint: Endpoint, signal: AbortSignal, prefix = this.registryLog.records): Promise<void> {
+  private async fetchRegistry(
+    endpoint: Endpoint,
+    signal: AbortSignal,
+    prefix = this.registryLog.records,
+  ): Promise<void> {
     const shard = getRegistryName(this.name);
     let records = prefix;
     for (let fetchedSize = 0; ;) {

@@ -8,6 +8,7 @@ import {
 } from "./authority.js";
 import { type Change, decodeChange } from "./changes.js";
 import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
+import { decodeEpoch, type Epoch } from "./epoch.js";
 import { ChainlogError } from "./errors.js";
 import { decodeShardName, getRegistryName, isPort } from "./names.js";
 import {
@@ -73,6 +74,7 @@ export type Fields =
   | Genesis
   | Split
   | Inherit
+  | Epoch
   | { kind: "grant"; grant: GrantFields }
   | { kind: "revoke"; target: bigint }
   | { kind: "rotate"; target: bigint; keySet: KeySet }
@@ -103,7 +105,8 @@ export interface Entry extends Header {
 export const isStub = (event: EventBody | EventStub): event is EventStub => "erasedBy" in event;
 
 /** Reports whether replicas derive entries of `kind`, which nobody signs. */
-export const isDerived = (kind: Fields["kind"]): boolean => kind === "checkpoint" || kind === "inherit";
+export const isDerived = (kind: Fields["kind"]): boolean =>
+  kind === "checkpoint" || kind === "inherit" || kind === "epoch";
 
 /** Reports whether a grant, or the root keys, must authorize entries of `kind`. */
 export const needsGrant = (kind: Fields["kind"]): boolean => kind !== "genesis" && !isDerived(kind);
@@ -195,6 +198,8 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return decodeSplit(decoder);
     case INHERIT_KIND:
       return decodeInherit(decoder, decodeEntry);
+    case 14:
+      return decodeEpoch(decoder);
     default:
       throw new ChainlogError("malformed_entry", `unknown kind ${kind}`);
   }

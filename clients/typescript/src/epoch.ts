@@ -42,6 +42,6 @@ export function applyEpoch(state: State, epoch: Epoch, encodedFields: Buffer): v
 export const epochSection: StateSection = {
   encode: (state) => Buffer.concat(state.epochs?.map(encodeBytes) ?? []),
   decode(state, decoder) {
-    for (state.epochs = []; !decoder.isAtEnd; ) state.epochs.push(decoder.readBytes(1));
+    for (state.epochs = []; !decoder.isAtEnd;) state.epochs.push(decoder.readBytes(1));
   },
 };

@@ -69,9 +69,14 @@ export function encodeReplicaHead(shard: Shard, { size, root }: Tree, signatures
 }
 
 /** Returns the shard's replica sets that cover `head` and whose majority signed it with keys that `isCounted` accepts. */
-export function listSignerSets(head: Head, shard: Shard, isCounted: (key: Buffer) => boolean = () => true): ReplicaSet[] {
+export function listSignerSets(
+  head: Head,
+  shard: Shard,
+  isCounted: (key: Buffer) => boolean = () => true,
+): ReplicaSet[] {
   const hasSigned = ({ key }: { key: Buffer }) =>
-    isCounted(key) && findSignatures(head, formatOrigin(shard), Algorithm.replica, key).some((signature) =>
+    isCounted(key) &&
+    findSignatures(head, formatOrigin(shard), Algorithm.replica, key).some((signature) =>
       verifySignature(key, Buffer.from(head.body), signature),
     );
   return shard.replicaSets.filter(

@@ -1,5 +1,6 @@
 import { Decoder, encodeBytes, encodeUint8 } from "./encoding.js";
 import { inheritanceSection, splitsSection } from "./port_state.js";
+import { epochSection } from "./epoch.js";
 import type { State } from "./state.js";
 
 /** An optional part of the encoded state. An empty section is omitted. */
@@ -15,6 +16,7 @@ function getSections(): Map<number, StateSection> {
   return new Map<number, StateSection>([
     [1, splitsSection],
     [2, inheritanceSection],
+    [5, epochSection],
   ]);
 }
 

@@ -50,6 +50,8 @@ export interface State {
   splits: AcceptedSplit[];
   /** Set if the genesis names a predecessor. */
   inheritance?: Inheritance;
+  /** The encoded fields of the accepted epochs, if there are any. */
+  epochs?: Buffer[];
 }
 
 /** Returns the state before position 1. */

@@ -11,6 +11,7 @@ import {
 import type { Change } from "./changes.js";
 import { computeHash } from "./encoding.js";
 import { decodeEntry, type Entry, type Fields, isDerived } from "./entry.js";
+import { applyEpoch, getLastEpoch } from "./epoch.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { GrantImport, hasValidInheritedSignatures, InheritanceJudge } from "./inheritance.js";
 import { Frontier } from "./merkle.js";
@@ -95,6 +96,8 @@ export class Verifier {
       ensure(fields.kind === "inherit", "invalid_state", `an entry of the import has the kind ${fields.kind}`);
       this.inheritanceJudge.applyEntry(fields, position, data);
     }
+    const epoch = getLastEpoch(state);
+    if (epoch) this.registry = this.registry?.applyEpoch(epoch);
   }
 
   private static readonly applyInheritedAction = (state: State, record: DecodedRecord): void => {
@@ -157,6 +160,11 @@ export class Verifier {
     const record = { ...hashed, entry };
     const { fields } = entry;
     if (fields.kind === "genesis" || position === 1n) return this.applyGenesis(record);
+    if (fields.kind === "epoch") {
+      applyEpoch(this.state, fields, entry.encodedFields);
+      this.registry = this.registry?.applyEpoch(fields);
+      return "";
+    }
     if (fields.kind === "checkpoint") {
       this.applyCheckpoint(record, fields);
       return "";
@@ -246,7 +254,7 @@ export class Verifier {
   private applyFields(
     record: DecodedRecord,
     signer: Grant,
-    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" | "inherit" }>,
+    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" | "inherit" | "epoch" }>,
   ) {
     switch (fields.kind) {
       case "events": {
