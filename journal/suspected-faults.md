@@ -8,7 +8,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Recovery | `hasCopyOnPeer` and `RecoveryPlan.GetPeerPosition` compare only positions. A peer of another history could allow a salvage of the last copy, or skip its check for damage. One run with a damaged record beside such a peer caused no salvage. |
-| Moves | A recovery of the registry, or during a rollback, can return to the older of two open sets. If a command ends that set at the same moment, a receipt's head may have signers that no longer cover it. |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
 | Views | A lagging replica could put an erased payload into the history cache. |
@@ -18,5 +17,4 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
 | Outboxes | A rerun of a growing file queues its refused lines again, so a new grant could save an old release after a later hold. |
 | Recovery | With no applied record, `recover` cannot tell that salvaged records were abandoned, and may offer them in place of a valid write-ahead log. |
-| Registry | A shard whose replicas all withhold their registry serves no reader and no backup. |
 | Grants | If a holder rotates a grant and its copy to different keys during `shard create`, the correction may overwrite the copy's key. |

@@ -15,7 +15,7 @@ var fixesByLevel = map[entry.FeatureLevel][]string{
 	entry.FeatureLevelRecordedFacts: {
 		"a new port inherits its country's grants at a recorded position",
 		"a revocation reaches every shard of the country, and a revoked key needs --reinstate",
-		"a recovery records an epoch, so an abandoned history cannot return",
+		"a recovery records an epoch, so an abandoned history cannot return, and a rehearsed restore cannot change the object store",
 		"nodes refuse an event key that is not canonical",
 	},
 }

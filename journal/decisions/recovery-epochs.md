@@ -1,0 +1,54 @@
+# Recovery epochs
+
+## Problem
+
+A recovery that gave up records left no trace. The recovered log was a prefix of the abandoned one, and a majority had signed both, so the longer
+one verified as the continuation. Nodes and clients adopted a lost node's registry, `status` blamed the current replica, and `compact` missed a
+replica that only the abandoned registry had placed. A node guessed its situation at start-up from five kinds of answer, and withheld its copy.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules for the withheld copy | Each needs a confirmed head, so none works while the registry has no majority, or for a node that returns without a restart. |
+| A checkpoint after the recovery (01a4e1d, undone) | It makes the histories conflict, but does not say which is current. |
+| An entry that the operator's key signs | A separate step, which a killed command omits, and which appends can precede. A recovery with a node's key has no such key. |
+| The founder appends the entry at once | It commits alone, so a recovery that nobody joins leaves a record that conflicts with the next one. |
+| **The generation carries the epoch, and its first proposal records it** | Chosen. |
+
+The epoch is part of the Raft membership and of the founder's durable state. Each proposal repeats it until it is applied, and no read is confirmed before
+that. The entry has no signature of its own: the head that covers it is the resuming majority's signature. The base root covers the previous epoch.
+
+## Decisions
+
+- **Numbers.** Counting from the last known epoch fails after a restore from an old backup: a lost node would return with a higher number. The
+  recovering node therefore takes at least its clock in milliseconds. Readers only compare the recorded numbers.
+- **Who may replace a copy.** A majority of the signing set must be nodes that the reader's copy still lists, or else that copy's root keys must have endorsed the history.
+  Requiring the copy's open set was the first idea. It fails whenever the abandoned records moved the registry. So a retired set loses this power with `node remove`, not with the move.
+- **No epoch in the head.** A reader that meets a contradicting head reads that registry from its genesis. This needs no new field, and happens once for each conflict.
+- **A node restarts in its process** to change its registry. Replicas, peers, certificates and served pages all assume that the registry only grows.
+- **Hash comparisons stay in `status`.** Epochs select the current history. A fork without an epoch, as from old disk images, must still count as no copy.
+- **A fence for open moves.** A recovered shard may sign with the older of two open sets, whose end a command has already planned. The end now names the registry position
+  that it was planned from, and a recovery invalidates it. A recovery with a node's key appends no fence, since it presumes that nobody has a `configure` key.
+
+## Limits
+
+- A node or client that reaches only holders of an abandoned history uses it. Its inputs equal those of a country whose other nodes are down and were never recovered,
+  where serving the copy is required: `recover` and the other shards depend on it. It changes over at its first contact with the recovered history.
+- Two recoveries of which neither can see a trace of the other are ordered by their nodes' clocks. No other information exists.
+- Below feature level 2 readers cannot decode the entry, so none is recorded. That includes a restore from a backup of that time.
+
+## Tests
+
+`TestCopyEndsOnTheLastRecoveryInAnyOrder` is the model test.
+
+| Removed or changed | Replacement |
+|---|---|
+| `TestLostNodeThatStartsFirstDoesNotServeTheAbandonedRegistry`, an expected failure | The first limit. `TestLostNodeThatStartsFirstDoesNotReplaceTheRecoveredRegistry` and `TestLostNodeThatReturnsWithoutARestartGivesUpItsRegistry` require the rest. |
+| `TestRegistryStaysWithheldWhileTheRecoveredOneIsOnlyDown`, an expected failure, and `TestRegistryIsRecoveredFromAWithheldCopyWhileALostNodeStaysDown` | `TestRecoveredRegistrySurvivesOnTheNodeThatWasLost` |
+| `TestCompactNamesAReplicaThatTheRegistryDoesNotList`, an expected failure | `TestErasureReachesAReplicaThatTheRegistryDoesNotList` |
+| `TestCountryIsRecoveredAgainFromAWithheldRegistry` | `TestCountryIsRecoveredAgainFromAnAbandonedBackup` |
+| `TestRegistryCopyThatMissedALossyRecoveryRaisesAnAlarm` | `TestRegistryCopyThatMissedALossyRecoveryIsReplaced`, and `TestRecoveriesWithOneNumberAreAFork` for the alarm |
+| The other tests that expected a withheld copy, renamed | They require the recovered head as the node's first answer, and the recovered allowlist. |
+| Four tests with literal positions after a recovery | The positions are one higher. |
+| The tests of a contradicting write-ahead log | They run at feature level 1, where their positions and their ambiguity are unchanged. |
