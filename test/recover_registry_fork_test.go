@@ -212,7 +212,7 @@ func TestLostNodeServesNoRecordOutsideTheAllowlist(t *testing.T) {
 	reader := cluster.Client.GetCertificate()
 	receipt := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("key", 1), "append", "nl/rtm"))
 	harness.WaitUntil(t, "the lost node has the new record", func() bool {
-		return callFromAddress(t, 1, reader, lost, "ReadService/GetHead", fmt.Sprintf(`{"shard":"nl/rtm","minPosition":%d}`, receipt.Position)) == ""
+		return callFromAddress(t, 1, reader, lost, "ReadService/GetRecords", fmt.Sprintf(`{"shard":"nl/rtm","positions":[%d]}`, receipt.Position)) == ""
 	})
 	if code := callFromAddress(t, 2, reader, lost, "ReadService/GetRecords", fmt.Sprintf(`{"shard":"nl/rtm","positions":[%d]}`, receipt.Position)); code != entry.CodeNetworkNotAllowed {
 		t.Fatalf("GetRecords from 127.0.0.2 has the code %q, expected %q", code, entry.CodeNetworkNotAllowed)

@@ -3,6 +3,7 @@ package test
 import (
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -83,6 +84,7 @@ func callFromAddress(t *testing.T, hostNumber byte, certificate *tls.Certificate
 		DisableKeepAlives: true,
 		TLSClientConfig: &tls.Config{
 			Certificates:       []tls.Certificate{*certificate},
+			NextProtos:         []string{"http/1.1", fmt.Sprint("chainlog-feature-level/", entry.LatestFeatureLevel)},
 			InsecureSkipVerify: true, //nolint:gosec // A view's certificate is self-signed.
 		},
 	}}

@@ -45,7 +45,7 @@ func runSuccessor(ctx context.Context, config Config, logger *slog.Logger) error
 	switch {
 	case err == nil:
 		return successor.Wait()
-	case ctx.Err() != nil:
+	case errors.Is(err, context.Canceled):
 		return nil
 	}
 	return err

@@ -20,7 +20,7 @@ func offerHistories(t *testing.T, country *logtest.Country, histories ...*logtes
 	t.Helper()
 	initial := testutil.Must(DecodeGenesis(country.Registry.GetRecord(1).Data))
 	store := testutil.Must(storage.Open("registry", storage.Options{FileSystem: vfs.NewMem()}))
-	defer store.Close()
+	defer func() { testutil.RequireNoError(t, store.Close()) }()
 	c := testutil.Must(Open(store, initial, slog.New(slog.DiscardHandler)))
 	for _, history := range histories {
 		head := history.GetHead()
