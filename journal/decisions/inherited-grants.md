@@ -18,8 +18,9 @@ children and outlived the broker's revocation. A port needs the tree itself, and
 - **Ended grants are imported too,** since `grants_root` covers them. They are dropped at the country's timestamp, so a port with a slow clock revives none.
 - **The port's genesis authorizes no entry.** Its creator or root keys may have been replaced before the split.
 - **The head's signatures are no part of a verdict.** A shard does not know another's replicas, and replica keys in the genesis would strand a port whose country's
-  shard moves before the split. A malicious majority of the port thus cannot invent a grant, but can omit a revocation or rotation, as it can refuse one later.
-  Audits check the head against the registry and find that.
+  shard moves before the split. By verdicts alone, a malicious majority of the port could omit a revocation or a rotation, and so revive a retired key.
+  Consumers and audits therefore check the head against the registry. A proof file, or a view that starts after the import, takes the port's checkpoint as the evidence
+  that nothing was omitted, as it does for the port's own revocations.
 - **Facts have no proof.** They only restrict, and a majority can already refuse any entry or withhold a revocation.
 
 `TestPortInheritsExactlyTheCountrysLiveAuthority` compares random countries with their ports, restoring the state before every entry.

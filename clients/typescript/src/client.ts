@@ -1,6 +1,7 @@
 import { Country } from "./country.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { type Head, verifyHead } from "./head.js";
+import { verifyInheritedHead } from "./inheritance.js";
 import type { SigningKey } from "./keys.js";
 import { verifyConsistency } from "./merkle.js";
 import { getCountry, SHARD_NAME_PATTERN } from "./names.js";
@@ -86,7 +87,12 @@ export class Client {
     while (replay.position < head.size) {
       replay.expectHead(head);
       while (replay.position < head.size) {
-        for (const record of await this.fetchPage(shard, replay, head.size)) yield replay.applyRecord(record);
+        for (const record of await this.fetchPage(shard, replay, head.size)) {
+          const fields = record.entry?.fields;
+          if (fields?.kind === "inherit" && fields.part === "start")
+            verifyInheritedHead(await this.getRegistry(shard), record);
+          yield replay.applyRecord(record);
+        }
       }
       // A compaction during the read can produce a stub whose tombstone is after the head.
       if (replay.firstPendingClaim) head = await this.getHead(shard);

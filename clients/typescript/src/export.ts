@@ -169,8 +169,7 @@ export async function auditExport(directory: string, trust: Trust, options: Audi
       const isOverlapped = record.position > position && existsSync(getPagePath(directory, record.position));
       ensure(!isOverlapped, "chain_mismatch", "two page files cover the position", record.position);
       await auditRecord(directory, replay, record, report);
-      const fields = record.entry?.fields;
-      if (fields?.kind === "inherit" && fields.part === "start") verifyInheritedHead(registry, fields, record.position);
+      verifyInheritedHead(registry, record);
     }
   }
   replay.checkComplete();

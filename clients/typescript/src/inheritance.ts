@@ -6,7 +6,14 @@ import { formatOrigin, type Head, listSignerSets, parseHead } from "./head.js";
 import { Frontier, verifyInclusion } from "./merkle.js";
 import { getCountry } from "./names.js";
 import type { IncludedRecord, Inherit, InheritedRecord } from "./port_entries.js";
-import { computeDigest, computeShardId, type DecodedRecord, hashRecord, hasValidSignatures } from "./record.js";
+import {
+  computeDigest,
+  computeShardId,
+  type DecodedRecord,
+  type HashedRecord,
+  hashRecord,
+  hasValidSignatures,
+} from "./record.js";
 import { checkGenesisKeys, type Registry } from "./registry.js";
 import { createGrant, createInitialState, encodeGrantState, pruneGrants, type State } from "./state.js";
 
@@ -26,8 +33,13 @@ export function hasValidInheritedSignatures(inherit: Inherit): boolean {
   return hasValidSignatures(entry, computeDigest(shardId, entry));
 }
 
-/** Throws `invalid_head` unless a majority of any replica set of the country's shard signed the head of `start`. */
-export function verifyInheritedHead(registry: Registry, start: Start, position: bigint): void {
+/** Throws `invalid_head` if the record starts an import under a head that no replica set of the country's shard signed. */
+export function verifyInheritedHead(
+  registry: Registry,
+  { entry, position }: Pick<HashedRecord, "entry" | "position">,
+): void {
+  const start = entry?.fields;
+  if (start?.kind !== "inherit" || start.part !== "start") return;
   const shard = registry.getShard(getCountry(registry.name));
   const replicaSets = shard.replicaSets.map(({ nodes }) => ({ nodes, start: 1n, end: undefined }));
   const signerSets = listSignerSets(parseHead(start.head.toString()), { ...shard, replicaSets });

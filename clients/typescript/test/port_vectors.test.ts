@@ -51,15 +51,15 @@ test("malformed splits, inherit entries and predecessors do not decode", () => {
 });
 
 test("an inherited head needs a majority of the country's shard", () => {
-  const start = portLog.records
-    .map(({ entry }) => decodeEntry(decodeHex(entry)).fields)
-    .find((fields) => fields.kind === "inherit");
-  assert.ok(start?.part === "start");
-  verifyInheritedHead(registry, start, 2n);
-  const head = Buffer.from(start.head.toString().replace(/— .*\n/, ""));
+  const entry = portLog.records
+    .map((record) => decodeEntry(decodeHex(record.entry)))
+    .find(({ fields }) => fields.kind === "inherit");
+  assert.ok(entry?.fields.kind === "inherit" && entry.fields.part === "start");
+  verifyInheritedHead(registry, { entry, position: 2n });
+  entry.fields.head = Buffer.from(entry.fields.head.toString().replace(/— .*\n/, ""));
   assert.throws(
     () => {
-      verifyInheritedHead(registry, { ...start, head }, 2n);
+      verifyInheritedHead(registry, { entry, position: 2n });
     },
     { code: "invalid_head" },
   );
