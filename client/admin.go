@@ -254,50 +254,6 @@ func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey
 	return entries, err
 }
 
-// PlanErasure returns the tombstones that erase every earlier event of keys, for AppendEntries or
-// Prepare. Tombstone i covers the entry.MaxTargets keys from index i*entry.MaxTargets.
-// Each key is taken as it is spelled, so pass the results of epcis.ListSpellings.
-func (c *Client) PlanErasure(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]entry.Entry, error) {
-	shardID, err := c.GetShardID(ctx, shard)
-	if err != nil {
-		return nil, err
-	}
-	var entries []entry.Entry
-	for chunk := range slices.Chunk(keys, entry.MaxTargets) {
-		targets := make([]entry.Target, len(chunk))
-		for i, key := range chunk {
-			targets[i].KeyHash = entry.HashKey(shardID, key)
-		}
-		entries = append(entries, entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets}})
-	}
-	return entries, nil
-}
-
-// PlanEventErasure returns the tombstone that erases the event at (position, index). It reads the
-// event's key hash, so it needs the read permission.
-func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, position uint64, index int) ([]entry.Entry, error) {
-	head, isConfirmed, err := c.GetHead(ctx, shard, 0)
-	if err == nil && !isConfirmed && position > head.Size {
-		head, err = c.GetConfirmedHead(ctx, shard, 0)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if position == 0 || position > head.Size {
-		return nil, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, head.Size, position)
-	}
-	record, err := c.GetRecord(ctx, shard, position)
-	if err != nil {
-		return nil, err
-	}
-	if index < 0 || index >= len(record.Entry.Events) {
-		return nil, entry.Errorf(entry.CodeNotFound, "the %s entry at position %d has %d events, so there is no index %d",
-			record.Entry.Kind, position, len(record.Entry.Events), index)
-	}
-	target := entry.Target{KeyHash: record.Entry.Events[index].KeyHash, Position: position, Index: index}
-	return []entry.Entry{{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}}}, nil
-}
-
 // Revoke appends the entries of PlanRevocation. The error is that of the planning or, once all entries
 // are saved, of CheckRevoked.
 func (c *Client) Revoke(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]Result, error) {
@@ -315,12 +271,6 @@ func (c *Client) Rotate(ctx context.Context, shard entry.ShardName, oldKey, newK
 		return nil, err
 	}
 	return c.appendAndCheck(ctx, shard, entries, func() error { return c.CheckRotated(ctx, shard, oldKey, newKey) })
-}
-
-// Erase appends the entries of PlanErasure for the results of epcis.ListSpellings. The error is that of the planning.
-func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]Result, error) {
-	entries, err := c.PlanErasure(ctx, shard, listSpellings(keys...)...)
-	return c.AppendEntries(ctx, shard, entries...), err
 }
 
 // Attest appends the statement that the Client's key computed a snapshot.

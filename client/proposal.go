@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
 // Proposal is a list of entries on their way to the root keys. Prepare creates it online, each
@@ -156,4 +157,18 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 	})
 	proposal.IsUnsettled = slices.ContainsFunc(results, func(result Result) bool { return result.Outcome == Unknown })
 	return results
+}
+
+// IsSequenceUsed reports whether the shard has an entry with the sequence number of proposed, so that
+// submitting it returns its original receipt or a conflict.
+func (c *Client) IsSequenceUsed(ctx context.Context, proposed ProposedEntry) (bool, error) {
+	state, err := callOneReplica(ctx, c, proposed.Shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
+		return c.callWriterState(ctx, proposed.Shard, newHeldGrantsQuery(c.signer.GetPublicKey()), endpoint.newAppendService().GetWriterState)
+	})
+	if err != nil {
+		return false, err
+	}
+	return proposed.Entry.Grant == entry.RootGrant && slices.ContainsFunc(state.rootStreams, func(stream *api.StreamState) bool {
+		return stream.GetStream() == uint32(proposed.Entry.Stream) && stream.GetNextSequence() > proposed.Entry.Sequence
+	}), nil
 }

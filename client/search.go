@@ -21,6 +21,8 @@ type Query struct {
 	ExactSpelling bool
 	// Keys selects the entries of any of up to proof.MaxSelectorKeys keys, exactly as they are spelled, if Key is empty.
 	Keys [][]byte
+	// keyHashes is Keys for a caller that has only their hashes.
+	keyHashes []entry.KeyHash
 	// Kind selects the entries of a kind other than entry.KindEvents, if Key and Keys are empty.
 	Kind entry.Kind
 	// From and To are inclusive bounds on the position. If To is 0, the search covers every entry

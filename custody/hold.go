@@ -1,21 +1,20 @@
 package custody
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // While a key has MaxHoldCount open holds, a further one opens the hold OverflowHoldName instead.
 const (
-	MaxHoldCount     = 128
-	OverflowHoldName = "overflow"
+	MaxHoldCount     = holdtype.MaxOpenCount
+	OverflowHoldName = holdtype.OverflowName
 )
 
 // Hold is an open customs hold.
@@ -34,30 +33,17 @@ type Hold struct {
 }
 
 // HoldChange is the effect of an event type on a hold.
-type HoldChange uint8
+type HoldChange = holdtype.Change
 
 // The zero HoldChange means no effect.
 const (
-	HoldOpened HoldChange = iota + 1
-	HoldReleased
+	HoldOpened   = holdtype.Opened
+	HoldReleased = holdtype.Released
 )
 
 // ParseHoldType returns the name of the hold that an event type opens or releases.
 func ParseHoldType(eventType string) (name string, change HoldChange) {
-	switch eventType {
-	case "customs_hold", "hold":
-		return "", HoldOpened
-	case "customs_release", "release", "released":
-		return "", HoldReleased
-	}
-	// An empty suffix is the name ".", so a grant for the prefix "customs_release." cannot end the hold without a name.
-	if name, found := strings.CutPrefix(eventType, "customs_hold."); found {
-		return cmp.Or(name, "."), HoldOpened
-	}
-	if name, found := strings.CutPrefix(eventType, "customs_release."); found {
-		return cmp.Or(name, "."), HoldReleased
-	}
-	return "", 0
+	return holdtype.ParseType(eventType)
 }
 
 // applyHoldEvent returns the encoded holds after event, in the order in which they were opened.

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
@@ -17,6 +18,14 @@ type Target struct {
 	KeyHash  KeyHash `json:"key_hash"`
 	Position uint64  `json:"position,omitempty"`
 	Index    int     `json:"index,omitempty"`
+}
+
+// NewTombstones returns the entries that erase targets. Each but the last has MaxTargets of them.
+func NewTombstones(targets []Target) (entries []Entry) {
+	for chunk := range slices.Chunk(targets, MaxTargets) {
+		entries = append(entries, Entry{Kind: KindTombstone, Tombstone: &Tombstone{Targets: chunk}})
+	}
+	return entries
 }
 
 // Covers reports whether the target, in a tombstone at tombstonePosition, erases the event with

@@ -27,7 +27,7 @@ func TestErasedHoldStaysOpenInRunningAndRestoredViews(t *testing.T) {
 	c.appendEvent("box", "customs_release.tax", `{"eventTime":"2026-01-05T00:00:00Z","holder":"carrier"}`)
 	c.appendEvent("erased", "scanned", `{}`)
 	c.MustRun("", "erase", "nl/rtm", "--position", position)
-	c.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	c.MustRun("", "erase", "nl/rtm", "--key", "erased", "--remove-hold", "customs_hold")
 	c.MustRun("", "compact", "nl/rtm")
 	c.MustStart(c.Views[0])
 	for _, process := range c.Views {

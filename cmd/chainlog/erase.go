@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,41 +25,49 @@ type eraseOptions struct {
 	hasPosition, hasIndex bool
 	isDryRun              bool
 	preparePath           string
-	// pattern is the SHARD argument of an erasure by key.
-	pattern string
+	removableHolds        []string
+	isPortOnly            bool
 }
 
 func newEraseCommand(app *application) *cobra.Command {
 	var options eraseOptions
 	command := &cobra.Command{
-		Use:   "erase SHARD (--key KEY | --position N [--index I] | --from-file FILE)",
+		Use:   "erase SHARDS (--key KEY | --position N [--index I] | --from-file FILE)",
 		Short: "Erase the content of a key's events, or of one event",
 		Long: `Appends a tombstone and prints its receipt. Views and key histories drop the content at once, and the
 nodes delete it within their erasure deadline, or when you run 'chainlog compact'. The chain still
 verifies. Erasure cannot be undone.
 
---key erases every earlier event of the key, in each spelling that 'chainlog get' merges, and for a port
-also in its country's shard if that is older. --from-file reads one key a line, as text, as a JSON
-string or as a JSON object with a "key", and prints a receipt for each 1,000 keys.
+--key erases every earlier event of the key in the named shards, in each spelling that 'chainlog get'
+merges. If a port's key also has events in its country's shard, name that shard too or add --port-only.
 
-It prints how many events each stored key matched, which needs the read permission. It warns of a key
-without events, of an open hold, and of each other key that keeps a copy of an erased EPCIS event.
-If no key matches, it appends nothing and exits with 3.`,
+--from-file reads one key a line, as text, as a JSON string or as a JSON object with a "key". Or it
+reads one event a line, with "position" and "index" as 'chainlog history --json' prints them.
+
+It refuses to take an open customs hold from a key, its own or its container's, unless --remove-hold
+names that hold. That check needs the read permission.
+
+It prints how many events each stored key matched, and a receipt for each 1,000 targets. It warns of a
+key without events, and of each other key that keeps a copy of an erased EPCIS event. If no key
+matches, it appends nothing and exits with 3.`,
 		Example: `  chainlog erase nl/rtm --key RCXU1234565
   chainlog erase nl/rtm --position 4711 --index 2
-  chainlog erase 'nl/*' --from-file keys.txt`,
+  chainlog erase 'nl/*' --from-file keys.txt
+  chainlog erase nl/rtm,nl --key RCXU1234565 --remove-hold customs_hold.vet`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.hasPosition, options.hasIndex = command.Flags().Changed("position"), command.Flags().Changed("index")
-			return app.runErase(command, arguments[0], options)
+			return app.runErase(command.Context(), arguments[0], options)
 		},
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.keys, "key", nil, "erase every earlier event of `KEY`; may be repeated")
-	flags.StringVar(&options.inputPath, "from-file", "", "erase every key in `FILE`")
+	flags.StringVar(&options.inputPath, "from-file", "", "erase every key, or every event, in `FILE`")
 	flags.Uint64Var(&options.position, "position", 0, "erase an event of the entry at position `N`")
 	flags.IntVar(&options.index, "index", 0, "index `I` of the event in that entry, from 0; required if it has several")
 	flags.StringVar(&options.keyHash, "key-hash", "", "the event's key `HASH`, which status names if the entry cannot be read")
+	flags.BoolVar(&options.isPortOnly, "port-only", false, "keep the keys' events in the shard of a port's country")
+	addRemoveHoldFlag(command, &options.removableHolds)
 	addPrepareFlag(command, &options.preparePath)
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print what would be erased, and append nothing")
 	command.MarkFlagsMutuallyExclusive("dry-run", "prepare")
@@ -67,110 +76,76 @@ If no key matches, it appends nothing and exits with 3.`,
 	return command
 }
 
-func (app *application) runErase(command *cobra.Command, pattern string, options eraseOptions) error {
-	ctx := command.Context()
-	if options.hasIndex && !options.hasPosition {
-		return newUsageError("--index needs --position")
-	}
-	if options.keyHash != "" && !options.hasIndex {
-		return newUsageError("--key-hash needs --position and --index")
-	}
-	if options.hasPosition {
-		return app.eraseEvent(ctx, pattern, options)
-	}
-	keys, err := app.readErasureKeys(options)
+func addRemoveHoldFlag(command *cobra.Command, eventTypes *[]string) {
+	command.Flags().StringArrayVar(eventTypes, "remove-hold", nil, "let the erasure remove open holds of event `TYPE`, such as customs_hold.vet, or all; may be repeated")
+}
+
+func (app *application) runErase(ctx context.Context, pattern string, options eraseOptions) error {
+	request, keyShards, err := app.readErasureRequest(options)
 	if err != nil {
 		return err
 	}
-	_, shards, err := app.resolveReadShards(command, pattern)
+	logClient, err := app.openClient()
 	if err != nil {
 		return err
 	}
-	options.pattern = pattern
-	links, err := app.findOtherHostLinks(ctx, shards, keys)
-	if err != nil {
+	if request.Shards, err = erasure.ResolveShards(ctx, logClient, pattern); err != nil {
 		return err
 	}
-	// A failed search must not prevent the erasure of the known spellings.
-	unlisted, searchErr := app.findUnlistedSpellings(ctx, shards, nil, keys)
-	spellings := erasure.ListSpellings(slices.Concat(keys, links, unlisted))
-	planErrors := make([]error, len(shards))
-	plans := client.MapShards(shards, func(shard entry.ShardName) erasure.Plan {
-		plan, err := erasure.PlanKeys(ctx, app.logClient, shard, spellings)
-		plan.ResolveHolds(ctx, app.logClient, shards)
-		if err == nil && options.preparePath != "" {
-			// Any spelling may get events before the proposal is submitted.
-			plan.Tombstones, err = app.logClient.PlanErasure(ctx, shard, spellings.ListDistinct()...)
+	for shard := range keyShards {
+		if !slices.Equal(request.Shards, []entry.ShardName{shard}) {
+			return newUsageError(`a key in %s has "shard" %s, but the command erases each key in %v; name only that shard, or remove the member`, options.inputPath, shard, request.Shards)
 		}
-		planErrors[slices.Index(shards, shard)] = err
-		return plan
-	})
-	if err := cmp.Or(planErrors...); err != nil {
+	}
+	keys := request.Keys
+	var searchErr error
+	if len(keys) > 0 {
+		links, err := app.findOtherHostLinks(ctx, request.Shards, keys)
+		if err != nil {
+			return err
+		}
+		// A failed search must not prevent the erasure of the known spellings.
+		var unlisted []string
+		unlisted, searchErr = app.findUnlistedSpellings(ctx, request.Shards, nil, keys)
+		request.Keys = slices.Concat(keys, links, unlisted)
+	}
+	plans, err := request.PlanErasure(ctx, logClient)
+	if err != nil {
 		return err
 	}
 	unmatchedKeys := erasure.ListUnmatchedKeys(keys, plans)
 	for _, key := range unmatchedKeys {
 		app.printNotice("warning: key %q matches no event in %s", key, pattern)
 	}
-	if len(unmatchedKeys) == len(keys) {
+	if len(keys) > 0 && len(unmatchedKeys) == len(keys) {
 		return cmp.Or[error](searchErr, entry.Errorf(entry.CodeNotFound, "0 events matched in %s; nothing was erased", pattern))
 	}
-	if err := app.applyErasure(ctx, shards, plans, options); err != nil || searchErr == nil {
+	if err := app.applyErasure(ctx, pattern, request.Shards, plans, options); err != nil || searchErr == nil {
 		return err
 	}
 	return fmt.Errorf("the erasure may be incomplete, so repeat it once this is fixed: %w", searchErr)
 }
 
-func (app *application) eraseEvent(ctx context.Context, shardText string, options eraseOptions) error {
-	shard, err := app.resolveShard(ctx, shardText)
-	if err != nil {
-		return err
-	}
-	if options.keyHash != "" {
-		target := entry.Target{Position: options.position, Index: options.index}
-		if err := target.KeyHash.UnmarshalText([]byte(options.keyHash)); err != nil {
-			return asUsageError(err)
-		}
-		plan, err := erasure.PlanTarget(ctx, app.logClient, shard, target)
-		if err != nil {
-			return err
-		}
-		return app.applyErasure(ctx, []entry.ShardName{shard}, []erasure.Plan{plan}, options)
-	}
-	plan, err := erasure.PlanEvent(ctx, app.logClient, shard, options.position, options.index)
-	if err != nil {
-		return err
-	}
-	if !options.hasIndex {
-		record, err := app.logClient.GetRecord(ctx, shard, options.position)
-		if err != nil {
-			return err
-		}
-		if len(record.Entry.Events) > 1 {
-			return newUsageError("the entry at position %d has %d events; choose one with --index", options.position, len(record.Entry.Events))
-		}
-	}
-	return app.applyErasure(ctx, []entry.ShardName{shard}, []erasure.Plan{plan}, options)
-}
-
 // applyErasure reports plans, which is parallel to shards, and appends or prepares their tombstones.
-func (app *application) applyErasure(ctx context.Context, shards []entry.ShardName, plans []erasure.Plan, options eraseOptions) error {
-	for index, plan := range plans {
+func (app *application) applyErasure(ctx context.Context, pattern string, shards []entry.ShardName, plans []erasure.Plan, options eraseOptions) error {
+	for _, plan := range plans {
 		if options.isDryRun {
 			if plan.SearchErr != nil {
 				return plan.SearchErr
 			}
-			app.printJSON(erasureLine{resultLine{Outcome: "dry_run", Shard: shards[index]}, plan.Matches, plan.Copies})
+			app.printJSON(erasureLine{resultLine{Outcome: "dry_run", Shard: plan.Shard}, plan.Matches, plan.Copies})
 		}
-		app.printErasurePlan(shards[index], plan)
+		app.printErasurePlan(plan)
 	}
-	getTombstones := func(shard entry.ShardName) []entry.Entry { return plans[slices.Index(shards, shard)].Tombstones }
+	getTombstones := func(shard entry.ShardName) []entry.Entry {
+		return entry.NewTombstones(plans[slices.Index(shards, shard)].Targets)
+	}
 	switch {
 	case options.isDryRun:
 		app.printText("dry run: nothing was erased")
 		return nil
 	case options.preparePath != "":
-		return app.runShardChange(ctx, shardChange{shards: shards, scope: client.ProposalScope{Pattern: options.pattern}, preparePath: options.preparePath,
+		return app.runShardChange(ctx, shardChange{shards: shards, scope: client.ProposalScope{Pattern: pattern}, preparePath: options.preparePath,
 			planEntries: func(_ context.Context, _ *client.Client, shard entry.ShardName) ([]entry.Entry, error) {
 				return getTombstones(shard), nil
 			}})
@@ -179,33 +154,44 @@ func (app *application) applyErasure(ctx context.Context, shards []entry.ShardNa
 		return app.logClient.AppendEntries(ctx, shard, getTombstones(shard)...)
 	})
 	var tally resultTally
+	var holdErr error
 	for index, results := range resultsByShard {
-		app.printErasureResults(shards[index], plans[index], results, &tally)
+		app.printErasureResults(plans[index], results, &tally)
+		holdErr = errors.Join(holdErr, plans[index].CheckConcurrentHolds(ctx, app.logClient, options.removableHolds, results))
 	}
-	return tally.getError("Once the cause is fixed, run the command again.")
+	return errors.Join(tally.getError("Once the cause is fixed, run the command again."), holdErr)
 }
 
-func (app *application) readErasureKeys(options eraseOptions) (keys []string, err error) {
-	addKey := func(key string) error {
-		if key == "" || len(key) > entry.MaxKeyBytes {
-			return newUsageError("the key has %d bytes; expected 1 to %d", len(key), entry.MaxKeyBytes)
+// readErasureRequest returns the request without its shards, and the "shard" members of the file's keys.
+func (app *application) readErasureRequest(options eraseOptions) (request erasure.Request, keyShards map[entry.ShardName]bool, err error) {
+	request = erasure.Request{RemovableHolds: options.removableHolds, IsPortOnly: options.isPortOnly, CoversUnmatchedKeys: options.preparePath != ""}
+	keyShards = map[entry.ShardName]bool{}
+	switch {
+	case options.hasIndex && !options.hasPosition:
+		err = newUsageError("--index needs --position")
+	case options.keyHash != "" && !options.hasIndex:
+		err = newUsageError("--key-hash needs --position and --index")
+	case options.hasPosition:
+		event := jsonlines.Reference{Position: options.position}
+		if options.hasIndex {
+			event.Index = &options.index
 		}
-		keys = append(keys, key)
-		return nil
-	}
-	for _, key := range options.keys {
-		if err := addKey(key); err != nil {
-			return nil, err
+		if options.keyHash != "" {
+			err = asUsageError(event.KeyHash.UnmarshalText([]byte(options.keyHash)))
 		}
-	}
-	if len(options.keys) == 0 {
+		request.Events = append(request.Events, event)
+	case len(options.keys) > 0:
+		for _, key := range options.keys {
+			err = cmp.Or(err, request.AddReference(jsonlines.Reference{Key: key}))
+		}
+	default:
 		err = app.forEachLine(options.inputPath, func(line []byte) error {
-			key, err := jsonlines.ParseKey(line)
-			if err != nil {
-				return err
+			reference, err := jsonlines.ParseReference(line)
+			if reference.Position == 0 && reference.Shard != "" {
+				keyShards[reference.Shard] = true
 			}
-			return addKey(key)
+			return cmp.Or(err, request.AddReference(reference))
 		})
 	}
-	return keys, err
+	return request, keyShards, err
 }

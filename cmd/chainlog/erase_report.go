@@ -16,7 +16,8 @@ type erasureLine struct {
 }
 
 // printErasurePlan prints the matches unless --json is set, and the warnings.
-func (app *application) printErasurePlan(shard entry.ShardName, plan erasure.Plan) {
+func (app *application) printErasurePlan(plan erasure.Plan) {
+	shard := plan.Shard
 	if plan.SearchErr != nil {
 		app.printNotice("warning: the events in %s were not counted, so a mistyped key, an open hold or a copy goes unnoticed: %s", shard, describeError(plan.SearchErr))
 	}
@@ -29,13 +30,9 @@ func (app *application) printErasurePlan(shard entry.ShardName, plan erasure.Pla
 		if match.ChangesPacking {
 			app.printNotice("warning: the event of key %q packs or unpacks a container; erasing it can change the contents' holder and customs holds", match.Key)
 		}
-		for _, name := range match.OpenHolds {
-			hold := "an open customs hold"
-			if name != "" {
-				hold = fmt.Sprintf("the open customs hold %q", name)
-			}
-			app.printNotice("warning: key %q has %s in %s, which erasing the key removes", match.Key, hold, shard)
-		}
+	}
+	for _, hold := range plan.Holds {
+		app.printNotice("warning: the erasure removes %s", hold)
 	}
 	for _, remaining := range plan.Copies {
 		app.printNotice("warning: key %q keeps a copy of the EPCIS event; erase it with 'chainlog erase %s --position %d --index %d'", remaining.Key, shard, remaining.Position, remaining.Index)
@@ -43,10 +40,10 @@ func (app *application) printErasurePlan(shard entry.ShardName, plan erasure.Pla
 }
 
 // printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
-func (app *application) printErasureResults(shard entry.ShardName, plan erasure.Plan, results []client.Result, tally *resultTally) {
+func (app *application) printErasureResults(plan erasure.Plan, results []client.Result, tally *resultTally) {
 	for _, result := range results {
 		targetCount := min(len(plan.Matches), entry.MaxTargets)
-		line := erasureLine{newResultLine(shard, result), plan.Matches[:targetCount], plan.Copies}
+		line := erasureLine{newResultLine(plan.Shard, result), plan.Matches[:targetCount], plan.Copies}
 		plan.Matches, plan.Copies = plan.Matches[targetCount:], nil
 		app.printResult(line, "%s", line.resultLine)
 		tally.add(result)

@@ -10,15 +10,18 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
 )
 
 func newSubmitCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var removableHolds []string
+	command := &cobra.Command{
 		Use:   "submit FILE",
 		Short: "Append entries that the root keys have signed",
 		Long: `Appends the entries of a file from --prepare and 'sign', and prints a receipt for each. Submitting it
 again is safe: entries that are saved give their original receipts. It then fails if the entries miss
-a shard of their wildcard or port, or a grant of their key.`,
+a shard of their wildcard or port, or a grant of their key. Tombstones pass the check for open holds
+of 'chainlog erase' again.`,
 		Example: "  chainlog submit rotation.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -28,6 +31,9 @@ a shard of their wildcard or port, or a grant of their key.`,
 			}
 			logClient, err := app.openClient()
 			if err != nil {
+				return err
+			}
+			if err := erasure.CheckProposal(command.Context(), logClient, proposal, removableHolds); err != nil {
 				return err
 			}
 			var tally resultTally
@@ -46,6 +52,8 @@ a shard of their wildcard or port, or a grant of their key.`,
 			return nil
 		},
 	}
+	addRemoveHoldFlag(command, &removableHolds)
+	return command
 }
 
 // checkProposalScope fails if a grant or a shard within scope was added after the proposal was prepared.

@@ -111,9 +111,9 @@ func TestSubmitNamesAShardThatWasCreatedWhileTheRootKeysSigned(t *testing.T) {
 func TestSubmitNamesAPortThatOpenedAfterItsErasureWasPrepared(t *testing.T) {
 	f := startFixture(t)
 	f.runAs("admin", "append", "NLVLI").RequireExitCode(t, 0)
-	erasure := f.signAsRoot("erase", "NLVLI", "--key", "box-0")
+	erasure := f.signAsRoot("erase", "nl/*", "--key", "box-0")
 	f.MustRun("", "shard", "create", "NLVLI")
 	f.requireRefusal("[nl/vli] were created after", "admin", "submit", erasure)
 	f.runAs("admin", "append", "NLVLI").RequireExitCode(t, 0)
-	f.runAsRoot("erase", "NLVLI", "--key", "box-0")
+	f.runAsRoot("erase", "NLVLI,nl", "--key", "box-0")
 }

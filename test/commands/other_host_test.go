@@ -113,7 +113,7 @@ func TestReplicasFindUnlistedSpellings(t *testing.T) {
 		}
 	}
 	requireCount(link, "driver", len(storedKeys))
-	cluster.MustRun("", "erase", "nl/rtm", "--key", link)
+	cluster.MustRun("", "erase", "nl/rtm", "--key", link, "--remove-hold", "customs_hold")
 	for _, key := range storedKeys {
 		requireCount(key, "driver", 0)
 	}

@@ -261,7 +261,7 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 func TestConditionFromGetCountsAnErasedEventOfTheCountryShard(t *testing.T) {
 	t.Parallel()
 	cluster, _ := openPortAfterHold(t)
-	cluster.MustRun("", "erase", "nl", "--key", "box")
+	cluster.MustRun("", "erase", "nl", "--key", "box", "--remove-hold", "customs_hold")
 	cluster.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/ams")
 	answer := harness.DecodeLine[struct {
 		IfLastPosition uint64 `json:"if_last_position"`

@@ -19,7 +19,7 @@ func TestBackupOfAPortErasesItsEarlierEvents(t *testing.T) {
 	cluster.MustRun(`{"key":"person","type":"gate_in","payload":"erased-payload"}`, "append", "NLAMS")
 	cluster.MustRun("", "shard", "create", "NLAMS")
 	cluster.MustRun("", "backup", "nl/*", directory)
-	cluster.MustRun("", "erase", "NLAMS", "--key", "person")
+	cluster.MustRun("", "erase", "NLAMS,nl", "--key", "person")
 	for directory, expected := range map[string][]shardResult{
 		directory:   {{"nl/ams", 0}, {"nl", 1}, {"nl/_registry", 0}},
 		t.TempDir(): {{"nl/ams", 0}, {"nl/_registry", 0}},

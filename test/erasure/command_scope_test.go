@@ -27,7 +27,7 @@ func TestCompactOfAPortCoversItsEventsInTheCountrysShard(t *testing.T) {
 	cluster.MustRun(`{"key":"early","type":"t","payload":"MARKER-early-payload"}`, "append", "NLAMS")
 	cluster.MustRun("", "compact", "nl") // It erases nothing, but writes the buffered records.
 	cluster.MustRun("", "shard", "create", "NLAMS")
-	cluster.MustRun("", "erase", "NLAMS", "--key", "early")
+	cluster.MustRun("", "erase", "NLAMS,nl", "--key", "early")
 	cluster.MustRun("", "compact", "NLAMS")
 	requireNoMarkers(t, cluster.Directory, "MARKER-early-payload")
 }

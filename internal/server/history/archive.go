@@ -241,7 +241,7 @@ func (a *Archive) findObstacle() *api.Problem {
 		return &api.Problem{
 			Code:    "object_lost",
 			Message: fmt.Sprintf("the object store has erased event %d at position %d, but the log has no tombstone for it", stub.Index, stub.Position),
-			Remedy: fmt.Sprintf("if a recovery lost that erasure, repeat it, or run `chainlog erase %s --position %d --index %d --key-hash %s`; otherwise restore one node from a backup",
+			Remedy: fmt.Sprintf("if a recovery lost that erasure, repeat it, or run `chainlog erase %s --position %d --index %d --key-hash %s --remove-hold all`; otherwise restore one node from a backup",
 				a.config.Shard, stub.Position, stub.Index, stub.KeyHash),
 		}
 	case len(status.LostRanges) > 0:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
@@ -57,9 +58,9 @@ func (r *writerRunner) eraseKeys(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	results, err := r.client.Erase(ctx, r.shard.Name, keys...)
+	tombstones, err := r.client.PlanErasureWithHolds(ctx, r.shard.Name, client.RemovableHolds{client.AllHolds}, keys...)
 	var position uint64
-	for _, result := range results {
+	for _, result := range r.client.AppendEntries(ctx, r.shard.Name, tombstones...) {
 		position, err = max(position, result.Receipt.Position), cmp.Or(err, result.Err)
 	}
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -23,13 +22,12 @@ type Match struct {
 	// EventCount events have content, and ErasedCount more were erased before.
 	EventCount  int `json:"event_count"`
 	ErasedCount int `json:"already_erased_count,omitempty"`
-	// OpenHolds names the holds that erasing the whole key removes. "" is the unnamed hold.
+	// OpenHolds names the holds that the key loses. "" is the unnamed hold.
 	OpenHolds []string `json:"open_holds,omitempty"`
 	// ChangesPacking reports a single event that packs or unpacks, and so decides which holds a child has.
 	ChangesPacking bool `json:"changes_packing,omitempty"`
-	// holds are open in the key's own row.
-	holds []custody.Hold
-	id    spellingID
+	target         entry.Target
+	id             spellingID
 }
 
 // Copy is an event that stays, and that has the content of an erased EPCIS event.
@@ -41,14 +39,18 @@ type Copy struct {
 
 // Plan is an erasure in one shard.
 type Plan struct {
-	// Tombstones is empty if no key matches.
-	Tombstones []entry.Entry
-	// Matches is parallel to the tombstones' targets, unless SearchErr is set.
+	Shard entry.ShardName
+	// Targets is empty if no key matches.
+	Targets []entry.Target
+	// Matches is parallel to Targets, unless SearchErr or Request.CoversUnmatchedKeys is set.
 	Matches []Match
 	Copies  []Copy
+	Holds   []client.ErasedHold
 	// SearchErr is why the events could not be counted, such as a missing read permission.
-	// Tombstones then covers every key.
+	// Targets then covers every key.
 	SearchErr error
+	// searchedPosition is the last position that the other fields reflect.
+	searchedPosition uint64
 }
 
 // ListUnmatchedKeys returns the keys that are known to have no event, in any spelling, in plans.
@@ -85,19 +87,23 @@ func normalizeKeys(keys []string) []string {
 	return links
 }
 
-// PlanKeys plans the erasure of all events of spellings that were
-// acknowledged before the call.
-func PlanKeys(ctx context.Context, logClient *client.Client, shard entry.ShardName, spellings Spellings) (plan Plan, err error) {
-	var keys [][]byte
-	if plan, err = matchKeys(ctx, logClient, shard, spellings); err != nil {
-		plan, keys = Plan{SearchErr: err}, spellings.ListDistinct()
-	} else {
-		for _, match := range plan.Matches {
-			keys = append(keys, []byte(match.Key))
+// planKeys plans the erasure of all events of spellings that were acknowledged before the call.
+func planKeys(ctx context.Context, logClient *client.Client, shard entry.ShardName, spellings Spellings, coversUnmatched bool) (Plan, error) {
+	shardID, err := logClient.GetShardID(ctx, shard)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan, err := matchKeys(ctx, logClient, shard, spellings)
+	if err != nil {
+		plan = Plan{SearchErr: err}
+	}
+	if err != nil || coversUnmatched {
+		plan.Targets = nil
+		for _, key := range spellings.ListDistinct() {
+			plan.Targets = append(plan.Targets, entry.Target{KeyHash: entry.HashKey(shardID, key)})
 		}
 	}
-	plan.Tombstones, err = logClient.PlanErasure(ctx, shard, keys...)
-	return plan, err
+	return plan, nil
 }
 
 func matchKeys(ctx context.Context, logClient *client.Client, shard entry.ShardName, spellings Spellings) (Plan, error) {
@@ -136,38 +142,8 @@ func matchKeys(ctx context.Context, logClient *client.Client, shard entry.ShardN
 	slices.Sort(positions)
 	positions = slices.Compact(positions)
 	matchCount := min(len(positions), len(s.keys))
-	s.matches, s.matchIndexes = make([]Match, 0, matchCount), make(map[entry.KeyHash]int, matchCount)
+	s.matches, s.matchIndexes = make([]Match, 0, matchCount), make(map[entry.Target]int, matchCount)
 	err = s.scanPositions(ctx, positions)
 	slices.SortFunc(s.matches, func(a, b Match) int { return compareIDs(a.id, b.id) })
-	return Plan{Matches: s.matches, Copies: s.copies}, err
-}
-
-// PlanEvent plans the erasure of the event at (position, index).
-func PlanEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, position uint64, index int) (Plan, error) {
-	tombstones, err := logClient.PlanEventErasure(ctx, shard, position, index)
-	if err != nil {
-		return Plan{}, err
-	}
-	s, err := newScanner(ctx, logClient, shard)
-	if err != nil {
-		return Plan{}, err
-	}
-	s.singleEvent = tombstones[0].Tombstone.Targets[0]
-	s.matches, s.matchIndexes[s.singleEvent.KeyHash] = make([]Match, 1), 0
-	err = s.scanPositions(ctx, []uint64{position})
-	return Plan{Tombstones: tombstones, Matches: s.matches, Copies: s.copies}, err
-}
-
-// PlanTarget is PlanEvent for an entry that may be unavailable. If it is readable, its event must have target's key hash.
-func PlanTarget(ctx context.Context, logClient *client.Client, shard entry.ShardName, target entry.Target) (Plan, error) {
-	plan, err := PlanEvent(ctx, logClient, shard, target.Position, target.Index)
-	if code := entry.GetCode(err); code == entry.CodeUnavailable || code == entry.CodeRangeUnavailable || code == entry.CodeTimeout {
-		tombstone := entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}}
-		return Plan{Tombstones: []entry.Entry{tombstone}, SearchErr: err}, nil
-	}
-	if err == nil && plan.Tombstones[0].Tombstone.Targets[0] != target {
-		err = entry.Errorf(entry.CodeInvalidArgument, "event %d at position %d has key hash %s, not %s",
-			target.Index, target.Position, plan.Tombstones[0].Tombstone.Targets[0].KeyHash, target.KeyHash)
-	}
-	return plan, err
+	return s.buildPlan(), err
 }

@@ -3,10 +3,8 @@ package erasure
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 )
@@ -19,11 +17,9 @@ type scanner struct {
 	// keys are the erased ones of spellings, in ascending order of key hash.
 	spellings Spellings
 	keys      []hashedKey
-	// matches has the keys with an event, and matchIndexes the index of each.
+	// matches has the targets with an event, and matchIndexes the index of each.
 	matches      []Match
-	matchIndexes map[entry.KeyHash]int
-	// singleEvent is zero if whole keys are erased.
-	singleEvent entry.Target
+	matchIndexes map[entry.Target]int
 	// erasedContent holds the epcis.HashSharedContent of each covered event.
 	erasedContent map[uint64]bool
 	copies        []Copy
@@ -31,7 +27,7 @@ type scanner struct {
 
 func newScanner(ctx context.Context, logClient *client.Client, shard entry.ShardName) (*scanner, error) {
 	head, err := logClient.GetConfirmedHead(ctx, shard, 0)
-	return &scanner{logClient: logClient, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.KeyHash]int{}, erasedContent: map[uint64]bool{}}, err
+	return &scanner{logClient: logClient, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: map[uint64]bool{}}, err
 }
 
 // scanPositions reads the records at positions, which ascend. A large EPCIS event spans several
@@ -63,18 +59,11 @@ func (s *scanner) scanRecord(record *client.Record) (hasErasedContent bool) {
 	if record.Rejected != nil || record.Entry == nil {
 		return false
 	}
-	if tombstone := record.Entry.Tombstone; tombstone != nil {
-		for _, target := range tombstone.Targets {
-			if matchIndex, isMatched := s.matchIndexes[target.KeyHash]; isMatched && target.Position == 0 {
-				s.matches[matchIndex].holds = nil
-			}
-		}
-	}
 	var remainingIndexes []int
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
-		if match := s.findMatch(event.KeyHash); match != nil && (s.singleEvent.Position == 0 || s.singleEvent.Covers(s.lastPosition+1, record.Position, index, event.KeyHash)) {
-			s.countEvent(match, event, time.UnixMicro(record.Timestamp))
+		if match := s.findMatch(entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index}); match != nil {
+			s.countEvent(match, event)
 		} else {
 			remainingIndexes = append(remainingIndexes, index)
 		}
@@ -93,32 +82,40 @@ func (s *scanner) scanRecord(record *client.Record) (hasErasedContent bool) {
 	return hasErasedContent
 }
 
-// findMatch returns the match of an erased key, which is valid until the next call, and adds it if necessary.
-func (s *scanner) findMatch(keyHash entry.KeyHash) *Match {
-	matchIndex, isMatched := s.matchIndexes[keyHash]
+// findMatch returns the match that covers event, which is valid until the next call. It adds that of an erased key if necessary.
+func (s *scanner) findMatch(event entry.Target) *Match {
+	target := event
+	if len(s.keys) > 0 {
+		target = entry.Target{KeyHash: event.KeyHash}
+	}
+	matchIndex, isMatched := s.matchIndexes[target]
 	if !isMatched {
-		keyIndex, isErased := slices.BinarySearchFunc(s.keys, keyHash, compareKeyHash)
+		keyIndex, isErased := slices.BinarySearchFunc(s.keys, target.KeyHash, compareKeyHash)
 		if !isErased {
 			return nil
 		}
 		id := s.keys[keyIndex].id
-		matchIndex, s.matches = len(s.matches), append(s.matches, Match{Key: string(s.spellings.getSpelling(id)), id: id})
-		s.matchIndexes[keyHash] = matchIndex
+		matchIndex, s.matches = len(s.matches), append(s.matches, Match{Key: string(s.spellings.getSpelling(id)), id: id, target: target})
+		s.matchIndexes[target] = matchIndex
 	}
 	return &s.matches[matchIndex]
 }
 
-func (s *scanner) countEvent(match *Match, event *entry.Event, logTime time.Time) {
-	// The type of an erased event still opens or releases its hold.
-	if name, change := custody.ParseHoldType(event.Type); change != 0 && s.singleEvent.Position == 0 {
-		match.applyHoldChange(custody.Hold{Name: name, Key: match.Key, Shard: s.shard, Time: logTime}, change)
+func (s *scanner) buildPlan() Plan {
+	plan := Plan{Targets: make([]entry.Target, len(s.matches)), Matches: s.matches, Copies: s.copies, searchedPosition: s.lastPosition}
+	for index := range s.matches {
+		plan.Targets[index] = s.matches[index].target
 	}
+	return plan
+}
+
+func (s *scanner) countEvent(match *Match, event *entry.Event) {
 	if event.IsStub() {
 		match.ErasedCount++
 		return
 	}
 	match.Key, match.EventCount = string(event.Key), match.EventCount+1
-	if s.singleEvent.Position != 0 {
+	if match.target.Position != 0 {
 		facts, _ := epcis.ParseFacts(event.Key, event.Payload)
 		match.ChangesPacking = facts.Packing != 0 || facts.UnpacksAll
 	}

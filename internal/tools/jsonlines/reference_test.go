@@ -1,0 +1,22 @@
+package jsonlines
+
+import (
+	"encoding/json"
+	"testing"
+)
+
+func FuzzLineWithAPositionNeverNamesAWholeKey(f *testing.F) {
+	for _, line := range []string{`box`, `"box"`, `{"key":"box","reason":1}`, `{"key":"box","position":3,"index":0}`, `{"key":"box","position":0}`, `{"key":null,"position":3}`} {
+		f.Add([]byte(line))
+	}
+	f.Fuzz(func(t *testing.T, line []byte) {
+		reference, err := ParseReference(line)
+		if err != nil || reference.Position != 0 {
+			return
+		}
+		var members map[string]json.RawMessage
+		if isObject := json.Unmarshal(line, &members) == nil; reference.Key == "" || isObject && (members["position"] != nil || members["index"] != nil) {
+			t.Errorf("line %q names the whole key %q", line, reference.Key)
+		}
+	})
+}
