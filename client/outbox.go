@@ -38,8 +38,6 @@ var (
 	entriesBucket = []byte("entries/1")
 	// shardBucket maps the shard's name to the ID that it had at the first upload.
 	shardBucket = []byte("shard/1")
-	// refusedBucket maps the ID of an entry that was ever refused, or has waited for a grant, to its Digest. It is created on first use.
-	refusedBucket = []byte("refused/1")
 )
 
 // OutboxEntry is events to append atomically.
@@ -50,9 +48,7 @@ type OutboxEntry struct {
 	Events []entry.Event
 	// IfLastPosition, if not nil, is the condition of Writer.AppendIf, which is evaluated at the upload.
 	IfLastPosition *uint64
-	// Digest is the caller's. If it is not zero and the entry is refused or has to wait for a grant, ListRefused returns it.
-	Digest entry.Hash
-	// Fingerprint is the caller's too. If it is not empty, VisitFingerprints returns it until the entry is pruned.
+	// Fingerprint is the caller's. GetResult and VisitEntries return it until the entry is pruned.
 	Fingerprint []byte
 }
 
@@ -77,6 +73,12 @@ type Outbox struct {
 	MayRefuse func(id []byte) bool
 	// IsUnordered, if set before Upload, lets later entries pass those that wait for a grant.
 	IsUnordered bool
+	// KeepsKeyOrder, if set before Enqueue, leaves a refused entry refused once a later entry with one of its keys is saved or queued.
+	// That applies neither to one with a condition, nor to one that returns with another Fingerprint.
+	KeepsKeyOrder bool
+	// GetOrderGroup, if set before Upload, returns the group of the entry with id, or "" for none. While a group has entries that a
+	// restore has lost, Upload stops at its queued ones with entry.CodeUnsafeChange. Enqueue those again, or call SkipLostEntries.
+	GetOrderGroup func(id []byte) string
 	// RoutesToCountry, if set before Upload, sends a port's entries to its country's shard until it has its own.
 	RoutesToCountry bool
 
@@ -106,9 +108,8 @@ type outboxRecord struct {
 	// finishTime is the time of the final result or of a later Enqueue, in Unix microseconds.
 	finishTime int64
 	position   uint64
-	// chainHash holds the entry's Digest while data is set.
-	chainHash entry.Hash
-	refusal   entry.Error
+	chainHash  entry.Hash
+	refusal    entry.Error
 	// condition is nil unless data has one. Its fallback is signed whenever data is.
 	condition *signedCondition
 	// isInCountry reports that the entry was last signed for the country's shard, in place of the outbox's port.
@@ -289,6 +290,10 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 		queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
 		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
 		now, maxEntryBytes := getFinishTime(tx), 0
+		var isSuperseded map[string]bool
+		if o.KeepsKeyOrder {
+			isSuperseded = findSuperseded(tx, entries)
+		}
 		for i, queued := range entries {
 			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
 				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
@@ -300,12 +305,16 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 					record.finishTime = now
 					err = records.Put(queued.ID, record.encode())
 				}
-				if err == nil && record.outcome == Saved {
+				if err == nil && record.outcome != Refused && getFingerprint(tx, queued.ID) == nil {
 					err = putFingerprint(tx, queued)
+				}
+				if isSuperseded[string(queued.ID)] {
+					record.finishTime, record.refusal.Message = now, strings.TrimSuffix(record.refusal.Message, supersededAdvice)+supersededAdvice
+					err = records.Put(queued.ID, record.encode())
 				}
 				if err != nil {
 					return err
-				} else if record.outcome != Refused {
+				} else if record.outcome != Refused || isSuperseded[string(queued.ID)] {
 					continue
 				}
 				if record.isLost() {
@@ -322,7 +331,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 			if salted.hasResult() {
 				return salted.result.Err
 			}
-			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition, chainHash: queued.Digest}
+			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition}
 			o.enqueuedIDs.Store(string(queued.ID), nil)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))
 			if err := cmp.Or(pushID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
@@ -352,6 +361,7 @@ func (o *Outbox) GetResult(id []byte) (result OutboxResult, _ error) {
 		record, err := decodeOutboxRecord(id, encoded)
 		if err == nil {
 			result, err = o.convertRecord(id, &record)
+			result.Fingerprint = bytes.Clone(getFingerprint(tx, id))
 		}
 		if result.Outcome == Saved && isDeferred(tx, result.Receipt) {
 			result.Result = Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeOutcomeUnknown,
@@ -382,7 +392,7 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 	}
 	decoded, err := decodeQueued(record.data)
 	if err == nil {
-		result.Events, result.Digest = decoded.Events, record.chainHash
+		result.Events = decoded.Events
 	}
 	if record.condition != nil {
 		result.IfLastPosition = &record.condition.lastPosition

@@ -17,10 +17,5 @@ func TestEnqueueAddsMissingFingerprintOfSavedEntry(t *testing.T) {
 	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	queued.Fingerprint = []byte("fingerprint")
 	testutil.RequireNoError(t, outbox.Enqueue(queued))
-	var stored string
-	testutil.RequireNoError(t, outbox.VisitFingerprints(queued.ID, func(_, fingerprint []byte) bool {
-		stored = string(fingerprint)
-		return true
-	}))
-	requireEqual(t, "fingerprint", stored, "fingerprint")
+	requireEqual(t, "fingerprint", string(testutil.Must(outbox.GetResult(queued.ID)).Fingerprint), "fingerprint")
 }

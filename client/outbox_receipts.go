@@ -165,8 +165,12 @@ func (u *upload) withdrawLostReceipts(ctx context.Context, lost Receipt) error {
 		} else if lost == last {
 			err = cmp.Or(err, tx.Bucket(shardBucket).Put(key, saved[lostCount].encode()))
 		}
-		for _, record := range saved[:lostCount] {
-			err = cmp.Or(err, tx.Bucket(entriesBucket).Put(record.id, record.encode()))
+		lostIDs, createErr := tx.CreateBucketIfNotExists(lostBucket)
+		if createErr != nil {
+			return createErr
+		}
+		for _, record := range slices.Backward(saved[:lostCount]) {
+			err = cmp.Or(err, tx.Bucket(entriesBucket).Put(record.id, record.encode()), lostIDs.Put(record.id, nil))
 		}
 		return err
 	}))

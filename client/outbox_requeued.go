@@ -3,10 +3,11 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // requeuedPrefix precedes the counter in the queue key of an entry that a restore had lost. Other
@@ -21,26 +22,43 @@ func (r *outboxRecord) isLost() bool { return r.outcome == Refused && len(r.data
 // pushRequeuedID takes its counter from entriesBucket, so that the queue's other keys stay consecutive.
 func pushRequeuedID(queue *bbolt.Bucket, id []byte) error {
 	counter, err := queue.Tx().Bucket(entriesBucket).NextSequence()
+	if lost := queue.Tx().Bucket(lostBucket); lost != nil {
+		err = cmp.Or(err, lost.Delete(id))
+	}
 	return cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(bytes.Clone(requeuedPrefix[:]), counter), id))
 }
 
-// HasLostEntries reports whether CheckReceipts has found that a restore lost an entry whose ID starts with prefix
-// and is at least minID, and that entry has not been queued again.
-func (o *Outbox) HasLostEntries(prefix, minID []byte) (isLost bool, _ error) {
-	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
-		cursor := tx.Bucket(entriesBucket).Cursor()
-		for id, encoded := cursor.Seek([]byte(max(string(prefix), string(minID)))); !isLost && id != nil && bytes.HasPrefix(id, prefix); id, encoded = cursor.Next() {
-			// GetResult and Enqueue report a damaged record.
-			record, _ := decodeOutboxRecord(id, encoded)
-			isLost = record.isLost()
-		}
+// lostBucket has the IDs of the entries that a restore has lost, until they are queued again, skipped or pruned. It is created on first use.
+var lostBucket = []byte("lost/1")
+
+// checkOrderGroups fails if an entry of batch has to follow a lost one.
+func (u *upload) checkOrderGroups(batch []queuedEntry) error {
+	if u.GetOrderGroup == nil || isRequeued(batch[0].queueKey) {
 		return nil
-	})
-	return isLost, o.convertError(err)
+	}
+	lostCounts := map[string]int{}
+	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
+		if tx.Bucket(lostBucket) == nil {
+			return nil
+		}
+		return tx.Bucket(lostBucket).ForEach(func(id, _ []byte) error {
+			lostCounts[u.GetOrderGroup(id)]++
+			return nil
+		})
+	}); err != nil || len(lostCounts) == 0 {
+		return u.convertError(err)
+	}
+	for _, queued := range batch {
+		if group := u.GetOrderGroup(queued.id); group != "" && lostCounts[group] > 0 {
+			return entry.Errorf(entry.CodeUnsafeChange, "the queued entry with key %.200q follows %d entries that a restore has lost", queued.content.Events[0].Key, lostCounts[group])
+		}
+	}
+	return nil
 }
 
-// UploadRequeued is Upload for only the entries that were queued again after a restore had lost them.
-// It keeps the order for a caller that has more of those to enqueue.
-func (o *Outbox) UploadRequeued(ctx context.Context, c *Client, onResult func(OutboxResult)) error {
-	return (&upload{Outbox: o, client: c, onResult: onResult, isRequeuedOnly: true}).runUpload(ctx)
+// SkipLostEntries ends the wait of GetOrderGroup for the entries that are known to be lost.
+func (o *Outbox) SkipLostEntries() error {
+	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
+		return deleteKeys(tx.Bucket(lostBucket), nil, func([]byte) bool { return true })
+	}))
 }

@@ -111,11 +111,11 @@ func deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	}
 	for _, id := range expired {
 		err = cmp.Or(err, records.Delete(id))
-		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket} {
+		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket, lostBucket} {
 			if bucket := tx.Bucket(name); bucket != nil {
 				err = cmp.Or(err, bucket.Delete(id))
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, deleteKeys(tx.Bucket(retriableBucket), nil, func(key []byte) bool { return records.Get(key[len(keyPrefix{}):]) == nil }))
 }

@@ -51,8 +51,6 @@ type upload struct {
 	damageErr error
 	// isPassed has the IDs of the entries that this upload has moved to the end of the queue.
 	isPassed map[string]bool
-	// isRequeuedOnly ends the upload after the requeued entries.
-	isRequeuedOnly bool
 }
 
 // Upload appends the queued entries in order under c's key, until the queue is empty. It calls
@@ -86,7 +84,7 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 	}
 	for {
 		batch, err := u.readBatch()
-		if err != nil || len(batch) == 0 || u.isRequeuedOnly && !isRequeued(batch[0].queueKey) {
+		if err != nil || len(batch) == 0 {
 			return err
 		}
 		if batch[0].content == nil {
@@ -94,6 +92,9 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 				return err
 			}
 			continue
+		}
+		if err := u.checkOrderGroups(batch); err != nil {
+			return err
 		}
 		if !batch[0].isSigned() {
 			batch, err = u.signBatch(ctx, batch)
@@ -213,16 +214,11 @@ func (u *upload) refuseLeadingEntries(batch []queuedEntry) error {
 
 // keepUnauthorized leaves the first entry queued. It ends the upload, unless others may pass the entry.
 func (u *upload) keepUnauthorized(first queuedEntry, refusal *entry.Error) error {
-	mayPass := u.IsUnordered && !u.isPassed[string(first.id)]
-	u.isPassed[string(first.id)] = true
-	err := u.database.Update(func(tx *bbolt.Tx) error {
-		if !mayPass {
-			return putRefusedDigest(tx, first.id, first.record.chainHash)
-		}
-		return cmp.Or(tx.Bucket(queueBucket).Delete(first.queueKey), pushQueuedID(tx.Bucket(queueBucket), first.id))
-	})
-	if err != nil || mayPass {
-		return u.convertError(err)
+	if u.IsUnordered && !u.isPassed[string(first.id)] {
+		u.isPassed[string(first.id)] = true
+		return u.convertError(u.database.Update(func(tx *bbolt.Tx) error {
+			return cmp.Or(tx.Bucket(queueBucket).Delete(first.queueKey), pushQueuedID(tx.Bucket(queueBucket), first.id))
+		}))
 	}
 	return entry.Errorf(refusal.Code, "a queued entry with key %.200q waits for a grant: %s", first.content.Events[0].Key, refusal.Message)
 }
@@ -331,10 +327,7 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 		if record.outcome != Unknown {
 			record.finishTime = now
 			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
-			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id))
-		}
-		if record.outcome == Refused {
-			err = cmp.Or(err, putRefusedDigest(tx, id, record.chainHash))
+			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id), recordKeyOrder(tx, &batch[i]))
 		}
 		err = cmp.Or(err, records.Put(id, record.encode()))
 	}

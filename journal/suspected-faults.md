@@ -15,6 +15,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Recovery | Seen once each: a last copy with damaged state files, write-ahead log and rows kept 32 of 93 intact frames, and then reported `compaction_failed`; one with a damaged first row and genesis kept none; one with a damaged last row lost that record. |
 | Proofs | Seen once: `prove --output` overwrote the trust file. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
-| Outboxes | A rerun of a growing file queues its refused lines again, so a new grant could save an old release after a later hold. |
 | Recovery | With no applied record, `recover` cannot tell that salvaged records were abandoned, and may offer them in place of a valid write-ahead log. |
 | Grants | If a holder rotates a grant and its copy to different keys during `shard create`, the correction may overwrite the copy's key. |

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/ingest"
 )
 
 const (
@@ -38,7 +38,8 @@ type appendOptions struct {
 	outboxDirectory  string
 	receiptDirectory string
 	// refusesUnauthorized applies to the entries that earlier runs have queued.
-	refusesUnauthorized bool
+	refusesUnauthorized                         bool
+	assumesRepeat, assumesNew, skipsLostEntries bool
 }
 
 func newAppendCommand(app *application) *cobra.Command {
@@ -58,9 +59,10 @@ A line with "if_last_position": N is saved only if its key's latest event is at 
 if the key has none. Otherwise it is refused with the code condition_failed and the actual position.
 
 With --outbox-directory, events are stored there first, also without a network, and each is uploaded
-once. An input that begins like one of the last 30 days, apart from refused lines, gets that one's
-receipts for the common lines, so put a time or an ID in each payload. It stops at an invalid line,
-and at one that may be a duplicate in a corrected copy of an input. Without input it uploads the queue.
+once. Give each line an "id", which alone identifies it there for 30 days. Without one, an input that
+begins like an earlier one repeats it if it is the same file, unchanged or grown, or the retry of the
+previous, failed run. Otherwise append stops with exit code 2, and needs --assume-repeat or
+--assume-new. It also stops at an invalid line. Without input it uploads the queue.
 An earlier run's event that no live grant allows stays queued, with all later ones.
 
 With --receipt-directory, each saved entry is written there with its proof, which 'chainlog verify'
@@ -89,6 +91,10 @@ It exits with 4 if any outcome is unknown, else with 2 if a line is invalid, els
 	flags.BoolVar(&options.isAtomic, "atomic", false, "append all events as one entry, or none")
 	flags.StringVar(&options.outboxDirectory, "outbox-directory", "", "queue the events durably in `DIRECTORY`, so that running the command again appends nothing twice")
 	flags.BoolVar(&options.refusesUnauthorized, "refuse-unauthorized", false, "take the events that no live grant allows out of the outbox's queue")
+	flags.BoolVar(&options.assumesRepeat, "assume-repeat", false, "lines that equal those of an earlier input in the outbox are the same events")
+	flags.BoolVar(&options.assumesNew, "assume-new", false, "lines without an id are new events, even if the outbox has equal ones")
+	flags.BoolVar(&options.skipsLostEntries, "skip-lost", false, "upload queued lines although a restore has lost earlier lines of their input")
+	command.MarkFlagsMutuallyExclusive("assume-repeat", "assume-new")
 	flags.StringVar(&options.receiptDirectory, "receipt-directory", "", "write each saved entry with its proof to a file in `DIRECTORY`")
 	return command
 }
@@ -98,11 +104,11 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 	if err != nil {
 		return err
 	}
-	inputs := slices.Values([]inputEntry{})
+	inputs := slices.Values([]ingest.Entry{})
 	report := appendReport{app: app, shard: shard, unit: "line", receiptDirectory: options.receiptDirectory}
 	switch options.format {
 	case formatJSONLines:
-		inputs = readJSONLines(source)
+		inputs = ingest.ReadJSONLines(source)
 	case formatEPCIS:
 		reader := bufio.NewReader(source)
 		if _, err := reader.Peek(1); errors.Is(err, io.EOF) && options.outboxDirectory != "" {
@@ -112,14 +118,14 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 		if err != nil {
 			return newUsageError("%v; nothing was saved", err)
 		}
-		inputs, report.unit = mapEPCISDocument(document), "event"
+		inputs, report.unit = ingest.MapEPCISDocument(document), "event"
 	default:
 		return newUsageError("--format is %q; expected %s or %s", options.format, formatJSONLines, formatEPCIS)
 	}
 	if options.isAtomic {
-		merged, numbers := mergeEntries(inputs)
+		merged, numbers := ingest.MergeEntries(inputs)
 		report.atomicNumbers = numbers
-		inputs = slices.Values([]inputEntry{merged}[:min(len(numbers), 1)])
+		inputs = slices.Values([]ingest.Entry{merged}[:min(len(numbers), 1)])
 	}
 	if options.isAtomic && report.atomicNumbers == nil && options.outboxDirectory == "" {
 		return nil
@@ -133,16 +139,9 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 	signal.Ignore(syscall.SIGPIPE)
 	report.bar = app.newResultProgressBar(-1, "appending")
 	if options.outboxDirectory != "" {
-		err = appendThroughOutbox(ctx, logClient, options, inputs, &report)
-	} else {
-		err = streamEntries(ctx, logClient, inputs, &report)
+		return appendThroughOutbox(ctx, logClient, options, source, inputs, &report)
 	}
-	report.keys.printSummary(app)
-	err = cmp.Or(err, report.finish())
-	if outputErr := app.flushOutput(); outputErr != nil {
-		return report.describeOutputFailure(outputErr)
-	}
-	return err
+	return report.finishOutput(streamEntries(ctx, logClient, inputs, &report))
 }
 
 // pendingResult is an entry's slot in the output order.
@@ -160,7 +159,7 @@ func (p *pendingResult) complete(result client.Result) {
 }
 
 // streamEntries appends inputs as they arrive, and reports every entry that it sends.
-func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Seq[inputEntry], report *appendReport) error {
+func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Seq[ingest.Entry], report *appendReport) error {
 	sendCtx, stopSending := context.WithCancelCause(ctx)
 	defer stopSending(nil)
 	writer, shard, err := connectWriter(ctx, logClient, report.shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries, KeepProofs: report.receiptDirectory != ""}, report.app.timeout)
@@ -169,7 +168,7 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 	}
 	defer writer.Close()
 
-	receipts, window := newReceiptWriter(report.receiptDirectory), newSendWindow(report.app.timeout)
+	receipts, window := newReceiptWriter(report.receiptDirectory), ingest.NewSendWindow(report.app.timeout)
 	queue, isAbandoned := make(chan *pendingResult, maxUnprintedResults), make(chan struct{})
 	defer close(isAbandoned)
 	// This goroutine can block on its input for ever, so nothing waits for it. It queues a result
@@ -177,23 +176,26 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 	go func() {
 		defer close(queue)
 		for input := range inputs {
-			pending := &pendingResult{number: input.number, done: make(chan struct{})}
+			pending := &pendingResult{number: input.Number, done: make(chan struct{})}
 			select {
 			case queue <- pending:
 			case <-isAbandoned:
 				return
 			}
+			if input.ID != "" {
+				input.Err = newUsageError(`"id" needs --outbox-directory, without which it cannot prevent a duplicate`)
+			}
 			callback := pending.complete
-			if input.err == nil {
-				report.keys.normalizeKeys(input.events)
-				if callback = window.admitEntry(input.events, receipts.wrapCallback(pending)); input.ifLastPosition == nil {
-					input.err = writer.AppendAsync(sendCtx, input.events, callback)
-				} else if input.err = checkWriteShard(sendCtx, logClient, report.shard, shard); input.err == nil {
-					input.err = writer.AppendIfAsync(sendCtx, *input.ifLastPosition, input.events, callback)
+			if input.Err == nil {
+				report.keys.normalizeKeys(input.Events)
+				if callback = window.AdmitEntry(input.Events, receipts.wrapCallback(pending)); input.IfLastPosition == nil {
+					input.Err = writer.AppendAsync(sendCtx, input.Events, callback)
+				} else if input.Err = checkWriteShard(sendCtx, logClient, report.shard, shard); input.Err == nil {
+					input.Err = writer.AppendIfAsync(sendCtx, *input.IfLastPosition, input.Events, callback)
 				}
 			}
-			if input.err != nil {
-				callback(client.Result{Outcome: client.Refused, Err: input.err})
+			if input.Err != nil {
+				callback(client.Result{Outcome: client.Refused, Err: input.Err})
 			}
 		}
 	}()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/ingest"
 )
 
 // resultLine is the JSON form of the result of one entry.
@@ -122,7 +124,8 @@ type appendReport struct {
 	lastReceiptTime   time.Time
 }
 
-func (r *appendReport) printResult(number int, result client.Result) {
+// PrintResult implements ingest.Reporter.
+func (r *appendReport) PrintResult(number int, result client.Result) {
 	numbers := r.atomicNumbers
 	if numbers == nil {
 		numbers = []int{number}
@@ -184,7 +187,7 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 			flushOutput()
 			<-pending.done
 		}
-		r.printResult(pending.number, pending.result)
+		r.PrintResult(pending.number, pending.result)
 		if pending.receiptErr != nil && r.receiptErr == nil {
 			r.receiptErr = fmt.Errorf("%s %d: %w", r.unit, pending.number, pending.receiptErr)
 			stopSending(entry.Errorf(entry.CodeCanceled, "not sent, because the receipt of %s %d could not be written", r.unit, pending.number))
@@ -218,18 +221,13 @@ func (r *appendReport) printQueue(ctx, sendCtx context.Context, stopSending cont
 
 // shouldStopAfter must get every result. A Writer also refuses entries as overloaded while its shard saves others.
 func (r *appendReport) shouldStopAfter(result client.Result) bool {
-	if isProgress(result) {
+	if ingest.IsProgress(result) {
 		r.lastReceiptTime = time.Now()
 	}
 	if entry.GetCode(result.Err) == entry.CodeOverloaded && time.Since(r.lastReceiptTime) < r.app.timeout {
 		return false
 	}
 	return isAvailabilityFailure(result)
-}
-
-// isProgress reports whether the shard has decided the entry. For a failed condition, it saves the fallback.
-func isProgress(result client.Result) bool {
-	return result.Outcome == client.Saved || entry.GetCode(result.Err) == entry.CodeConditionFailed
 }
 
 // isAvailabilityFailure reports whether later entries would probably fail in the same way, each
@@ -262,6 +260,16 @@ func (r *appendReport) describeOutputFailure(cause error) error {
 		exitCode = exitUnknown
 	}
 	return markReported(fmt.Errorf("%w\n%s", cause, summary), exitCode)
+}
+
+// finishOutput returns the command's error, which is inputErr if that is set and all output was written.
+func (r *appendReport) finishOutput(inputErr error) error {
+	r.keys.printSummary(r.app)
+	err := cmp.Or(inputErr, r.finish())
+	if outputErr := r.app.flushOutput(); outputErr != nil {
+		return r.describeOutputFailure(outputErr)
+	}
+	return err
 }
 
 // finish returns the command's error, which says what was and was not saved.

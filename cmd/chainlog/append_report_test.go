@@ -24,13 +24,10 @@ func TestOverloadStopsAppendOnlyAfterATimeoutWithoutAReceipt(t *testing.T) {
 
 func TestFailedConditionCountsAsProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		report, window := appendReport{app: &application{timeout: defaultTimeout}}, newSendWindow(defaultTimeout)
+		report := appendReport{app: &application{timeout: defaultTimeout}}
 		failed := client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeConditionFailed, "the key has a later event")}
 		if report.shouldStopAfter(failed) || report.shouldStopAfter(client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeOverloaded, "queued too long")}) {
 			t.Error("append stops while the shard is deciding conditions")
-		}
-		if window.admitEntry([]entry.Event{{Payload: make([]byte, minWindowBytes)}}, func(client.Result) {})(failed); window.sizeBytes == minWindowBytes {
-			t.Error("the window did not grow after a prompt result")
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/ingest"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/proxy"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
@@ -66,7 +67,7 @@ func (app *application) runProxy(ctx context.Context, listenAddress, stateDirect
 		return asUsageError(err)
 	}
 	defer server.Close()
-	appender, err := proxy.OpenAppender(logClient, stateDirectory, outboxRetention)
+	appender, err := proxy.OpenAppender(logClient, stateDirectory, ingest.OutboxRetention)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func TestOutboxWithAnEvictedReceiptAppendsWhileTheStoreIsDown(t *testing.T) {
 
 	// The first line's receipt cannot be proved, and the second line is saved regardless.
 	grown := harness.FormatEvents("first", 2)
-	result := cluster.Run(grown, "append", shard, "--outbox-directory", outbox, "--timeout", "3s").RequireExitCode(t, 4)
+	result := cluster.Run(grown, "append", shard, "--assume-repeat", "--outbox-directory", outbox, "--timeout", "3s").RequireExitCode(t, 4)
 	lines := harness.DecodeLines[harness.ResultLine](t, result)
 	if len(lines) != 2 || lines[0].Outcome != client.Unknown || lines[1].Outcome != client.Saved {
 		t.Fatalf("expected an unknown and a saved line: %s", result)
@@ -36,7 +36,7 @@ func TestOutboxWithAnEvictedReceiptAppendsWhileTheStoreIsDown(t *testing.T) {
 	cluster.MustRun(harness.FormatEvents("second", 1), "append", shard, "--outbox-directory", outbox, "--timeout", "3s")
 
 	testutil.RequireNoError(t, os.Rename(offline, store))
-	repeated := harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(grown, "append", shard, "--outbox-directory", outbox))
+	repeated := harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(grown, "append", shard, "--assume-repeat", "--outbox-directory", outbox))
 	if repeated[0].Position != first.Position || repeated[1].Position != lines[1].Position {
 		t.Errorf("append printed %+v, expected positions %d and %d", repeated, first.Position, lines[1].Position)
 	}

@@ -16,7 +16,7 @@ import (
 func TestOutboxUploadsPastADamagedReceiptAndOnAnIdlePipe(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
-	arguments := []string{"append", "nl/rtm", "--outbox-directory", directory}
+	arguments := []string{"append", "nl/rtm", "--outbox-directory", directory, "--assume-repeat"}
 	chainHash := harness.DecodeLine[client.Receipt](t, cluster.MustRun(harness.FormatEvents("box", 1), arguments...)).ChainHash
 	path := client.GetOutboxPath(directory, "nl/rtm")
 	testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), chainHash[:], make([]byte, len(chainHash))), 0o600))

@@ -18,7 +18,7 @@ import (
 func TestOutboxOfAPortWithoutAShardWritesToTheCountryShard(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1})
-	arguments := []string{"append", "NLAMS", "--outbox-directory", t.TempDir()}
+	arguments := []string{"append", "NLAMS", "--outbox-directory", t.TempDir(), "--assume-repeat"}
 	input := `{"key":"box","type":"customs_hold","if_last_position":0}` + "\n"
 	first := harness.DecodeLine[client.Receipt](t, cluster.MustRun(input, arguments...))
 	if first.Shard != "nl" {
@@ -68,7 +68,7 @@ func TestEntriesSignedForTheCountryAreNotAppendedAgainInTheNewPort(t *testing.T)
 func TestRecreatedPortRefusesNoEntryThatTheCountryShardHas(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1}), t.TempDir()
-	arguments := []string{"append", "nl/ams", "--outbox-directory", directory}
+	arguments := []string{"append", "nl/ams", "--outbox-directory", directory, "--assume-repeat"}
 	cluster.MustRun(harness.FormatEvents("box", 1), arguments...)
 	cluster.MustRun("", "shard", "create", "nl/ams")
 	cluster.MustRun(harness.FormatEvents("box", 2), arguments...)

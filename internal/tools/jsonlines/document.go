@@ -27,6 +27,9 @@ func ParseEvents(document []byte) (events []entry.Event, ifLastPosition *uint64,
 		} else if event.IfLastPosition != nil {
 			err = ErrLaterCondition
 		}
+		if event.ID != "" {
+			err = errors.New(`"id" belongs to the lines of 'chainlog append'; send an Idempotency-Key header`)
+		}
 		if err != nil {
 			return nil, nil, entry.Errorf(entry.CodeInvalidArgument, "event %d: %v", len(events), err)
 		}

@@ -24,6 +24,7 @@ const (
 	// MaxLineBytes limits a line. It leaves room for escapes and white space around the largest entry.
 	MaxLineBytes = 2 * entry.MaxEntryBytes
 
+	maxIDBytes      = 200
 	readBufferBytes = 64 << 10
 	whiteSpace      = " \t\r\n"
 	lineFormat      = `{"key": "...", "type": "...", "payload": ...}`
@@ -87,6 +88,8 @@ type Event struct {
 	entry.Event
 	// IfLastPosition is nil unless the line has the member "if_last_position".
 	IfLastPosition *uint64
+	// ID is empty unless the line has the member "id".
+	ID string
 }
 
 // Reader reads one event from each line.
@@ -147,7 +150,7 @@ func parseEvent(line []byte) (Event, error) {
 	if line[0] != '{' || !IsValid(line) {
 		return Event{}, explainInvalidLine(line)
 	}
-	var key, eventType, payload, condition gjson.Result
+	var key, eventType, payload, condition, id gjson.Result
 	for name, value := range gjson.ParseBytes(line).ForEach {
 		var member *gjson.Result
 		switch name.Str {
@@ -159,6 +162,8 @@ func parseEvent(line []byte) (Event, error) {
 			member = &payload
 		case "if_last_position":
 			member = &condition
+		case "id":
+			member = &id
 		default:
 			// It would be neither signed nor stored.
 			return Event{}, fmt.Errorf("unknown member %.40q; each line must be %s", name.Str, lineFormat)
@@ -171,8 +176,20 @@ func parseEvent(line []byte) (Event, error) {
 	keyText, keyErr := decodeText("key", key)
 	typeText, typeErr := decodeText("type", eventType)
 	lastPosition, conditionErr := decodeCondition(condition)
+	idText, idErr := decodeID(id)
 	event := entry.Event{Type: typeText, Key: []byte(keyText), Payload: []byte(cmp.Or(payload.Raw, "null"))}
-	return Event{event, lastPosition}, cmp.Or(keyErr, typeErr, conditionErr)
+	return Event{event, lastPosition, idText}, cmp.Or(keyErr, typeErr, conditionErr, idErr)
+}
+
+// decodeID takes an unsigned integer as the string of its digits.
+func decodeID(value gjson.Result) (id string, err error) {
+	if id = strings.Clone(value.Raw); strings.Trim(id, "0123456789") != "" {
+		id, err = decodeText("id", value)
+	}
+	if len(id) > maxIDBytes {
+		return "", fmt.Errorf(`"id" has %d bytes; the limit is %d`, len(id), maxIDBytes)
+	}
+	return id, err
 }
 
 // decodeCondition refuses null, which is what a script writes when it has failed to read a position.

@@ -1,4 +1,4 @@
-package main
+package ingest
 
 import (
 	"sync"
@@ -14,9 +14,9 @@ const (
 	windowTimeoutShare = 8
 )
 
-// sendWindow makes append read its input at the link's rate. An entry's timeout starts when the Writer
+// SendWindow makes append read its input at the link's rate. An entry's timeout starts when the Writer
 // gets it, so the rest of a file must wait outside the Writer.
-type sendWindow struct {
+type SendWindow struct {
 	maxDelay time.Duration
 
 	mutex                   sync.Mutex
@@ -27,14 +27,15 @@ type sendWindow struct {
 	peakPendingBytes int
 }
 
-func newSendWindow(timeout time.Duration) *sendWindow {
-	window := &sendWindow{maxDelay: timeout / windowTimeoutShare, sizeBytes: minWindowBytes, minLatency: timeout}
+// NewSendWindow returns the window for a Writer whose entries have timeout.
+func NewSendWindow(timeout time.Duration) *SendWindow {
+	window := &SendWindow{maxDelay: timeout / windowTimeoutShare, sizeBytes: minWindowBytes, minLatency: timeout}
 	window.hasSpace.L = &window.mutex
 	return window
 }
 
-// admitEntry waits for space, and returns the entry's callback. It wraps callback, and must be called once.
-func (w *sendWindow) admitEntry(events []entry.Event, callback func(client.Result)) func(client.Result) {
+// AdmitEntry waits for space, and returns the entry's callback. It wraps callback, and must be called once.
+func (w *SendWindow) AdmitEntry(events []entry.Event, callback func(client.Result)) func(client.Result) {
 	entryBytes := 0
 	for _, event := range events {
 		entryBytes += len(event.Key) + len(event.Payload) + eventOverheadBytes
@@ -54,12 +55,12 @@ func (w *sendWindow) admitEntry(events []entry.Event, callback func(client.Resul
 }
 
 // releaseEntry doubles the size in a round trip of prompt receipts, and halves it in one of late ones.
-func (w *sendWindow) releaseEntry(entryBytes int, latency time.Duration, result client.Result) {
+func (w *SendWindow) releaseEntry(entryBytes int, latency time.Duration, result client.Result) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pendingBytes -= entryBytes
 	w.hasSpace.Signal()
-	if !isProgress(result) {
+	if !IsProgress(result) {
 		return
 	}
 	if w.minLatency = min(w.minLatency, latency); latency-w.minLatency > w.maxDelay {
@@ -71,4 +72,9 @@ func (w *sendWindow) releaseEntry(entryBytes int, latency time.Duration, result 
 		}
 		w.sizeBytes = min(w.sizeBytes+entryBytes, max(2*w.peakPendingBytes, minWindowBytes), client.DefaultMaxPendingBytes)
 	}
+}
+
+// IsProgress reports whether the shard has decided the entry. For a failed condition, it saves the fallback.
+func IsProgress(result client.Result) bool {
+	return result.Outcome == client.Saved || entry.GetCode(result.Err) == entry.CodeConditionFailed
 }

@@ -1,4 +1,4 @@
-package main
+package ingest
 
 import (
 	"context"
@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -42,11 +41,15 @@ func TestOutboxIDsOfEPCISEventsAreThoseOfTheFirstRelease(t *testing.T) {
 		document, err := epcis.ReadDocument(strings.NewReader(`{"type":"EPCISDocument","epcisBody":{"eventList":[{"eventTime":"2026-03-01T08:00:00Z","rcx:note":"` +
 			strings.Repeat("x", 2000) + `",` + testCase.members + `}]}}`))
 		testutil.RequireNoError(t, err)
-		var ids outboxIDs
+		var chain lineChain
+		var id inputID
 		var lastID []byte
-		for input := range mapEPCISDocument(document) {
-			testutil.RequireNoError(t, (&entry.Entry{Kind: entry.KindEvents, Events: input.events}).ValidateFields())
-			lastID = ids.computeNextID(input)
+		for input := range MapEPCISDocument(document) {
+			testutil.RequireNoError(t, (&entry.Entry{Kind: entry.KindEvents, Events: input.Events}).ValidateFields())
+			if chain.addEntry(input); chain.count == 1 {
+				id = chain.deriveInputID()
+			}
+			lastID = chain.encodeID(id)
 		}
 		if actualID := hex.EncodeToString(lastID); actualID != testCase.expectedID {
 			t.Errorf("%s: the last ID is %s, expected %s", name, actualID, testCase.expectedID)
@@ -58,8 +61,8 @@ func TestFailedUploadIsDueAgainWhileTheInputIsIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*uploadRetryInterval)
 		defer cancel()
-		run := outboxRun{uploadErr: context.DeadlineExceeded, uploadTime: time.Now()}
-		for range batchInputs(ctx, func(func(inputEntry) bool) { <-ctx.Done() }, run.getRetryDelay) {
+		run := Run{uploadErr: context.DeadlineExceeded, uploadTime: time.Now()}
+		for range batchInputs(ctx, func(func(Entry) bool) { <-ctx.Done() }, outboxBatchDelay, run.getRetryDelay) {
 			if !run.mayUpload() {
 				t.Error("an empty batch came before the upload was due")
 			}
@@ -67,23 +70,4 @@ func TestFailedUploadIsDueAgainWhileTheInputIsIdle(t *testing.T) {
 		}
 		t.Fatal("no batch started another upload")
 	})
-}
-
-// Commit 85b67b10b040 stored no digests.
-func TestLinesAfterACorrectedOneWithoutADigestAreRecognized(t *testing.T) {
-	outbox := testutil.Must(client.OpenOutbox(t.TempDir(), "nl/rtm"))
-	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
-	newInput := func(eventType string) inputEntry {
-		return inputEntry{events: []entry.Event{{Type: eventType, Key: []byte("key")}}}
-	}
-	var ids outboxIDs
-	for _, input := range []inputEntry{newInput("mistyped"), newInput("later")} {
-		testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: ids.computeNextID(input), Events: input.events}))
-	}
-	matcher := outboxIDMatcher{outbox: outbox, candidates: []outboxIDs{{}}}
-	testutil.RequireNoError(t, matcher.loadRefused())
-	matcher.candidates = testutil.Must(matcher.findMatch(newInput("corrected"))).candidates
-	if !testutil.Must(matcher.findMatch(newInput("later"))).isKnown {
-		t.Fatal("the second line counts as new")
-	}
 }

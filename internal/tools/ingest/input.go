@@ -1,0 +1,116 @@
+// Package ingest reads the input of append, paces it, and matches it with an outbox.
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
+)
+
+const (
+	// maxConsecutiveBadLines ends the reading of a file that is evidently not JSON lines.
+	maxConsecutiveBadLines = 100
+	// eventOverheadBytes allows for what an event adds to an entry beyond its source type, key and
+	// source payload. It must not change, because outbox IDs depend on where entries end.
+	eventOverheadBytes = 160
+)
+
+// Entry is the events of one entry to append, or the reason why part of the input is invalid.
+type Entry struct {
+	// Number is that of the line, or of the event in an EPCIS document, from 1.
+	Number int
+	// ID, unless it is empty, alone identifies the entry in an outbox.
+	ID     string
+	Events []entry.Event
+	// IfLastPosition is the entry's condition, or nil.
+	IfLastPosition *uint64
+	Err            error
+	// sourceEvents, if set, stand for Events in the entry's outbox ID.
+	sourceEvents []entry.Event
+}
+
+func (e Entry) getSourceEvents() []entry.Event {
+	if e.sourceEvents != nil {
+		return e.sourceEvents
+	}
+	return e.Events
+}
+
+// ReadJSONLines yields one entry for each line that is not blank.
+func ReadJSONLines(source io.Reader) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		reader := jsonlines.NewReader(source)
+		for badLineCount := 0; badLineCount < maxConsecutiveBadLines; {
+			event, err := reader.ReadEvent()
+			if errors.Is(err, io.EOF) {
+				return
+			}
+			input := Entry{Number: reader.GetLineNumber(), Err: err}
+			if err == nil {
+				input.ID, input.Events, input.IfLastPosition, badLineCount = event.ID, []entry.Event{event.Event}, event.IfLastPosition, 0
+			} else {
+				badLineCount++
+			}
+			if !yield(input) {
+				return
+			}
+		}
+		if _, err := reader.ReadLine(); !errors.Is(err, io.EOF) {
+			yield(Entry{Number: reader.GetLineNumber(), Err: entry.Errorf(entry.CodeInvalidArgument,
+				"line %d and the rest were not read, because the %d lines before it are invalid", reader.GetLineNumber(), maxConsecutiveBadLines)})
+		}
+	}
+}
+
+// MapEPCISDocument yields one entry for each EPCIS event, or several if it exceeds an entry's limits.
+func MapEPCISDocument(document *epcis.Document) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for index := range document.CountEvents() {
+			input, sizeBytes := Entry{Number: index + 1}, 0
+			for mapped := range document.MapEvent(index) {
+				eventBytes := len(mapped.SourceType) + len(mapped.SourceKey) + len(mapped.SourcePayload) + eventOverheadBytes
+				if len(input.Events) == entry.MaxEvents || (sizeBytes > 0 && sizeBytes+eventBytes > entry.MaxEntryBytes) {
+					if !yield(input) {
+						return
+					}
+					input.Events, input.sourceEvents, sizeBytes = nil, nil, 0
+				}
+				input.Events = append(input.Events, entry.Event{Type: mapped.Type, Key: []byte(mapped.Key), Payload: mapped.Payload})
+				input.sourceEvents = append(input.sourceEvents, entry.Event{Type: mapped.SourceType, Key: []byte(mapped.SourceKey), Payload: mapped.SourcePayload})
+				sizeBytes += eventBytes
+			}
+			if !yield(input) {
+				return
+			}
+		}
+	}
+}
+
+// MergeEntries joins all of the input into one entry, and returns the numbers of its parts. It
+// stops with an error at the first invalid part, and as soon as the entry exceeds a limit.
+func MergeEntries(inputs iter.Seq[Entry]) (merged Entry, numbers []int) {
+	for input := range inputs {
+		switch {
+		case len(numbers) == 0:
+			merged.ID, merged.IfLastPosition = input.ID, input.IfLastPosition
+		case input.ID != "":
+			input.Err = entry.Errorf(entry.CodeInvalidArgument, `line %d: only the first event of an entry can have an "id"`, input.Number)
+		case input.IfLastPosition != nil:
+			input.Err = entry.Errorf(entry.CodeInvalidArgument, "line %d: %v", input.Number, jsonlines.ErrLaterCondition)
+		}
+		merged.Events, numbers = append(merged.Events, input.Events...), append(numbers, input.Number)
+		merged.sourceEvents = append(merged.sourceEvents, input.sourceEvents...)
+		if input.Err == nil {
+			input.Err = (&entry.Entry{Kind: entry.KindEvents, Events: merged.Events}).ValidateFields()
+		}
+		if input.Err != nil {
+			return Entry{Err: fmt.Errorf("%w; with --atomic, nothing was saved", input.Err)}, numbers
+		}
+	}
+	return merged, numbers
+}

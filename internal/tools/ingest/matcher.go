@@ -1,0 +1,236 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// matcher gives outbox IDs to the entries without an "id". It collects evidence, and decideLine judges it.
+type matcher struct {
+	outbox     *client.Outbox
+	inputs     *inputTable
+	source     sourceFile
+	assumption Assumption
+
+	// input is the run's, once selectInput has chosen it. isChanged reports that it has to be stored.
+	input     *inputRecord
+	isChanged bool
+	chain     lineChain
+	// suspects are the other inputs of which this one may be a corrected copy.
+	suspects []inputID
+	// candidates maps an event's fingerprint to the earlier entries that have it. It is nil until an entry's chain ID is unknown.
+	candidates map[[fingerprintBytes]byte][]*candidate
+	// isTaken has the hash of each earlier ID that an entry of this run has got.
+	isTaken map[uint64]bool
+	seed    maphash.Seed
+}
+
+// candidate is an earlier entry. 85b67b1 stored no fingerprints, so its saved entries are listed under zeros.
+type candidate struct {
+	id, fingerprints []byte
+	state            entryState
+}
+
+// ambiguityError reports a line that may be either a repeat or a new event.
+type ambiguityError struct{ error }
+
+func (e ambiguityError) Unwrap() error { return e.error }
+
+// findEarlierInput returns the input that a run which starts with first would repeat, or nil, and the ID for a new one.
+func (m *matcher) findEarlierInput(first Entry) (_ *inputRecord, _ relation, newID inputID) {
+	var chain lineChain
+	chain.addEntry(first)
+	newID, firstLineHash := chain.deriveInputID(), hashFirstLine(first)
+	earlier := m.inputs.findLatest(func(record *inputRecord) bool { return record.FirstLineHash == firstLineHash })
+	ofFile := m.inputs.findLatest(func(record *inputRecord) bool { return record.File.Path == m.source.Path })
+	switch {
+	case earlier == m.inputs.latest && earlier.State == runStopped:
+		return earlier, relationCurrent, newID
+	case ofFile != nil && ofFile.FirstLineHash == firstLineHash && m.source.continuesVersion(ofFile.File):
+		return ofFile, relationSameFile, newID
+	case earlier == m.inputs.latest && earlier.State == runOpen:
+		return earlier, relationRetry, newID
+	case earlier == nil && m.hasRecord(chain.encodeID(newID)):
+		// Releases up to c66c6c6 recorded no runs, and promised that this input is a repeat.
+		m.inputs.records[newID] = cmp.Or(m.inputs.records[newID], &inputRecord{id: newID})
+		for related := m.inputs.annotations[string(chain.encodeID(newID))]; len(related) >= inputIDBytes; related = related[inputIDBytes:] {
+			m.suspects = append(m.suspects, inputID(binary.BigEndian.Uint32(related)))
+		}
+		return m.inputs.records[newID], relationRetry, newID
+	}
+	return earlier, relationNone, newID
+}
+
+// selectInput sets m.input from the run's first entries. It calls confirmReceipts before it relies on a receipt.
+func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
+	earlier, relation, newID := m.findEarlierInput(entries[0])
+	if earlier != nil && m.assumption == AssumeNothing {
+		confirmReceipts()
+	}
+	if err := m.inputs.summarizeEntries(); err != nil {
+		return err
+	}
+	if earlier != nil && m.inputs.records[earlier.id] != nil {
+		found := evidence{relation: relation, state: earlier.bestState}
+		if len(earlier.Adopted) > 0 {
+			found.state = entryAccepted
+		}
+		found.isEdited = relation != relationCurrent && !earlier.MayBeEdited && !earlier.hasRefused && m.differsFromInput(entries, earlier)
+		switch decideLine(found, m.assumption) {
+		case verdictAmbiguous:
+			firstID, err := m.outbox.FindID(earlier.id.encodePrefix())
+			return cmp.Or(err, m.newAmbiguityError(firstID, found))
+		case verdictRepeat:
+			m.input, earlier.MayBeEdited = earlier, earlier.MayBeEdited || earlier.hasRefused || found.isEdited
+		case verdictNew:
+		}
+	}
+	if m.input == nil {
+		m.input = m.inputs.createRecord(newID)
+	}
+	m.input.RunNumber, m.input.State, m.input.FirstLineHash, m.input.File = m.inputs.latest.RunNumber+1, runOpen, hashFirstLine(entries[0]), m.source.fileVersion
+	m.inputs.latest, m.isChanged = m.input, true
+	for _, id := range slices.Sorted(maps.Keys(m.inputs.records)) {
+		if other := m.inputs.records[id]; other.isUnfinished() || m.assumption == AssumeRepeat && other.FirstLineHash == m.input.FirstLineHash {
+			m.suspects = append(m.suspects, id)
+		}
+	}
+	return nil
+}
+
+// differsFromInput reports whether entries has another line than earlier at some index that both have.
+func (m *matcher) differsFromInput(entries []Entry, earlier *inputRecord) bool {
+	var chain lineChain
+	for _, input := range entries[:min(uint64(len(entries)), earlier.entryCount)] {
+		chain.addEntry(input)
+	}
+	return !m.hasRecord(chain.encodeID(earlier.id))
+}
+
+func (m *matcher) hasRecord(id []byte) bool {
+	found, err := m.outbox.FindID(id)
+	// Enqueue reports an outbox that cannot be read.
+	return err != nil || bytes.Equal(found, id)
+}
+
+// assignID returns the outbox ID of the input's next entry, and whether an earlier run has used it.
+func (m *matcher) assignID(input Entry, fingerprints []byte) (id []byte, isRepeat bool, _ error) {
+	m.chain.addEntry(input)
+	id = m.chain.encodeID(m.input.id)
+	for m.isTaken[maphash.Bytes(m.seed, id)] {
+		id = append(id, 0)
+	}
+	if m.input.entryCount == 0 || !m.hasRecord(id) {
+		earlier, err := m.findRepeatedEntry(fingerprints)
+		if earlier == nil {
+			return id, false, err
+		}
+		id = earlier.id
+	}
+	m.isTaken[maphash.Bytes(m.seed, id)] = true
+	return id, true, nil
+}
+
+// findRepeatedEntry returns the earlier entry that an entry with fingerprints repeats after other lines, or nil.
+func (m *matcher) findRepeatedEntry(fingerprints []byte) (*candidate, error) {
+	if err := m.loadCandidates(); err != nil || len(m.candidates) == 0 {
+		return nil, err
+	}
+	var ambiguityErr error
+	for fingerprint := range slices.Chunk(slices.Concat(fingerprints, make([]byte, fingerprintBytes)), fingerprintBytes) {
+		key := [fingerprintBytes]byte(fingerprint)
+		for _, earlier := range m.candidates[key] {
+			input, _, _ := parseID(earlier.id)
+			found := evidence{state: earlier.state, isEdited: !m.input.MayBeEdited, isPartial: !bytes.Equal(earlier.fingerprints, fingerprints)}
+			if m.isOwnInput(input) {
+				found.relation = relationCurrent
+			}
+			switch verdict := decideLine(found, m.assumption); {
+			case m.isTaken[maphash.Bytes(m.seed, earlier.id)] || verdict == verdictNew && !found.isPartial:
+				// Without this, equal lines would take quadratic time.
+				if earlier == m.candidates[key][0] {
+					m.candidates[key] = m.candidates[key][1:]
+				}
+			case verdict == verdictRepeat:
+				m.adoptInput(input)
+				return earlier, nil
+			case verdict == verdictAmbiguous && ambiguityErr == nil:
+				ambiguityErr = m.newAmbiguityError(earlier.id, found)
+			}
+		}
+	}
+	if ambiguityErr != nil {
+		m.input.State, m.isChanged = runStopped, true
+	}
+	return nil, ambiguityErr
+}
+
+func (m *matcher) isOwnInput(input inputID) bool {
+	return input == m.input.id || slices.Contains(m.input.Adopted, input)
+}
+
+// adoptInput records that the run's input is an edited copy of input, so that its later runs need no assumption.
+func (m *matcher) adoptInput(input inputID) {
+	if !m.isOwnInput(input) {
+		m.input.Adopted, m.isChanged = append(m.input.Adopted, input), true
+	}
+	m.input.MayBeEdited, m.isChanged = true, m.isChanged || !m.input.MayBeEdited
+}
+
+// loadCandidates must first be called before the run queues a new entry.
+func (m *matcher) loadCandidates() error {
+	if m.candidates != nil {
+		return nil
+	}
+	var loaded []*candidate
+	isLoaded := map[inputID]bool{}
+	for _, input := range slices.Concat([]inputID{m.input.id}, m.input.Adopted, m.suspects) {
+		if isLoaded[input] {
+			continue
+		}
+		isLoaded[input] = true
+		if err := m.outbox.VisitEntries(input.encodePrefix(), func(stored client.OutboxSummary) {
+			if !m.isTaken[maphash.Bytes(m.seed, stored.ID)] {
+				loaded = append(loaded, &candidate{bytes.Clone(stored.ID), bytes.Clone(stored.Fingerprint), getEntryState(stored)})
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	m.candidates = map[[fingerprintBytes]byte][]*candidate{}
+	for _, earlier := range loaded {
+		if len(earlier.fingerprints) == 0 {
+			stored, _ := m.outbox.GetResult(earlier.id) // A damaged record has no events, like a saved one.
+			earlier.fingerprints = computeFingerprints(stored.Events, stored.IfLastPosition)
+		}
+		listed := earlier.fingerprints
+		if input, _, _ := parseID(earlier.id); len(listed) == 0 && input == m.input.id {
+			listed = make([]byte, fingerprintBytes)
+		}
+		for ; len(listed) >= fingerprintBytes; listed = listed[fingerprintBytes:] {
+			m.candidates[[fingerprintBytes]byte(listed)] = append(m.candidates[[fingerprintBytes]byte(listed)], earlier)
+		}
+	}
+	return nil
+}
+
+func (m *matcher) newAmbiguityError(earlierID []byte, found evidence) error {
+	state := "is queued or unconfirmed"
+	if earlier, _ := m.outbox.GetResult(earlierID); earlier.Outcome == client.Saved {
+		state = fmt.Sprintf("is saved at position %d of %s", earlier.Receipt.Position, earlier.Receipt.Shard)
+	}
+	repeatAdvice := "run the command again with --assume-repeat"
+	if found.isPartial {
+		repeatAdvice = "remove the repeated events from the input"
+	}
+	return ambiguityError{entry.Errorf(entry.CodeInvalidArgument, "this may be a new event, or a repeat of one from an earlier input, which %s. "+
+		`For a repeat, %s. For a new event, add --assume-new. An "id" in each line avoids the question`, state, repeatAdvice)}
+}

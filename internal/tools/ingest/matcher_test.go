@@ -1,0 +1,143 @@
+package ingest
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestNoVerdictOnAnAcceptedEntryIsAGuess(t *testing.T) {
+	t.Parallel()
+	for relation := range relationCurrent + 1 {
+		for flags := range 4 {
+			for assumption := range AssumeNew + 1 {
+				found := evidence{relation: relation, state: entryAccepted, isEdited: flags&1 != 0, isPartial: flags&2 != 0}
+				isProved := relation != relationNone && !found.isEdited
+				verdict := decideLine(found, assumption)
+				mayLose := verdict == verdictRepeat && (found.isPartial || !isProved && assumption != AssumeRepeat)
+				mayDouble := verdict == verdictNew && assumption != AssumeNew
+				isStuck := verdict == verdictAmbiguous && (assumption == AssumeNew || assumption == AssumeRepeat && !found.isPartial)
+				if mayLose || mayDouble || isStuck {
+					t.Errorf("verdict %d for %+v under assumption %d", verdict, found, assumption)
+				}
+			}
+		}
+	}
+}
+
+// The model is a user who sends new inputs from a small alphabet, lets some grow, retries each failed run,
+// and answers each stop truthfully. The log must then have exactly what the user meant.
+func TestLogHasEachIntendedEventOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		var expected, input []string
+		for range 12 {
+			truth := AssumeRepeat
+			if len(input) == 0 || random.IntN(3) != 0 {
+				truth, input = AssumeNew, nil
+			}
+			for range 1 + random.IntN(2) {
+				line := "scan" + string(rune('a'+random.IntN(2)))
+				if truth == AssumeRepeat {
+					// One flag cannot say that some lines are repeats and equal ones are new.
+					line += "/" + string(rune('A'+len(expected)))
+				}
+				input, expected = append(input, line), append(expected, line)
+			}
+			logClient := []*client.Client{f.writer, f.reader}[random.IntN(2)]
+			result := f.appendLines(logClient, AssumeNothing, strings.Join(input, " "))
+			if result.isAmbiguous() {
+				result = f.appendLines(logClient, truth, strings.Join(input, " "))
+			}
+			if result.hasFailure {
+				f.requireAmbiguity(false, []string{"", strings.Join(input, " ")}[random.IntN(2)])
+			}
+			if actual := f.readLog(); !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d: after input %q the log has %q, expected %q", seed, input, actual, expected)
+			}
+		}
+	}
+}
+
+func TestEqualInputIsAmbiguousUnlessItRetriesThePreviousRun(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.runUntilExit(f.writer, AssumeNothing, "scan_in")
+	f.requireAmbiguity(false, "scan_in")
+	f.requireAmbiguity(true, "scan_in")
+	f.requireAmbiguity(true, "scan_in scan_out")
+	f.appendLines(f.reader, AssumeNothing, "scan1 scan2")
+	f.requireAmbiguity(true, "scan1 scan3")
+	f.appendLines(f.reader, AssumeNothing, "scan4")
+	f.requireAmbiguity(true, "scan1 scan2")
+	f.requireLog("scan_in scan1 scan2 scan4")
+}
+
+func TestFileIsARepeatOnlyIfItIsUntouchedOrHasGrown(t *testing.T) {
+	t.Parallel()
+	f, path := newFixture(t), filepath.Join(t.TempDir(), "scans")
+	for _, step := range []struct {
+		lines        string
+		modifiedTime int64
+		isAmbiguous  bool
+	}{{"scan1", 1, false}, {"scan1", 1, false}, {"scan1 scan1", 2, false}, {"scan1 scan1", 3, true}, {"scan2", 4, false}, {"scan1 scan1 scan3", 5, true}} {
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(step.lines), 0o600))
+		testutil.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(step.modifiedTime, 0)))
+		f.options.Source = testutil.Must(os.Open(path))
+		f.requireAmbiguity(step.isAmbiguous, step.lines)
+	}
+	f.requireLog("scan1 scan1 scan2")
+}
+
+func TestIDAloneIdentifiesALine(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	first := f.appendLines(f.writer, AssumeNothing, "a=scan").results[0]
+	f.requireAmbiguity(false, "b=scan c=refused")
+	results := f.appendLines(f.writer, AssumeNew, "c=scan_c a=scan a=scan_other d=scan_d d=scan_d d=scan_other").results
+	if results[1].Receipt != first.Receipt || results[3].Receipt != results[4].Receipt {
+		t.Errorf("the results are %v, expected the same receipt for the same ID", results)
+	}
+	testutil.RequireCode(t, results[2].Err, entry.CodeAlreadyExists)
+	testutil.RequireCode(t, results[5].Err, entry.CodeAlreadyExists)
+	f.requireLog("scan scan scan_c scan_d")
+}
+
+func TestNewGrantSavesNoRefusedLineAfterALaterEventOfItsKey(t *testing.T) {
+	t.Parallel()
+	for _, lines := range []string{"release release/other scan_hold", "1=release 2=release/other 3=scan_hold"} {
+		f := newFixture(t)
+		f.appendLines(f.writer, AssumeNothing, lines)
+		results := f.appendLines(f.cluster.NewClient(f.cluster.Country.AdminSigner), AssumeNothing, lines).results
+		testutil.RequireCode(t, results[0].Err, entry.CodeTypeNotAllowed)
+		f.requireLog("scan_hold release/other")
+	}
+}
+
+// Commit 85b67b10b040 stored neither runs nor fingerprints.
+func TestLinesAfterACorrectedOneOfTheFirstReleaseAreRecognized(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	outbox := testutil.Must(client.OpenOutbox(f.options.OutboxDirectory, f.options.Shard))
+	var chain lineChain
+	var id inputID
+	for _, input := range f.parseLines("mistyped scan_later") {
+		if chain.addEntry(input); chain.count == 1 {
+			id = chain.deriveInputID()
+		}
+		testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: chain.encodeID(id), Events: input.Events}))
+	}
+	testutil.RequireNoError(t, outbox.Close())
+	f.requireAmbiguity(true, "scan_corrected scan_later")
+	f.appendLines(f.writer, AssumeRepeat, "scan_corrected scan_later")
+	f.requireLog("scan_later scan_corrected")
+}
