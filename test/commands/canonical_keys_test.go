@@ -53,7 +53,7 @@ func TestOnlyCanonicalKeysAreAdmittedAfterTheUpgrade(t *testing.T) {
 			t.Errorf("the saved entry with key %s got %v, expected its receipt", spelling, result.Err)
 		}
 		release := entry.NewEvent("customs_release", []byte(spelling), nil)
-		result := cluster.Client.Submit(ctx, "nl/rtm", cluster.SignVerbatim("nl/rtm", entry.NewEvent("scanned", []byte("box"), nil), release))[0]
+		result := cluster.Client.SubmitNew(ctx, "nl/rtm", cluster.SignVerbatim("nl/rtm", entry.NewEvent("scanned", []byte("box"), nil), release))[0]
 		if testutil.RequireCode(t, result.Err, entry.CodeNoncanonicalKey); !strings.Contains(result.Err.Error(), strconv.Quote(canonicalKey)) {
 			t.Errorf("the refusal %q does not name %s", result.Err, canonicalKey)
 		}

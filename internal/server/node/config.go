@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 )
 
@@ -166,7 +167,8 @@ func (c Config) validate() error {
 		require(field.value != "", "%s is required", field.name)
 	}
 	_, err := c.openObjectStore()
-	require(err == nil, "object_store: %v", err)
+	// The machine that writes a configuration needs no key.
+	require(err == nil || errors.Is(err, objectstore.ErrNoKey), "object_store: %v", err)
 	require(c.LocalHistoryBytes == 0 || c.LocalHistoryBytes > 0 && c.ObjectStore != "", "local_history_bytes is %d; it must be positive, and needs object_store", c.LocalHistoryBytes)
 	c = c.fillDefaults()
 	for _, field := range []struct {

@@ -17,6 +17,9 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
+// ErrNoKey means that the address of a bucket is well-formed, and this process has no key for it.
+var ErrNoKey = errors.New("S3 needs a key")
+
 func openS3(address *url.URL) (Bucket, error) {
 	transport, err := minio.DefaultTransport(true)
 	if err != nil {
@@ -97,7 +100,7 @@ func (*requiredKey) RetrieveWithCredContext(credentialContext *credentials.CredC
 		err = errors.New("the key lacks its ID or its secret")
 	}
 	if err != nil {
-		return key, fmt.Errorf("S3 needs a key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in %s: %w", path, err)
+		return key, fmt.Errorf("%w in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in %s: %w", ErrNoKey, path, err)
 	}
 	return key, nil
 }
