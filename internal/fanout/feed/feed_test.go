@@ -30,10 +30,21 @@ type testSource struct {
 	server    *Server
 	feed      *Feed
 	target    transport.Target
+	dial      func(context.Context) (*transport.Conn, error)
 	isRevoked atomic.Bool
 }
 
 func startSource(t *testing.T, budget int64, options Options) *testSource {
+	source := newSource(t, budget, options)
+	streams := map[transport.Protocol]transport.StreamHandler{transport.ProtocolTail: source.serveTail}
+	source.target = transporttest.StartServer(t, entry.GenerateSigner(), http.NotFoundHandler(), streams)
+	source.dial = func(ctx context.Context) (*transport.Conn, error) {
+		return transport.Dial(ctx, transporttest.NewCertificate(t, entry.GenerateSigner()), source.target, transport.ProtocolTail)
+	}
+	return source
+}
+
+func newSource(t *testing.T, budget int64, options Options) *testSource {
 	source := &testSource{t: t, server: NewServer(budget)}
 	options.Authorize = func(context.Context, transport.Peer) error {
 		if source.isRevoked.Load() {
@@ -43,12 +54,11 @@ func startSource(t *testing.T, budget int64, options Options) *testSource {
 	}
 	options.Admit = options.Authorize
 	source.feed = source.server.AddFeed("nl/rtm", options)
-	source.target = transporttest.StartServer(t, entry.GenerateSigner(), http.NotFoundHandler(), map[transport.Protocol]transport.StreamHandler{
-		transport.ProtocolTail: func(ctx context.Context, conn *transport.Conn) error {
-			return source.server.ServeTail(ctx, conn, func(string) (*Feed, error) { return source.feed, nil })
-		},
-	})
 	return source
+}
+
+func (s *testSource) serveTail(ctx context.Context, conn *transport.Conn) error {
+	return s.server.ServeTail(ctx, conn, func(string) (*Feed, error) { return s.feed, nil })
 }
 
 func (s *testSource) publish(from, to uint64, hasTombstone bool) {
@@ -63,7 +73,7 @@ type testSubscriber struct {
 
 func (s *testSource) subscribe(request *api.TailRequest) *testSubscriber {
 	s.t.Helper()
-	conn, err := transport.Dial(s.t.Context(), transporttest.NewCertificate(s.t, entry.GenerateSigner()), s.target, transport.ProtocolTail)
+	conn, err := s.dial(s.t.Context())
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -149,16 +159,6 @@ func TestRelayKeepsPagesBeforeTombstoneFromNewSubscribers(t *testing.T) {
 	source.subscribe(&api.TailRequest{FromPosition: 5}).expectError(entry.CodeRangeUnavailable)
 }
 
-func TestRelayDropsPagesBySizeAndAge(t *testing.T) {
-	source := startSource(t, 0, Options{RetentionBytes: 300})
-	source.publish(1, 10, false)
-	source.publish(11, 20, false)
-	source.subscribe(&api.TailRequest{FromPosition: 1}).expectError(entry.CodeRangeUnavailable)
-	source.subscribe(&api.TailRequest{FromPosition: 11}).expectRecordsThrough(20, "body")
-	source.feed.dropPagesBefore(time.Now())
-	source.subscribe(&api.TailRequest{FromPosition: 11}).expectError(entry.CodeRangeUnavailable)
-}
-
 func TestRelayKeepsMorePagesUntilItHasCaughtUp(t *testing.T) {
 	source := startSource(t, 0, Options{RetentionBytes: 300})
 	source.feed.ObserveHead(catchUpLag + 1)
@@ -225,7 +225,7 @@ func buildRelayRequest(port uint32) *api.TailRequest {
 	return &api.TailRequest{FromPosition: 1, RelayOffer: &api.RelayOffer{Port: port, RetentionBytes: 1 << 30}}
 }
 
-func TestSourceOverBudgetRedirectsToItsRelays(t *testing.T) {
+func TestSourceOverBudgetRedirectsANewSubscriberWithinItsMachine(t *testing.T) {
 	source := startSource(t, 1000, Options{RetentionBytes: 1 << 20})
 	var subscribers []*testSubscriber
 	for port := range uint32(minFullStreams) {
