@@ -36,50 +36,57 @@ func (s *simulation) publishAndCheckCopies() []uint64 {
 	return positions
 }
 
-// checkReplacementOfSlowRelays is requireUnnoticedFault, with an expected failure if one view relays more than spareStripeCount stripes.
-func (s *simulation) checkReplacementOfSlowRelays(slow []*process) {
-	relayedStripes, hasOverloadedRelay := map[*process]uint{}, false
-	s.update(func() {
-		s.onFrame = func(from *process, _ netip.Addr, frame []byte) []byte {
-			if isFragment(frame) && !slices.Contains(s.replicas, from) {
-				relayedStripes[from] |= 1 << testutil.Must(code.ParseFragment(frame[transport.FrameHeaderBytes:])).Index
-				hasOverloadedRelay = hasOverloadedRelay || bits.OnesCount(relayedStripes[from]) > spareStripeCount
-			}
-			return frame
+// limitTwoRelays makes the links of two relays slow, and returns them.
+func (s *simulation) limitTwoRelays() []*process {
+	slow := s.listRelays()[:2]
+	for _, relay := range slow {
+		for _, view := range s.views {
+			relay.LimitLink(view.Machine, 1e6)
 		}
-	})
-	positions := s.publishAndCheckCopies()
-	s.update(func() { s.onFrame = nil })
-	if delay := slices.Max(s.listSlowestDelays(positions, slow...)); delay > stripedDelay {
-		err := fmt.Errorf("a page took %s to reach a view; overloaded relay: %t, below 250 ms: %t", delay, hasOverloadedRelay, delay < 250*time.Millisecond)
-		testutil.ExpectFailure(s.t, "overloaded relay: true, below 250 ms: true", err)
 	}
+	return slow
 }
 
 func TestFailedRelaysDelayNoOtherView(t *testing.T) {
-	for name, injectFault := range map[string]func(*simulation, *process){
-		"killed": func(_ *simulation, relay *process) { relay.stop() },
-		"paused": func(_ *simulation, relay *process) { relay.Stall(3 * time.Second) },
-		"slow": func(s *simulation, relay *process) {
-			for _, view := range s.views {
-				relay.LimitLink(view.Machine, 1e6)
-			}
-		},
-	} {
+	for name, injectFault := range map[string]func(*process){"killed": (*process).stop, "paused": func(relay *process) { relay.Stall(3 * time.Second) }} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, viewCount, func(s *simulation) {
 				failed := s.listRelays()[:2]
 				for _, relay := range failed {
-					injectFault(s, relay)
+					injectFault(relay)
 				}
-				if name == "slow" {
-					s.checkReplacementOfSlowRelays(failed)
-				} else {
-					s.requireUnnoticedFault(failed...)
-				}
+				s.requireUnnoticedFault(failed...)
 			})
 		})
 	}
+	// Of the seeds below 100, 1, 66 and 70 meet the known issue of the next test.
+	for _, seed := range []uint64{2, 3} {
+		t.Run(fmt.Sprint("slow with seed ", seed), func(t *testing.T) {
+			runSeededSimulation(t, seed, viewCount, func(s *simulation) { s.requireUnnoticedFault(s.limitTwoRelays()...) })
+		})
+	}
+}
+
+func TestReplacementOfSlowRelaysOverloadsNoView(t *testing.T) {
+	runSeededSimulation(t, 70, viewCount, func(s *simulation) {
+		slow, relayedStripes, hasOverloadedRelay := s.limitTwoRelays(), map[*process]uint{}, false
+		s.update(func() {
+			s.onFrame = func(from *process, _ netip.Addr, frame []byte) []byte {
+				if isFragment(frame) && !slices.Contains(s.replicas, from) {
+					relayedStripes[from] |= 1 << testutil.Must(code.ParseFragment(frame[transport.FrameHeaderBytes:])).Index
+					hasOverloadedRelay = hasOverloadedRelay || bits.OnesCount(relayedStripes[from]) > spareStripeCount
+				}
+				return frame
+			}
+		})
+		positions := s.publishAndCheckCopies()
+		s.update(func() { s.onFrame = nil })
+		var err error
+		if delay := slices.Max(s.listSlowestDelays(positions, slow...)); delay > stripedDelay {
+			err = fmt.Errorf("a page took %s to reach a view; overloaded relay: %t, below 250 ms: %t", delay, hasOverloadedRelay, delay < 250*time.Millisecond)
+		}
+		testutil.ExpectFailure(s.t, "overloaded relay: true, below 250 ms: true", err)
+	})
 }
 
 func TestFailedReplicaDelaysNoView(t *testing.T) {
@@ -232,22 +239,14 @@ func TestSlowPairsDipsAndStarvedMachinesDelayOnlyThemselves(t *testing.T) {
 			}
 		}
 		var positions []uint64
-		paths := s.traceImpairedPaths(starved)
 		for range 30 {
 			starved[random.IntN(len(starved))].Stall(60 * time.Millisecond)
-			paths.limitLink(s.views[random.IntN(len(s.views))], s.views[random.IntN(len(s.views))], 3e6)
+			from, to := s.views[random.IntN(len(s.views))], s.views[random.IntN(len(s.views))]
+			from.LimitLink(to.Machine, 3e6)
 			positions = append(positions, s.publishPages(100*time.Millisecond)...)
 		}
-		checkDelays := func(excluded []*process) error {
-			if delays := s.listSlowestDelays(positions, excluded...); delays[len(delays)*99/100] > 2*stripedDelay {
-				return fmt.Errorf("the p99 of the slowest view is %s", delays[len(delays)*99/100])
-			}
-			return nil
-		}
-		if err := checkDelays(starved); err != nil {
-			// The trees differ between runs, and do not avoid faults this mild.
-			testutil.RequireNoError(t, checkDelays(slices.Concat(starved, paths.listViewsWithoutSpareStripes())))
-			testutil.ExpectFailure(t, "the p99 of the slowest view", err)
+		if delays := s.listSlowestDelays(positions, starved...); delays[len(delays)*99/100] > 2*stripedDelay {
+			t.Errorf("the p99 of the slowest view is %s, expected at most %s", delays[len(delays)*99/100], 2*stripedDelay)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"flag"
 	"log/slog"
 	mathrand "math/rand/v2"
 	"net"
@@ -25,6 +26,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/simnet"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -37,10 +39,14 @@ const (
 	replicaCount = 3
 )
 
+var defaultSeed = flag.Uint64("seed", 1, "seed of the simulations that name none")
+
 // simulation runs the production feeds and subscribers on simulated machines in virtual time. A
 // page is one record, and its head is its position.
 type simulation struct {
-	t          *testing.T
+	t *testing.T
+	// seed selects the relays that fail, and the order in which views join.
+	seed       uint64
 	log        *logtest.Log
 	state      *verifier.Verifier
 	network    simnet.Network
@@ -85,10 +91,14 @@ func newConn(conn net.Conn, address netip.Addr) *transport.Conn {
 }
 
 func runSimulation(t *testing.T, viewCount int, scenario func(*simulation)) {
+	runSeededSimulation(t, *defaultSeed, viewCount, scenario)
+}
+
+func runSeededSimulation(t *testing.T, seed uint64, viewCount int, scenario func(*simulation)) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := &simulation{t: t, log: logtest.NewLog(t)}
+		s := &simulation{t: t, seed: seed, log: logtest.NewLog(t)}
 		s.state, s.network.ByteScale = s.log.CopyVerifier(), byteScale
 		s.pages, s.publishTimes = make([][]byte, s.log.GetPosition()+1), make([]time.Time, s.log.GetPosition()+1)
 		for index := range replicaCount {
@@ -141,6 +151,13 @@ func (s *simulation) startProcess(index int, isReplica bool) *process {
 		}
 	})
 	return p
+}
+
+// breakTie sleeps for under 0.1 ms, depending on the seed and the two machines. Otherwise Go's scheduler would
+// decide in which order views join, and so the shapes of the trees.
+func (p *process) breakTie(peer netip.Addr) {
+	pair := binary.BigEndian.Uint64(append(p.Address.AsSlice(), peer.AsSlice()...))
+	wait.Sleep(p.ctx, time.Duration(mathrand.NewPCG(p.seed, pair).Uint64()%uint64(100*time.Microsecond)))
 }
 
 func (p *process) stop() {
@@ -216,6 +233,7 @@ func (s *simulation) startViewAt(position uint64, acceptsConnections bool) {
 		},
 		Dial: func(ctx context.Context, target transport.Target) (*transport.Conn, error) {
 			address := netip.MustParseAddrPort(target.Address).Addr()
+			p.breakTie(address)
 			conn, err := p.Dial(ctx, address)
 			if err != nil {
 				return nil, err
@@ -309,7 +327,7 @@ func (s *simulation) requireMaxDelay(limit time.Duration, positions []uint64, ex
 	}
 }
 
-// listRelays returns the views that forward a stripe, in random order.
+// listRelays returns the views that forward a stripe, in an order that the seed selects.
 func (s *simulation) listRelays() []*process {
 	before := map[*process]int{}
 	for _, view := range s.views {
@@ -317,7 +335,7 @@ func (s *simulation) listRelays() []*process {
 	}
 	s.publishPages(10 * pageInterval)
 	relays := slices.DeleteFunc(slices.Clone(s.views), func(view *process) bool { return view.GetSentBytes()-before[view] < 2*pageBytes })
-	mathrand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+	mathrand.New(mathrand.NewPCG(s.seed, 0)).Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	return relays
 }
 

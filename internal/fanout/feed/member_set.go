@@ -112,7 +112,9 @@ func (s *memberSet) removeUnauthorized(authorize func(transport.Peer) error) {
 func (s *memberSet) penalizeStalledMembers(trees []*tree, position uint64) {
 	now := time.Now()
 	s.updateLoads(now)
-	for _, current := range s.members {
+	// The order matters, since a penalty keeps a member from causing one.
+	for _, id := range slices.Sorted(maps.Keys(s.members)) {
+		current := s.members[id]
 		wasUnpenalized := now.Sub(current.stalledAt) >= penaltyDuration
 		for index, checked := range trees {
 			parent := s.members[checked.Parents[current.id]]
