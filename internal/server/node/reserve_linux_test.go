@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -111,10 +113,12 @@ func TestRevocationCommitsWithAFollowerThatHasNoSpaceForItsLag(t *testing.T) {
 	revoked := admin.delegate(entry.PermissionAppend)
 	c.stopNodes(c.nodes[1])
 	results, err := sendEntries(c.nodes[0], testShard, admin.signEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}}))
-	if err != nil || results[0].Outcome != api.Outcome_OUTCOME_SAVED {
-		err = errors.Join(fmt.Errorf("the revocation was not saved: results are %v", results), err)
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded || err == nil && results[0].Outcome == api.Outcome_OUTCOME_UNKNOWN {
+		err = errors.New("the revocation was neither refused nor committed before its deadline")
+	} else if err == nil && results[0].Outcome != api.Outcome_OUTCOME_SAVED {
+		err = fmt.Errorf("the revocation has the result %v", results[0])
 	}
-	testutil.ExpectFailure(t, "the revocation was not saved", err)
+	testutil.ExpectFailure(t, "neither refused nor committed", err)
 }
 
 func TestLagOfAnotherShardOnAFullFollowerBlocksNoRevocation(t *testing.T) {

@@ -22,8 +22,10 @@ func TestRecoverRefusesWhenAnOldImageAndALostDiskFormAMajority(t *testing.T) {
 		s.runFor(observationPeriod)
 		var failure error
 		if _, refusal := s.recoverFrom(s.c, nil); refusal == nil {
-			failure = fmt.Errorf("recover continued without the receipt for position %d", receipt.position)
+			// The writer resends its entry, which must get the same receipt.
+			s.savedCount--
+			failure = catchViolation(func() { s.appendEntry() })
 		}
-		testutil.ExpectFailure(t, "recover continued without the receipt", failure)
+		testutil.ExpectFailure(t, fmt.Sprintf("at position %d, another replica %s", receipt.position, receipt.chainHash), failure)
 	})
 }

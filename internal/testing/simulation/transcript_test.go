@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -28,23 +29,35 @@ type transcript struct {
 func runTranscript(t *testing.T, o options, script func(*transcript)) {
 	t.Helper()
 	testutil.SkipIfShort(t)
+	if *isTracing {
+		o.trace = os.Stdout
+	}
+	for o.seed = range uint64(3) {
+		err := catchViolation(func() {
+			s := &transcript{cluster: newCluster(o)}
+			nodes := append(slices.Clone(s.nodes), nil, nil)
+			s.a, s.b, s.c = nodes[0], nodes[1], nodes[2]
+			script(s)
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", o.seed, err)
+			return
+		}
+	}
+}
+
+// catchViolation returns the violation that ends run, or nil.
+func catchViolation(run func()) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			if _, isViolation := cause.(violation); !isViolation {
 				panic(cause)
 			}
-			t.Errorf("seed %d: %s", o.seed, cause)
+			err = fmt.Errorf("%s", cause)
 		}
 	}()
-	if *isTracing {
-		o.trace = os.Stdout
-	}
-	for o.seed = range uint64(3) {
-		s := &transcript{cluster: newCluster(o)}
-		nodes := append(slices.Clone(s.nodes), nil, nil)
-		s.a, s.b, s.c = nodes[0], nodes[1], nodes[2]
-		script(s)
-	}
+	run()
+	return nil
 }
 
 // runWithLeader runs script on a converged cluster that o.preferredLeader leads.
