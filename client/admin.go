@@ -25,7 +25,7 @@ const (
 // AppendEntries signs entries of any kind with the Client's key, and appends them in order. It
 // returns one result for each. A refused entry does not stop those after it.
 func (c *Client) AppendEntries(ctx context.Context, shard entry.ShardName, entries ...entry.Entry) []Result {
-	writer := c.NewWriter(shard, WriterOptions{})
+	writer := c.NewWriter(shard, WriterOptions{isDirect: true})
 	results := make([]Result, len(entries))
 	var pacer erasurePacer
 	for i := range entries {

@@ -78,6 +78,8 @@ type sharedShard struct {
 	verifiedHeads headCache
 	// hasNoPredecessor is set once ResolveCondition has found that no country's shard took the shard's earlier events.
 	hasNoPredecessor atomic.Bool
+	// isOpen is set once a replica has shown that the shard is not a pending port.
+	isOpen atomic.Bool
 	// streamPools maps a grant's position to its *streamPool.
 	streamPools sync.Map
 	// rejectedTombstones holds the positions of the tombstones that a Consumer found invalid.
@@ -186,20 +188,6 @@ func (c *Client) ResolveShards(ctx context.Context, pattern string) ([]entry.Sha
 		return nil, err
 	}
 	return state.ListDataShards(), nil
-}
-
-// ResolveWriteShard returns the shard that takes the events of port: its own if it has one, and
-// otherwise its country's, once a majority of the registry confirms that. With an error it returns port.
-func (c *Client) ResolveWriteShard(ctx context.Context, port entry.ShardName) (entry.ShardName, error) {
-	_, err := c.GetShardID(ctx, port)
-	if countryShard := entry.ShardName(port.GetCountry()); entry.GetCode(err) == entry.CodeUnknownShard && port != countryShard {
-		if _, err := c.GetShardID(ctx, countryShard); err == nil {
-			return countryShard, nil
-		} else if entry.GetCode(err) != entry.CodeUnknownShard {
-			return port, err
-		}
-	}
-	return port, err
 }
 
 // withTimeout returns a context that also ends when c is closed, and that has the default timeout

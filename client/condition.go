@@ -29,20 +29,66 @@ func (w *Writer) AppendIfAsync(ctx context.Context, lastPosition uint64, events 
 }
 
 // prepareConditionalEntry returns the entry with the result of ResolveCondition, which is its condition or its refusal.
+// Until the port opens, it leaves that to the sender.
 func (w *Writer) prepareConditionalEntry(ctx context.Context, lastPosition uint64, events []entry.Event) *pendingEntry {
 	pending := newConditionalEntry(lastPosition, events)
-	if pending.hasResult() || w.shared.hasNoPredecessor.Load() {
+	target := w.getTarget()
+	if pending.isUnresolved = target.name != w.shard; pending.hasResult() || pending.isUnresolved || target.hasNoPredecessor.Load() {
 		return pending
 	}
 	startTime := time.Now()
 	ctx, cancel := joinContexts(ctx, w.ctx, startTime.Add(w.options.Timeout))
 	defer cancel()
-	resolved, err := w.client.ResolveCondition(ctx, w.shard, pending.content.Events[0].Key, lastPosition)
-	pending.countryPosition = lastPosition - min(lastPosition, resolved)
-	if pending.ifLastPosition, pending.preparationTime = &resolved, time.Since(startTime); err != nil {
-		pending.result = newFailedResult(entry.AsError(err), false)
+	writeShard, resolution := w.shard, conditionResolution{lastPosition: lastPosition}
+	if w.mayUseCountry() {
+		writeShard, resolution.err = w.client.ResolveWriteShard(ctx, w.shard)
 	}
+	if pending.isUnresolved = writeShard != w.shard; !pending.isUnresolved {
+		if resolution.err == nil {
+			resolution.lastPosition, resolution.err = w.client.ResolveCondition(ctx, w.shard, pending.content.Events[0].Key, lastPosition)
+		}
+		pending.applyResolution(resolution)
+	}
+	pending.preparationTime = time.Since(startTime)
 	return pending
+}
+
+// applyResolution replaces the caller's condition by that on the port alone, or refuses the entry.
+func (e *pendingEntry) applyResolution(resolution conditionResolution) {
+	e.countryPosition = *e.ifLastPosition - min(*e.ifLastPosition, resolution.lastPosition)
+	if e.ifLastPosition, e.isUnresolved = &resolution.lastPosition, false; resolution.err != nil && !e.hasResult() {
+		e.result = newFailedResult(entry.AsError(resolution.err), false)
+	}
+}
+
+func (p *pipeline) needsResolution(pending *pendingEntry) bool {
+	return pending.isUnresolved && !p.isInCountry && !pending.hasResult()
+}
+
+// resolveWaitingConditions resolves the first conditions that were queued before the port opened.
+func (s *sender) resolveWaitingConditions() {
+	var unresolved []*pendingEntry
+	var requests []*api.ResolveConditionRequest
+	s.mutex.Lock()
+	for _, pending := range s.pipeline.waiting {
+		if len(requests) == maxResolutionsPerSubmission {
+			break
+		}
+		if s.pipeline.needsResolution(pending) {
+			unresolved = append(unresolved, pending)
+			requests = append(requests, &api.ResolveConditionRequest{Shard: string(s.shard), Key: pending.content.Events[0].Key, IfLastPosition: *pending.ifLastPosition})
+		}
+	}
+	s.mutex.Unlock()
+	if len(requests) == 0 {
+		return
+	}
+	resolutions := s.client.fetchResolutions(s.ctx, s.shard, entry.ShardName(s.shard.GetCountry()), requests)
+	s.mutex.Lock()
+	for index, pending := range unresolved {
+		pending.applyResolution(resolutions[index])
+	}
+	s.deliverAndUnlock()
 }
 
 func newConditionalEntry(lastPosition uint64, events []entry.Event) *pendingEntry {
@@ -75,6 +121,8 @@ func signCondition(shardID entry.Hash, signer *entry.Signer, conditional *entry.
 type signedEntry struct {
 	data      []byte
 	condition *signedCondition
+	// forPort is set for a port's entry in its country's shard. It is the same for all entries of a request.
+	forPort entry.ShardName
 }
 
 // setRequestEntries puts entries into request, and reuses its memory.
@@ -83,6 +131,7 @@ func setRequestEntries(request *api.AppendRequest, entries []signedEntry) {
 	hasConditions := false
 	for _, signed := range entries {
 		request.Entries, hasConditions = append(request.Entries, signed.data), hasConditions || signed.condition != nil
+		request.ForPort = string(signed.forPort)
 	}
 	if !hasConditions {
 		return

@@ -31,6 +31,9 @@ func (c *Client) confirmRefusal(ctx context.Context, shard entry.ShardName, refu
 	if err != nil {
 		return Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeUnavailable, "no majority of shard %s has confirmed a refusal: %v", shard, err)}
 	}
+	if entry.GetCode(agreed[0].Err) == entry.CodeMoved {
+		return c.fenceMovedEntry(ctx, shard, refused, agreed[0])
+	}
 	if entry.GetCode(agreed[0].Err) == entry.CodeSequenceGap {
 		c.cluster.logger.Warn("the shard lacks entries that it had saved; it has been restored from a backup", "shard", shard, "error", agreed[0].Err)
 		return Result{Outcome: Refused, Err: entry.Errorf(entry.CodeSessionMismatch, "shard %s has lost the entry's predecessor: %v", shard, agreed[0].Err)}

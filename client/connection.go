@@ -26,6 +26,7 @@ const (
 type appendConnection struct {
 	*transport.Conn
 	nodeName string
+	shard    *sharedShard
 	// verifier counts the goroutine that has set isVerifying.
 	verifier sync.WaitGroup
 	// proofs belongs to that goroutine.
@@ -73,8 +74,8 @@ func (s *sender) selectReplica() (node, time.Duration, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Further Writers spread over the replicas.
-	if !s.shared.hasWriter.Swap(true) {
-		s.selector.nodeName = s.client.findResponsiveNode(s.shard)
+	if !s.getTarget().hasWriter.Swap(true) {
+		s.selector.nodeName = s.client.findResponsiveNode(s.getTarget().name)
 	}
 	return s.selector.selectNode(route.listReplicas()), s.selector.scaleTimeout(connectTimeout, time.Now()), nil
 }
@@ -82,7 +83,7 @@ func (s *sender) selectReplica() (node, time.Duration, error) {
 // resolveRoute checks the registry after each round of failures on all replicas, because the shard may have moved.
 func (s *sender) resolveRoute() (route, error) {
 	cluster := s.client.cluster
-	known, err := cluster.resolveForAppends(s.ctx, s.shard)
+	known, err := cluster.resolveForAppends(s.ctx, s.getTarget().name)
 	s.mutex.Lock()
 	failureCount := s.selector.failureCount
 	s.mutex.Unlock()
@@ -93,7 +94,7 @@ func (s *sender) resolveRoute() (route, error) {
 	}
 	s.checkedFailureCount = failureCount
 	cluster.checkRegistry(s.ctx, s.shard.GetCountry())
-	return cluster.resolveForAppends(s.ctx, s.shard)
+	return cluster.resolveForAppends(s.ctx, s.getTarget().name)
 }
 
 // connect replaces the connection by a new one, after prepare, if set, has succeeded on it.
@@ -176,7 +177,7 @@ func (w *Writer) dialReplica(ctx context.Context, replica node, timeout time.Dur
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conn, err := transport.Dial(ctx, w.client.certificate, replica.target, transport.ProtocolAppend)
-	return &appendConnection{Conn: conn, nodeName: replica.Name}, err
+	return &appendConnection{Conn: conn, nodeName: replica.Name, shard: w.getTarget()}, err
 }
 
 // useConnection requires the mutex, and that no attempt is in flight.
@@ -219,7 +220,7 @@ func (w *Writer) setSuccessor(connection, successor *appendConnection) {
 }
 
 func (w *Writer) dialNamedReplica(nodeName string) (*appendConnection, error) {
-	route, err := w.client.cluster.resolveForAppends(w.ctx, w.shard)
+	route, err := w.client.cluster.resolveForAppends(w.ctx, w.getTarget().name)
 	if err != nil {
 		return nil, err
 	}
@@ -228,7 +229,7 @@ func (w *Writer) dialNamedReplica(nodeName string) (*appendConnection, error) {
 			return w.dialReplica(w.ctx, replica, maxScaledTimeout)
 		}
 	}
-	return nil, entry.Errorf(entry.CodeNotFound, "node %.80q is not a replica of shard %s", nodeName, w.shard)
+	return nil, entry.Errorf(entry.CodeNotFound, "node %.80q is not a replica of shard %s", nodeName, route.shard)
 }
 
 // finishMove changes to the successor, if there is one and no attempt is in flight. The caller holds the mutex.
@@ -275,7 +276,7 @@ func (w *Writer) checkConnection(now time.Time) {
 		connection.pingTime = now
 		// A failed write closes the connection.
 		go func() {
-			_ = connection.WriteMessage(transport.FrameAppendRequest, &api.AppendRequest{Shard: string(w.shard)})
+			_ = connection.WriteMessage(transport.FrameAppendRequest, &api.AppendRequest{Shard: string(connection.shard.name)})
 		}()
 	}
 }

@@ -22,7 +22,7 @@ func (r *outboxRecord) getShard(outboxShard entry.ShardName) entry.ShardName {
 func (u *upload) selectWriteShard(ctx context.Context) error {
 	writeShard, countryShard := u.shard, entry.ShardName(u.shard.GetCountry())
 	storedID, err := u.readShardValue([]byte(u.shard))
-	if err == nil && storedID == nil && u.RoutesToCountry {
+	if err == nil && storedID == nil && u.RoutesToCountry && !u.isSplit {
 		writeShard, err = u.client.ResolveWriteShard(ctx, u.shard)
 	}
 	if err == nil {
@@ -41,6 +41,28 @@ func (u *upload) selectWriteShard(ctx context.Context) error {
 		u.shardMismatch.Store(nil)
 	}
 	return err
+}
+
+// getForPort returns the outbox's port if shard is its country's, and otherwise an empty name.
+func (u *upload) getForPort(shard entry.ShardName) entry.ShardName {
+	if shard == u.shard {
+		return ""
+	}
+	return u.shard
+}
+
+// fetchWriterState returns the key's state in u.writeShard, which it sets to the port once that is split from its country.
+func (u *upload) fetchWriterState(ctx context.Context) (*writerState, error) {
+	query := stateQuery{publicKey: u.client.signer.GetPublicKey(), forPort: u.getForPort(u.writeShard)}
+	state, err := u.client.queryWriterState(ctx, u.writeShard, query)
+	if entry.GetCode(err) != entry.CodeMoved || query.forPort == "" {
+		return state, err
+	}
+	u.isSplit = true
+	if err := u.selectWriteShard(ctx); err != nil {
+		return nil, err
+	}
+	return u.fetchWriterState(ctx)
 }
 
 // shardMismatch is the failure of checkShardID for shard.

@@ -18,7 +18,7 @@ func TestPingBeforeTheFirstBatchNamesTheShard(t *testing.T) {
 	now := time.Now()
 	writer := &Writer{
 		shard: "nl/rtm", pipeline: pipeline{inFlightCount: 1},
-		connection: &appendConnection{Conn: transport.NewConn(local, transport.Peer{}), activityTime: now},
+		connection: &appendConnection{Conn: transport.NewConn(local, transport.Peer{}), shard: &sharedShard{name: "nl/rtm"}, activityTime: now},
 	}
 	writer.checkConnection(now.Add(stallTimeout))
 	var request api.AppendRequest
@@ -36,7 +36,7 @@ func TestEntryAfterAnExpiredOneChecksTheConnection(t *testing.T) {
 		writer := &Writer{
 			ctx: t.Context(), isSending: true, pipeline: pipeline{inFlightCount: 1},
 			options:    WriterOptions{Timeout: stallTimeout, MaxPendingEntries: 1, MaxPendingBytes: 1},
-			connection: &appendConnection{Conn: transport.NewConn(local, transport.Peer{}), activityTime: time.Now().Add(-stallTimeout)},
+			connection: &appendConnection{Conn: transport.NewConn(local, transport.Peer{}), shard: &sharedShard{name: "nl/rtm"}, activityTime: time.Now().Add(-stallTimeout)},
 		}
 		writer.sender.Writer = writer
 		testutil.RequireNoError(t, writer.enqueue(t.Context(), &pendingEntry{}))

@@ -22,7 +22,9 @@ type pendingEntry struct {
 	// ifLastPosition is nil unless content has a condition.
 	ifLastPosition  *uint64
 	countryPosition uint64
-	sizeBytes       int
+	// isUnresolved reports that ifLastPosition has not passed ResolveCondition, because the port was not open.
+	isUnresolved bool
+	sizeBytes    int
 	// preparationTime is the part of the timeout that passed before queueTime.
 	preparationTime time.Duration
 	// queueTime is the time of the call, and sendTime that of the latest attempt.
@@ -82,6 +84,8 @@ type pipeline struct {
 	lastFailure *entry.Error
 	// streamLossTime is when another session last took the stream. It explains the timeout of an entry that was pending then.
 	streamLossTime time.Time
+	// isInCountry is set while the events of a port go to its country's shard.
+	isInCountry bool
 }
 
 // action is what the sender must do next.
@@ -94,6 +98,7 @@ const (
 	actionOpenSession
 	actionSend
 	actionYield
+	actionResolveConditions
 )
 
 func (p *pipeline) push(pending *pendingEntry) {
@@ -122,6 +127,8 @@ func (p *pipeline) getNextAction() action {
 		return actionWait
 	case p.inFlightCount > 0 && len(p.waiting) < congestedBatchEntries && p.window.isCongested():
 		return actionWait
+	case p.needsResolution(p.waiting[0]) && p.session.allows(p.waiting[0]):
+		return actionResolveConditions
 	case p.session.allows(p.waiting[0]):
 		return actionSend
 	case len(p.numbered) == 0:
@@ -159,6 +166,9 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 		if pending.hasResult() && !pending.isSequenceUsed {
 			pending.content, pending.ifLastPosition = entry.Entry{Kind: entry.KindEvents}, nil
 		}
+		if p.isInCountry && pending.ifLastPosition != nil && !pending.isUnresolved {
+			pending.ifLastPosition, pending.countryPosition, pending.isUnresolved = new(*pending.ifLastPosition+pending.countryPosition), 0, true
+		}
 		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition, pending.countryPosition})
 		pending.isInFlight, pending.sendTime = true, now
 		maxBytes -= pending.sizeBytes
@@ -172,7 +182,10 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 func (p *pipeline) numberNextEntry(now time.Time) bool {
 	for len(p.waiting) > 0 {
 		pending := p.waiting[0]
-		if !pending.hasResult() && !p.session.allows(pending) {
+		if p.isInCountry && !pending.isProbe && pending.content.Kind != entry.KindEvents {
+			p.abandon(pending, errPortHasNoShard)
+		}
+		if !pending.hasResult() && (!p.session.allows(pending) || p.needsResolution(pending)) {
 			return false
 		}
 		p.waiting[0], p.waiting = nil, p.waiting[1:]

@@ -83,7 +83,7 @@ func (w *Writer) verifyResponses(connection *appendConnection) {
 		var response api.AppendResponse
 		results, err := w.decodeResponse(connection, payload, &response)
 		if entry.GetCode(err).IsIntegrityFailure() {
-			w.client.cluster.logger.Warn("a node's receipt does not verify", "shard", w.shard, "node", connection.nodeName, "error", err)
+			w.client.cluster.logger.Warn("a node's receipt does not verify", "shard", connection.shard.name, "node", connection.nodeName, "error", err)
 		}
 		w.mutex.Lock()
 		if err == nil && w.connection == connection {
@@ -112,7 +112,7 @@ func (w *Writer) decodeResponse(connection *appendConnection, payload []byte, re
 		}
 	}
 	w.mutex.Unlock()
-	return w.client.verifyResponse(w.ctx, w.shared, response, sent)
+	return w.client.verifyResponse(w.ctx, connection.shard, response, sent)
 }
 
 // handleResponse records the verified results of response. The caller holds the mutex.

@@ -70,7 +70,7 @@ type refusalClass int
 const (
 	// refusalTransient: a later attempt with the same bytes can succeed.
 	refusalTransient refusalClass = iota
-	// refusalSequenceTaken: another session owns the stream, so no copy can be saved.
+	// refusalSequenceTaken: another session owns the stream, so no copy can be saved. fenceMovedEntry ensures that for entry.CodeMoved.
 	refusalSequenceTaken
 	// refusalGrantEnded: the key no longer holds the grant, and the sequence number is unused.
 	refusalGrantEnded
@@ -82,7 +82,7 @@ const (
 
 func classifyRefusal(code entry.Code) refusalClass {
 	switch code {
-	case entry.CodeSequenceConflict, entry.CodeSessionMismatch:
+	case entry.CodeSequenceConflict, entry.CodeSessionMismatch, entry.CodeMoved:
 		return refusalSequenceTaken
 	case entry.CodeUnknownGrant, entry.CodeGrantRevoked, entry.CodeGrantExpired, entry.CodeWrongKey, entry.CodeThresholdNotMet:
 		return refusalGrantEnded

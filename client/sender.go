@@ -46,6 +46,8 @@ type sender struct {
 	heldStream uint8
 	// hasYielded reports that the latest session ended only to free its stream.
 	hasYielded bool
+	// isSplit reports that the country's shard has answered entry.CodeMoved.
+	isSplit bool
 }
 
 // idleSession is a session whose entries before nextSequence are all saved.
@@ -84,6 +86,8 @@ func (s *sender) run() {
 			err = s.sendBatch()
 		case actionYield:
 			s.yieldStream()
+		case actionResolveConditions:
+			s.resolveWaitingConditions()
 		}
 		if err != nil {
 			s.handleSetupError(retry.ConvertError(err))
@@ -111,6 +115,9 @@ func (s *sender) handleSetupError(err *entry.Error) {
 	if s.ctx.Err() != nil {
 		return
 	}
+	if err = s.followRoute(err); err == nil {
+		return
+	}
 	s.client.cluster.requestRegistryCheck(s.shard.GetCountry())
 	s.mutex.Lock()
 	// An unknown shard is final from the registry, but not from a node that the shard has left.
@@ -121,6 +128,7 @@ func (s *sender) handleSetupError(err *entry.Error) {
 	s.pipeline.lastFailure = retry.SelectFailure(s.pipeline.lastFailure, err)
 	s.selector.reportFailure(time.Now())
 	s.mutex.Unlock()
+	s.leaveFailedCountry()
 	wait.Sleep(s.ctx, s.backoff.GetNextDelay(err))
 }
 
@@ -149,11 +157,11 @@ func (s *sender) confirmFirstFailure() {
 	var result Result
 	if isRefused || isReversedByRotation(failure.Code) {
 		filler.Sign(session.shardID, s.client.signer)
-		result = s.client.confirmRefusal(s.ctx, s.shard, signedEntry{data: filler.Encode()}, false)
+		result = s.client.confirmRefusal(s.ctx, s.getTarget().name, signedEntry{data: filler.Encode()}, false)
 	}
 	sendsContent := !isRefused && !isReversedByRotation(entry.GetCode(result.Err)) && result.Outcome != Unknown
 	if sendsContent {
-		result = s.client.confirmRefusal(s.ctx, s.shard, signedEntry{first.Encode(), condition}, s.options.KeepProofs)
+		result = s.client.confirmRefusal(s.ctx, s.getTarget().name, signedEntry{first.Encode(), condition, s.getForPort()}, s.options.KeepProofs)
 	}
 	s.mutex.Lock()
 	pending.hasDelayedCopy = pending.hasDelayedCopy || sendsContent
@@ -173,7 +181,11 @@ func (s *sender) recoverFromFailure() {
 		s.failedSequence = s.pipeline.firstSequence
 		s.backoff.Reset()
 	}
+	isMoved := s.pipeline.getFirstFailure() != nil && s.pipeline.getFirstFailure().Code == entry.CodeMoved
 	failure := s.pipeline.recoverFromFailure()
+	if isMoved {
+		s.moveToPort()
+	}
 	s.deliverAndUnlock()
 	if failure != nil {
 		wait.Sleep(s.ctx, s.backoff.GetNextDelay(failure))
@@ -205,7 +217,7 @@ func (s *sender) openSession() error {
 	grant, refusal := s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
 	var next *session
 	if refusal == nil && s.idleSessions[grant.Position].session == nil {
-		if next = s.startTurn(s.shared.getStreamPool(grant.Position), grant); next == nil {
+		if next = s.startTurn(s.getTarget().getStreamPool(grant.Position), grant); next == nil {
 			return getContextError(s.ctx)
 		}
 		s.hasYielded = false
@@ -240,7 +252,7 @@ func (s *sender) switchSession(grant HeldGrant, next *session) {
 		idle.grant, s.pipeline.session, s.pipeline.firstSequence = grant, idle.session, idle.nextSequence
 	} else {
 		s.pipeline.startSession(next)
-		s.pipeline.pool, s.heldStream = s.shared.getStreamPool(grant.Position), next.stream
+		s.pipeline.pool, s.heldStream = s.getTarget().getStreamPool(grant.Position), next.stream
 	}
 	s.pipeline.session.preferredGrants = s.state.listPreferredGrants(grant, s.options.Grant, s.endedGrants)
 	if !grant.IsUnaccepted {
@@ -253,16 +265,17 @@ func (s *sender) switchSession(grant HeldGrant, next *session) {
 func (s *sender) refreshState(content *entry.Entry, targets []uint64) error {
 	query := stateQuery{
 		publicKey: s.client.signer.GetPublicKey(), includeUnaccepted: s.options.Grant != 0, ignoreAcceptance: s.options.Grant != 0,
-		targets: targets, previousGrant: s.previousGrant,
+		forPort: s.getForPort(), targets: targets, previousGrant: s.previousGrant,
 		isSufficient: func(state *writerState) bool {
 			_, refusal := state.selectGrant(content, s.options.Grant, s.endedGrants)
 			return refusal == nil
 		},
 	}
 	return s.connect(func(ctx context.Context, connection *appendConnection) error {
-		state, err := s.client.callWriterState(ctx, s.shard, query, connection.FetchWriterState)
+		state, err := s.client.callWriterState(ctx, s.getTarget().name, query, connection.FetchWriterState)
 		if err == nil {
 			s.state = state
+			connection.shard.isOpen.Store(true)
 		}
 		return err
 	})
@@ -325,8 +338,8 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 	sent := s.signBatch(shardID)
 	buffer := requestBuffers.Get().(*requestBuffer)
 	defer requestBuffers.Put(buffer)
-	buffer.setEntries(s.batch, sent)
-	buffer.request.Shard, buffer.request.FirstId = string(s.shard), s.batch[0].Sequence
+	buffer.setEntries(s.batch, sent, s.getForPort())
+	buffer.request.Shard, buffer.request.FirstId = string(s.getTarget().name), s.batch[0].Sequence
 	clear(s.batch)
 	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &buffer.request)
 	if err != nil {
@@ -362,12 +375,12 @@ type requestBuffer struct {
 
 var requestBuffers = sync.Pool{New: func() any { return new(requestBuffer) }}
 
-func (b *requestBuffer) setEntries(entries []outgoingEntry, sent []sentEntry) {
+func (b *requestBuffer) setEntries(entries []outgoingEntry, sent []sentEntry, forPort entry.ShardName) {
 	b.entries, b.encodings = b.entries[:0], b.encodings[:0]
 	for i := range entries {
 		start := len(b.encodings)
 		b.encodings = entries[i].AppendEncoding(b.encodings)
-		b.entries = append(b.entries, signedEntry{b.encodings[start:], sent[i].condition})
+		b.entries = append(b.entries, signedEntry{b.encodings[start:], sent[i].condition, forPort})
 	}
 	setRequestEntries(&b.request, b.entries)
 }

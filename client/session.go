@@ -42,6 +42,7 @@ type stateQuery struct {
 	includeSuccessors bool
 	targets           []uint64
 	previousGrant     uint64
+	forPort           entry.ShardName
 	// isSufficient, if set, ends the paging early.
 	isSufficient func(*writerState) bool
 }
@@ -124,6 +125,7 @@ var requiredPermissions = map[entry.Kind]entry.Permissions{
 	entry.KindGrant:     entry.PermissionGrant,
 	entry.KindTombstone: entry.PermissionErase,
 	entry.KindAttest:    entry.PermissionAttest,
+	entry.KindSplit:     entry.PermissionConfigure,
 	entry.KindConfigure: entry.PermissionConfigure,
 }
 
@@ -147,6 +149,9 @@ func (g *HeldGrant) checkContent(content *entry.Entry) *entry.Error {
 		if eventType := content.Events[i].Type; !g.AllowsType(eventType) {
 			return entry.Errorf(entry.CodeTypeNotAllowed, "event type %q matches none of the prefixes %q of grant %d", eventType, g.TypePrefixes, g.Position)
 		}
+	}
+	if content.Kind == entry.KindSplit && g.Parent != entry.RootGrant {
+		return entry.Errorf(entry.CodePermissionDenied, "a split needs a grant from the root keys, and grant %d is from grant %d", g.Position, g.Parent)
 	}
 	if content.Kind == entry.KindGrant {
 		if g.Depth == 0 {
@@ -244,7 +249,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 		return nil, err
 	}
 	request := &api.GetWriterStateRequest{
-		Shard: string(shard), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
+		Shard: string(shard), ForPort: string(query.forPort), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
@@ -298,7 +303,11 @@ func (s *writerState) getRootGrant() HeldGrant {
 
 // getWriterState fetches the state of publicKey from a replica, with retries.
 func (c *Client) getWriterState(ctx context.Context, shard entry.ShardName, publicKey entry.PublicKey) (*writerState, error) {
+	return c.queryWriterState(ctx, shard, stateQuery{publicKey: publicKey})
+}
+
+func (c *Client) queryWriterState(ctx context.Context, shard entry.ShardName, query stateQuery) (*writerState, error) {
 	return callOneReplica(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
-		return c.callWriterState(ctx, shard, stateQuery{publicKey: publicKey}, endpoint.newAppendService().GetWriterState)
+		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
 	})
 }

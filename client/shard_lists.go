@@ -9,12 +9,12 @@ import (
 )
 
 // ResolveShardList is ResolveShards for a comma-separated list of patterns, each of which must match.
-// A port without a shard gives its country's.
+// A port without an open shard gives its country's.
 func (c *Client) ResolveShardList(ctx context.Context, patterns string) (shards []entry.ShardName, err error) {
 	for pattern := range strings.SplitSeq(patterns, ",") {
 		pattern = strings.TrimSpace(pattern)
 		if port, err := entry.ParseShardName(pattern); err == nil {
-			if port, err = c.ResolveWriteShard(ctx, port); err != nil {
+			if port, err = c.resolveReadShard(ctx, port); err != nil {
 				return nil, err
 			}
 			pattern = string(port)

@@ -51,6 +51,8 @@ type upload struct {
 	damageErr error
 	// isPassed has the IDs of the entries that this upload has moved to the end of the queue.
 	isPassed map[string]bool
+	// isSplit reports that the country's shard has answered entry.CodeMoved.
+	isSplit bool
 }
 
 // Upload appends the queued entries in order under c's key, until the queue is empty. It calls
@@ -148,14 +150,9 @@ func (u *upload) dequeueDamaged(damaged queuedEntry) error {
 // signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
 // that none allows.
 func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, err error) {
-	if u.writeShard != u.shard {
-		if err := u.selectWriteShard(ctx); err != nil {
-			return nil, err
-		}
-	}
 	// A requeued entry can precede signed ones of the current session.
 	if !u.session.allowsContent(batch[0].content) || isRequeued(batch[0].queueKey) {
-		if u.state, err = u.client.getWriterState(ctx, u.writeShard, u.client.signer.GetPublicKey()); err != nil {
+		if u.state, err = u.fetchWriterState(ctx); err != nil {
 			return nil, err
 		}
 		grant, refusal := u.state.selectGrant(batch[0].content, 0, u.endedGrants)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -57,7 +56,6 @@ type resolvedBatch struct {
 // resolveConditions runs before each submission, because a signed entry can stay queued for any time.
 func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, batch []queuedEntry) resolvedBatch {
 	resolved := resolvedBatch{failures: map[int]error{}}
-	getWriteShard := sync.OnceValues(func() (entry.ShardName, error) { return u.client.ResolveWriteShard(ctx, u.shard) })
 	var resolutions []conditionResolution
 	if shard == u.shard && slices.ContainsFunc(batch, func(queued queuedEntry) bool { return queued.record.condition != nil }) {
 		predecessor, err := u.client.findPredecessor(ctx, shard)
@@ -70,7 +68,7 @@ func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, b
 		}
 	}
 	for index, queued := range batch {
-		signed := signedEntry{data: queued.record.data}
+		signed := signedEntry{data: queued.record.data, forPort: u.getForPort(shard)}
 		if queued.record.condition != nil {
 			condition := *queued.record.condition
 			var failure, err error
@@ -80,11 +78,9 @@ func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, b
 					failure, err = err, nil
 				}
 				condition.countryPosition = max(queued.record.condition.lastPosition, condition.lastPosition) - condition.lastPosition
-			} else if shard != u.shard {
-				var writeShard entry.ShardName
-				if writeShard, err = getWriteShard(); writeShard != shard {
-					failure = entry.Errorf(entry.CodeUnavailable, "%s now has its own shard, which a condition in %s does not cover; queue the entry again", u.shard, shard)
-				}
+			} else if shard != u.writeShard {
+				// A split precedes the condition, so only a port without one gets this refusal.
+				failure = entry.Errorf(entry.CodeUnavailable, "%s now has its own shard, which a condition in %s does not cover; queue the entry again", u.shard, shard)
 			}
 			if resolved.err = err; err != nil {
 				break

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -44,6 +45,9 @@ type WriterOptions struct {
 	MaxPendingBytes   int
 	// KeepProofs sets Result.Proof for each saved entry.
 	KeepProofs bool
+
+	// isDirect keeps the Writer from using the country's shard.
+	isDirect bool
 }
 
 // Writer appends entries to one shard over its own connection, in call order and at most once
@@ -52,7 +56,8 @@ type Writer struct {
 	client  *Client
 	shard   entry.ShardName
 	options WriterOptions
-	shared  *sharedShard
+	// target is the shard for which entries are signed: shard, or its country's. Only the sender changes it, under the mutex.
+	target atomic.Pointer[sharedShard]
 	// timeoutError is the cause of an expired entry if no failure explains the delay.
 	timeoutError *entry.Error
 
@@ -83,16 +88,20 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer for shard. It connects on first use; Close releases it.
+//
+// The events of a port go to its country's shard until the port is split from it, and then to the port's own.
+// Each receipt names its shard. With WriterOptions.Grant, the Writer uses only the named shard.
 func (c *Client) NewWriter(shard entry.ShardName, options WriterOptions) *Writer {
 	options.Timeout = cmp.Or(max(options.Timeout, 0), c.cluster.timeout)
 	options.MaxPendingEntries = cmp.Or(max(options.MaxPendingEntries, 0), DefaultMaxPendingEntries)
 	options.MaxPendingBytes = cmp.Or(max(options.MaxPendingBytes, 0), DefaultMaxPendingBytes)
 	w := &Writer{
-		client: c, shard: shard, options: options, shared: c.cluster.getShard(shard),
+		client: c, shard: shard, options: options,
 		timeoutError: newTimeoutError(shard),
 		pipeline:     pipeline{window: window{size: float64(options.MaxPendingEntries)}},
 	}
 	w.ctx, w.cancel = context.WithCancelCause(c.ctx)
+	w.target.Store(c.cluster.getShard(shard))
 	w.sender.Writer = w
 	w.goroutines.Add(1)
 	context.AfterFunc(w.ctx, func() {

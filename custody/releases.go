@@ -2,7 +2,7 @@ package custody
 
 import (
 	"context"
-	"math"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -11,16 +11,16 @@ import (
 )
 
 // ResolveHold applies to a row's open hold the releases within bounds that went to other rows: those of the identifier's
-// other spellings, and of a port that got its shard after the hold. It reads the log, because such a row expires.
+// other spellings, and of a port that was split from its shard after the hold. It reads the log, because such a row expires.
 // If the hold was opened again after such a release, the result describes that entry.
 func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (resolved Hold, isOpen bool, err error) {
-	deadlines, err := getReleaseDeadlines(ctx, logClient, bounds, hold)
+	cutoffs, err := findPortCutoffs(ctx, logClient, bounds, hold)
 	if err != nil {
 		return hold, true, err
 	}
 	holdQuery := bounds[hold.Shard]
 	holdQuery.From = hold.Position
-	if len(deadlines) == 1 {
+	if len(cutoffs) == 0 {
 		if found, err := hasEntriesOfOtherSpellings(ctx, logClient, holdQuery, hold); err != nil || !found {
 			return hold, true, err
 		}
@@ -30,12 +30,13 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 		return hold, true, err
 	}
 	queries := map[entry.ShardName]client.Query{}
-	for shard := range deadlines {
+	for shard := range cutoffs {
 		queries[shard] = bounds[shard]
 	}
 	queries[hold.Shard] = holdQuery
-	keyHash, lastOpeningTime := entry.HashKey(shardID, []byte(hold.Key)), hold.Time.UnixMicro()
-	resolved, isOpen = hold, true
+	// openings are the entries that opened the hold since its shard's last release.
+	keyHash, openings := entry.HashKey(shardID, []byte(hold.Key)), []Hold{hold}
+	releasedCutoffs := map[entry.ShardName]portCutoff{}
 	for event, err := range ReadHistory(ctx, logClient, queries, hold.Key) {
 		if err != nil {
 			return hold, true, err
@@ -44,17 +45,24 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 		name, change := ParseHoldType(content.Type)
 		switch {
 		case name != hold.Name, event.Shard == hold.Shard && event.Position < hold.Position:
-		case change == HoldReleased && lastOpeningTime <= deadlines[event.Shard]:
-			isOpen = false
+		case change == HoldReleased && event.Shard == hold.Shard:
+			openings = nil
+		case change == HoldReleased:
+			releasedCutoffs[event.Shard] = cutoffs[event.Shard]
 		case change == HoldOpened && event.Shard == hold.Shard && content.KeyHash == keyHash:
-			if !isOpen {
-				resolved.Position, resolved.Time = event.Position, time.UnixMicro(event.Timestamp).UTC()
-				resolved.Grant, resolved.Subject, resolved.Issuers = event.Entry.Grant, event.Subject, event.Issuers
-			}
-			isOpen, lastOpeningTime = true, event.Timestamp
+			opening := hold
+			opening.Position, opening.Time = event.Position, time.UnixMicro(event.Timestamp).UTC()
+			opening.Grant, opening.Subject, opening.Issuers = event.Entry.Grant, event.Subject, event.Issuers
+			openings = append(openings, opening)
 		}
 	}
-	return resolved, isOpen, nil
+	for _, cutoff := range releasedCutoffs {
+		openings = slices.DeleteFunc(openings, cutoff.coversHold)
+	}
+	if len(openings) == 0 {
+		return hold, false, nil
+	}
+	return openings[0], true, nil
 }
 
 // hasEntriesOfOtherSpellings searches hold.Shard within the bounds of query. It reads no record, since those may be evicted.
@@ -71,26 +79,4 @@ func hasEntriesOfOtherSpellings(ctx context.Context, logClient *client.Client, q
 		}
 	}
 	return false, nil
-}
-
-// getReleaseDeadlines returns each shard of bounds whose releases can lift hold, with the log time of the latest opening that they lift.
-func getReleaseDeadlines(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (map[entry.ShardName]int64, error) {
-	registry, err := logClient.GetCachedRegistry(ctx, hold.Shard.GetCountry())
-	if err != nil {
-		return nil, err
-	}
-	log, err := logClient.GetRegistryLog(ctx, hold.Shard.GetCountry())
-	if err != nil {
-		return nil, err
-	}
-	deadlines := map[entry.ShardName]int64{hold.Shard: math.MaxInt64}
-	for shard := range bounds {
-		if predecessor, found := registry.FindPredecessor(shard); found && predecessor == hold.Shard {
-			port, _ := registry.GetShard(shard)
-			if creationTime := log.Records[port.CreatedAt-1].Timestamp; creationTime >= hold.Time.UnixMicro() {
-				deadlines[shard] = creationTime
-			}
-		}
-	}
-	return deadlines, nil
 }

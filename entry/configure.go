@@ -18,7 +18,7 @@ type Configure struct {
 
 // Change is a value of one of these types: PutNode, RemoveNode, AddCA, RemoveCA, PutWitness,
 // RemoveWitness, SetNetworks, CreateShard, AddReplicaSet, EndReplicaSet, ExtendReplicaSet, EndorseRegistry,
-// FenceReplicaSets, SetFeatureLevel.
+// FenceReplicaSets, PlanSplit, SetFeatureLevel.
 type Change interface{ fields }
 
 // Node describes one node of a country.
@@ -184,6 +184,8 @@ func readChange(reader *codec.Reader) Change {
 		return FenceReplicaSets{Shard: ShardName(reader.ReadString()), ObservedPosition: reader.ReadUvarint()}
 	case changeSetFeatureLevel:
 		return SetFeatureLevel{Level: FeatureLevel(reader.ReadUint8())}
+	case changePlanSplit:
+		return PlanSplit{Port: ShardName(reader.ReadString()), Entry: bytes.Clone(reader.ReadBytes())}
 	case changeSetPredecessor:
 		return setPredecessor{readHash(reader)}
 	default:

@@ -41,6 +41,8 @@ const (
 	CodeSequenceConflict   Code = "sequence_conflict"    // another digest holds the sequence number
 	CodeConditionFailed    Code = "condition_failed"     // the key's latest event is not at the expected position
 	CodeNoncanonicalKey    Code = "noncanonical_key"     // an event's key is another spelling of an identifier
+	CodeMoved              Code = "moved"                // the entry is for a port that has been split from this shard
+	CodePortPending        Code = "port_pending"         // the port has not inherited its country's grants yet
 	CodeInvalidArgument    Code = "invalid_argument"     // a parameter or an input line is not valid
 	CodeMalformedFrame     Code = "malformed_frame"      // a frame does not decode or is too large
 	CodeUnsupportedVersion Code = "unsupported_version"  // a file or message has an unknown format version

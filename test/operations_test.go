@@ -121,7 +121,6 @@ func TestAppendsToAPortSucceedWhileItsShardOpens(t *testing.T) {
 	scannerKeyFile, scannerKey := generateKey(t)
 	cluster.MustRun("", "grant", "nl", "--public-key", brokerKey, "--subject", "broker", "--allow", "append,read,grant")
 	cluster.MustRun("", "grant", "nl", "--public-key", scannerKey, "--subject", "scanner", "--allow", "append", "--key-file", brokerKeyFile)
-	cluster.Run("", "shard", "create", "NLAMS").RequireExitCode(t, 2)
 
 	isOpen := make(chan struct{})
 	var writers sync.WaitGroup
@@ -133,20 +132,18 @@ func TestAppendsToAPortSucceedWhileItsShardOpens(t *testing.T) {
 					isLast = true
 				default:
 				}
-				result := cluster.Run(harness.FormatEvents(fmt.Sprint(index), 1), "append", "NLAMS", "--key-file", brokerKeyFile)
+				result := cluster.Run(harness.FormatEvents(fmt.Sprint(index), 1), "append", "NLAMS", "--key-file", scannerKeyFile)
 				if result.ExitCode != 0 || (isLast && !strings.Contains(result.Stdout, `"nl/ams"`)) {
 					t.Errorf("an append failed, or missed the open port: %s", result)
 				}
 			}
 		})
 	}
-	created := cluster.Run("", "shard", "create", "NLAMS", "--delegated-grants", "skip")
+	created := cluster.Run("", "shard", "create", "NLAMS")
 	close(isOpen)
 	writers.Wait()
 	created.RequireExitCode(t, 0)
 
-	// The broker issues its own grants again, so revoking the broker still ends them.
-	cluster.MustRun("", "shard", "copy-grants", "nl/ams", "--from", "nl", "--key-file", brokerKeyFile)
 	cluster.MustRun(harness.FormatEvents("scan", 1), "append", "nl/ams", "--key-file", scannerKeyFile)
 	cluster.MustRun("", "revoke", "nl/*", "--public-key", brokerKey)
 	cluster.Run(harness.FormatEvents("scan", 1), "append", "nl/ams", "--key-file", scannerKeyFile).RequireExitCode(t, 3)

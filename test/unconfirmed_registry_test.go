@@ -20,7 +20,7 @@ func TestWildcardAndPortRoutingFailWithoutAConfirmedRegistry(t *testing.T) {
 	stolenKeyFile, stolenKey := generateKey(t)
 	cluster.MustRun("", "grant", "nl", "--public-key", stolenKey, "--subject", "scanner", "--allow", "append")
 	otherNode.Stop()
-	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", registryNode.Name, "--grants-from", "none")
+	cluster.CreatePortWithoutSplit(cluster.Client, "nl/ams")
 	headPath := filepath.Join(t.TempDir(), "ams.head")
 	cluster.MustRun("", "audit", "nl/ams", "--save-head", headPath)
 	registryNode.Stop()

@@ -162,7 +162,12 @@ func (p *pendingResult) complete(result client.Result) {
 func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Seq[ingest.Entry], report *appendReport) error {
 	sendCtx, stopSending := context.WithCancelCause(ctx)
 	defer stopSending(nil)
-	writer, shard, err := connectWriter(ctx, logClient, report.shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries, KeepProofs: report.receiptDirectory != ""}, report.app.timeout)
+	writer := logClient.NewWriter(report.shard, client.WriterOptions{MaxPendingEntries: maxPendingEntries, KeepProofs: report.receiptDirectory != ""})
+	// The registry's failure says more than the Writer's timeout would. A port without a shard is the Writer's to route.
+	_, err := logClient.GetShardID(ctx, report.shard)
+	if err == nil || entry.GetCode(err) == entry.CodeUnknownShard {
+		err = writer.Connect(ctx)
+	}
 	if err != nil {
 		stopSending(err) // Every line is then refused with this cause.
 	}
@@ -190,7 +195,7 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 				report.keys.normalizeKeys(input.Events)
 				if callback = window.AdmitEntry(input.Events, receipts.wrapCallback(pending)); input.IfLastPosition == nil {
 					input.Err = writer.AppendAsync(sendCtx, input.Events, callback)
-				} else if input.Err = checkWriteShard(sendCtx, logClient, report.shard, shard); input.Err == nil {
+				} else {
 					input.Err = writer.AppendIfAsync(sendCtx, *input.IfLastPosition, input.Events, callback)
 				}
 			}

@@ -109,6 +109,8 @@ func describeChange(change entry.Change) string {
 			return "create a shard from an invalid genesis"
 		}
 		return fmt.Sprintf("create a shard on nodes %v from the %s", change.Nodes, describeEntry(genesis))
+	case entry.PlanSplit:
+		return fmt.Sprintf("have the replicas of %s submit its split", change.Port)
 	case entry.AddReplicaSet:
 		return fmt.Sprintf("replicate %s on nodes %v from position %d", change.Shard, change.Nodes, change.StartPosition)
 	case entry.ExtendReplicaSet:

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 )
 
@@ -23,50 +22,31 @@ func newShardCreateCommand(app *application) *cobra.Command {
 	var source grantSource
 	command := &cobra.Command{
 		Use:   "create SHARD",
-		Short: "Open a shard for a port, and carry grants over",
+		Short: "Open a shard for a port, with its country's grants",
 		Long: `Creates a shard on the least loaded nodes in distinct failure domains. A port without a shard writes
-to its country's, so by default the live grants of that shard are issued in the new one too. If the
-command is interrupted, run it again.`,
+to its country's. The new port is split from that shard at one position, inherits all its grants with
+their issuers, and takes over the port's writers. The nodes finish that even if the command is interrupted.
+
+For a port that exists, it appends the split if the country's shard lacks it.`,
 		Example: `  chainlog shard create NLAMS
-  chainlog shard create nl/vli --nodes nl-1,nl-2,nl-4 --grants-from nl/rtm`,
+  chainlog shard create nl/vli --nodes nl-1,nl-2,nl-4`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.newShardRunner(&options.Name, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-			if source.shard == "" && string(options.Name) != countryOperator.Country {
-				if _, err := app.logClient.GetShardID(ctx, entry.ShardName(countryOperator.Country)); err == nil {
-					source.shard = countryOperator.Country
-				} else if entry.GetCode(err) != entry.CodeUnknownShard {
-					return err
-				}
-			}
 			return app.createShard(ctx, countryOperator, options, source)
 		}),
 	}
 	command.Flags().StringSliceVar(&options.NodeNames, "nodes", nil, "put the replicas on these `NODES`")
 	command.Flags().IntVar(&options.ReplicaCount, "replica-count", 0, "number `N` of replicas (default: as many as the registry has)")
-	source.addFlags(command, "grants-from", "copy the live grants of `SHARD`, or none (default: the country's shard, if it exists)")
+	source.addFlags(command, "grants-from", "if the country has no shard of its own, then run 'shard copy-grants' from `SHARD`")
 	command.MarkFlagsMutuallyExclusive("nodes", "replica-count")
 	return command
 }
 
-func (app *application) createShard(ctx context.Context, countryOperator *operator.Operator, options operator.ShardOptions, source grantSource) (err error) {
-	var sourceShard entry.ShardName
-	var creator entry.Grant
-	if source.shard != "" && source.shard != "none" {
-		if sourceShard, err = app.resolveSource(ctx, source, options.Name); err != nil {
-			return err
-		}
-		if creator, err = countryOperator.GetCreatorGrant(ctx); err != nil {
-			return err
-		}
-		if err := app.checkGrantsCanBeCopied(ctx, source, sourceShard, options.Name, creator); err != nil {
-			return err
-		}
-	}
-	registry, err := app.logClient.GetRegistry(ctx, countryOperator.Country)
+func (app *application) createShard(ctx context.Context, countryOperator *operator.Operator, options operator.ShardOptions, source grantSource) error {
+	sourceShard, err := app.resolveCreationSource(ctx, source, options.Name)
 	if err != nil {
 		return err
 	}
-	_, isRepeated := registry.GetShard(options.Name)
 	status, err := countryOperator.CreateShard(ctx, options)
 	if err != nil {
 		return err
@@ -74,7 +54,7 @@ func (app *application) createShard(ctx context.Context, countryOperator *operat
 	var results []client.Result
 	var copyCount int
 	if sourceShard != "" {
-		results, copyCount, err = app.copyGrants(ctx, source, sourceShard, options.Name, max(creator.Depth, 1)-1)
+		results, copyCount, err = app.copyGrants(ctx, source, sourceShard, options.Name)
 	}
 	for _, result := range results {
 		err = cmp.Or(err, result.Err)
@@ -82,17 +62,11 @@ func (app *application) createShard(ctx context.Context, countryOperator *operat
 	if err != nil {
 		return fmt.Errorf("%s exists, but its grants are incomplete: %w; run the command again", options.Name, err)
 	}
-	if isRepeated && sourceShard != "" {
-		if err := app.checkEarlierCopies(ctx, source, sourceShard, options.Name); err != nil {
-			return err
-		}
-	}
 	var nodeNames []string
 	for _, replica := range status.Replicas {
 		nodeNames = append(nodeNames, replica.Name)
 	}
-	app.printResult(map[string]any{"shard": status.Shard, "nodes": nodeNames, "copied_grant_count": copyCount},
-		"%s is open on %v, with %d grants carried over", status.Shard, nodeNames, copyCount)
+	app.printResult(map[string]any{"shard": status.Shard, "nodes": nodeNames, "copied_grant_count": copyCount}, "%s is open on %v", status.Shard, nodeNames)
 	return nil
 }
 

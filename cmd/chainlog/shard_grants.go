@@ -12,23 +12,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 )
 
-// The values of --delegated-grants.
-const (
-	delegatedGrantsFlatten = "flatten"
-	delegatedGrantsSkip    = "skip"
-)
-
 // grantSource selects the grants that a shard receives from another.
 type grantSource struct {
-	shard           string
-	delegatedGrants string
-	keptKeyTexts    []string
+	shard        string
+	keptKeyTexts []string
 }
 
 func (source *grantSource) addFlags(command *cobra.Command, name, usage string) {
 	command.Flags().StringVar(&source.shard, name, "", usage)
-	command.Flags().StringVar(&source.delegatedGrants, "delegated-grants", "",
-		"`MODE` for grants that others delegated: flatten issues them directly, skip leaves them to 'shard copy-grants' with their issuer's key")
 	command.Flags().StringSliceVar(&source.keptKeyTexts, "keep-public-keys", nil,
 		"public `KEYS` that are meant to stay live in SHARD, although they were revoked or replaced in the source")
 }
@@ -55,9 +46,6 @@ func (app *application) checkEarlierCopies(ctx context.Context, source grantSour
 
 // resolveSource validates source, and returns its shard.
 func (app *application) resolveSource(ctx context.Context, source grantSource, destination entry.ShardName) (entry.ShardName, error) {
-	if !slices.Contains([]string{"", delegatedGrantsFlatten, delegatedGrantsSkip}, source.delegatedGrants) {
-		return "", newUsageError("--delegated-grants is %q; expected %s or %s", source.delegatedGrants, delegatedGrantsFlatten, delegatedGrantsSkip)
-	}
 	if _, err := source.parseKeptKeys(); err != nil {
 		return "", err
 	}
@@ -68,48 +56,33 @@ func (app *application) resolveSource(ctx context.Context, source grantSource, d
 	return shard, err
 }
 
-// listGrants returns the grants of selection, which is from shard, that --delegated-grants selects.
-func (source *grantSource) listGrants(selection operator.GrantSelection, shard, destination entry.ShardName) ([]entry.GrantState, error) {
-	switch {
-	case len(selection.Delegated) == 0 || source.delegatedGrants == delegatedGrantsSkip:
-		return selection.Own, nil
-	case source.delegatedGrants == delegatedGrantsFlatten:
-		return slices.Concat(selection.Own, selection.Delegated), nil
+// resolveCreationSource returns the shard that --grants-from names, or an empty name.
+func (app *application) resolveCreationSource(ctx context.Context, source grantSource, destination entry.ShardName) (entry.ShardName, error) {
+	if source.shard == "" {
+		return "", nil
 	}
-	return nil, newUsageError("%d grants of %s, such as that of %q, were delegated by other keys. With '--delegated-grants flatten' they work at once, "+
-		"but their issuers cannot revoke them in %s. With '--delegated-grants skip' they work once each issuer has run 'chainlog shard copy-grants'",
-		len(selection.Delegated), shard, selection.Delegated[0].Subject, destination)
-}
-
-// checkGrantsCanBeCopied fails unless a new shard with creator can receive the grants of shard.
-func (app *application) checkGrantsCanBeCopied(ctx context.Context, source grantSource, shard, destination entry.ShardName, creator entry.Grant) error {
-	selection, err := operator.SelectGrants(ctx, app.logClient, shard, "")
+	registry, err := app.logClient.GetRegistry(ctx, destination.GetCountry())
 	if err != nil {
-		return err
+		return "", err
 	}
-	const advice = "use the key of the operator who issued them, or '--grants-from none'"
-	if len(selection.Unrelated) > 0 {
-		return entry.Errorf(entry.CodePermissionDenied, "%d grants of %s, such as that of %q, do not descend from the signing key; %s",
-			len(selection.Unrelated), shard, selection.Unrelated[0].Subject, advice)
+	if _, found := registry.GetShard(entry.ShardName(destination.GetCountry())); found && destination.IsPort() {
+		return "", newUsageError("%s inherits the grants of shard %s; omit --grants-from", destination, destination.GetCountry())
 	}
-	grants, err := source.listGrants(selection, shard, destination)
-	for _, grant := range grants {
-		if grant.Depth = 0; !creator.CanDelegate() || grant.CheckWithin(&creator) != nil {
-			return entry.Errorf(entry.CodeGrantTooWide, "the signing key's grant in the registry cannot issue all grants of %s, such as that of %q; %s", shard, grant.Subject, advice)
-		}
+	if source.shard == "none" {
+		return "", nil
 	}
-	return err
+	return app.resolveSource(ctx, source, destination)
 }
 
-// copyGrants copies the selected grants of shard, with at most maxDepth, and names those that destination has withdrawn.
-func (app *application) copyGrants(ctx context.Context, source grantSource, shard, destination entry.ShardName, maxDepth uint8) (_ []client.Result, copyCount int, _ error) {
+// copyGrants copies the grants that the signing key has issued in shard, and names those that it skips.
+func (app *application) copyGrants(ctx context.Context, source grantSource, shard, destination entry.ShardName) (_ []client.Result, copyCount int, _ error) {
 	selection, err := operator.SelectGrants(ctx, app.logClient, shard, destination)
 	if err != nil {
 		return nil, 0, err
 	}
-	grants, err := source.listGrants(selection, shard, destination)
-	if err != nil {
-		return nil, 0, err
+	grants := selection.Own
+	if count := len(selection.Delegated) + len(selection.Unrelated); count > 0 {
+		app.printNotice("%d grants of %s are from other issuers, who can copy them with 'chainlog shard copy-grants'", count, shard)
 	}
 	for _, grant := range selection.Withdrawn {
 		app.printNotice("skipped the grant of %q: its key or an issuer's was revoked or replaced in %s; 'chainlog grant' can issue it again", grant.Subject, destination)
@@ -121,12 +94,16 @@ func (app *application) copyGrants(ctx context.Context, source grantSource, shar
 	if err != nil {
 		return nil, 0, err
 	}
+	issuerDepth := uint8(1)
+	for _, issuer := range issuers {
+		issuerDepth = max(issuerDepth, issuer.Depth)
+	}
 	for i := range grants {
-		grants[i].Depth = min(grants[i].Depth, maxDepth)
+		grants[i].Depth = min(grants[i].Depth, issuerDepth-1)
 		grants[i].Grant = inheritLimits(grants[i].Grant, issuers)
 	}
 	results, copyCount := operator.CopyGrants(ctx, app.logClient, shard, destination, grants)
-	return results, copyCount, nil
+	return results, copyCount, app.checkEarlierCopies(ctx, source, shard, destination)
 }
 
 func newShardCopyGrantsCommand(app *application) *cobra.Command {
@@ -151,10 +128,7 @@ func newShardCopyGrantsCommand(app *application) *cobra.Command {
 			var tally resultTally
 			emptyErr := error(entry.Errorf(entry.CodeNotFound, "the signing key has issued no live grant in %s that can be copied", source.shard))
 			for _, shard := range shards {
-				results, _, err := app.copyGrants(command.Context(), source, sourceShard, shard, entry.MaxDepth)
-				if err == nil {
-					err = app.checkEarlierCopies(command.Context(), source, sourceShard, shard)
-				}
+				results, _, err := app.copyGrants(command.Context(), source, sourceShard, shard)
 				if entry.GetCode(err) == entry.CodeInvalidArgument {
 					return err
 				} else if err != nil {

@@ -137,6 +137,13 @@ func (s *State) applyChange(change entry.Change) error {
 		s.networks = change.Networks
 	case entry.CreateShard:
 		return s.createShard(change)
+	case entry.PlanSplit:
+		port, found := s.shards[change.Port]
+		if !found {
+			return fmt.Errorf("there is no shard %s", change.Port)
+		}
+		port.PlannedSplit = change.Entry
+		s.shards[port.Name] = port
 	case entry.AddReplicaSet:
 		return s.addReplicaSet(change)
 	case entry.EndReplicaSet:

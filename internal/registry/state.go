@@ -41,6 +41,8 @@ type ShardDefinition struct {
 	Origin string
 	// Genesis is the encoded entry at position 1.
 	Genesis []byte
+	// PlannedSplit is the entry of the latest entry.PlanSplit, or nil.
+	PlannedSplit []byte
 	// CreatedAt is the position of the registry entry that created the shard.
 	CreatedAt uint64
 	// Inherits is true for a port whose genesis names the country's shard as its predecessor.

@@ -40,7 +40,7 @@ type assignment struct {
 
 func newAssignment(position uint64, timestamp int64, decoded *entry.Entry) assignment {
 	var assigned entry.Grant
-	switch decoded.Kind {
+	switch decoded = decoded.GetAuthorityEntry(); decoded.Kind {
 	case entry.KindGenesis:
 		assigned = decoded.Genesis.Creator
 	case entry.KindGrant:

@@ -57,7 +57,7 @@ func (x *Index) listAssignments(store Store, key entry.PublicKey, lastPosition u
 		x.indexedPositions, x.assignmentsByKey, x.rotationsByGrant = map[entry.Kind]uint64{}, map[entry.PublicKey][]uint64{}, map[uint64][]uint64{}
 		x.revocationsByGrant = map[uint64]uint64{}
 	}
-	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
+	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
 		for x.indexedPositions[kind] < lastPosition {
 			if err := x.addPage(store, kind, lastPosition); err != nil {
 				return nil, err
@@ -94,7 +94,7 @@ func (x *Index) addPage(store Store, kind entry.Kind, lastPosition uint64) error
 			continue
 		}
 		x.assignmentsByKey[assigned.key] = append(x.assignmentsByKey[assigned.key], positions[i])
-		if kind == entry.KindRotate {
+		if assigned.grant != positions[i] {
 			x.rotationsByGrant[assigned.grant] = append(x.rotationsByGrant[assigned.grant], positions[i])
 		}
 	}

@@ -68,8 +68,6 @@ func TestNewProcessIgnoresAnUnrelatedGrantAfterItsOwnIsPruned(t *testing.T) {
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
 	f.MustRun("", "checkpoint", "nl")
 	f.requireRefusal("forged", "inspector", "append", "nl")
-	f.MustRun("", "shard", "create", "nl/ams", "--delegated-grants", "flatten")
-	f.requireGrantCounts("nl/ams", map[string]int{"inspector": 0})
 	f.requireGrantUsed("inspector", f.issueGrant("admin", "nl", "inspector", "append"))
 }
 

@@ -42,7 +42,7 @@ func TestRevokeNamesTheCopyOfAGrantThatWasRotatedAway(t *testing.T) {
 	f := startFixture(t)
 	original := f.issueGrant("admin", "nl", "stolen", "append")
 	f.runAs("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("intermediate")).RequireExitCode(t, 0)
-	f.MustRun("", "shard", "create", "nl/ams")
+	f.createCopiedPort("admin", "nl/ams")
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(original))
 	f.MustRun("", "checkpoint", "nl")
 	f.runAs("intermediate", "rotate", "nl/*", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
@@ -57,7 +57,7 @@ func TestRevokeNamesTheCopyOfAGrantThatWasRotatedAway(t *testing.T) {
 func TestRotateNamesAShardThatASuccessorCreated(t *testing.T) {
 	f := startFixture(t)
 	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("thief"))
-	f.runAs("thief", "shard", "create", "nl/ams").RequireExitCode(t, 0)
+	f.createCopiedPort("thief", "nl/ams")
 	for _, shard := range []string{"nl", "nl/rtm", "nl/_registry"} {
 		f.runAs("thief", "rotate", shard, "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
 	}
@@ -72,7 +72,7 @@ func TestOwnRotationNamesACopyInAnUnreadableShard(t *testing.T) {
 	f := startFixture(t)
 	original := f.issueGrant("admin", "nl/*", "stolen", "append")
 	f.runAs("stolen", "rotate", "nl", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
-	f.MustRun("", "shard", "create", "nl/ams")
+	f.createCopiedPort("admin", "nl/ams")
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(original))
 	f.MustRun("", "checkpoint", "nl")
 	f.requireRefusal("may not read nl/ams", "stolen", "rotate", "nl/*", "--new-public-key", f.getKey("replacement"))
@@ -85,7 +85,7 @@ func TestOwnRotationNamesACopyInAnUnreadableShard(t *testing.T) {
 
 func TestWildcardRotationFinishesAfterACreatedShardWasRotated(t *testing.T) {
 	f := startFixture(t)
-	f.MustRun("", "shard", "create", "nl/ams")
+	f.createCopiedPort("admin", "nl/ams")
 	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("second"))
 	for _, pattern := range []string{"nl/ams", "nl/*"} {
 		f.runAs("second", "rotate", pattern, "--new-public-key", f.getKey("third")).RequireExitCode(t, 0)
@@ -97,14 +97,14 @@ func TestSubmitNamesAShardThatWasCreatedWhileTheRootKeysSigned(t *testing.T) {
 	f := startFixture(t)
 	f.runAsRoot("grant", "nl/*", "--public-key", f.getKey("auditor"), "--subject", "auditor", "--allow", "read")
 	revocation := f.signAsRoot("revoke", "nl/*", "--public-key", f.getKey("auditor"))
-	f.MustRun("", "shard", "create", "nl/ams")
+	f.createCopiedPort("admin", "nl/ams")
 	f.requireRefusal("remain live in nl/ams", "admin", "submit", revocation)
 	f.requireGrantCounts("nl", map[string]int{"auditor": 0})
 	f.MustRun("", "revoke", "nl/ams", "--public-key", f.getKey("auditor"))
 	f.MustRun("", "submit", revocation)
 
 	rotation := f.signAsRoot("rotate", "nl/*", "--grant", "1", "--new-public-key", f.getKey("replacement"))
-	f.MustRun("", "shard", "create", "nl/vli")
+	f.createCopiedPort("admin", "nl/vli")
 	f.requireRefusal("[nl/vli] were created after", "admin", "submit", rotation)
 }
 

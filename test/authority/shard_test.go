@@ -24,6 +24,16 @@ func (f *fixture) requireGrantCounts(shard entry.ShardName, expected map[string]
 	}
 }
 
+// createCopiedPort opens a port as releases before feature level 2 did, with copies of the grants of nl.
+func (f *fixture) createCopiedPort(creatorName string, port entry.ShardName) {
+	creator := testutil.Must(f.Client.WithKey(f.getSigner(creatorName)))
+	defer creator.Close()
+	f.CreatePortWithoutSplit(creator, port)
+	if result := f.runAs(creatorName, "shard", "copy-grants", string(port), "--from", "nl"); !strings.Contains(result.Stdout, "has issued no live grant") {
+		result.RequireExitCode(f.t, 0)
+	}
+}
+
 func TestRepeatedCopyRevivesNoKey(t *testing.T) {
 	f := startFixture(t)
 	for _, name := range []string{"revoked", "rotated", "kept"} {
@@ -129,8 +139,8 @@ func TestCopyAdoptsNoChildOfAGrantThatWasRotatedToTheOperator(t *testing.T) {
 	desk := f.issueGrant("broker", "nl", "desk", "append,grant")
 	f.issueGrant("desk", "nl", "scanner", "append")
 	f.runAs("broker", "rotate", "nl", "--grant", fmt.Sprint(desk), "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
-	f.MustRun("", "shard", "create", "nl/ams", "--delegated-grants", "skip")
-	f.requireGrantCounts("nl/ams", map[string]int{"broker": 1, "scanner": 0})
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+	f.requireGrantCounts("nl/rtm", map[string]int{"broker": 1, "scanner": 0})
 }
 
 func TestDelegatedOperatorCreatesNoShard(t *testing.T) {
@@ -138,7 +148,7 @@ func TestDelegatedOperatorCreatesNoShard(t *testing.T) {
 	for _, shard := range []string{"nl", "nl/_registry"} {
 		f.issueGrant("admin", shard, "delegate", allPermissions)
 	}
-	f.requireRefusal("cannot create a shard", "delegate", "shard", "create", "nl/ams", "--delegated-grants", "flatten")
+	f.requireRefusal("cannot create a shard", "delegate", "shard", "create", "nl/ams")
 
 	ctx, signer := harness.NewContext(t), f.getSigner("delegate")
 	root, _ := testutil.Must(f.Client.GetVerifier(ctx, "nl/_registry")).GetGrant(entry.RootGrant)
@@ -158,8 +168,9 @@ func TestShardOfASecondOperatorIsCoveredOrNamed(t *testing.T) {
 		f.runAsRoot("grant", shard, "--public-key", f.getKey("stolen"), "--subject", "second operator", "--allow", allPermissions)
 	}
 	f.runAs("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
-	f.runAs("second", "shard", "create", "nl/ams", "--delegated-grants", "flatten").RequireExitCode(t, 0)
-	f.appendEvent("scanner", "nl/ams")
+	f.runAs("second", "shard", "create", "nl/vli").RequireExitCode(t, 0)
+	f.appendEvent("scanner", "nl/vli")
+	f.createCopiedPort("second", "nl/ams")
 	getPath := func() string { return filepath.Join(t.TempDir(), "proposal.json") }
 	f.requireRefusal("grant 1 differs", "admin", "rotate", "nl/*", "--grant", "1", "--new-public-key", f.getKey("replacement"), "--prepare", getPath())
 
@@ -169,17 +180,15 @@ func TestShardOfASecondOperatorIsCoveredOrNamed(t *testing.T) {
 	f.requireRefusal("[nl/ams] were created under", "admin", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 }
 
-func TestFlattenCopiesTheGrantFromAScannersNextBroker(t *testing.T) {
+func TestPortInheritsTheGrantFromAScannersNextBroker(t *testing.T) {
 	f := startFixture(t)
 	f.issueGrant("admin", "nl", "old-broker", "append,grant")
 	f.issueGrant("admin", "nl", "new-broker", "append,grant")
 	f.requireGrantUsed("scanner", f.issueGrant("old-broker", "nl", "scanner", "append", "--expires", "30d"))
 	f.issueGrant("new-broker", "nl", "scanner", "append", "--subject", "forged")
 	f.issueGrant("new-broker", "nl", "scanner", "append")
-	f.MustRun("", "shard", "create", "nl/ams", "--delegated-grants", "flatten")
-	f.requireGrantCounts("nl/ams", map[string]int{"scanner": 2})
-	f.MustRun("", "revoke", "nl/ams", "--grant", fmt.Sprint(f.appendEvent("scanner", "nl/ams")))
-	f.appendEvent("scanner", "nl/ams")
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.requireGrantCounts("nl/ams", map[string]int{"scanner": 3})
 }
 
 // issueStaleCopy leaves the state of a copy that was killed after a revocation between its selection and its append.
@@ -188,17 +197,6 @@ func (f *fixture) issueStaleCopy(destination string) uint64 {
 	f.issueGrant("admin", "nl", "stolen", "append")
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 	return f.issueGrant("admin", destination, "stolen", "append")
-}
-
-func TestRepeatedCreateNamesAnEarlierCopyOfARevokedGrant(t *testing.T) {
-	f := startFixture(t)
-	f.MustRun("", "shard", "create", "nl/ams")
-	f.issueGrant("admin", "nl/ams", "local", "append")
-	stale := f.issueStaleCopy("nl/ams")
-	f.requireRefusal(fmt.Sprintf("remain live in nl/ams (grant %d,", stale), "admin", "shard", "create", "nl/ams")
-	f.requireGrantCounts("nl/ams", map[string]int{"kept": 1, "local": 1})
-	f.MustRun("", "revoke", "nl/ams", "--grant", fmt.Sprint(stale))
-	f.MustRun("", "shard", "create", "nl/ams")
 }
 
 func TestRepeatedCopyNamesAnEarlierCopyOfARevokedGrant(t *testing.T) {
@@ -219,7 +217,8 @@ func TestCopyIgnoresARevocationByAnUnrelatedBroker(t *testing.T) {
 		f.runAs("broker", "revoke", "nl/rtm", "--public-key", f.getKey(name)).RequireExitCode(t, 0)
 	}
 	f.runAs("broker", "rotate", "nl/*", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
-	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl", "--delegated-grants", "flatten")
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+	f.requireRefusal("that can be copied", "successor", "shard", "copy-grants", "nl/rtm", "--from", "nl")
 	f.requireGrantCounts("nl/rtm", map[string]int{"inspector": 1, "scanner": 0})
 }
 
@@ -229,7 +228,7 @@ func TestWildcardGrantNamesAShardThatWasCreatedWhileItRan(t *testing.T) {
 	var result harness.Result
 	runWhileCountryShardIsDown(func() { result = f.Run("", arguments...) }, func() {
 		f.waitForGrant("nl/rtm", "scanner")
-		f.MustRun("", "shard", "create", "nl/ams", "--grants-from", "none")
+		f.CreatePortWithoutSplit(f.Client, "nl/ams")
 	})
 	if result.ExitCode == 0 || !strings.Contains(result.Stderr, "did not cover [nl/ams]") {
 		t.Errorf("expected a failure that names nl/ams: %s", result)
@@ -273,24 +272,20 @@ func TestCopyIssuesNoGrantToAKeyThatWasRevokedSinceItsSelection(t *testing.T) {
 	testutil.ExpectFailure(t, "the revoked key was live", err)
 }
 
-func TestNewPortRefusesNoAppendBeforeItsGrantsAreCopied(t *testing.T) {
+func TestNewPortRefusesNoAppendForLackOfAGrant(t *testing.T) {
 	f := startFixture(t)
 	f.issueGrant("admin", "nl", "scanner", "append")
-	// This is the first step of shard create.
 	countryOperator := operator.Operator{Client: f.Client, Country: "nl"}
 	testutil.Must(countryOperator.CreateShard(harness.NewContext(t), operator.ShardOptions{Name: "nl/ams"}))
-	shard, err := f.Client.ResolveWriteShard(harness.NewContext(t), "nl/ams")
-	if len(testutil.Must(f.Client.ListGrants(harness.NewContext(t), shard, f.getSigner("scanner").GetPublicKey()))) == 0 {
-		err = fmt.Errorf("the port's events go to %s, where the key has no grant", shard)
-	}
-	testutil.ExpectFailure(t, "where the key has no grant", err)
+	f.requireGrantCounts(testutil.Must(f.Client.ResolveWriteShard(harness.NewContext(t), "nl/ams")), map[string]int{"scanner": 1})
 }
 
 func TestCopyToAWildcardLeavesItsSourceUnchanged(t *testing.T) {
 	f := startFixture(t)
 	f.issueGrant("admin", "nl", "broker", "append,read,grant")
 	f.issueGrant("broker", "nl", "scanner", "append")
-	f.MustRun("", "shard", "copy-grants", "nl/*", "--from", "nl", "--delegated-grants", "flatten")
+	f.MustRun("", "shard", "copy-grants", "nl/*", "--from", "nl")
+	f.runAs("broker", "shard", "copy-grants", "nl/*", "--from", "nl").RequireExitCode(t, 0)
 	f.requireGrantCounts("nl/rtm", map[string]int{"broker": 1, "scanner": 1})
 	f.MustRun("", "revoke", "nl", "--public-key", f.getKey("broker"))
 	f.requireGrantCounts("nl", map[string]int{"broker": 0, "scanner": 0})
@@ -301,6 +296,6 @@ func TestCopyRefusesAWildcardOfOnlyItsSource(t *testing.T) {
 	f := &fixture{harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}}), t}
 	f.issueGrant("admin", "nl", "broker", "append,read,grant")
 	f.issueGrant("broker", "nl", "scanner", "append")
-	f.Run("", "shard", "copy-grants", "nl/*", "--from", "nl", "--delegated-grants", "flatten").RequireExitCode(t, 2)
+	f.Run("", "shard", "copy-grants", "nl/*", "--from", "nl").RequireExitCode(t, 2)
 	f.requireGrantCounts("nl", map[string]int{"scanner": 1})
 }

@@ -79,7 +79,7 @@ func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 			return cluster.Run(fmt.Sprintf(`{"key":%q,"type":"customs_release","if_last_position":%d}`, link, lastPosition), "append", "nl/ams")
 		}
 		countryHold := appendHold("nl")
-		cluster.MustRun("", "shard", "create", "nl/ams")
+		cluster.CreatePortWithoutSplit(cluster.Client, "nl/ams")
 		appendRelease(0).RequireExitCode(t, 3)
 		appendRelease(countryHold).RequireExitCode(t, 0)
 		appendRelease(countryHold+appendHold("nl/ams")).RequireExitCode(t, 0)

@@ -146,12 +146,35 @@ func TestConditionsCoverWriterThatStartedBeforePortOpened(t *testing.T) {
 	appendThroughPipe(claim, client.Refused)
 }
 
-func TestConditionOfPortCoversConcurrentEventInCountryShard(t *testing.T) {
+func TestConditionOfPortCoversConcurrentEventOfAWriterFromBeforeItsOpening(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1, ViewCount: 1})
+	writer := cluster.Client.NewWriter("nl/ams", client.WriterOptions{Timeout: harness.Timeout})
+	defer writer.Close()
+	appendHold := func() uint64 {
+		return testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("customs_hold", []byte("box"), nil))).Position
+	}
+	position := appendHold()
+	cluster.MustRun("", "shard", "create", "NLAMS")
+	if code := releaseDuringHold(t, cluster, position, appendHold); code != entry.CodeConditionFailed {
+		t.Errorf("the release got code %q, expected condition_failed", code)
+	}
+}
+
+func TestConcurrentHoldAddressedToTheCountryShardStaysOpen(t *testing.T) {
 	t.Parallel()
 	cluster, position := openPortAfterHold(t)
+	releaseDuringHold(t, cluster, position, func() uint64 {
+		return harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl")).Position
+	})
+}
+
+// releaseDuringHold calls appendHold between the two requests of a release with condition position. It checks
+// that the hold stays open, and returns the release's error code.
+func releaseDuringHold(t *testing.T, cluster *harness.Cluster, position uint64, appendHold func() uint64) entry.Code {
 	ctx := harness.NewContext(t)
 	portPosition := testutil.Must(cluster.Client.ResolveCondition(ctx, "nl/ams", []byte("box"), position))
-	hold := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl"))
+	holdPosition := appendHold()
 
 	// This is the request that a Writer sends after ResolveCondition.
 	signer := entry.GenerateSigner()
@@ -161,15 +184,11 @@ func TestConditionOfPortCoversConcurrentEventInCountryShard(t *testing.T) {
 	request := &api.AppendRequest{Shard: "nl/ams", ConditionalEntries: []*api.ConditionalEntry{{Entry: release.Encode(), IfLastPosition: &portPosition}}}
 	endpoint := testutil.Must(cluster.Client.ListEndpoints(ctx, "nl/ams"))[0]
 	result := testutil.Must(transport.NewAppendClient(endpoint.HTTPClient, endpoint.URL).Append(ctx, connect.NewRequest(request))).Msg.GetResults()[0]
-	var failure error
-	if code := entry.Code(result.GetError().GetCode()); code != entry.CodeConditionFailed {
-		failure = fmt.Errorf("saved = %t with code %q, expected condition_failed", result.GetOutcome() == api.Outcome_OUTCOME_SAVED, code)
-	}
 	cluster.MustRun("", "get", "NLAMS", "box", "--min-position", fmt.Sprint(result.GetPosition()))
-	if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "NLAMS", "box", "--min-position", fmt.Sprint(hold.Position))); !answer.State.CustomsHold {
+	if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "NLAMS", "box", "--min-position", fmt.Sprint(holdPosition))); !answer.State.CustomsHold {
 		t.Errorf("get returned %+v, expected that the concurrent hold stays open", answer)
 	}
-	testutil.ExpectFailure(t, "saved = true", failure)
+	return entry.Code(result.GetError().GetCode())
 }
 
 func TestConditionAtCountryPositionIsRefusedOncePortHasEvent(t *testing.T) {
@@ -237,7 +256,7 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
 	cluster.MustRun(harness.FormatEvents("early", 200), "append", "nl")
-	cluster.MustRun("", "shard", "create", "nl/ams")
+	cluster.CreatePortWithoutSplit(cluster.Client, "nl/ams")
 	ctx, release := harness.NewContext(t), entry.NewEvent("customs_release", []byte("https://id.gs1.org/00/195212340000000010"), nil)
 	countryPosition := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(fmt.Sprintf(`{"key":%q,"type":"gate_in"}`, release.Key), "append", "nl")).Position
 	writer := cluster.Client.NewWriter("nl/ams", client.WriterOptions{Timeout: harness.Timeout})

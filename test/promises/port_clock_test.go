@@ -52,9 +52,7 @@ func TestReleaseInPortWithFastClocksLeavesLaterHoldInCountryShard(t *testing.T) 
 
 	cluster.MustRun(`{"key":"box","type":"customs_release"}`, "append", "nl/ams")
 	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl")
-	var err error
 	if answer := cluster.MustRun("", "get", "nl/ams", "box").Stdout; !strings.Contains(answer, `"customs_hold":true`) {
-		err = fmt.Errorf("get printed %s, expected an open hold", answer)
+		t.Errorf("get printed %s, expected an open hold", answer)
 	}
-	testutil.ExpectFailure(t, `"customs_hold":false`, err)
 }

@@ -43,6 +43,7 @@ export const responseSchemas = {
       .object({ headSize: uint64, headSignatures: bytes, subtreeHashes: bytes, registryPosition: uint64 })
       .optional(),
   }),
+  "AppendService/GetLeader": z.object({ leader: z.object({ node: text }).optional() }),
   "AppendService/GetWriterState": z.object({
     grants: listOf(
       z.object({

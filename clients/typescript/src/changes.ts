@@ -29,6 +29,7 @@ export type Change =
   | { type: "createShard"; genesis: Buffer; nodes: number[] }
   | { type: "endorseRegistry"; root: Buffer; head: Buffer }
   | { type: "setFeatureLevel"; level: number }
+  | { type: "planSplit"; port: string; entry: Buffer }
   | { type: "fenceReplicaSets"; shard: string; observedPosition: bigint }
   | { type: "addReplicaSet"; shard: string; nodes: number[]; start: bigint }
   | { type: "endReplicaSet"; shard: string; index: number; end: bigint }
@@ -107,6 +108,8 @@ export function decodeChange(decoder: Decoder): Change {
       return { type: "endorseRegistry", root: decoder.readFixed(HASH_SIZE), head: decoder.readBytes() };
     case 13:
       return { type: "setFeatureLevel", level: decoder.readUint8() };
+    case 15:
+      return { type: "planSplit", port: decodeShardName(decoder), entry: decoder.readBytes() };
     case 16:
       return { type: "fenceReplicaSets", shard: decodeShardName(decoder), observedPosition: decoder.readVarint() };
     default:

@@ -50,8 +50,8 @@ export class Client {
   async submitEntry(shard: string, entry: Buffer): Promise<AppendResult> {
     const result = await submitEntry(this.getCountry(shard), shard, entry, this.createDeadline());
     // The earlier attempt is unanswered, so a refusal of this one settles nothing.
-    // A failed condition does, because another entry then has the sequence number.
-    if (result.outcome !== "refused" || hasUsedSequence(result)) return result;
+    // A failed condition or `moved` does, because another entry then has the sequence number.
+    if (result.outcome !== "refused" || hasUsedSequence(result) || result.error.code === "moved") return result;
     return { outcome: "unknown", error: result.error, entry };
   }
 

@@ -15,7 +15,7 @@ import { type RegistryLog, type Trust, verifyRegistry } from "./trust.js";
 /** The codes of a request that can succeed later or on another replica. */
 const TRANSIENT_CODES = new Set([
   ...["not_leader", "no_quorum", "not_ready", "overloaded", "unavailable", "range_unavailable", "unknown_shard"],
-  ...["position_not_reached", "outcome_unknown", "timeout", "canceled", "closed", "internal"],
+  ...["position_not_reached", "outcome_unknown", "timeout", "canceled", "closed", "internal", "port_pending"],
 ]);
 /** The codes of a response that fails verification. Each other replica is asked once. */
 const FAULTY_SOURCE_CODES = new Set([
@@ -53,7 +53,7 @@ export class Country {
     private readonly name: string,
     private readonly trust: Trust,
     private readonly seeds: readonly string[],
-    private readonly key: SigningKey,
+    readonly key: SigningKey,
   ) {}
 
   /** Returns a registry that lists `shard` and has at least `minPosition` records, fetching it if necessary. */

@@ -187,6 +187,9 @@ export class Registry {
         ensureValid(change.level > this.featureLevel, `feature level ${change.level} is not above the current level`);
         this.featureLevel = change.level;
         break;
+      case "planSplit":
+        ensureValid(this.shards.has(change.port), `shard ${change.port} does not exist`);
+        break;
       case "fenceReplicaSets":
         this.fenceReplicaSets(change.shard, change.observedPosition, position);
         break;

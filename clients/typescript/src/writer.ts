@@ -10,6 +10,7 @@ import { normalizeKey } from "./identifier.js";
 import type { SigningKey } from "./keys.js";
 import { type Receipt, verifySavedResponse } from "./receipt.js";
 import { signEvents } from "./record.js";
+import { findRoute, packRoute, type Route, unpackRoute } from "./routing.js";
 import { ConnectionError } from "./transport.js";
 
 const MAX_QUEUE_LENGTH = 1024;
@@ -32,8 +33,8 @@ export interface AppendOptions {
 
 /** The outcome of an append. */
 export type AppendResult =
-  /** The client has checked the entry into a head that a majority signed. */
-  | { outcome: "saved"; position: bigint; chainHash: Buffer; receipt: Receipt }
+  /** The client has checked the entry into a head that a majority of `shard` signed. */
+  | { outcome: "saved"; shard: string; position: bigint; chainHash: Buffer; receipt: Receipt }
   /** The entry is not in the log, and never will be. After `condition_failed`, `lastPosition` is the actual position, if known. */
   | { outcome: "refused"; error: ChainlogError; lastPosition?: bigint }
   /** The entry is in the log at most once. Passing `entry` to `Client.submitEntry` is safe, and can settle it. */
@@ -98,11 +99,13 @@ function createConditionFailure({ message, lastPosition }: { message: string; la
  */
 export async function submitEntry(
   country: Country,
-  shard: string,
-  data: Buffer,
+  namedShard: string,
+  packed: Buffer,
   signal: AbortSignal,
   resolution?: Resolution,
 ): Promise<AppendResult> {
+  const { data, route } = unpackRoute(packed, namedShard);
+  const { shard } = route;
   const { entry, condition } = unpackEntry(data);
   // A refusal speaks only for its own attempt, so it is final only if no other attempt can still take a position.
   let unsettledCount = 0;
@@ -123,7 +126,7 @@ export async function submitEntry(
       if (condition.lastPosition > portPosition) countryPosition = condition.lastPosition - portPosition;
       condition.lastPosition = portPosition;
     }
-    const request = buildAppendRequest(shard, entry, condition);
+    const request = { ...buildAppendRequest(shard, entry, condition), ...route };
     return await country.callReplicas(shard, signal, async (endpoint, node): Promise<AppendResult> => {
       unsettledCount++;
       const response = await endpoint.callMethod("AppendService/Append", request, signal).catch((error: unknown) => {
@@ -132,7 +135,7 @@ export async function submitEntry(
       });
       const [{ outcome, error, leader }] = response.results;
       if (outcome === "OUTCOME_SAVED") {
-        return { outcome: "saved", ...(await verifySavedResponse(country, shard, entry, response, signal)) };
+        return { outcome: "saved", shard, ...(await verifySavedResponse(country, shard, entry, response, signal)) };
       }
       if (condition && error?.code === "condition_failed") {
         await verifySavedResponse(country, shard, condition.fallback, response, signal);
@@ -159,9 +162,22 @@ export async function submitEntry(
     });
   } catch (error) {
     if (!(error instanceof ChainlogError)) throw error;
+    if (error.code === "moved") {
+      const isFenced = error instanceof ConfirmedRefusal && (await fenceMovedEntry(country, route, entry, signal));
+      return isFenced ? { outcome: "refused", error } : { outcome: "unknown", error, entry: packed };
+    }
     const isUnsettled = unsettledCount > 0 || (verdicts.size > 0 && !(error instanceof ConfirmedRefusal));
-    return isUnsettled ? { outcome: "unknown", error, entry: data } : { outcome: "refused", error };
+    return isUnsettled ? { outcome: "unknown", error, entry: packed } : { outcome: "refused", error };
   }
+}
+
+/** Saves an empty entry under the sequence number of `moved`, which a faulty replica could otherwise save without `forPort`. */
+async function fenceMovedEntry(country: Country, route: Route, moved: Buffer, signal: AbortSignal): Promise<boolean> {
+  if (route.forPort === undefined) return false;
+  const { grant, stream, sequence } = decodeEntry(moved);
+  const shardId = (await country.getRegistry(route.shard, signal)).getShard(route.shard).id;
+  const filler = signEvents(country.key, shardId, { grant, stream, sequence, session: 0, continues: false }, []);
+  return (await submitEntry(country, route.shard, filler, signal)).outcome === "saved";
 }
 
 // Limits what a faulty node can make the client hold.
@@ -175,8 +191,12 @@ interface Header {
   sequence: bigint;
 }
 
-/** Appends to one stream of a shard, one entry at a time and in the order of the calls. */
+/**
+ * Appends to one stream of a shard, one entry at a time and in the order of the calls.
+ * A port's events go to its country's shard until the port is split from it.
+ */
 export class Writer {
+  private route: Route | undefined;
   /** The grant of the latest entry. The node then lists no grant from an unrelated issuer, even after that one is pruned. */
   private previousGrant = 0n;
   /** The key's accepted grants that may append, oldest first. It is undefined after any outcome that uses no sequence number. */
@@ -239,6 +259,10 @@ export class Writer {
       const result = await this.signAndSubmit(events, lastPosition, signal);
       if (hasUsedSequence(result)) return result;
       this.grants = undefined;
+      if (result.outcome === "refused" && result.error.code === "moved" && this.route?.forPort !== undefined) {
+        [this.route, this.previousGrant, this.unsettled] = [{ shard: this.shard }, 0n, undefined];
+        continue;
+      }
       // Only a refused entry may be signed again. Its grant or sequence number may have been stale.
       const isStale = usesCachedGrants || (result.outcome === "refused" && isStaleStateRefusal(result.error));
       if (result.outcome === "unknown" || !isStale || signal.aborted) return result;
@@ -251,11 +275,12 @@ export class Writer {
     signal: AbortSignal,
   ): Promise<AppendResult> {
     try {
-      const registry = await this.country.getRegistry(this.shard, signal);
-      const grant = await this.selectGrant(events, signal);
-      const shardId = registry.getShard(this.shard).id;
-      await this.fenceUnsettled(shardId, grant.position, signal);
-      const isSum = registry.hasPredecessor(this.shard);
+      const route = (this.route ??= await findRoute(this.country, this.shard, signal));
+      const registry = await this.country.getRegistry(route.shard, signal);
+      const grant = await this.selectGrant(route, events, signal);
+      const shardId = registry.getShard(route.shard).id;
+      await this.fenceUnsettled(route.shard, shardId, grant.position, signal);
+      const isSum = registry.hasPredecessor(route.shard);
       let resolution: Resolution | undefined;
       if (lastPosition !== undefined && isSum) {
         resolution = await resolveCondition(this.country, this.shard, events[0]?.key, lastPosition, signal);
@@ -270,7 +295,7 @@ export class Writer {
       const entry = signEntry(events);
       const data =
         lastPosition === undefined ? entry : packEntry(entry, { lastPosition, isSum, fallback: signEntry([]) });
-      const result = await submitEntry(this.country, this.shard, data, signal, resolution);
+      const result = await submitEntry(this.country, this.shard, packRoute(data, route), signal, resolution);
       if (hasUsedSequence(result)) grant.nextSequence++;
       if (result.outcome === "unknown") this.unsettled = header;
       return result;
@@ -284,12 +309,12 @@ export class Writer {
    * Takes the sequence number of an unknown entry with an empty one, so that it cannot follow an entry under
    * `nextGrant`. Under the same grant, the next entry takes that number itself.
    */
-  private async fenceUnsettled(shardId: Buffer, nextGrant: bigint, signal: AbortSignal): Promise<void> {
+  private async fenceUnsettled(shard: string, shardId: Buffer, nextGrant: bigint, signal: AbortSignal): Promise<void> {
     const header = this.unsettled;
     const grant = this.grants?.find(({ position }) => position === header?.grant);
     if (!header || header.grant === nextGrant || grant?.nextSequence !== header.sequence) return;
     const entry = signEvents(this.key, shardId, { ...header, session: 0, continues: false }, []);
-    const result = await submitEntry(this.country, this.shard, entry, signal);
+    const result = await submitEntry(this.country, shard, entry, signal);
     if (result.outcome === "unknown" && !isStaleStateRefusal(result.error)) {
       throw new ChainlogError("unavailable", `an earlier entry is unresolved: ${result.error.message}`);
     }
@@ -297,21 +322,21 @@ export class Writer {
     grant.nextSequence++;
   }
 
-  private async selectGrant(events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {
-    this.grants ??= await this.fetchGrants(signal);
+  private async selectGrant(route: Route, events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {
+    this.grants ??= await this.fetchGrants(route, signal);
     const grant = this.grants.find((candidate) => events.every(({ type }) => allowsType(candidate, type)));
     ensure(grant, "type_not_allowed", `no grant of the key in ${this.shard} allows every event type of the entry`);
     return grant;
   }
 
-  private async fetchGrants(signal: AbortSignal): Promise<WriterGrant[]> {
-    const { shard } = this;
+  private async fetchGrants(route: Route, signal: AbortSignal): Promise<WriterGrant[]> {
+    const { shard } = route;
     const responses = await this.country.callReplicas(shard, signal, async (endpoint) => {
       const pages = [];
       let fromGrant = 0n;
       do {
         ensure(pages.length < MAX_GRANT_PAGES, "limit_exceeded", `more than ${MAX_GRANT_PAGES} pages of grants`);
-        const request = { shard, fromGrant: String(fromGrant), previousGrant: String(this.previousGrant) };
+        const request = { ...route, fromGrant: String(fromGrant), previousGrant: String(this.previousGrant) };
         const page = await endpoint.callMethod("AppendService/GetWriterState", request, signal);
         pages.push(page);
         fromGrant = page.nextGrant;

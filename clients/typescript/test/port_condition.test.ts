@@ -98,3 +98,28 @@ test("submitEntry settles a port's conditional entries after a revocation", asyn
   const result = await client.submitEntry("nl/ams", failed);
   assert.equal(result.outcome === "refused" && result.error.code, "condition_failed");
 });
+
+test("a writer follows its port's split, and submitEntry settles the entries from before it", async (context) => {
+  const client = cluster.createClient();
+  const createEvents = (key: string) => [{ type: "scanned", key, payload: "null" }];
+  const signDelayed = async (stream: number) => {
+    const mock = context.mock.method(Endpoint.prototype, "callMethod", dropAppends);
+    const result = await client.createWriter("nl/vli", stream).appendEvents(createEvents("delayed"));
+    mock.mock.restore();
+    assert.ok(result.outcome === "unknown");
+    return result.entry;
+  };
+  const [saved, unsent] = [await signDelayed(1), await signDelayed(2)];
+  const receipt = getReceipt(await client.submitEntry("nl/vli", saved));
+  const writer = client.createWriter("nl/vli");
+  const before = await writer.appendEvents(createEvents("routed"), { ifLastPosition: 0n });
+  assert.ok(before.outcome === "saved" && before.shard === "nl");
+  await cluster.runCommand("shard", "create", "nl/vli");
+
+  const later = await writer.appendEvents(createEvents("routed"), { ifLastPosition: before.position });
+  assert.ok(later.outcome === "saved" && later.shard === "nl/vli");
+  for (const shard of ["nl", "nl/vli"]) assert.equal((await client.getHistory(shard, "routed")).length, 1);
+  assert.deepEqual(getReceipt(await client.submitEntry("nl/vli", saved)), receipt);
+  const result = await client.submitEntry("nl/vli", unsent);
+  assert.equal(result.outcome === "refused" && result.error.code, "moved");
+});

@@ -224,8 +224,11 @@ type AppendRequest struct {
 	Entries [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Replaces entries if any entry has a condition. A node without conditions returns no result for these.
 	ConditionalEntries []*ConditionalEntry `protobuf:"bytes,5,rep,name=conditional_entries,json=conditionalEntries,proto3" json:"conditional_entries,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The port whose events these are, if shard is its country's. After that port's split, an entry
+	// that was not saved before is refused with the code "moved".
+	ForPort       string `protobuf:"bytes,70,opt,name=for_port,json=forPort,proto3" json:"for_port,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -284,6 +287,13 @@ func (x *AppendRequest) GetConditionalEntries() []*ConditionalEntry {
 		return x.ConditionalEntries
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetForPort() string {
+	if x != nil {
+		return x.ForPort
+	}
+	return ""
 }
 
 type ConditionalEntry struct {
@@ -617,8 +627,10 @@ type GetLeaderRequest struct {
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// With wait_ms, the node answers once it knows a leader of a term above
 	// after_term, or with its present belief when wait_ms has passed.
-	AfterTerm     uint64 `protobuf:"varint,2,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	AfterTerm uint64 `protobuf:"varint,2,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	WaitMs    uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Fail with the code "port_pending" if the shard has not inherited its country's grants yet.
+	RequireOpen   bool `protobuf:"varint,70,opt,name=require_open,json=requireOpen,proto3" json:"require_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +684,13 @@ func (x *GetLeaderRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *GetLeaderRequest) GetRequireOpen() bool {
+	if x != nil {
+		return x.RequireOpen
+	}
+	return false
 }
 
 type GetLeaderResponse struct {
@@ -737,8 +756,10 @@ type GetWriterStateRequest struct {
 	IgnoreAcceptance bool `protobuf:"varint,8,opt,name=ignore_acceptance,json=ignoreAcceptance,proto3" json:"ignore_acceptance,omitempty"`
 	// Fill successors.
 	IncludeSuccessors bool `protobuf:"varint,9,opt,name=include_successors,json=includeSuccessors,proto3" json:"include_successors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Fail with the code "moved" if this port has been split from shard.
+	ForPort       string `protobuf:"bytes,70,opt,name=for_port,json=forPort,proto3" json:"for_port,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWriterStateRequest) Reset() {
@@ -832,6 +853,13 @@ func (x *GetWriterStateRequest) GetIncludeSuccessors() bool {
 		return x.IncludeSuccessors
 	}
 	return false
+}
+
+func (x *GetWriterStateRequest) GetForPort() string {
+	if x != nil {
+		return x.ForPort
+	}
+	return ""
 }
 
 type GetWriterStateResponse struct {
@@ -3034,12 +3062,13 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"LeaderHint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xb0\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xcb\x01\n" +
 	"\rAppendRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12N\n" +
-	"\x13conditional_entries\x18\x05 \x03(\v2\x1d.chainlog.v1.ConditionalEntryR\x12conditionalEntriesJ\x04\b\x04\x10\x05\"\x9b\x01\n" +
+	"\x13conditional_entries\x18\x05 \x03(\v2\x1d.chainlog.v1.ConditionalEntryR\x12conditionalEntries\x12\x19\n" +
+	"\bfor_port\x18F \x01(\tR\aforPortJ\x04\b\x04\x10\x05\"\x9b\x01\n" +
 	"\x10ConditionalEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12-\n" +
 	"\x10if_last_position\x18\x02 \x01(\x04H\x00R\x0eifLastPosition\x88\x01\x01\x12-\n" +
@@ -3067,14 +3096,15 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x13previous_chain_hash\x18\b \x01(\fR\x11previousChainHash\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\t \x01(\fR\n" +
-	"signatures\"`\n" +
+	"signatures\"\x83\x01\n" +
 	"\x10GetLeaderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\x02 \x01(\x04R\tafterTerm\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"D\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12!\n" +
+	"\frequire_open\x18F \x01(\bR\vrequireOpen\"D\n" +
 	"\x11GetLeaderResponse\x12/\n" +
-	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\xde\x02\n" +
+	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\xf9\x02\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3086,7 +3116,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\atargets\x18\x06 \x03(\x04R\atargets\x12%\n" +
 	"\x0eprevious_grant\x18\a \x01(\x04R\rpreviousGrant\x12+\n" +
 	"\x11ignore_acceptance\x18\b \x01(\bR\x10ignoreAcceptance\x12-\n" +
-	"\x12include_successors\x18\t \x01(\bR\x11includeSuccessors\"\x9f\x04\n" +
+	"\x12include_successors\x18\t \x01(\bR\x11includeSuccessors\x12\x19\n" +
+	"\bfor_port\x18F \x01(\tR\aforPort\"\x9f\x04\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +

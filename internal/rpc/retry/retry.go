@@ -23,7 +23,7 @@ func IsRetriable(code entry.Code) bool {
 	switch code {
 	case entry.CodeUnavailable, entry.CodeTimeout, entry.CodeCanceled, entry.CodeNotLeader, entry.CodeNoQuorum,
 		entry.CodeNotReady, entry.CodeOverloaded, entry.CodePositionNotReached, entry.CodeOutcomeUnknown,
-		entry.CodeUnknownShard, entry.CodeClosed, entry.CodeInternal, entry.CodeMalformedFrame:
+		entry.CodeUnknownShard, entry.CodePortPending, entry.CodeClosed, entry.CodeInternal, entry.CodeMalformedFrame:
 		return true
 	}
 	return false

@@ -62,6 +62,7 @@ var connectCodes = map[entry.Code]connect.Code{
 	entry.CodeLimitExceeded:      connect.CodeResourceExhausted,
 	entry.CodeNotLeader:          connect.CodeUnavailable,
 	entry.CodeNoQuorum:           connect.CodeUnavailable,
+	entry.CodePortPending:        connect.CodeUnavailable,
 	entry.CodeNotReady:           connect.CodeUnavailable,
 	entry.CodeUnavailable:        connect.CodeUnavailable,
 	entry.CodeRangeUnavailable:   connect.CodeUnavailable,

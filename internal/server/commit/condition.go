@@ -13,19 +13,22 @@ type requestEntries struct {
 	encodings [][]byte
 	// conditions is nil, or parallel to encodings.
 	conditions []*replica.Condition
+	forPort    entry.ShardName
 }
 
-// newRequestEntries takes the two lists of an api.AppendRequest.
-func newRequestEntries(encodings [][]byte, conditional []*api.ConditionalEntry) (requestEntries, error) {
+// newRequestEntries takes the two lists and the for_port of an api.AppendRequest.
+func newRequestEntries(encodings [][]byte, conditional []*api.ConditionalEntry, forPort entry.ShardName) (requestEntries, error) {
 	switch {
+	case forPort != "" && !forPort.IsPort():
+		return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "for_port is %.80q, expected the canonical name of a port, such as nl/ams", forPort)
 	case len(encodings)+len(conditional) > MaxRequestEntries:
 		return requestEntries{}, newRequestTooLongError()
 	case len(conditional) == 0:
-		return requestEntries{encodings: encodings}, nil
+		return requestEntries{encodings: encodings, forPort: forPort}, nil
 	case len(encodings) > 0:
 		return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "an append request has both entries and conditional_entries; put all into conditional_entries")
 	}
-	entries := requestEntries{make([][]byte, len(conditional)), make([]*replica.Condition, len(conditional))}
+	entries := requestEntries{make([][]byte, len(conditional)), make([]*replica.Condition, len(conditional)), forPort}
 	for i, message := range conditional {
 		signature := message.GetFallbackSignature()
 		if len(signature) > 0 && (len(signature) != len(entry.Signature{}.Value) || message.IfLastPosition == nil) {

@@ -100,7 +100,8 @@ type decodedRequest struct {
 // decodeRequest appends the request's entries to entries. It stops at MaxRequestEntries: millions
 // of empty entries would decode to many times their size.
 func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, err error) {
-	const shardField, firstIDField, entriesField, conditionalEntriesField = 1, 2, 3, 5
+	const shardField, firstIDField, entriesField, conditionalEntriesField, forPortField = 1, 2, 3, 5, 70
+	var forPort []byte
 	var conditional []*api.ConditionalEntry
 	for len(payload) > 0 {
 		number, wireType, length := protowire.ConsumeTag(payload)
@@ -121,6 +122,8 @@ func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, er
 				}
 			case number == shardField && wireType == protowire.BytesType:
 				request.shard, length = protowire.ConsumeBytes(payload)
+			case number == forPortField && wireType == protowire.BytesType:
+				forPort, length = protowire.ConsumeBytes(payload)
 			case number == firstIDField && wireType == protowire.VarintType:
 				request.firstID, length = protowire.ConsumeVarint(payload)
 			default:
@@ -132,7 +135,7 @@ func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, er
 		}
 		payload = payload[length:]
 	}
-	request.entries, err = newRequestEntries(entries, conditional)
+	request.entries, err = newRequestEntries(entries, conditional, entry.ShardName(forPort))
 	return request, err
 }
 
@@ -219,7 +222,7 @@ func (*responseSink) waitUntilSent() {}
 
 // Append answers one Connect request, with the results in the order of its entries.
 func (q *Queue) Append(ctx context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
-	entries, err := newRequestEntries(request.Entries, request.ConditionalEntries)
+	entries, err := newRequestEntries(request.Entries, request.ConditionalEntries, entry.ShardName(request.ForPort))
 	if err != nil {
 		return nil, err
 	}

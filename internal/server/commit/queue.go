@@ -199,7 +199,7 @@ func (q *Queue) submitBatch(batch []*attempt) {
 	}
 	submissions, submittedBytes := make([]replica.Submission, len(valid)), int64(0)
 	for i, pending := range valid {
-		submissions[i] = replica.Submission{Prepared: pending.result.Prepared, Condition: pending.condition, Tag: pending}
+		submissions[i] = replica.Submission{Prepared: pending.result.Prepared, Condition: pending.condition, ForPort: pending.forPort, Tag: pending}
 		submittedBytes += pending.chargedBytes
 	}
 	valid[0].stageTimes = &StageTimes{StageQueue: now.Sub(valid[0].arrivedAt)}

@@ -319,7 +319,7 @@ func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
 		if proto.Unmarshal(payload, &expected) != nil {
 			return
 		}
-		entries, expectedErr := newRequestEntries(expected.Entries, expected.ConditionalEntries)
+		entries, expectedErr := newRequestEntries(expected.Entries, expected.ConditionalEntries, "")
 		if expectedErr != nil {
 			if entry.GetCode(err) != entry.GetCode(expectedErr) {
 				t.Fatalf("the error is %v, expected %v", err, expectedErr)

@@ -37,6 +37,7 @@ type attempt struct {
 	id        uint64
 	data      []byte
 	condition *replica.Condition
+	forPort   entry.ShardName
 	arrivedAt time.Time
 	// chargedBytes is the attempt's part of the budget.
 	chargedBytes int64
@@ -102,11 +103,14 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 	slab, attempts := make([]attempt, len(entries)), make([]*attempt, len(entries))
 	var requestBytes int64
 	for i, data := range entries {
-		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, arrivedAt: now, eventCount: countEvents(data)}
+		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, forPort: request.forPort, arrivedAt: now, eventCount: countEvents(data)}
 		slab[i].chargedBytes = int64(len(data) + entryOverheadBytes + slab[i].eventCount*eventOverheadBytes)
 		if attempts[i] = &slab[i]; request.conditions != nil && request.conditions[i] != nil {
 			// A condition is a further element of the proposal.
 			slab[i].condition, slab[i].chargedBytes = request.conditions[i], slab[i].chargedBytes+entryOverheadBytes
+		}
+		if request.forPort != "" {
+			slab[i].chargedBytes += entryOverheadBytes
 		}
 		requestBytes += slab[i].chargedBytes
 	}

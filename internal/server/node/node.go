@@ -391,7 +391,7 @@ func (n *Node) completeEnvironment() {
 		target := getTarget(node)
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())
 	}
-	env.AuthenticateNode, env.CompactCopies = n.authenticateNode, n.compactCopies
+	env.AuthenticateNode, env.CompactCopies, env.FetchInheritance = n.authenticateNode, n.compactCopies, n.fetchInheritance
 	env.MaxLeaderStreams = cmp.Or(n.config.MaxLeaderStreams, defaultMaxLeaderStreams)
 	env.ObserveStages = n.metrics.observeStages
 	n.checkDisk()

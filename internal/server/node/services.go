@@ -60,6 +60,9 @@ func (s *appendService) Append(ctx context.Context, request *connect.Request[api
 // GetLeader implements apiconnect.AppendServiceHandler.
 func (s *appendService) GetLeader(ctx context.Context, request *connect.Request[api.GetLeaderRequest]) (*connect.Response[api.GetLeaderResponse], error) {
 	hosted, err := (*Node)(s).findShard(request.Msg.Shard)
+	if err == nil && request.Msg.RequireOpen {
+		err = hosted.ConfirmOpen(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

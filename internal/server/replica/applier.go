@@ -214,6 +214,11 @@ func (a *Applier) applyProposal(proposal *Proposal, conditions *batchConditions,
 	a.appendEpochRecord(proposal.epoch, timestamp, builder)
 	for i, prepared := range proposal.prepared {
 		result := Result{Prepared: prepared, Timestamp: timestamp, Err: v.Check(prepared, timestamp)}
+		if prepared.Entry.Kind == entry.KindInherit {
+			prepared, result.Err = v.ResolveInherit(prepared, timestamp)
+		} else if result.Err == nil {
+			result.Err = checkFence(v, proposal.prepared[:i])
+		}
 		condition := conditions.takeCondition(i)
 		if result.Err == nil && condition != nil {
 			result.Err = conditions.evaluate(condition, v.GetPosition())

@@ -76,7 +76,7 @@ func (p *applierPair) applySubmissions(timestamp int64, submissions ...Submissio
 	proposal := &Proposal{shardID: p.log.ID, timestamp: timestamp}
 	for i := range submissions {
 		submissions[i].Tag = i
-		elements := insertConditionElements(submissions[i : i+1])
+		elements := insertPrefixElements(submissions[i : i+1])
 		proposal.bundles = append(proposal.bundles, newBundle(1, elements))
 		for _, element := range elements {
 			proposal.tags = append(proposal.tags, element.Tag)

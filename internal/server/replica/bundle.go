@@ -29,8 +29,8 @@ type bundle struct {
 // newBundle returns the bundle of the leading submissions that fit into one.
 func newBundle(origin NodeID, submissions []Submission) *bundle {
 	count, byteCount := 1, len(submissions[0].Prepared.Data)
-	// A conditional entry stays in the bundle of its condition's element.
-	for ; count < len(submissions) && (submissions[count].isConditional() || computeCost(count+1, byteCount+len(submissions[count].Prepared.Data)) <= maxBundleBytes); count++ {
+	// An entry stays in the bundle of its prefix elements.
+	for ; count < len(submissions) && (submissions[count-1].isPrefixElement() || computeCost(count+1, byteCount+len(submissions[count].Prepared.Data)) <= maxBundleBytes); count++ {
 		byteCount += len(submissions[count].Prepared.Data) + binary.MaxVarintLen32
 	}
 	b := &bundle{origin: origin, data: make([]byte, 0, byteCount+binary.MaxVarintLen32), entryCount: count, prepared: make([]*verifier.Prepared, count)}

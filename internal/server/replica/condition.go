@@ -56,7 +56,7 @@ func (c *Condition) encode() []byte {
 
 // decodeCondition returns false unless element is the result of encode.
 func decodeCondition(element *verifier.Prepared) (_ Condition, isCondition bool) {
-	if element.Err == nil || len(element.Data) == 0 || element.Data[0] != conditionMarker {
+	if !hasMarker(element, conditionMarker) {
 		return Condition{}, false
 	}
 	reader := codec.NewReader(element.Data[1:])
@@ -67,23 +67,6 @@ func decodeCondition(element *verifier.Prepared) (_ Condition, isCondition bool)
 		c.SpellingHashes = append(c.SpellingHashes, keyHash)
 	}
 	return c, reader.Finish() == nil
-}
-
-var errConditionElement = entry.Errorf(entry.CodeMalformedEntry, "a condition is not an entry")
-
-// insertConditionElements puts an element without a tag before each conditional submission.
-func insertConditionElements(submissions []Submission) []Submission {
-	if !slices.ContainsFunc(submissions, Submission.isConditional) {
-		return submissions
-	}
-	elements := make([]Submission, 0, 2*len(submissions))
-	for _, submission := range submissions {
-		if submission.isConditional() {
-			elements = append(elements, Submission{Prepared: &verifier.Prepared{Data: submission.Condition.encode(), Err: errConditionElement}})
-		}
-		elements = append(elements, submission)
-	}
-	return elements
 }
 
 func (s Submission) isConditional() bool { return s.Condition != nil }

@@ -55,7 +55,7 @@ func TestBundleKeepsAnEntryWithItsCondition(t *testing.T) {
 	for range 3 {
 		submissions = append(submissions, Submission{Prepared: &verifier.Prepared{Data: make([]byte, maxBundleBytes)}, Condition: &Condition{}})
 	}
-	for elements := insertConditionElements(submissions); len(elements) > 0; elements = elements[newBundle(1, elements).entryCount:] {
+	for elements := insertPrefixElements(submissions); len(elements) > 0; elements = elements[newBundle(1, elements).entryCount:] {
 		if elements[0].isConditional() {
 			t.Fatal("a bundle starts with an entry whose condition is in the previous bundle")
 		}

@@ -25,7 +25,7 @@ type History interface {
 // CodeSequenceConflict. Any other result is returned as it is. After an error the outcome is
 // unknown. It reads from disk and may run on any goroutine.
 func ResolveDuplicate(history History, shardID entry.Hash, result Result, condition *Condition) (Result, error) {
-	if result.Err == nil || result.Err.Code == entry.CodeSequenceGap || result.Err.Code == entry.CodeConditionFailed || result.Prepared == nil {
+	if result.Err == nil || result.Err.Code == entry.CodeSequenceGap || result.Err.Code == entry.CodeConditionFailed || result.Err.Code == entry.CodeMoved || result.Prepared == nil {
 		return result, nil
 	}
 	submitted := &result.Prepared.Entry

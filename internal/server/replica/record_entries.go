@@ -45,7 +45,7 @@ func ListProposedEntries(walRecords [][]byte) iter.Seq2[int64, []byte] {
 				if !yield(timestamp, encoded) {
 					return
 				}
-				if condition, isCondition := decodeCondition(&verifier.Prepared{Data: previous, Err: errConditionElement}); isCondition {
+				if condition, isCondition := decodeCondition(&verifier.Prepared{Data: previous, Err: errPrefixElement}); isCondition {
 					decoded, err := entry.Decode(encoded)
 					if err == nil && len(decoded.Events) > 0 && len(decoded.Signatures) > 0 && !yield(timestamp, condition.encodeFallback(decoded)) {
 						return

@@ -22,7 +22,9 @@ type Submission struct {
 	Prepared *verifier.Prepared
 	// Condition is nil for an unconditional entry. Otherwise the entry has events.
 	Condition *Condition
-	// Tag is not nil. It is returned exactly once, in a Failure or a Result.
+	// ForPort, if set, is the port after whose split the entry must not be saved.
+	ForPort entry.ShardName
+	// Tag, unless nil, is returned exactly once, in a Failure or a Result.
 	Tag any
 }
 
@@ -54,7 +56,7 @@ type pendingBundle struct {
 // Submit queues entries for the next proposals, in order. Any replica takes them.
 func (r *Replica) Submit(submissions ...Submission) {
 	s, deadline := &r.submitter, r.config.Clock().Monotonic+forwardTimeout
-	for submissions = insertConditionElements(submissions); len(submissions) > 0; {
+	for submissions = insertPrefixElements(submissions); len(submissions) > 0; {
 		s.lastNumber++
 		added := &pendingBundle{bundle: newBundle(r.config.Node, submissions), number: s.lastNumber, deadline: deadline}
 		added.tags = make([]any, added.entryCount)

@@ -37,6 +37,10 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 	if caller.PublicKey == (entry.PublicKey{}) {
 		return entry.Errorf(entry.CodeUnauthenticated, "the %s permission of shard %s needs a TLS client certificate with an Ed25519 key", permission, s.name)
 	}
+	// A pending port's state would pass for one without grants. Its creator may still configure it.
+	if err := s.checkOpen(); err != nil && permission != entry.PermissionConfigure && s.env.AuthenticateNode(caller) != nil {
+		return err
+	}
 	if !s.HasPermission(caller.PublicKey, permission) {
 		if permission == entry.PermissionRead && s.env.AuthenticateNode(caller) == nil {
 			return s.CheckNetwork(caller)
@@ -121,6 +125,9 @@ func (s *Runner) ListGrants(key entry.PublicKey, permission entry.Permissions) (
 // entry acknowledged before the call. Another caller than the key's holder needs the read permission.
 func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key entry.PublicKey, request *api.GetWriterStateRequest) (*api.GetWriterStateResponse, error) {
 	if _, err := s.ConfirmPosition(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.checkRoute(entry.ShardName(request.GetForPort())); err != nil {
 		return nil, err
 	}
 	if key != caller.PublicKey && !s.name.IsRegistry() {

@@ -17,6 +17,7 @@ const (
 	problemCompactionFailed = "compaction_failed"
 	problemBackfillFailed   = "backfill_failed"
 	problemNoUsableSnapshot = "no_usable_snapshot"
+	problemImportFailed     = "import_failed"
 	problemCorruptData      = "corrupt_data"
 )
 
@@ -27,6 +28,7 @@ var remedies = map[string]string{
 	problemCompactionFailed: "free disk space on this node, then run `chainlog compact`",
 	problemBackfillFailed:   "keep the replica that this one replaces running; the replica retries by itself",
 	problemNoUsableSnapshot: "run two attesters of the view, check their logs, and run `chainlog checkpoint`; to retire a view, revoke its attesters",
+	problemImportFailed:     "restore the majority of the country's shard; the port retries by itself. If that shard refused the split, run `chainlog shard create` again",
 	problemCorruptData:      "start the shard's other replicas so that this one can repair itself, and check this node's disk",
 }
 

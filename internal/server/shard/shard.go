@@ -79,6 +79,8 @@ type Environment struct {
 	AuthenticateNode func(transport.Peer) error
 	// GetPeerClient returns the PeerService of another node.
 	GetPeerClient func(entry.Node) apiconnect.PeerServiceClient
+	// FetchInheritance submits a port's planned split if necessary, and returns what the port inherits.
+	FetchInheritance func(context.Context, registry.ShardDefinition) (verifier.InheritanceSource, error)
 	// ObserveStages receives samples of the times from an append's arrival to its receipt.
 	ObserveStages func(*commit.StageTimes)
 	// CompactCopies removes a shard's erased content from the node's caches and snapshots.
@@ -129,6 +131,9 @@ type Runner struct {
 	applied       atomic.Pointer[Receipt]
 	epochs        atomic.Pointer[[]entry.Epoch]
 	isCatchingUp  atomic.Bool
+	// isPending is set while a port that inherits has not applied the end of its import.
+	inherits  bool
+	isPending atomic.Bool
 	// hasStoreFailed is set once the store lacks an applied record.
 	hasStoreFailed atomic.Bool
 	// needsSalvage is set when the store cannot be repaired in place.
@@ -176,7 +181,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		peerDirectory: peerDirectory{env, definition.Name}, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:         env.Logger.With("shard", definition.Name),
 		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: rate.NewLimiter(readerStateBytesPerSecond, readerStateBurstBytes),
-		lacksHistory: wait.NewSignal(),
+		lacksHistory: wait.NewSignal(), inherits: definition.Inherits,
 	}
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -226,7 +231,7 @@ func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, no
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
 	s.workers.Go(func() { s.getReplacements() }) // This releases the replayed records.
-	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runHandOver} {
+	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runHandOver, s.runImport} {
 		s.workers.Go(func() { run(s.ctx) })
 	}
 	for _, task := range []*schedule.Task{s.commitTask, s.raftCalls.task, s.applyCalls.task, s.heads.calls.task} {

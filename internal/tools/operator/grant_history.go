@@ -27,12 +27,10 @@ type entrySigner struct {
 	grant uint64
 }
 
-// newPastGrant returns the grant that e, a genesis or grant entry, issues.
+// newPastGrant returns the grant that e, a genesis, grant or inherit entry, issues.
 func newPastGrant(e *entry.Entry) *pastGrant {
-	issued := e.NewGrant
-	if e.Kind == entry.KindGenesis {
-		issued = &e.Genesis.Creator
-	}
+	e = e.GetAuthorityEntry()
+	issued := e.GetCreatedGrant()
 	grant := &pastGrant{parent: e.Grant, subject: issued.Subject, keys: []entry.PublicKey{issued.PublicKey}}
 	grant.addSigner(e)
 	return grant
@@ -61,14 +59,16 @@ func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entr
 		return nil, err
 	}
 	history := grantHistory{entry.GenesisPosition: newPastGrant(genesis.Entry)}
-	for _, kind := range []entry.Kind{entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
+	for _, kind := range []entry.Kind{entry.KindInherit, entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
 		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: head.Size}) {
-			switch e := record.Entry; {
-			case err != nil:
+			if err != nil {
 				return nil, err
-			case kind == entry.KindGrant:
+			}
+			switch e := record.Entry.GetAuthorityEntry(); {
+			case e.GetCreatedGrant() != nil:
 				history[record.Position] = newPastGrant(e)
-			case kind == entry.KindRotate && history[e.Rotate.Grant] != nil:
+				history[record.Position].isRevoked = kind == entry.KindInherit && record.Entry.Inherit.Record.RevokedAt != 0
+			case e.Rotate != nil && history[e.Rotate.Grant] != nil:
 				history[e.Rotate.Grant].keys = append(history[e.Rotate.Grant].keys, e.Rotate.PublicKey)
 				history[e.Rotate.Grant].addSigner(e)
 			case kind == entry.KindRevoke && history[e.Revoke.Grant] != nil:

@@ -8,6 +8,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -21,8 +23,8 @@ type ShardOptions struct {
 	ReplicaCount int
 }
 
-// CreateShard registers a shard, unless it exists, and waits until its replicas vote. Its genesis
-// gives the client's key the grant that it holds in the registry.
+// CreateShard registers a shard, unless it exists, and waits until it is open and its replicas vote. A port inherits the
+// grants of its country's shard, if there is one. In any other shard, the client's key gets the grant that it holds in the registry.
 func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (ShardStatus, error) {
 	cluster, err := fetchCountryState(ctx, o.Client, o.Country)
 	if err != nil {
@@ -33,16 +35,19 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 		if err != nil {
 			return ShardStatus{}, err
 		}
-		genesis, err := o.buildGenesis(ctx, options.Name)
+		changes, err := o.planCreation(ctx, cluster.registry, options.Name, members)
 		if err != nil {
 			return ShardStatus{}, err
 		}
 		if err := o.waitForFounder(ctx, cluster, members); err != nil {
 			return ShardStatus{}, err
 		}
-		if _, err := o.Client.Configure(ctx, o.Country, entry.CreateShard{Genesis: genesis, Nodes: provision.ListNodeNumbers(members)}); err != nil {
+		if _, err := o.Client.Configure(ctx, o.Country, changes...); err != nil {
 			return ShardStatus{}, err
 		}
+	}
+	if err := o.waitUntilSplit(ctx, options.Name); err != nil {
+		return ShardStatus{}, err
 	}
 	var status ShardStatus
 	err = o.waitUntil(ctx, func() (_ string, err error) {
@@ -52,6 +57,50 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 		return "", nil
 	})
 	return status, err
+}
+
+// planCreation returns the changes of the one registry entry that creates the shard with name.
+func (o *Operator) planCreation(ctx context.Context, state *registry.State, name entry.ShardName, members []entry.Node) ([]entry.Change, error) {
+	countryShard, inherits := state.GetShard(entry.ShardName(o.Country))
+	if inherits {
+		if err := state.RequireFeatureLevel(entry.KindSplit.GetFeatureLevel(), "opening a port"); err != nil {
+			return nil, err
+		}
+	}
+	genesis, err := o.buildGenesis(ctx, name, countryShard.ID)
+	changes := []entry.Change{entry.CreateShard{Genesis: genesis, Nodes: provision.ListNodeNumbers(members)}}
+	if err != nil || !inherits {
+		return changes, err
+	}
+	plan, err := o.Client.PlanSplit(ctx, name, entry.ComputeShardID(genesis))
+	return append(changes, plan), err
+}
+
+// waitUntilSplit returns once the predecessor of port, if it has one, has the split, and the port is open.
+func (o *Operator) waitUntilSplit(ctx context.Context, port entry.ShardName) error {
+	state, err := o.Client.GetRegistry(ctx, o.Country)
+	if err != nil {
+		return err
+	}
+	if _, found := state.FindPredecessor(port); !found {
+		return nil
+	}
+	if err := state.RequireFeatureLevel(entry.KindSplit.GetFeatureLevel(), "splitting a port"); err != nil {
+		return err
+	}
+	isSplit := false
+	return o.waitUntil(ctx, func() (string, error) {
+		// An answer shows that the port has a majority, which must precede the split.
+		writeShard, err := o.Client.ResolveWriteShard(ctx, port)
+		if err == nil && !isSplit {
+			err = o.Client.EnsureSplit(ctx, port)
+			isSplit = err == nil
+		}
+		if retry.IsRetriable(entry.GetCode(err)) || err == nil && writeShard != port {
+			return fmt.Sprintf("%s to inherit the grants of %s", port, o.Country), nil
+		}
+		return "", err
+	})
 }
 
 // waitForFounder returns once one of members can tell a new shard from one that it has lost, or none answers.
@@ -107,7 +156,7 @@ func (o *Operator) GetCreatorGrant(ctx context.Context) (entry.Grant, error) {
 	return grants[index].Grant, nil
 }
 
-func (o *Operator) buildGenesis(ctx context.Context, name entry.ShardName) ([]byte, error) {
+func (o *Operator) buildGenesis(ctx context.Context, name entry.ShardName, predecessor entry.Hash) ([]byte, error) {
 	creator, err := o.GetCreatorGrant(ctx)
 	if err != nil {
 		return nil, err
@@ -117,6 +166,6 @@ func (o *Operator) buildGenesis(ctx context.Context, name entry.ShardName) ([]by
 		return nil, err
 	}
 	root, _ := state.GetGrant(entry.RootGrant)
-	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: name, Roots: root.Roots, Creator: creator}, o.Client.GetSigner())
+	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: name, Roots: root.Roots, Creator: creator, Predecessor: predecessor}, o.Client.GetSigner())
 	return genesis, err
 }

@@ -75,7 +75,7 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 	if err := (&entry.Entry{Kind: entry.KindEvents, Events: content.Events}).ValidateFields(); err != nil {
 		return newRefusal(err)
 	}
-	if _, err := a.client.GetShardID(ctx, shard); err != nil {
+	if err := a.checkShard(ctx, shard); err != nil {
 		if code := entry.GetCode(err); idempotencyKey == "" || code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {
 			return newRefusal(err)
 		}
@@ -90,6 +90,18 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 		return a.getUnsentResult(shard, newRequest(idempotencyKey, content), err)
 	}
 	return target.appendOnce(ctx, newRequest(idempotencyKey, content))
+}
+
+// checkShard fails unless shard is registered, or is a port of a country that has a shard.
+func (a *Appender) checkShard(ctx context.Context, shard entry.ShardName) error {
+	registry, err := a.client.GetCachedRegistry(ctx, shard.GetCountry())
+	if err != nil {
+		return err
+	}
+	if _, hasCountryShard := registry.GetShard(entry.ShardName(shard.GetCountry())); !hasCountryShard {
+		_, err = a.client.ResolveWriteShard(ctx, shard)
+	}
+	return err
 }
 
 // getUnsentResult returns the result of a request that cause kept from the shard's uploader.
@@ -128,6 +140,7 @@ func (a *Appender) getUploader(shard entry.ShardName) (*uploader, error) {
 			return nil, err
 		}
 		outbox.IsUnordered = true // The requests are independent.
+		outbox.RoutesToCountry = true
 		created := &uploader{client: a.client, shard: shard, outbox: outbox, retention: a.retention, requests: make(chan *request, maxBatchRequests)}
 		a.uploaders[shard] = created
 		a.uploads.Go(func() { created.runUploads(a.ctx) })

@@ -1,0 +1,2 @@
+// Package split tests the opening of a port on real processes.
+package split
