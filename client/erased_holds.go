@@ -71,7 +71,7 @@ type holdSearch struct {
 // and in their predecessors. From and To of bounds apply to shard.
 //
 // It reads the log and needs no view. It may include a hold that was released under another spelling or in another shard,
-// and that of a former container if the unpacking is in another shard or may be withdrawn.
+// and that of a former container if the unpacking is in another shard, may be withdrawn, or states an amount.
 func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, targets []entry.Target, bounds Query, containerShards ...entry.ShardName) (holds []ErasedHold, _ error) {
 	shards, err := c.AddPredecessors(ctx, append([]entry.ShardName{shard}, containerShards...))
 	if err != nil {
@@ -146,6 +146,10 @@ func (h *holdHistory) listOpenLinks() (links []packingEvent) {
 			continue
 		}
 		links = slices.DeleteFunc(links, func(link packingEvent) bool {
+			if event.IsByQuantity || link.IsByQuantity {
+				// A class can be in several containers, and only an unpacking without an amount certainly leaves none of it.
+				return h.supersedesLink(event, link) && event.IsByQuantity == link.IsByQuantity && event.Packing == epcis.Unpacked && !event.Quantity.HasAmount && event.Container == link.Container
+			}
 			return h.supersedesLink(event, link) && (event.Packing == epcis.Packed || event.Container == link.Container)
 		})
 		if event.Packing == epcis.Packed {

@@ -32,7 +32,7 @@ func (m *Merger) ListKeysCombinedWithChanges(positions map[entry.ShardName]uint6
 				lowerTime(changeTimes[part.shard], key, changeTime)
 			}
 		}
-		links, gaps := r.listLinks(key, &row.state)
+		links, gaps := r.listLinks(key, r.getEffectiveState(&row.state))
 		for _, l := range links {
 			if len(gaps) != 0 {
 				l.end = maxOrder
@@ -116,6 +116,9 @@ func (s shardFacts) findEarliestChange(startPosition, endPosition uint64) (event
 		case position <= startPosition:
 		case f.getKind() == withdrawal:
 			// Even after endPosition, it may have removed a fact from before it.
+			return math.MinInt64, true
+		case position <= endPosition && f.getStatedTime() > f.getOrder().time && s.facts.hasLooseMatch(f):
+			// It may have changed the status of a match with an earlier order.
 			return math.MinInt64, true
 		case position <= endPosition:
 			eventTime, isChanged = min(eventTime, f.getOrder().time), true

@@ -13,17 +13,16 @@ import (
 // Name and Version identify the view's snapshots.
 const (
 	Name    = "custody"
-	Version = 4
+	Version = 5
 )
 
 // These are the log times for which a row without an open hold is kept after its latest event.
+// The row of a shipment that has neither ended nor left is kept.
 const (
 	// EndedRetention applies after a type that ends a shipment, such as delivered. It is the shortest.
 	EndedRetention = 24 * time.Hour
 	// DepartedRetention applies after a type with which a shipment leaves, such as departing.
 	DepartedRetention = 14 * 24 * time.Hour
-	// IdleRetention applies after any other type.
-	IdleRetention = 30 * 24 * time.Hour
 )
 
 // NewDefinition returns the view's definition.
@@ -62,7 +61,7 @@ func reduceWithLimit(encoded []byte, event *view.Event, maxFactCount int) ([]byt
 
 // updateHeader applies event to all fields but facts, which may then alias it.
 func (s *state) updateHeader(event *view.Event, parsed *statement) (isFirstParentEvent bool) {
-	s.holds = applyHoldEvent(s.holds, event)
+	s.phase, s.holds = s.phase.applyEventType(event.Type), applyHoldEvent(s.holds, event)
 	isFirstParentEvent = parsed.isParent && !s.mayBeParent
 	s.mayBeParent = s.mayBeParent || parsed.isParent
 	if !event.IsErased {
@@ -74,15 +73,35 @@ func (s *state) updateHeader(event *view.Event, parsed *statement) (isFirstParen
 	return isFirstParentEvent
 }
 
-func getRetention(encoded []byte, eventType string) time.Duration {
-	if hasOpenHold(encoded) {
-		return 0
-	}
+// phase says whether a shipment has left or ended. It depends only on event types, which survive erasure.
+type phase uint8
+
+const (
+	phasePresent phase = iota
+	phaseDeparted
+	phaseEnded
+)
+
+// applyEventType returns the phase after an event. A hold or a release does not move a shipment.
+func (p phase) applyEventType(eventType string) phase {
 	switch eventType {
 	case "delivered", "decommissioning", "destroying":
-		return EndedRetention
+		return phaseEnded
 	case "departing", "shipping", "consigning", "departed", "gate_out":
+		return phaseDeparted
+	}
+	if _, change := ParseHoldType(eventType); change != 0 {
+		return p
+	}
+	return phasePresent
+}
+
+func getRetention(encoded []byte, _ string) time.Duration {
+	switch current, hasOpenHold := readRetentionFields(encoded); {
+	case hasOpenHold, current == phasePresent:
+		return 0
+	case current == phaseDeparted:
 		return DepartedRetention
 	}
-	return IdleRetention
+	return EndedRetention
 }

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"fmt"
+	"iter"
 	"reflect"
 	"slices"
 	"strings"
@@ -68,6 +69,13 @@ func (c custodyTester) appendEPCIS(members string) {
 // appendEPCISAt is appendEPCIS with an eventTime on the given day of the year before the log's time.
 func (c custodyTester) appendEPCISAt(dayOfYear int, members string) {
 	c.t.Helper()
+	for event := range c.mapEPCIS(dayOfYear, members) {
+		c.Append(event.Key, event.Type, string(event.Payload))
+	}
+}
+
+func (c custodyTester) mapEPCIS(dayOfYear int, members string) iter.Seq[epcis.LogEvent] {
+	c.t.Helper()
 	eventTime := time.Date(2025, time.January, dayOfYear, 0, 0, 0, 0, time.UTC).Format(time.RFC3339)
 	document, err := epcis.ReadDocument(strings.NewReader(`{"@context":["https://ref.gs1.org/standards/epcis/2.0.0/epcis-context.jsonld"],
 		"type":"EPCISDocument","schemaVersion":"2.0","creationDate":"2026-01-01T00:00:00Z","epcisBody":{"eventList":[
@@ -75,9 +83,7 @@ func (c custodyTester) appendEPCISAt(dayOfYear int, members string) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	for event := range document.MapEvent(0) {
-		c.Append(event.Key, event.Type, string(event.Payload))
-	}
+	return document.MapEvent(0)
 }
 
 const errorDeclaration = `,"errorDeclaration":{"declarationTime":"2026-01-02T00:00:00Z"}`

@@ -23,12 +23,20 @@ import (
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
 
+// expireRows appends a departure of each of keys, and advances the clock past its retention.
+func (c custodyTester) expireRows(keys ...string) {
+	for _, key := range keys {
+		c.Append(epcis.NormalizeIdentifier(key), "departing", `{}`)
+	}
+	c.AdvanceClock(DepartedRetention + day)
+}
+
 func TestRecreatedRowKeepsContainersAndTheirHolds(t *testing.T) {
 	c := newTester(t)
 	c.appendEPCISAt(1, formatPacking("ADD", pallet, carton))
 	c.appendEPCISAt(2, formatPacking("ADD", container, pallet))
 	c.Append(epcis.NormalizeIdentifier(container), "customs_hold", `{"holder":"urn:terminal"}`)
-	c.AdvanceClock(31 * day)
+	c.expireRows(carton, pallet, container)
 	if rowCount := testutil.Must(c.View.ComputeDigest(t.Context(), viewtest.Shard, 0)).RowCount; rowCount != 1 {
 		t.Errorf("RowCount = %d, expected only the container's row", rowCount)
 	}
@@ -45,7 +53,7 @@ func TestLateEventOfExpiredRowRestoresNoEarlierHolder(t *testing.T) {
 	c := newTester(t)
 	c.appendEPCISAt(7, formatHandOver(carton, "urn:importer"))
 	c.appendEPCISAt(8, formatHandOver(carton, "urn:withdrawn")+errorDeclaration)
-	c.AdvanceClock(31 * day)
+	c.expireRows(carton)
 	c.appendEPCISAt(5, formatHandOver(carton, "urn:carrier"))
 	c.requireHoldings("urn:importer", carton)
 	c.requireHoldings("urn:carrier")
@@ -144,7 +152,7 @@ func TestHistoryIndexDropsErasedAndUnneededShipments(t *testing.T) {
 	c.appendEPCISAt(1, formatPacking("ADD", pallet, carton))
 	c.appendEPCISAt(2, formatHandOver(pallet, "urn:carrier"))
 	position := c.Append("box", "delivered", `{"holder":"urn:carrier"}`)
-	c.AdvanceClock(31 * day)
+	c.expireRows(carton, pallet)
 	for _, key := range []string{"box", "new", epcis.NormalizeIdentifier(carton)} {
 		c.Append(key, "scanned", `{}`)
 	}
@@ -153,7 +161,7 @@ func TestHistoryIndexDropsErasedAndUnneededShipments(t *testing.T) {
 	c.EraseEvent("box", position, 0)
 	requireCount(2)
 	c.requireHoldings("urn:carrier", carton)
-	c.AdvanceClock(31 * day)
+	c.expireRows("box", "new", carton)
 	c.requireHoldings("urn:carrier")
 	requireCount(0)
 }

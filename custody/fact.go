@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 // MaxFactCount is the number of facts of each kind that a row keeps: those with the latest event times.
@@ -33,7 +34,7 @@ const (
 	firstParentEvent
 	// keyErasure has the address of the latest erasure of the whole key, and the log time of the last event before it. Only a history gives it.
 	keyErasure
-	// repeatedLink has the order and fingerprint of a later delivery of a link's event. Only mergeFacts gives it.
+	// repeatedLink has the order and identity of a later delivery of a link's event. Only mergeFacts gives it.
 	repeatedLink
 	// erasedEvent has the maximum order of an erased event, which may have ended a link. A row keeps only the latest.
 	erasedEvent
@@ -41,6 +42,13 @@ const (
 	lastRepeatedPacking
 	// evictedHolders has the distinct results of computeHolderBucket for the evicted hand-overs.
 	evictedHolders
+	// withdrawnEvent remembers that an event was delivered which a withdrawal matches exactly.
+	withdrawnEvent
+	// These pack or unpack some of a class. The value is the parent's key.
+	quantityAggregated
+	quantityDisaggregated
+	quantityAssociated
+	quantityDisassociated
 	factKindCount
 
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the
@@ -49,11 +57,12 @@ const (
 )
 
 // relation has the kinds of fact that start and end one type of link between a child and a parent.
-type relation struct{ added, deleted, emptied factKind }
+type relation struct{ added, deleted, emptied, quantityAdded, quantityDeleted factKind }
 
 var (
-	aggregation = relation{aggregated, disaggregated, aggregationEmptied}
-	association = relation{associated, disassociated, associationEmptied}
+	aggregation = relation{aggregated, disaggregated, aggregationEmptied, quantityAggregated, quantityDisaggregated}
+	association = relation{associated, disassociated, associationEmptied, quantityAssociated, quantityDisassociated}
+	relations   = [...]relation{aggregation, association}
 )
 
 // eventOrder sorts events by event time, log time and address. Times are in Unix microseconds.
@@ -80,30 +89,60 @@ func (o eventOrder) isBefore(other eventOrder) bool { return compareOrders(o, ot
 
 // fact is one thing that an event states about its key:
 //
-//	kind:u8 value_size:u16 stated_time:i64 address:u64 fingerprint:u64 log_time:i64 value
+//	kind:u8 value_size:u16 identity_size:u8 quantity_size:u8 stated_time:i64 address:u64 log_time:i64 identity quantity value
 type fact []byte
 
-const factHeaderSize = 35
+const factHeaderSize = 29
 
-func (f fact) getKind() factKind { return factKind(f[0]) }
-func (f fact) getSize() int      { return factHeaderSize + int(binary.BigEndian.Uint16(f[1:])) }
+func (f fact) getKind() factKind      { return factKind(f[0]) }
+func (f fact) getQuantityOffset() int { return factHeaderSize + int(f[3]) }
+func (f fact) getValueOffset() int    { return f.getQuantityOffset() + int(f[4]) }
+func (f fact) getSize() int           { return f.getValueOffset() + int(binary.BigEndian.Uint16(f[1:])) }
 func (f fact) getOrder() eventOrder {
-	logTime := int64(binary.BigEndian.Uint64(f[27:]))
-	return eventOrder{min(f.getStatedTime(), logTime), logTime, binary.BigEndian.Uint64(f[11:])}
+	logTime := int64(binary.BigEndian.Uint64(f[21:]))
+	return eventOrder{min(f.getStatedTime(), logTime), logTime, binary.BigEndian.Uint64(f[13:])}
 }
-func (f fact) getStatedTime() int64   { return int64(binary.BigEndian.Uint64(f[3:])) }
-func (f fact) getFingerprint() uint64 { return binary.BigEndian.Uint64(f[19:]) }
-func (f fact) getValue() []byte       { return f[factHeaderSize:] }
-func (f fact) startsLink() bool       { return f.getKind().startsLink() }
+func (f fact) getStatedTime() int64  { return int64(binary.BigEndian.Uint64(f[5:])) }
+func (f fact) getIdentity() identity { return decodeIdentity(f[factHeaderSize:f.getQuantityOffset()]) }
+func (f fact) getQuantity() epcis.Quantity {
+	return decodeQuantity(f[f.getQuantityOffset():f.getValueOffset()])
+}
+func (f fact) getValue() []byte { return f[f.getValueOffset():] }
+func (f fact) startsLink() bool { return f.getKind().startsLink() }
 
-func (k factKind) startsLink() bool { return k == aggregated || k == associated }
+// getDigest returns the Exact of the fact's identity.
+func (f fact) getDigest() (exact epcis.Digest) {
+	if f.hasIdentity() {
+		exact = epcis.Digest(f[factHeaderSize:])
+	}
+	return exact
+}
+
+func (f fact) hasIdentity() bool { return int(f[3]) >= minIdentitySize }
+
+// getStatement returns the statement of the fact's event, without claims.
+func (f fact) getStatement() *statement {
+	return &statement{order: f.getOrder(), statedTime: f.getStatedTime(), identity: f.getIdentity()}
+}
+
+func (k factKind) startsLink() bool   { return k == aggregated || k == associated }
+func (k factKind) addsQuantity() bool { return k == quantityAggregated || k == quantityAssociated }
+func (k factKind) hasQuantity() bool  { return quantityAggregated <= k && k <= quantityDisassociated }
+func (k factKind) isPacking() bool    { return k.startsLink() || k.addsQuantity() }
 
 func (s *statement) appendFact(buffer []byte, kind factKind, value string) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(kind)), uint16(len(value)))
-	for _, field := range [...]uint64{uint64(s.statedTime), s.order.address, s.fingerprint} {
+	start := len(buffer)
+	buffer = append(binary.BigEndian.AppendUint16(append(buffer, byte(kind)), uint16(len(value))), 0, 0)
+	for _, field := range [...]uint64{uint64(s.statedTime), s.order.address, uint64(s.order.logTime)} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
-	return append(binary.BigEndian.AppendUint64(buffer, uint64(s.order.logTime)), value...)
+	buffer = s.identity.appendEncoding(buffer)
+	quantityStart := len(buffer)
+	if kind.hasQuantity() {
+		buffer = appendQuantity(buffer, s.quantity)
+	}
+	buffer[start+3], buffer[start+4] = byte(quantityStart-start-factHeaderSize), byte(len(buffer)-quantityStart)
+	return append(buffer, value...)
 }
 
 // appendAddressFact appends a fact that has no event time, and so belongs at the end of a list.
@@ -143,7 +182,7 @@ func (l factList) omitKind(kind factKind) (remaining factList) {
 
 func (l factList) hasParent() bool {
 	for f := range l.visitFacts {
-		if f.startsLink() {
+		if f.getKind().isPacking() {
 			return true
 		}
 	}
@@ -168,16 +207,36 @@ func (l factList) findEvictionOrder(kind factKind) eventOrder {
 		if f.getKind() == kind|evictedFlag && order == minOrder {
 			order = f.getOrder()
 		}
-		if f.getKind() == kind|evictedFlag || f.getKind() == withdrawal|evictedFlag {
+		if f.getKind().mayHideMatchOf(kind) {
 			maxStatedTime = max(maxStatedTime, f.getMaxStatedTime())
 		}
 	}
 	for f := range l.listFacts(kind) {
-		if f.getFingerprint() != 0 && f.getStatedTime() <= maxStatedTime && order.isBefore(f.getOrder()) {
+		if f.hasIdentity() && f.getStatedTime() <= maxStatedTime && order.isBefore(f.getOrder()) {
 			return f.getOrder()
 		}
 	}
 	return order
+}
+
+// mayHideMatchOf reports whether a fact of kind k replaces evicted ones that can repeat or withdraw a fact of kind.
+func (k factKind) mayHideMatchOf(kind factKind) bool {
+	return k == kind|evictedFlag || k == withdrawal|evictedFlag || k == withdrawnEvent|evictedFlag
+}
+
+// findMaxEvictedTimes returns, for each kind, the stated time up to which its facts may have an evicted match.
+func (l factList) findMaxEvictedTimes() (times [factKindCount]int64) {
+	for kind := range times {
+		times[kind] = math.MinInt64
+	}
+	for f := range l.visitFacts {
+		for kind := factKind(0); f.getKind()&evictedFlag != 0 && kind < factKindCount; kind++ {
+			if f.getKind().mayHideMatchOf(kind) {
+				times[kind] = max(times[kind], f.getMaxStatedTime())
+			}
+		}
+	}
+	return times
 }
 
 // getMaxStatedTime covers the facts that f replaces, or else f.
@@ -220,9 +279,8 @@ func (l *factLimiter) limitLastFact(buffer []byte, start int) []byte {
 
 // appendMergedFacts appends the list that results from applying s to facts.
 func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCount int) []byte {
-	if s.claimCount != 0 && s.isRedundant(facts) {
-		repetition := s.describeRepetition()
-		s = &repetition
+	if s.claimCount != 0 && !s.identity.isZero() {
+		s = new(s.applyExactMatches(facts))
 	}
 	if s.claimCount == 0 {
 		return append(buffer, facts...)
@@ -253,30 +311,34 @@ func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCoun
 // removesFact reports whether s withdraws or supersedes f.
 func (s *statement) removesFact(f fact) bool {
 	if s.isWithdrawal() {
-		return f.getFingerprint() == s.fingerprint
+		return f.getDigest() == s.identity.Exact
 	}
 	kind := s.claims[0].kind
 	return kind == f.getKind() && (kind == erasedEvent || kind == lastRepeatedPacking)
 }
 
-// describeRepetition returns what a row keeps of a redundant statement.
-func (s *statement) describeRepetition() statement {
-	repetition := statement{order: eventOrder{s.order.logTime, s.order.logTime, s.order.address}, statedTime: s.order.logTime}
-	if s.claims[s.claimCount-1].kind.startsLink() {
-		repetition.addClaim(lastRepeatedPacking, "")
-	}
-	return repetition
-}
-
-// isRedundant reports whether facts has an earlier delivery of s, or its withdrawal.
-func (s *statement) isRedundant(facts factList) bool {
-	if s.fingerprint == 0 {
-		return false
-	}
+// applyExactMatches returns what a row with facts keeps of s, given the earlier deliveries and declarations of its event.
+func (s *statement) applyExactMatches(facts factList) statement {
+	isDelivered, isDeclared := false, false
 	for f := range facts.visitFacts {
-		if f.getFingerprint() == s.fingerprint && (!s.isWithdrawal() || f.getKind() == withdrawal) {
-			return true
+		if f.getDigest() == s.identity.Exact {
+			isDeclared, isDelivered = isDeclared || f.getKind() == withdrawal, isDelivered || f.getKind() != withdrawal
 		}
 	}
-	return false
+	kept := *s
+	switch {
+	case s.isWithdrawal() && isDeclared:
+		kept.claimCount = 0
+	case s.isWithdrawal() && isDelivered:
+		kept.addClaim(withdrawnEvent, "")
+	case isDelivered:
+		kept = statement{order: eventOrder{s.order.logTime, s.order.logTime, s.order.address}, statedTime: s.order.logTime}
+		if s.claims[s.claimCount-1].kind.isPacking() {
+			kept.addClaim(lastRepeatedPacking, "")
+		}
+	case isDeclared:
+		kept.claimCount = 0
+		kept.addClaim(withdrawnEvent, "")
+	}
+	return kept
 }

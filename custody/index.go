@@ -117,7 +117,7 @@ func (l *termList) loadTerms(row *state) {
 			l.addTerm(parentPrefix, f.getValue())
 		case f.getKind() == handOver && needsHolder:
 			l.addTerm(holderPrefix, f.getValue())
-			needsHolder = row.mayBeParent || hasEvicted
+			needsHolder = row.mayBeParent || hasEvicted || row.facts.hasLooseMatch(f)
 		case f.getKind() == handOver:
 			l.addTerm(formerHolderPrefix, f.getValue())
 		case f.getKind() == evictedHolders:

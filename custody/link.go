@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 // link is an interval in which a child had one parent.
@@ -20,6 +21,8 @@ type link struct {
 	isUnpacked bool
 	// isEndUncertain reports that an erased event may have ended the link at any time between start and end.
 	isEndUncertain bool
+	// isUncertain reports that the link's event may be withdrawn, and so ends no earlier link.
+	isUncertain bool
 	// childShard and parentShard are where that key's erasure does not set isEndUncertain: the shard of the link's first delivery, or none.
 	childShard, parentShard entry.ShardName
 }
@@ -34,17 +37,14 @@ type factGap struct {
 
 // listLinks returns the links of child: aggregations first, and within a relation the latest first.
 func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps []factGap) {
-	repetitions := map[uint64][]eventOrder{}
-	for f := range child.facts.listFacts(repeatedLink) {
-		repetitions[f.getFingerprint()] = append(repetitions[f.getFingerprint()], f.getOrder())
-	}
+	repetitions := child.facts.groupRepetitions()
 	erasures := newFactSeries(child.facts, erasedEvent)
-	for _, kinds := range [...]relation{aggregation, association} {
+	for _, kinds := range relations {
 		// Every earlier link has ended by certainStart, whatever was evicted.
 		nextStart, certainStart, eviction := maxOrder, maxOrder, child.facts.findEvictionOrder(kinds.added)
 		deletions := newFactSeries(child.facts, kinds.deleted)
 		for added := range child.facts.listFacts(kinds.added) {
-			l := link{parentKey: string(added.getValue()), parent: r.rows.getState(string(added.getValue())), start: added.getOrder()}
+			l := link{parentKey: string(added.getValue()), parent: r.getState(string(added.getValue())), start: added.getOrder(), isUncertain: added.getIdentity().isUncertain}
 			emptyings := r.getSeries(l.parent, kinds.emptied)
 			findEnd := func(limit eventOrder, isCertain bool) eventOrder {
 				return deletions.findNext(l.start, emptyings.findNext(l.start, limit, nil, isCertain), added.getValue(), isCertain)
@@ -52,13 +52,13 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 			addGap := func(key string) {
 				gaps = append(gaps, factGap{key, findEnd(certainStart, true), certainStart == maxOrder})
 			}
-			isCovered, isErased := r.checkDeliveries(child, l, repetitions[added.getFingerprint()])
+			isCovered, isErased := r.checkDeliveries(child, l, repetitions[added.getDigest()])
 			if l.end, l.isUnknown = findEnd(nextStart, false), isErased; isErased {
 				l.end = l.start
 			}
 			l.isUnpacked = !isErased && l.end != emptyings.findNext(l.start, nextStart, nil, false)
 			l.childShard = child.getFactShard(l.start)
-			if isErased || !r.dependsOnOtherShard(child, l, repetitions[added.getFingerprint()]) {
+			if isErased || !r.dependsOnOtherShard(child, l, repetitions[added.getDigest()]) {
 				l.parentShard = l.childShard
 			}
 			l.isEndUncertain = !l.isUnpacked && (erasures.hasFactAfter(l.start) || r.getSeries(l.parent, erasedEvent).hasFactAfter(l.start) ||
@@ -70,7 +70,10 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 			if l.start.isBefore(emptyings.eviction) || !isCovered {
 				addGap(l.parentKey)
 			}
-			if links, nextStart = append(links, l), l.start; eviction.isBefore(l.start) {
+			if links = append(links, l); l.isUncertain {
+				continue
+			}
+			if nextStart = l.start; eviction.isBefore(l.start) {
 				certainStart = l.start
 			}
 		}
@@ -79,6 +82,17 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 		}
 	}
 	return links, gaps
+}
+
+// groupRepetitions maps the digest of a packing's event to the orders of its later deliveries.
+func (l factList) groupRepetitions() (repetitions map[epcis.Digest][]eventOrder) {
+	for f := range l.listFacts(repeatedLink) {
+		if repetitions == nil {
+			repetitions = map[epcis.Digest][]eventOrder{}
+		}
+		repetitions[f.getDigest()] = append(repetitions[f.getDigest()], f.getOrder())
+	}
+	return repetitions
 }
 
 // mayHaveDeliveryAfterErasure reports whether a repeated packing of the child may follow the erasure of the link's parent.

@@ -23,6 +23,8 @@ type Merger struct {
 	// shipments is indexed by normalized key.
 	shipments  map[string]*mergedRow
 	loadedKeys map[string]bool
+	// followsQuantities also loads the parents that have some of a class. Only its holds depend on them.
+	followsQuantities bool
 	// relatedKeys are the parents and children of the rows added since the last read.
 	relatedKeys []string
 	// incompleteKeys collects resolver.incompleteKeys for CompleteAnswers.
@@ -132,10 +134,12 @@ func (m *Merger) markLoaded(key string) (wasLoaded bool) {
 // AddRows adds those of rows that it does not have.
 func (m *Merger) AddRows(rows StoredRows) error {
 	m.resolver = resolver{}
-	var changedRows []*mergedRow
+	changedRows := map[*mergedRow]bool{}
 	defer func() {
-		for _, merged := range changedRows {
-			merged.finishMerge()
+		for merged := range changedRows {
+			if merged.finishMerge(); m.followsQuantities {
+				m.relatedKeys = slices.AppendSeq(m.relatedKeys, maps.Keys(new(resolver).getEffectiveState(&merged.state).facts.groupQuantityFacts()))
+			}
 		}
 	}()
 	for _, row := range rows.Rows {
@@ -154,7 +158,7 @@ func (m *Merger) AddRows(rows StoredRows) error {
 		if len(row.State) > 0 {
 			merged := m.getOrCreateRow(epcis.NormalizeIdentifier(row.Key))
 			merged.addState(RowAddress{rows.Shard, row.Key}, added)
-			changedRows = append(changedRows, merged)
+			changedRows[merged] = true
 			merged.isInMemory = merged.isInMemory || !row.IsExpired
 		}
 	}
@@ -225,28 +229,30 @@ func (l factList) isWellFormed() bool {
 	return len(l) == 0
 }
 
-// mergeFacts returns the facts of both lists, without repeated and withdrawn events. A link's
-// repetition becomes a repeatedLink.
+// mergeFacts returns the facts of both lists, without the exact matches of earlier events. A packing's
+// repetition becomes a repeatedLink, and the exact match of a declaration a withdrawnEvent.
 func mergeFacts(a, b factList) (merged factList) {
 	all := slices.Collect(slices.Concat(a, b).visitFacts)
 	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.getOrder(), x.getOrder()) })
-	type identity struct {
-		fingerprint uint64
-		kind        factKind
+	type eventFact struct {
+		digest epcis.Digest
+		kind   factKind
 	}
-	firstIndexes := map[identity]int{}
+	firstIndexes := map[eventFact]int{}
 	for index, f := range all {
-		firstIndexes[identity{f.getFingerprint(), f.getKind()}] = index
+		firstIndexes[eventFact{f.getDigest(), f.getKind()}] = index
 	}
 	for index, f := range all {
-		_, hasWithdrawal := firstIndexes[identity{f.getFingerprint(), withdrawal}]
-		isRepeated, isWithdrawn := firstIndexes[identity{f.getFingerprint(), f.getKind()}] != index, hasWithdrawal && f.getKind() != withdrawal
+		kind := f.getKind()
+		_, hasWithdrawal := firstIndexes[eventFact{f.getDigest(), withdrawal}]
+		isRepeated, isWithdrawn := firstIndexes[eventFact{f.getDigest(), kind}] != index, hasWithdrawal && kind != withdrawal
 		switch {
-		case f.getFingerprint() == 0, !isRepeated && !isWithdrawn:
+		case !f.hasIdentity(), !isRepeated && !isWithdrawn:
 			merged = append(merged, f...)
-		case !isWithdrawn && (f.startsLink() || f.getKind() == repeatedLink):
-			repetition := statement{order: f.getOrder(), statedTime: f.getStatedTime(), fingerprint: f.getFingerprint()}
-			merged = repetition.appendFact(merged, repeatedLink, "")
+		case !isRepeated:
+			merged = f.getStatement().appendFact(merged, withdrawnEvent, "")
+		case !isWithdrawn && (kind.isPacking() || kind == repeatedLink):
+			merged = f.getStatement().appendFact(merged, repeatedLink, "")
 		}
 	}
 	return merged
@@ -261,7 +267,7 @@ func (m *Merger) GetShipment(key string) *Shipment {
 		return nil
 	}
 	r, key := &m.resolver, epcis.NormalizeIdentifier(key)
-	r.rows, r.incompleteKeys, r.keyErasures = m, nil, m.keyErasures
+	r.rows, r.incompleteKeys, r.keyErasures, r.followsQuantities = m, nil, m.keyErasures, m.followsQuantities
 	shipment := r.buildShipment(key, &row.state)
 	m.addLinkedRows(r.linkedRows)
 	if !isLive {

@@ -22,10 +22,22 @@ type occurrence struct {
 	eventClass, action, parent string
 	objects                    []string
 	hasEventID                 bool
+	// variant distinguishes the occurrences with one id, which match loosely.
+	variant int
+	// isByQuantity packs or unpacks amount of each object. An amount of 0 is omitted.
+	isByQuantity bool
+	amount       int
+}
+
+func (o *occurrence) isLooseMatch(other *occurrence) bool {
+	return o != nil && other != nil && o.eventClass != "" && other.eventClass != "" && o.id == other.id
 }
 
 // isSameEvent also holds for two plain payloads with one eventTime and holder. Either occurrence may be nil.
 func (o *occurrence) isSameEvent(other *occurrence) bool {
+	if o.isLooseMatch(other) {
+		return o.variant == other.variant
+	}
 	if o == nil || other == nil || o.eventClass != "" || other.eventClass != "" || o.eventTime.IsZero() {
 		return o == other
 	}
@@ -69,6 +81,8 @@ type model struct {
 	// packings has the delivery that set each of parents, and isUnpacked those that a DELETE of the child ended.
 	packings   map[[2]string]*delivery
 	isUnpacked map[*delivery]bool
+	// amounts maps a key, an EPCIS type and a parent to the amount of the key in that parent.
+	amounts map[[3]string]int
 }
 
 var relationClasses = []string{"AggregationEvent", "AssociationEvent"}
@@ -79,7 +93,7 @@ func buildModel(deliveries []*delivery) *model {
 		isCopy := func(other *delivery) bool {
 			return other.isSameEvent(d.occurrence) && other.key == d.key && !other.isErased
 		}
-		isWithdrawn := slices.ContainsFunc(deliveries, func(other *delivery) bool { return isCopy(other) && other.isDeclaration })
+		isWithdrawn := slices.ContainsFunc(deliveries, func(other *delivery) bool { return isCopy(other) && other.isDeclaration }) || m.countLooseMatches(d) == 1
 		if d.occurrence != nil && !d.isErased && !isWithdrawn && !slices.ContainsFunc(m.effective, isCopy) {
 			m.effective = append(m.effective, d)
 		}
@@ -88,8 +102,41 @@ func buildModel(deliveries []*delivery) *model {
 	m.replayDeliveries(func(*delivery) bool { return false })
 	alternative := &model{deliveries: deliveries, effective: m.effective}
 	alternative.replayDeliveries(m.mayBeEndedByErasedEvent)
-	maps.DeleteFunc(m.handOvers, func(key string, number int) bool { return alternative.handOvers[key] != number })
+	maps.DeleteFunc(m.handOvers, func(key string, number int) bool {
+		return alternative.handOvers[key] != number || number != 0 && m.countLooseMatches(m.effective[number-1]) > 1
+	})
 	return m
+}
+
+// countLooseMatches returns the number of delivered variants of d, if a variant was declared that was not delivered, and otherwise 0.
+func (m *model) countLooseMatches(d *delivery) int {
+	variants := map[bool]map[int]bool{false: {}, true: {}}
+	for _, other := range m.deliveries {
+		if other.isLooseMatch(d.occurrence) && other.key == d.key && !other.isErased {
+			variants[other.isDeclaration][other.variant] = true
+		}
+	}
+	for declared := range variants[true] {
+		if !variants[false][declared] {
+			return len(variants[false])
+		}
+	}
+	return 0
+}
+
+// unknownAmount exceeds the sum of all unpackings.
+const unknownAmount = 1 << 30
+
+func (m *model) applyQuantity(d *delivery) {
+	content := [3]string{d.key, d.eventClass, d.parent}
+	switch current := m.amounts[content]; {
+	case d.action == "DELETE":
+		m.amounts[content] = max(current-cmp.Or(d.amount, current), 0)
+	case d.action == "OBSERVE" && current != 0:
+		m.amounts[content] = max(current, d.amount)
+	default:
+		m.amounts[content] += cmp.Or(d.amount, unknownAmount)
+	}
 }
 
 func (m *model) mayBeEndedByErasedEvent(packing *delivery) bool {
@@ -106,6 +153,7 @@ func (m *model) mayBeEndedByErasedEvent(packing *delivery) bool {
 // replayDeliveries applies m.effective, and unpacks a child right after each packing for which endsAtOnce is true.
 func (m *model) replayDeliveries(endsAtOnce func(packing *delivery) bool) {
 	m.handOvers, m.parents, m.packings, m.isUnpacked = map[string]int{}, map[[2]string]string{}, map[[2]string]*delivery{}, map[*delivery]bool{}
+	m.amounts = map[[3]string]int{}
 	for index, d := range m.effective {
 		if d.holder != "" {
 			m.handOvers[d.key] = index + 1
@@ -115,7 +163,11 @@ func (m *model) replayDeliveries(endsAtOnce func(packing *delivery) bool) {
 		isDeliveredAfterErasure := slices.ContainsFunc(m.deliveries, func(other *delivery) bool {
 			return other.occurrence == d.occurrence && other.key == d.key && !other.isErased && !other.isParentErased
 		})
-		if !isDeliveredAfterErasure && d.action != "DELETE" {
+		if d.isByQuantity && d.key != d.parent {
+			if isDeliveredAfterErasure || d.action == "DELETE" {
+				m.applyQuantity(d)
+			}
+		} else if !isDeliveredAfterErasure && d.action != "DELETE" {
 			delete(m.parents, [2]string{d.key, d.eventClass})
 			m.handOvers[d.key] = index + 1
 		}
@@ -130,11 +182,15 @@ func (m *model) applyRelation(d *delivery) {
 	switch child := [2]string{d.key, d.eventClass}; {
 	case d.parent == "":
 	case d.key == d.parent:
+		maps.DeleteFunc(m.amounts, func(content [3]string, _ int) bool {
+			return d.action == "DELETE" && len(d.objects) == 0 && content[1] == d.eventClass && content[2] == d.key
+		})
 		for other, parent := range m.parents {
 			if d.action == "DELETE" && len(d.objects) == 0 && other[1] == d.eventClass && parent == d.key {
 				delete(m.parents, other)
 			}
 		}
+	case d.isByQuantity:
 	case d.action != "DELETE":
 		m.parents[child], m.packings[child] = d.parent, d
 	case m.parents[child] == d.parent:
@@ -185,8 +241,11 @@ func (m *model) getShipment(key string) *Shipment {
 	for ancestors, index := []string{key}, 0; index < len(ancestors); index++ {
 		shipment.Holds = append(shipment.Holds, m.listOwnHolds(ancestors[index])...)
 		for _, class := range relationClasses {
-			if parent := m.parents[[2]string{ancestors[index], class}]; parent != "" && !slices.Contains(ancestors, parent) {
-				ancestors = append(ancestors, parent)
+			for _, parent := range modelKeys {
+				isParent := m.parents[[2]string{ancestors[index], class}] == parent || m.amounts[[3]string{ancestors[index], class, parent}] != 0
+				if isParent && !slices.Contains(ancestors, parent) {
+					ancestors = append(ancestors, parent)
+				}
 			}
 		}
 	}
@@ -201,10 +260,14 @@ func sortHolds(holds []Hold) {
 
 // isExpired reports whether a checkpoint at now removes the row of key.
 func (m *model) isExpired(key string, now time.Time) bool {
+	var lastTime time.Time
 	retentions := map[string]time.Duration{"delivered": day, "departing": 14 * day}
 	for _, d := range slices.Backward(m.deliveries) {
-		if d.key == key {
-			return len(m.listOwnHolds(key)) == 0 && now.Sub(d.logTime) >= cmp.Or(retentions[d.eventType], 30*day)
+		if d.key == key && lastTime.IsZero() {
+			lastTime = d.logTime
+		}
+		if d.key == key && !d.isExpired && !strings.HasPrefix(d.eventType, "customs_") {
+			return len(m.listOwnHolds(key)) == 0 && retentions[d.eventType] != 0 && now.Sub(lastTime) >= retentions[d.eventType]
 		}
 	}
 	return false

@@ -88,7 +88,7 @@ func TestReadAtAnEarlierPositionCachesNoStateWithoutALaterHold(t *testing.T) {
 		stored, _, _, err = ReadStoredRows(t.Context(), c.View, viewtest.Shard, []string{"box"}, ReadOptions{MinPosition: position, IsExactPosition: true, HasAllFacts: true}, 1)
 		testutil.RequireNoError(t, err)
 	}
-	if !hasOpenHold(stored.Rows[0].State) {
+	if _, hasOpenHold := readRetentionFields(stored.Rows[0].State); !hasOpenHold {
 		t.Errorf("the row at position %d has no hold, expected one", latestPosition)
 	}
 }

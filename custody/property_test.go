@@ -35,9 +35,11 @@ var (
 type custodyMachine struct {
 	*memorysource.Source
 	hasRelations, hasExpiry bool
-	writers                 []*logtest.Writer
-	occurrences             []*occurrence
-	deliveries              []*delivery
+	// hasVariants adds quantities, and events that match loosely.
+	hasVariants bool
+	writers     []*logtest.Writer
+	occurrences []*occurrence
+	deliveries  []*delivery
 	// views starts with the attester.
 	views      []*view.View
 	checkpoint uint64
@@ -48,7 +50,7 @@ type custodyMachine struct {
 }
 
 func newCustodyMachine(t *rapid.T, definition view.Definition, hasRelations, hasExpiry bool) *custodyMachine {
-	m := &custodyMachine{Source: memorysource.NewShard(logtest.NewLog(t)), definition: definition, hasRelations: hasRelations, hasExpiry: hasExpiry}
+	m := &custodyMachine{Source: memorysource.NewShard(logtest.NewLog(t)), definition: definition, hasRelations: hasRelations, hasExpiry: hasExpiry, hasVariants: rapid.Bool().Draw(t, "hasVariants")}
 	broker := m.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
 	m.writers = []*logtest.Writer{broker, broker.Delegate(entry.Grant{Subject: "customs", Permissions: entry.PermissionAppend})}
 	m.openView(t, &memorysource.Attester{Source: m.Source, Writer: m.Log.AddWriter("attester", entry.PermissionAttest)}, view.Options{Attest: true})
@@ -77,6 +79,9 @@ func (m *custodyMachine) drawOccurrence(t *rapid.T) *occurrence {
 		o.eventClass, o.parent = rapid.SampledFrom(relationClasses).Draw(t, "relation"), keys[3]
 		o.action = rapid.SampledFrom([]string{"ADD", "DELETE", "OBSERVE"}).Draw(t, "action")
 		o.objects = keys[:rapid.SampledFrom([]int{2, 0, 1, 3}).Draw(t, "childCount")]
+		if m.hasVariants && rapid.Bool().Draw(t, "isByQuantity") {
+			o.isByQuantity, o.amount = true, rapid.SampledFrom([]int{1, 2, 0}).Draw(t, "amount")
+		}
 		if rapid.Bool().Draw(t, "omitsHolder") {
 			o.holder = ""
 		}
@@ -100,6 +105,17 @@ func mapOccurrence(o *occurrence, isDeclaration bool) []epcis.LogEvent {
 	} else {
 		event["parentID"], event["childEPCs"] = o.parent, o.objects
 	}
+	if o.isByQuantity {
+		var quantities []any
+		for _, class := range o.objects {
+			element := map[string]any{"epcClass": class, "quantity": o.amount}
+			if quantities = append(quantities, element); o.amount == 0 {
+				delete(element, "quantity")
+			}
+		}
+		event["childEPCs"], event["childQuantityList"] = []string{}, quantities
+	}
+	event["readPoint"] = map[string]string{"id": fmt.Sprint("https://id.gs1.org/414/4012345000016?gate=", o.variant)}
 	if o.holder != "" {
 		event["bizStep"], event["destinationList"] = "receiving", []any{map[string]string{"type": "possessing_party", "destination": o.holder}}
 	}
@@ -172,7 +188,28 @@ func (m *custodyMachine) deliverAgain(t *rapid.T) {
 	if len(m.occurrences) == 0 {
 		t.Skip("no occurrence to repeat")
 	}
-	m.deliverOccurrence(t, rapid.SampledFrom(m.occurrences).Draw(t, "occurrence"), 70)
+	o := rapid.SampledFrom(m.occurrences).Draw(t, "occurrence")
+	if !m.hasVariants || o.hasEventID || o.eventClass == "" {
+		m.deliverOccurrence(t, o, 70)
+		return
+	}
+	for range rapid.IntRange(1, 4).Draw(t, "variantCount") {
+		switch variant := rapid.IntRange(0, 2).Draw(t, "variant"); {
+		case variant == 0:
+			m.deliverOccurrence(t, o, 50)
+		case o.parent == "":
+			m.deliverOccurrence(t, o.createVariant(variant), 50)
+		default:
+			// The model has no uncertain links, so a packing has only one delivered variant.
+			m.deliverOccurrence(t, o.createVariant(variant), 100)
+		}
+	}
+}
+
+func (o *occurrence) createVariant(variant int) *occurrence {
+	created := *o
+	created.variant = variant
+	return &created
 }
 
 func (m *custodyMachine) deliverWithoutTime(t *rapid.T) {
@@ -206,13 +243,19 @@ func (m *custodyMachine) eraseDelivery(t *rapid.T) {
 
 func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 	if m.hasExpiry {
+		for _, key := range rapid.Permutation(modelKeys).Draw(t, "keys")[:rapid.SampledFrom([]int{0, 4, 2}).Draw(t, "departureCount")] {
+			m.appendDeliveries(t, delivery{}, epcis.LogEvent{Key: key, Type: "departing"})
+		}
 		// The extra minute keeps the comparison clear of the rounding of expiry times to seconds.
 		m.Log.AdvanceClock(time.Duration(rapid.SampledFrom([]int{0, 2, 15, 31}).Draw(t, "dayCount"))*day + time.Minute)
 	}
 	m.earlierShipments = nil
 	reference := buildModel(m.deliveries)
-	for _, d := range m.deliveries {
-		d.isExpired = d.isExpired || reference.isExpired(d.key, convertTime(m.Log.GetClock()))
+	for _, key := range modelKeys {
+		isExpired := reference.isExpired(key, convertTime(m.Log.GetClock()))
+		for _, d := range m.deliveries {
+			d.isExpired = d.isExpired || d.key == key && isExpired
+		}
 	}
 	m.checkpoint = m.Log.AppendCheckpoint()
 	m.Publish()
@@ -268,7 +311,7 @@ func (m *custodyMachine) compareViews(t *rapid.T) {
 // compareEarlierPosition reads at the position of its previous call.
 func (m *custodyMachine) compareEarlierPosition(t *rapid.T) {
 	for index, expected := range m.earlierShipments {
-		shipments, _, err := readShipments(t.Context(), m.views[0], viewtest.Shard, modelKeys[index:index+1], ReadOptions{MinPosition: m.earlierPosition, IsExactPosition: true})
+		shipments, _, err := readShipments(t.Context(), m.views[0], viewtest.Shard, modelKeys[index:index+1], ReadOptions{MinPosition: m.earlierPosition, IsExactPosition: true, followsQuantities: true})
 		testutil.RequireNoError(t, err)
 		if actual := removeUnmodeledFields(shipments[0]); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("the view has at position %d\n%+v; expected\n%+v", m.earlierPosition, actual, expected)
@@ -305,7 +348,7 @@ func (m *custodyMachine) compareMergedShards(t *rapid.T) {
 	}
 	reference := buildModel(m.deliveries)
 	for _, key := range modelKeys {
-		var merger Merger
+		merger := Merger{followsQuantities: true}
 		var actual *Shipment
 		testutil.RequireNoError(t, merger.LoadKeys([]string{key}, func(keys []string) ([]StoredRows, error) { return readRows(keys, false), nil }))
 		testutil.RequireNoError(t, merger.CompleteAnswers(func() { actual = cmp.Or(merger.GetShipment(key), &Shipment{}) },

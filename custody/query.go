@@ -69,7 +69,7 @@ func readIndependentRow(ctx context.Context, v *view.View, shard entry.ShardName
 	if err != nil || !row.Found {
 		return nil, row.Position, err
 	}
-	merger := new(Merger)
+	merger := &Merger{followsQuantities: true}
 	if err := merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: key, State: row.State}}}); err != nil || merger.getState(key).facts.hasParent() {
 		return nil, 0, err
 	}
@@ -166,7 +166,7 @@ func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, key
 	for readKeys := slices.Clone(keys); ; {
 		rows, merger := &rowSet{shard: shard, options: options}, new(Merger)
 		err := rows.readFrozen(ctx, v, func(reader *view.Reader) error {
-			*merger = Merger{}
+			*merger = Merger{followsQuantities: options.followsQuantities}
 			return merger.LoadKeys(readKeys, func(keys []string) ([]StoredRows, error) {
 				for _, key := range keys {
 					rows.addKey(reader, key)
@@ -179,7 +179,7 @@ func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, key
 		}
 		// An expired row can name a parent that no row in memory does. Then all are read again with it.
 		readCount := len(readKeys)
-		*merger = Merger{}
+		*merger = Merger{followsQuantities: options.followsQuantities}
 		err = merger.LoadKeys(keys, func(keys []string) ([]StoredRows, error) {
 			readKeys = append(readKeys, slices.DeleteFunc(slices.Clone(keys), rows.hasKey)...)
 			return []StoredRows{rows.listRows(keys)}, nil

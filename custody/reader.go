@@ -156,13 +156,13 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) 
 	if local, isLocal := r.Source.(viewSource); isLocal && len(r.Queries) == 1 {
 		// One frozen read of a local shard covers all levels.
 		r.unpinPositions()
-		merger, rows, err := loadShipments(ctx, local.view, r.Queries[0].Shard, []string{key}, ReadOptions{MinPosition: r.Queries[0].MinPosition})
+		merger, rows, err := loadShipments(ctx, local.view, r.Queries[0].Shard, []string{key}, ReadOptions{MinPosition: r.Queries[0].MinPosition, followsQuantities: true})
 		r.Queries[0].PinPosition(rows.position)
 		return merger, err
 	}
 	for keys := []string{key}; ; {
 		r.unpinPositions()
-		merger, levelCount := new(Merger), 0
+		merger, levelCount := &Merger{followsQuantities: true}, 0
 		err := merger.LoadKeys(keys, func(levelKeys []string) ([]StoredRows, error) {
 			if levelCount++; levelCount == 1 {
 				return r.readPredecessorsLast(ctx, levelKeys)

@@ -28,6 +28,37 @@ type resolver struct {
 	series map[seriesKey]factSeries
 	// parentLinks caches the results of listLinks for parents.
 	parentLinks map[*state]linkList
+	// effectiveStates caches the results of getEffectiveState.
+	effectiveStates map[*state]*state
+	// followsQuantities adds the parents that have some of a class to its ancestry.
+	followsQuantities bool
+}
+
+// getEffectiveState returns stored with the result of applyLooseMatches.
+func (r *resolver) getEffectiveState(stored *state) *state {
+	if effective, found := r.effectiveStates[stored]; found {
+		return effective
+	}
+	if !stored.facts.mayHaveLooseMatch() {
+		return stored
+	}
+	effective := new(*stored)
+	effective.facts = applyLooseMatches(stored.facts)
+	return r.cacheState(stored, effective)
+}
+
+// getState returns the effective state of a parent, whose facts are then not scanned again for each child.
+func (r *resolver) getState(key string) *state {
+	stored := r.rows.getState(key)
+	return r.cacheState(stored, r.getEffectiveState(stored))
+}
+
+func (r *resolver) cacheState(stored, effective *state) *state {
+	if r.effectiveStates == nil {
+		r.effectiveStates = map[*state]*state{}
+	}
+	r.effectiveStates[stored] = effective
+	return effective
 }
 
 type linkList struct {
@@ -107,7 +138,7 @@ func (s *state) findOwnPossession(limit eventOrder) possession {
 // findPossession returns the latest hand-over of the shipment, or of an ancestor up to the end of
 // the links that lead to it. The holder is unknown if it depends on whether an erased event ended a link.
 func (r *resolver) findPossession(key string, shipment *state) possession {
-	r.linkedRows = nil
+	r.linkedRows, shipment = nil, r.getEffectiveState(shipment)
 	latest, hasUncertainLink := r.searchHandOvers(key, shipment, false)
 	// The result is monotonic in each link's end, so the two extremes bound all other cases.
 	if hasUncertainLink {
@@ -121,7 +152,8 @@ func (r *resolver) findPossession(key string, shipment *state) possession {
 	return latest
 }
 
-// searchHandOvers is one search of findPossession. With endsUncertainLinks, a link with isEndUncertain ends at its start.
+// searchHandOvers is one search of findPossession. With endsUncertainLinks, a link with isEndUncertain ends at its start,
+// and one with isUncertain does not count.
 func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLinks bool) (_ possession, hasUncertainLink bool) {
 	type ancestor struct {
 		key   string
@@ -145,7 +177,7 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 			gaps = append(gaps, gap)
 		}
 		for _, l := range links {
-			hasUncertainLink = hasUncertainLink || l.isEndUncertain
+			hasUncertainLink = hasUncertainLink || l.isEndUncertain || l.isUncertain
 			if l.isEndUncertain && endsUncertainLinks {
 				l.end = l.start
 			}
@@ -154,7 +186,7 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 			}
 			searchedLimit, isSearched := limits[l.parentKey]
 			switch {
-			case l.end.isBefore(l.start), !latest.order.isBefore(l.end):
+			case l.end.isBefore(l.start), !latest.order.isBefore(l.end), l.isUncertain && endsUncertainLinks:
 			case l.isUnknown, len(limits) >= maxParentCount:
 				latest = possession{order: l.end}
 			case !isSearched || searchedLimit.isBefore(l.end):
@@ -178,10 +210,20 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 func (r *resolver) listAncestry(key string) []string {
 	keys, isListed := []string{key}, map[string]bool{key: true}
 	for index := 0; index < len(keys); index++ {
-		links, gaps := r.getLinks(keys[index], r.rows.getState(keys[index]), index != 0)
+		row := r.getState(keys[index])
+		links, gaps := r.getLinks(keys[index], row, index != 0)
+		var parentKeys []string
 		for _, l := range links {
-			if l.end == maxOrder && !isListed[l.parentKey] {
-				keys, isListed[l.parentKey] = append(keys, l.parentKey), true
+			if l.end == maxOrder {
+				parentKeys = append(parentKeys, l.parentKey)
+			}
+		}
+		if r.followsQuantities {
+			parentKeys = append(parentKeys, r.listQuantityParents(keys[index], row)...)
+		}
+		for _, parentKey := range parentKeys {
+			if !isListed[parentKey] {
+				keys, isListed[parentKey] = append(keys, parentKey), true
 			}
 		}
 		for _, gap := range gaps {
@@ -204,7 +246,7 @@ func (r *resolver) buildShipment(key string, own *state) *Shipment {
 	if latest := r.findPossession(key, own); len(latest.holder) != 0 {
 		shipment.Holder, shipment.HolderTime = string(latest.holder), convertTime(latest.order.time)
 	}
-	links, _ := r.listLinks(key, own)
+	links, _ := r.listLinks(key, r.getEffectiveState(own))
 	for _, l := range links {
 		change := l.end
 		if l.end == maxOrder {

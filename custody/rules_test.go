@@ -155,7 +155,7 @@ func TestDeleteFromOtherParentDoesNotUnpack(t *testing.T) {
 }
 
 func TestRowExpiresAfterRetentionUnlessHoldIsOpen(t *testing.T) {
-	for eventType, retention := range map[string]time.Duration{"delivered": day, "destroying": day, "departing": 14 * day, "scanned": 30 * day} {
+	for eventType, retention := range map[string]time.Duration{"delivered": day, "destroying": day, "departing": 14 * day} {
 		c := newTester(t)
 		c.Append("held", "customs_hold", `{}`)
 		c.Append("held", eventType, `{}`)

@@ -11,7 +11,8 @@ import (
 // state is a decoded row. Its slices alias the encoding. Most events change neither holds nor
 // facts, so those stay encoded.
 type state struct {
-	// holds depends only on permanent fields.
+	// phase and holds depend only on permanent fields.
+	phase phase
 	holds []byte
 	// mayBeParent reports an event that names the key as a parent, or an erased event.
 	mayBeParent bool
@@ -34,15 +35,20 @@ type shardFacts struct {
 
 // appendHeader appends the encoding of all fields but facts, which fill the rest of a state.
 func (s *state) appendHeader(buffer []byte) []byte {
-	buffer = codec.AppendBool(codec.AppendBytes(buffer, s.holds), s.mayBeParent)
+	buffer = codec.AppendBool(codec.AppendBytes(append(buffer, byte(s.phase)), s.holds), s.mayBeParent)
 	for _, value := range [...]uint64{s.eventCount, s.lastPosition, uint64(s.lastTime)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	return codec.AppendBytes(codec.AppendBytes(buffer, s.lastType), s.lastPayload)
 }
 
-// hasOpenHold reads only the length of an encoded state's holds.
-func hasOpenHold(encoded []byte) bool { return len(encoded) != 0 && encoded[0] != 0 }
+// readRetentionFields reads only an encoded state's phase and the length of its holds.
+func readRetentionFields(encoded []byte) (_ phase, hasOpenHold bool) {
+	if len(encoded) < 2 {
+		return phasePresent, false
+	}
+	return phase(encoded[0]), encoded[1] != 0
+}
 
 // decodeState returns the zero state for an absent row.
 func decodeState(encoded []byte) (s state, err error) {
@@ -50,7 +56,7 @@ func decodeState(encoded []byte) (s state, err error) {
 		return s, nil
 	}
 	input := codec.NewReader(encoded)
-	s.holds, s.mayBeParent = input.ReadBytes(), input.ReadBool()
+	s.phase, s.holds, s.mayBeParent = phase(input.ReadUvarint()), input.ReadBytes(), input.ReadBool()
 	s.eventCount, s.lastPosition, s.lastTime = input.ReadUvarint(), input.ReadUvarint(), int64(input.ReadUvarint())
 	s.lastType, s.lastPayload = input.ReadBytes(), input.ReadBytes()
 	if err := input.GetError(); err != nil {

@@ -1,13 +1,12 @@
 package custody
 
 import (
-	"encoding/binary"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
@@ -17,8 +16,9 @@ type statement struct {
 	order eventOrder
 	// statedTime is the eventTime, or without one the log's time.
 	statedTime int64
-	// fingerprint is equal for all deliveries of an event, or 0 if it has no eventTime.
-	fingerprint uint64
+	identity   identity
+	// quantity belongs to the claim whose kind has one.
+	quantity epcis.Quantity
 	// isParent reports that the event names the key as a parent, or is erased and may have.
 	isParent bool
 	// An event can both hand over and change a relation.
@@ -70,16 +70,18 @@ func parseStatement(event *view.Event) statement {
 	}
 	if isEPCIS && (holder == "" || !facts.IsPlainJSON) {
 		s.setEventTime(facts.Time)
-		s.fingerprint, s.isParent = facts.Fingerprint, facts.IsParent
+		if s.identity.Identity, s.isParent = facts.Identity, facts.IsParent; holder != "" {
+			s.identity.Exact, s.identity.Loose = s.identity.Exact.Extend(holder), s.identity.Loose.Extend(holder)
+		}
 	} else if holder != "" && timeText != "" {
 		if eventTime, err := epcis.ParseEventTime(timeText); err == nil {
 			s.setEventTime(eventTime)
-			s.fingerprint = uint64(eventTime.UnixNano())
+			s.identity.Loose = epcis.Digest{}.Extend(strconv.FormatInt(eventTime.UnixNano(), 10), holder)
+			// Only a payload with a type can be a declaration, so only its other members matter.
+			if s.identity.Exact, s.identity.isPlain = s.identity.Loose, isEPCIS; isEPCIS {
+				s.identity.Exact = facts.Identity.Exact.Extend(holder)
+			}
 		}
-	}
-	if holder != "" && s.fingerprint != 0 {
-		digest := codec.HashTagged("", append(binary.BigEndian.AppendUint64(nil, s.fingerprint), holder...))
-		s.fingerprint = binary.BigEndian.Uint64(digest[:])
 	}
 	return s
 }
@@ -108,6 +110,9 @@ func (s *statement) addClaims(facts *epcis.Facts) {
 	kinds := aggregation
 	if facts.IsAssociation {
 		kinds = association
+	}
+	if facts.IsByQuantity {
+		kinds.added, kinds.deleted, s.quantity = kinds.quantityAdded, kinds.quantityDeleted, facts.Quantity
 	}
 	switch {
 	case facts.Packing == epcis.Packed:

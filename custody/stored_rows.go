@@ -37,6 +37,9 @@ type ReadOptions struct {
 	HasAllFacts bool
 	// ListsChildren gives the rows their ChildKeys, and omits their last payloads.
 	ListsChildren bool
+
+	// followsQuantities is that of the Merger of loadShipments.
+	followsQuantities bool
 }
 
 // ReadStoredRows returns the rows of every spelling of the first keyCount keys, and their position.

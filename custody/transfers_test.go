@@ -49,6 +49,6 @@ func TestOnlyReleaseTypeEndsHold(t *testing.T) {
 	c.AdvanceClock(2 * day)
 	c.requireHold("box", true)
 	c.EraseEvent("box", position, 0)
-	c.AdvanceClock(IdleRetention + day)
+	c.AdvanceClock(1000 * day)
 	c.requireHold("box", true)
 }

@@ -46,12 +46,15 @@ type LogEvent struct {
 	Type    string
 	Payload []byte
 	// SourceType is Type as if the event were no error declaration, and SourcePayload is Payload
-	// without the members that narrowing adds, at most 112 bytes; for the first key it is always the
-	// whole event. SourceKey is Key, except that a Digital Link with short names is unchanged. All
+	// without the members that narrowing adds, at most 145 bytes; for the first key it is always the
+	// whole event. SourceKey is Key, except that short names, capitals and BIC URNs are unchanged. All
 	// are stable across versions, so they can identify an input, as in an outbox.
 	SourceKey     string
 	SourceType    string
 	SourcePayload []byte
+
+	// isSupplement marks the copy for a class that a parent contains. Such copies come last, and the first key's SourcePayload covers them.
+	isSupplement bool
 }
 
 // Document is a validated EPCIS document.
@@ -78,9 +81,6 @@ func ReadDocument(reader io.Reader) (*Document, error) {
 		if err := document.validateEvent(index); err != nil {
 			return nil, fmt.Errorf("event %d of eventList: %w", index+1, err)
 		}
-	}
-	if err := document.validateCorrections(); err != nil {
-		return nil, err
 	}
 	return document, nil
 }
@@ -169,7 +169,7 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 		addedMembers := append(buildSchemaMembers(document.events[index], fields, members), buildIdentityMembers(document.events[index])...)
 		subjects, sourceKeys := removeRepeatedSubjects(fields.listSubjects())
 		for subjectIndex, subject := range subjects {
-			event := LogEvent{Key: NormalizeIdentifier(subject.identifier), SourceKey: sourceKeys[subjectIndex], Type: eventType, SourceType: sourceType}
+			event := LogEvent{Key: NormalizeIdentifier(subject.identifier), SourceKey: sourceKeys[subjectIndex], Type: eventType, SourceType: sourceType, isSupplement: subject.isSupplement}
 			if subjectIndex == 0 {
 				event.Payload = encodeMembers(members)
 				event.SourcePayload = event.Payload
@@ -190,9 +190,19 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 // removeRepeatedSubjects returns the first subject for each LogEvent.SourceKey, and those keys.
 func removeRepeatedSubjects(subjects []subject) (distinct []subject, sourceKeys []string) {
 	seenKeys := make(map[string]bool)
+	// firstIndexes locates each LogEvent.Key in distinct.
+	firstIndexes := make(map[string]int)
 	for _, subject := range subjects {
-		if key := cmp.Or(convertSpelling(subject.identifier, nil), subject.identifier); !seenKeys[key] {
-			distinct, sourceKeys, seenKeys[key] = append(distinct, subject), append(sourceKeys, key), true
+		key, sourceKey := NormalizeIdentifier(subject.identifier), cmp.Or(convertSpelling(subject.identifier, nil), subject.identifier)
+		index, isRepeated := firstIndexes[key]
+		switch {
+		case isRepeated && subject.isSupplement:
+			if distinct[index].isSupplement {
+				distinct[index].repeatedIndexes = append(distinct[index].repeatedIndexes, subject.index)
+			}
+		case !seenKeys[sourceKey]:
+			firstIndexes[key] = len(distinct)
+			distinct, sourceKeys, seenKeys[sourceKey] = append(distinct, subject), append(sourceKeys, sourceKey), true
 		}
 	}
 	return distinct, sourceKeys

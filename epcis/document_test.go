@@ -166,14 +166,14 @@ func TestFactsFollowTheJourney(t *testing.T) {
 		{LogEvent{Key: "p", Payload: []byte(`{"type":"AggregationEvent","eventTime":"2026-03-04T08:30:00Z","action":"DELETE","parentID":"p"}`)}, Facts{IsParent: true, UnpacksAll: true}},
 	} {
 		actual := parse(testCase.event)
-		actual.Fingerprint, actual.Time = 0, time.Time{}
+		actual.Identity, actual.Time = Identity{}, time.Time{}
 		if actual != testCase.expected {
 			t.Errorf("%s: got %+v, expected %+v", testCase.event.Payload, actual, testCase.expected)
 		}
 	}
 	shipping, receiving, declaration := parse(groups[1][0]), parse(groups[2][0]), parse(groups[3][0])
-	if declaration.Fingerprint != receiving.Fingerprint || declaration.Fingerprint == shipping.Fingerprint {
-		t.Errorf("fingerprints: shipping %x, receiving %x, its declaration %x", shipping.Fingerprint, receiving.Fingerprint, declaration.Fingerprint)
+	if declaration.Identity != receiving.Identity || declaration.Identity == shipping.Identity {
+		t.Errorf("fingerprints: shipping %x, receiving %x, its declaration %x", shipping.Identity, receiving.Identity, declaration.Identity)
 	}
 	for _, payload := range []string{``, `{"holder":"x"}`, `"eventTime"`, `{"eventTime":"2026-03-04T08:30:00Z"}`} {
 		if _, ok := ParseFacts(nil, []byte(payload)); ok {

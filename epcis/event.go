@@ -49,20 +49,24 @@ type subject struct {
 	identifier string
 	listName   string // empty for parentID and readPoint
 	index      int
+	// isSupplement is that of LogEvent.
+	isSupplement bool
+	// repeatedIndexes are the further elements of childQuantityList that name the identifier.
+	repeatedIndexes []int
 }
 
-// listSubjects returns the event's parent and instances. An event without any is about its
+// listSubjects returns the event's parent, its instances and the classes that it packs. An event without any is about its
 // classes, else its business transactions, else its read point.
 func (fields *eventFields) listSubjects() []subject {
 	var subjects []subject
 	addInstances := func(listName string, identifiers []string) {
 		for index, identifier := range identifiers {
-			subjects = append(subjects, subject{identifier, listName, index})
+			subjects = append(subjects, subject{identifier: identifier, listName: listName, index: index})
 		}
 	}
 	addClasses := func(listName string, quantities []quantity) {
 		for index, quantity := range quantities {
-			subjects = append(subjects, subject{quantity.EPCClass, listName, index})
+			subjects = append(subjects, subject{identifier: quantity.EPCClass, listName: listName, index: index, isSupplement: fields.ParentID != ""})
 		}
 	}
 	if fields.ParentID != "" {
@@ -72,6 +76,9 @@ func (fields *eventFields) listSubjects() []subject {
 	addInstances("childEPCs", fields.ChildEPCs)
 	addInstances("outputEPCList", fields.OutputEPCList)
 	addInstances("inputEPCList", fields.InputEPCList)
+	if fields.ParentID != "" {
+		addClasses("childQuantityList", fields.ChildQuantityList)
+	}
 	if len(subjects) == 0 {
 		addClasses("quantityList", fields.QuantityList)
 		addClasses("childQuantityList", fields.ChildQuantityList)
@@ -80,7 +87,7 @@ func (fields *eventFields) listSubjects() []subject {
 	}
 	if len(subjects) == 0 {
 		for index, transaction := range fields.BizTransactionList {
-			subjects = append(subjects, subject{transaction.BizTransaction, "bizTransactionList", index})
+			subjects = append(subjects, subject{identifier: transaction.BizTransaction, listName: "bizTransactionList", index: index})
 		}
 	}
 	if len(subjects) == 0 && fields.ReadPoint.ID != "" {

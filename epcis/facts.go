@@ -1,6 +1,7 @@
 package epcis
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -20,9 +21,7 @@ const (
 // Facts is what one EPCIS event says about the custody of one key. Identifiers and vocabulary
 // terms are normalized, and an empty field means that the event does not change that fact.
 type Facts struct {
-	// Fingerprint is equal for all deliveries of an event and of its error declaration, and
-	// differs for a corrective event.
-	Fingerprint uint64
+	Identity Identity
 	// IsErrorDeclaration reports that the event withdraws another. The other fields repeat the
 	// withdrawn event's.
 	IsErrorDeclaration bool
@@ -38,6 +37,9 @@ type Facts struct {
 	// Container is the parent that the key is packed into or unpacked from.
 	Container string
 	Packing   Packing
+	// IsByQuantity reports that Packing applies only to Quantity of the key, which is a class such as a lot.
+	IsByQuantity bool
+	Quantity     Quantity
 	// IsParent reports that the key is the parent of an aggregation or association.
 	IsParent bool
 	// UnpacksAll reports that the key is a parent, emptied without a list of its children.
@@ -51,9 +53,7 @@ type Facts struct {
 
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
 // an EPCIS event. The result depends only on the arguments, so a view's Reduce may call it.
-func ParseFacts(key, payload []byte) (Facts, bool) { return parseFacts(key, payload, hashScalar) }
-
-func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
+func ParseFacts(key, payload []byte) (Facts, bool) {
 	object, isObject := jsonscan.ParseObject(payload, "Time")
 	if !isObject {
 		return Facts{}, false
@@ -70,16 +70,18 @@ func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
 		Location:           NormalizeIdentifier(fields.location),
 		Disposition:        normalizeTerm(fields.disposition),
 	}
-	switch destination := findPossessingParty(fields.destinations, "destination"); normalizeTerm(fields.step) {
+	var holders []string
+	switch destinations := listPossessingParties(fields.destinations, "destination"); normalizeTerm(fields.step) {
 	case "accepting", "consigning", "receiving":
-		facts.Holder = destination
+		holders = destinations
 	case "shipping":
-		facts.Holder, facts.Recipient = findPossessingParty(fields.sources, "source"), destination
+		holders, facts.Recipient = listPossessingParties(fields.sources, "source"), cmp.Or(destinations...)
 	default:
-		facts.Recipient = destination
+		facts.Recipient = cmp.Or(destinations...)
 	}
+	facts.Holder = cmp.Or(holders...)
 	facts.setPacking(key, object, &fields)
-	facts.Fingerprint = computeFingerprint(object, fields.eventID, &facts, hasher)
+	facts.Identity = computeIdentity(object, fields.eventID, &facts, holders)
 	return facts, true
 }
 
@@ -87,8 +89,8 @@ func parseFacts(key, payload []byte, hasher scalarHasher) (Facts, bool) {
 // type counts as absent.
 type factFields struct {
 	eventID, eventType, eventTime, action, step, disposition, parent, location string
-	sources, destinations                                                      gjson.Result
-	isErrorDeclaration, hasChildInstances, hasChildQuantities                  bool
+	sources, destinations, childInstances, childQuantities                     gjson.Result
+	isErrorDeclaration                                                         bool
 }
 
 // readFactFields makes one pass without reflection, since every view runs it on every event.
@@ -118,9 +120,9 @@ func readFactFields(object gjson.Result) (fields factFields) {
 		case "errorDeclaration":
 			fields.isErrorDeclaration = value.IsObject()
 		case "childEPCs":
-			fields.hasChildInstances = value.IsArray() && value.Get("0").Exists()
+			fields.childInstances = value
 		case "childQuantityList":
-			fields.hasChildQuantities = value.IsArray() && value.Get("0").Exists()
+			fields.childQuantities = value
 		}
 	}
 	return fields
@@ -132,14 +134,17 @@ func (facts *Facts) setPacking(key []byte, event gjson.Result, fields *factField
 		return
 	}
 	facts.IsAssociation = isAssociation
-	isDelete := fields.action == "DELETE"
+	isDelete, normalizedKey := fields.action == "DELETE", NormalizeIdentifier(string(key))
 	switch parent := NormalizeIdentifier(fields.parent); {
-	case parent == NormalizeIdentifier(string(key)):
-		facts.IsParent, facts.UnpacksAll = true, isDelete && !fields.hasChildInstances && !fields.hasChildQuantities && !listsOtherObject(event, parent)
+	case parent == normalizedKey:
+		facts.IsParent, facts.UnpacksAll = true, isDelete && !hasElements(fields.childInstances) && !hasElements(fields.childQuantities) && !listsOtherObject(event, parent)
 	case isDelete:
 		facts.Container, facts.Packing = parent, Unpacked
 	case fields.action == "ADD", fields.action == "OBSERVE":
 		facts.Container, facts.Packing = parent, Packed
+	}
+	if facts.Packing != 0 {
+		facts.Quantity, facts.IsByQuantity = fields.findQuantity(normalizedKey)
 	}
 }
 
@@ -159,16 +164,18 @@ func listsOtherObject(event gjson.Result, parent string) bool {
 	return false
 }
 
-// findPossessingParty searches a sourceList or destinationList, whose elements name the party in
+// listPossessingParties searches a sourceList or destinationList, whose elements name the party in
 // the member memberName.
-func findPossessingParty(list gjson.Result, memberName string) string {
+func listPossessingParties(list gjson.Result, memberName string) (parties []string) {
 	if !list.IsArray() {
-		return ""
+		return nil
 	}
 	for _, element := range list.ForEach {
 		if normalizeTerm(jsonscan.GetMemberString(element, "type")) == "possessing_party" {
-			return NormalizeIdentifier(jsonscan.GetMemberString(element, memberName))
+			parties = append(parties, NormalizeIdentifier(jsonscan.GetMemberString(element, memberName)))
 		}
 	}
-	return ""
+	return parties
 }
+
+func hasElements(list gjson.Result) bool { return list.IsArray() && list.Get("0").Exists() }

@@ -98,12 +98,6 @@ func NormalizeKey(key []byte) []byte {
 	return key
 }
 
-// NormalizeGS1Identifier is NormalizeIdentifier for only GS1 identifiers whose scheme is in lower case.
-// Hashes in logs and outboxes depend on its results, so they never change.
-func NormalizeGS1Identifier(identifier string) string {
-	return cmp.Or(convertSpelling(identifier, shortNames), identifier)
-}
-
 // foldScheme converts to lower case the scheme of a link, or the four leading fields of a URN.
 func foldScheme(identifier string) string {
 	const urnFieldCount = 4

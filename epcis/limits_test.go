@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func readUnpacking(members string) (*Document, error) {
@@ -24,8 +25,8 @@ func TestEventLargerThanEntryIsMappedCompletely(t *testing.T) {
 		t.Fatal(err)
 	}
 	events := slices.Collect(document.MapEvent(0))
-	if len(events) != len(children)+1 || !strings.Contains(string(events[0].Payload), `"urn:b"}],"childEPCs":["`+children[0]) {
-		t.Fatalf("%d events, expected %d; the first has payload %.400s", len(events), len(children)+1, events[0].Payload)
+	if len(events) != len(children)+3 || !strings.Contains(string(events[0].Payload), `"urn:a"}],"childEPCs":["`+children[0]) {
+		t.Fatalf("%d events, expected %d; the first has payload %.400s", len(events), len(children)+3, events[0].Payload)
 	}
 	expected, _ := ParseFacts([]byte("urn:parent"), events[0].SourcePayload)
 	if facts, _ := ParseFacts([]byte("urn:parent"), events[0].Payload); facts != expected {
@@ -66,6 +67,25 @@ func TestShortNamesAreNormalized(t *testing.T) {
 		}
 		if event.SourceKey != spelling {
 			t.Errorf("SourceKey = %q, expected %q", event.SourceKey, spelling)
+		}
+	}
+}
+
+func TestEntriesFitAndIdentifyClassesByTheirParent(t *testing.T) {
+	for classCount, expectedCounts := range map[int][]int{3: {1}, 1500: {1, 501}} {
+		var elements []string
+		for number := range classCount {
+			elements = append(elements, fmt.Sprintf(`{"epcClass":"urn:lot:%d"}`, number))
+		}
+		document := testutil.Must(readUnpacking(`"childQuantityList":[` + strings.Join(elements, ",") + `]`))
+		var sourceCounts []int
+		eventCount := 0
+		for mapped := range document.MapEntries(0) {
+			testutil.RequireNoError(t, (&entry.Entry{Kind: entry.KindEvents, Events: mapped.Events}).ValidateFields())
+			sourceCounts, eventCount = append(sourceCounts, len(mapped.SourceEvents)), eventCount+len(mapped.Events)
+		}
+		if !slices.Equal(sourceCounts, expectedCounts) || eventCount != classCount+1 {
+			t.Errorf("%d classes gave %d events and %v source events, expected %d and %v", classCount, eventCount, sourceCounts, classCount+1, expectedCounts)
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 // holdTypePattern matches the log types that open or release a customs hold, whatever their payload.
 var holdTypePattern = regexp.MustCompile(`^(customs_hold|customs_release|hold$|released?$)`)
 
-// finalSteps are the log types after which the custody view keeps a row for only a day.
-var finalSteps = []string{"delivered", "decommissioning", "destroying"}
+// finalSteps are the log types after which the custody view lets a row expire.
+var finalSteps = []string{"delivered", "decommissioning", "destroying", "departing", "shipping", "consigning", "departed", "gate_out"}
 
 // getLogTypes returns LogEvent's Type and SourceType. The error declaration of a hold or a release gets
 // the EPCIS type, since under its business step it would repeat the effect that it disowns.

@@ -83,7 +83,11 @@ func narrowMembers(members []member, subject subject) []member {
 	narrowed := make([]member, 0, len(members))
 	for _, member := range members {
 		if member.name == subject.listName {
-			member.value = fmt.Appendf(nil, "[%s]", member.elements[subject.index])
+			elements := [][]byte{member.elements[subject.index]}
+			for _, index := range subject.repeatedIndexes {
+				elements = append(elements, member.elements[index])
+			}
+			member.value = fmt.Appendf(nil, "[%s]", bytes.Join(elements, []byte(",")))
 		} else if isObjectList(member.name) {
 			continue
 		}
@@ -95,15 +99,19 @@ func narrowMembers(members []member, subject subject) []member {
 // removeCopiedElements returns members and addedMembers without the elements that the narrowed copies
 // for subjects have. Each list keeps its first, since a DELETE without children would empty its parent.
 func removeCopiedElements(members, addedMembers []member, subjects []subject) []member {
-	isCopied := map[subject]bool{}
+	type elementAddress struct {
+		listName string
+		index    int
+	}
+	isCopied := map[elementAddress]bool{}
 	for _, copied := range subjects {
-		isCopied[subject{listName: copied.listName, index: copied.index}] = copied.index != 0
+		isCopied[elementAddress{copied.listName, copied.index}] = copied.index != 0
 	}
 	members = slices.Clone(members)
 	for memberIndex, list := range members {
 		var remaining [][]byte
 		for index, element := range list.elements {
-			if !isCopied[subject{listName: list.name, index: index}] {
+			if !isCopied[elementAddress{list.name, index}] {
 				remaining = append(remaining, element)
 			}
 		}

@@ -17,8 +17,8 @@ const transformationIDPrefix = "urn:chainlog:transformation:"
 func buildSchemaMembers(event []byte, fields *eventFields, members []member) (added []member) {
 	// A transformation may list only inputs or only outputs if an ID links it to its other parts.
 	if fields.Type == "TransformationEvent" && !slices.ContainsFunc(members, func(m member) bool { return m.name == "transformationID" }) {
-		facts, _ := parseFacts(nil, event, hashStoredScalar)
-		return []member{newMember("transformationID", encodeString(transformationIDPrefix+strconv.FormatUint(facts.Fingerprint, 16)))}
+		facts, _ := ParseFacts(nil, event)
+		return []member{newMember("transformationID", encodeString(transformationIDPrefix+strconv.FormatUint(hashTransformation(gjson.ParseBytes(event), &facts), 16)))}
 	}
 	// An event without any object is valid only with the empty lists of its type.
 	listNames := []string{"epcList", "quantityList"}

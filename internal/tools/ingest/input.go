@@ -15,8 +15,7 @@ import (
 const (
 	// maxConsecutiveBadLines ends the reading of a file that is evidently not JSON lines.
 	maxConsecutiveBadLines = 100
-	// eventOverheadBytes allows for what an event adds to an entry beyond its source type, key and
-	// source payload. It must not change, because outbox IDs depend on where entries end.
+	// eventOverheadBytes allows for what an event adds to an entry beyond its key and payload.
 	eventOverheadBytes = 160
 )
 
@@ -71,21 +70,10 @@ func ReadJSONLines(source io.Reader) iter.Seq[Entry] {
 func MapEPCISDocument(document *epcis.Document) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for index := range document.CountEvents() {
-			input, sizeBytes := Entry{Number: index + 1}, 0
-			for mapped := range document.MapEvent(index) {
-				eventBytes := len(mapped.SourceType) + len(mapped.SourceKey) + len(mapped.SourcePayload) + eventOverheadBytes
-				if len(input.Events) == entry.MaxEvents || (sizeBytes > 0 && sizeBytes+eventBytes > entry.MaxEntryBytes) {
-					if !yield(input) {
-						return
-					}
-					input.Events, input.sourceEvents, sizeBytes = nil, nil, 0
+			for mapped := range document.MapEntries(index) {
+				if !yield(Entry{Number: index + 1, Events: mapped.Events, sourceEvents: mapped.SourceEvents}) {
+					return
 				}
-				input.Events = append(input.Events, entry.Event{Type: mapped.Type, Key: []byte(mapped.Key), Payload: mapped.Payload})
-				input.sourceEvents = append(input.sourceEvents, entry.Event{Type: mapped.SourceType, Key: []byte(mapped.SourceKey), Payload: mapped.SourcePayload})
-				sizeBytes += eventBytes
-			}
-			if !yield(input) {
-				return
 			}
 		}
 	}

@@ -1,12 +1,11 @@
 package epcis
 
 import (
-	"errors"
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
@@ -35,16 +34,16 @@ func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
 		{`"sensorElementList":[{"sensorReport":[{"type":%q}]}]`, [][]string{{"Temperature", "gs1:Temperature", "https://gs1.org/voc/Temperature"}, {"Speed"}}},
 		{`"readPoint":{"id":%q}`, [][]string{{"urn:epc:id:sgln:4012345.00001.0", "https://example.com/sites/414/4012345000016?linkType=all"}}},
 	} {
-		groupIndexes := map[uint64]int{}
+		groupIndexes := map[Digest]int{}
 		for index, spellings := range test.groups {
 			for _, spelling := range spellings {
 				members := fmt.Sprintf(test.format, spelling)
 				for _, event := range mapEventMembers(t, `"type":"ObjectEvent","epcList":["urn:a","urn:b"],`+members) {
 					facts, _ := ParseFacts([]byte(event.Key), event.Payload)
-					if otherIndex, found := groupIndexes[facts.Fingerprint]; found && otherIndex != index {
+					if otherIndex, found := groupIndexes[facts.Identity.Loose]; found && otherIndex != index {
 						t.Errorf("%s has the fingerprint of %s", members, test.groups[otherIndex][0])
 					}
-					groupIndexes[facts.Fingerprint] = index
+					groupIndexes[facts.Identity.Loose] = index
 				}
 			}
 		}
@@ -54,30 +53,40 @@ func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
 	}
 }
 
-func TestCorrectionOfAnObjectsLotChangesTheFingerprint(t *testing.T) {
-	getFingerprint := func(lot string) uint64 {
-		event := mapEventMembers(t, `"type":"ObjectEvent","epcList":["urn:a","https://id.gs1.org/01/04012345123456/10/`+lot+`/21/7","urn:b"]`)[2]
-		facts, _ := ParseFacts([]byte(event.Key), event.Payload)
-		return facts.Fingerprint
+func TestClaimedObjectsHashCannotMatchAnEventWithOtherFacts(t *testing.T) {
+	parseReceipt := func(party string, objectsHash uint64) Identity {
+		facts, _ := ParseFacts([]byte("urn:a"), fmt.Appendf(nil, `{"type":"ObjectEvent","eventTime":"2026-03-01T08:00:00Z","bizStep":"receiving","epcList":["urn:a"],`+
+			`"destinationList":[{"type":"possessing_party","destination":%q}],%q:"%x"}`, party, objectsHashName, objectsHash))
+		return facts.Identity
 	}
-	var err error
-	if getFingerprint("A") == getFingerprint("B") {
-		err = errors.New("the correction has the original's fingerprint")
+	// If objectsHash were a term of a sum, this difference would cancel that of the parties.
+	target, own := parseReceipt("urn:buyer", 0), parseReceipt("urn:other", 0)
+	for _, pair := range [][2]Digest{{target.Exact, own.Exact}, {target.Loose, own.Loose}} {
+		forged := parseReceipt("urn:other", binary.BigEndian.Uint64(pair[0][:])-binary.BigEndian.Uint64(pair[1][:]))
+		if [8]byte(forged.Exact[:]) == [8]byte(target.Exact[:]) || [8]byte(forged.Loose[:]) == [8]byte(target.Loose[:]) {
+			t.Errorf("the identity %x matches %x", forged, target)
+		}
 	}
-	testutil.ExpectFailure(t, "has the original's fingerprint", err)
 }
 
-func TestOrderOfPossessingPartiesChangesNoFingerprint(t *testing.T) {
-	getFingerprint := func(first, second string) uint64 {
-		facts, _ := ParseFacts(nil, mapEventMembers(t, fmt.Sprintf(`"type":"ObjectEvent","epcList":["urn:a"],"bizStep":"receiving",`+
-			`"destinationList":[{"type":"possessing_party","destination":%q},{"type":"possessing_party","destination":%q}]`, first, second))[0].Payload)
-		return facts.Fingerprint
-	}
-	var err error
-	if getFingerprint("urn:b", "urn:c") != getFingerprint("urn:c", "urn:b") {
-		err = errors.New("the fingerprint depends on the order")
-	}
-	testutil.ExpectFailure(t, "depends on the order", err)
+func FuzzCopiesOfAnEventHaveOneIdentity(f *testing.F) {
+	f.Add(`"epcList":["a","HTTPS://example.com/01/04012345123456/10/A/21/7?x#y","urn:epc:id:bic:CSQU3054383"],"ext:a":[{"b":1e400},null]`)
+	f.Add(`"epcList":[],"bizTransactionList":[{"bizTransaction":"a","type":"po"},{"bizTransaction":"b"}]`)
+	f.Add(`"parentID":"p","childQuantityList":[{"epcClass":"c","quantity":1},{"epcClass":"d"},{"epcClass":"c","quantity":2}]`)
+	f.Fuzz(func(t *testing.T, members string) {
+		ParseFacts([]byte("c"), []byte(`{"type":"AggregationEvent","action":"ADD","eventTime":"2026-03-01T08:00:00Z",`+members+`}`))
+		if _, err := ReadDocument(bytes.NewReader(wrapEvent(members))); err != nil {
+			return
+		}
+		for _, events := range mapDocument(t, wrapEvent(members)) {
+			expected, _ := ParseFacts(nil, events[0].Payload)
+			for _, event := range events {
+				if facts, _ := ParseFacts(nil, event.Payload); facts.Identity != expected.Identity {
+					t.Errorf("%s has another identity than %s", event.Payload, events[0].Payload)
+				}
+			}
+		}
+	})
 }
 
 // Logs hold these values, so a later import of the same event must repeat them.
@@ -86,7 +95,7 @@ func TestGeneratedMembersAreStable(t *testing.T) {
 		`"type":"TransformationEvent","inputEPCList":["https://example.com/01/04012345123456/10/A/21/7"],"outputEPCList":["urn:b"],`+
 		`"inputQuantityList":[{"epcClass":"urn:c","quantity":123456789012345678}],"ext:count":123456789012345678,`+
 		`"bizTransactionList":[{"type":"urn:epcglobal:cbv:btt:po","bizTransaction":"https://example.com/401/12345?revision=1"}]`)[1].Payload
-	if expected := `"transformationID":"urn:chainlog:transformation:c885ba67aeecdb3a","urn:chainlog:objectsHash":"98eb24d2280f4819"}`; !strings.HasSuffix(string(payload), expected) {
-		t.Errorf("payload %s: expected the suffix %s", payload, expected)
+	if expected := `"transformationID":"urn:chainlog:transformation:c885ba67aeecdb3a","urn:chainlog:objectsHash":"98eb24d2280f4819:`; !strings.Contains(string(payload), expected) {
+		t.Errorf("payload %s: expected it to contain %s", payload, expected)
 	}
 }

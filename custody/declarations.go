@@ -1,0 +1,154 @@
+package custody
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/epcis"
+)
+
+// A declaration's exact matches are withdrawn for good, so a row drops them. Whether a loose match is withdrawn depends on
+// later events and on other shards, so a row keeps it, and applyLooseMatches decides for each answer.
+
+// eventStatus is the effect of a key's declarations on an event that none matches exactly. The greatest applies.
+type eventStatus uint8
+
+const (
+	eventValid eventStatus = iota
+	eventUncertain
+	eventWithdrawn
+)
+
+// looseGroup describes a key's events and declarations that share an Identity.Loose.
+type looseGroup struct {
+	// isDelivered has the Exact of each event, withdrawn or not, and eventCounts their number by Identity.Transactions.
+	isDelivered map[epcis.Digest]bool
+	eventCounts map[uint64]int
+	// unmatched has the Identity.Transactions of each declaration without an exact match.
+	unmatched map[uint64]bool
+	// isDeclared has the Identity.ListDetail of each declaration.
+	isDeclared [listDetailMask + 1]bool
+}
+
+// groupDeclarations returns the group of each declaration in facts.
+func groupDeclarations(facts factList) map[epcis.Digest]*looseGroup {
+	groups := map[epcis.Digest]*looseGroup{}
+	for f := range facts.listFacts(withdrawal) {
+		groups[f.getIdentity().Loose] = &looseGroup{isDelivered: map[epcis.Digest]bool{}, eventCounts: map[uint64]int{}, unmatched: map[uint64]bool{}}
+	}
+	for f := range facts.visitFacts {
+		event := f.getIdentity()
+		if group := groups[event.Loose]; group != nil && f.getKind() != withdrawal && !group.isDelivered[event.Exact] {
+			group.isDelivered[event.Exact] = true
+			group.eventCounts[event.Transactions]++
+		}
+	}
+	for f := range facts.listFacts(withdrawal) {
+		declaration := f.getIdentity()
+		group := groups[declaration.Loose]
+		if group.isDeclared[declaration.ListDetail] = true; !group.isDelivered[declaration.Exact] {
+			group.unmatched[declaration.Transactions] = true
+		}
+	}
+	return groups
+}
+
+// judgeEvent returns the status of one of the group's events. g may be nil.
+func (g *looseGroup) judgeEvent(event identity) (status eventStatus) {
+	if g == nil {
+		return eventValid
+	}
+	// A copy without its details may be of the same event as one with them.
+	if event.ListDetail == epcis.ListDetailUnknown && g.isDeclared[epcis.ListDetailPresent] || event.ListDetail == epcis.ListDetailPresent && g.isDeclared[epcis.ListDetailUnknown] {
+		status = eventUncertain
+	}
+	// Two known lists of transactions must be equal, and an unknown one matches any.
+	matchingLists := slices.Values([]uint64{0, event.Transactions})
+	if event.Transactions == 0 {
+		matchingLists = maps.Keys(g.unmatched)
+	}
+	for transactions := range matchingLists {
+		switch {
+		case !g.unmatched[transactions]:
+		case len(g.isDelivered) == 1, transactions != 0 && g.eventCounts[0]+g.eventCounts[transactions] == 1:
+			return eventWithdrawn
+		default:
+			status = eventUncertain
+		}
+	}
+	return status
+}
+
+// mayHaveLooseMatch reports whether applyLooseMatches can change the list.
+func (l factList) mayHaveLooseMatch() bool {
+	handOverCount, hasPlain := 0, false
+	for f := range l.visitFacts {
+		if f.getKind() == withdrawal {
+			return true
+		} else if f.getKind() == handOver {
+			handOverCount, hasPlain = handOverCount+1, hasPlain || f.getIdentity().isPlain
+		}
+	}
+	return hasPlain && handOverCount > 1
+}
+
+// hasLooseMatch reports whether another event or a declaration in the list has the Identity.Loose of f.
+func (l factList) hasLooseMatch(f fact) bool {
+	if event := f.getIdentity(); !event.isZero() {
+		for other := range l.visitFacts {
+			if other.getStatedTime() == f.getStatedTime() && other.getDigest() != event.Exact && other.getIdentity().Loose == event.Loose {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// applyLooseMatches returns the facts that count in an answer: without those that a loose match withdraws or repeats, and with the uncertain
+// ones as appendUncertainFact gives them. It keeps a fact whose group may have evicted members, which findEvictionOrder then covers.
+func applyLooseMatches(facts factList) factList {
+	groups, maxEvictedTimes := groupDeclarations(facts), facts.findMaxEvictedTimes()
+	// hasPlainDelivery has the Loose of each hand-over so far, and whether any with it was plain.
+	hasPlainDelivery := map[epcis.Digest]bool{}
+	parts := slices.Collect(facts.visitFacts)
+	for index, f := range slices.Backward(parts) {
+		kind, event := f.getKind(), f.getIdentity()
+		if event.isZero() || kind == withdrawal || kind == withdrawnEvent || kind >= factKindCount || f.getStatedTime() <= maxEvictedTimes[kind] {
+			continue
+		}
+		status := groups[event.Loose].judgeEvent(event)
+		if kind == handOver && status != eventWithdrawn {
+			isPlain, isRepeated := hasPlainDelivery[event.Loose]
+			if hasPlainDelivery[event.Loose] = isPlain || event.isPlain; isRepeated && (isPlain || event.isPlain) && status == eventValid {
+				status = eventWithdrawn
+			}
+		}
+		switch status {
+		case eventWithdrawn:
+			parts[index] = nil
+		case eventUncertain:
+			parts[index] = appendUncertainFact(nil, f)
+		}
+	}
+	return factList(slices.Concat(parts...))
+}
+
+// appendUncertainFact appends the facts that stand for f if its event may be withdrawn. They keep
+// every container's holds, and make a holder unknown that depends on the event.
+func appendUncertainFact(buffer []byte, f fact) []byte {
+	kind, uncertain := f.getKind(), f.getStatement()
+	uncertain.identity.isUncertain = true
+	switch {
+	case kind == handOver:
+		return uncertain.appendFact(buffer, handOver, "")
+	case kind.addsQuantity(), kind == repeatedLink:
+		return append(buffer, f...)
+	case kind.hasQuantity():
+		return buffer
+	case kind.startsLink():
+		buffer = uncertain.appendFact(buffer, kind, string(f.getValue()))
+	}
+	// Like an erased event, it may have ended a link.
+	uncertain.identity = identity{}
+	return uncertain.appendFact(buffer, erasedEvent, "")
+}

@@ -1,0 +1,62 @@
+package custody
+
+import (
+	"encoding/binary"
+
+	"github.com/ridgeway-exchange/chainlog/epcis"
+)
+
+// identity is that of the event that states a fact. It is zero if the event has no eventTime.
+//
+//	exact:16 loose:16 flags:u8 [transactions:u64]
+type identity struct {
+	epcis.Identity
+	// isPlain reports a payload outside EPCIS, which every event with the same Loose repeats.
+	isPlain bool
+	// isUncertain reports that an error declaration may withdraw the event. Only applyLooseMatches sets it.
+	isUncertain bool
+}
+
+const (
+	digestSize      = len(epcis.Digest{})
+	minIdentitySize = 2*digestSize + 1
+)
+
+// The flags of an encoded identity.
+const (
+	listDetailMask = 0x03
+	plainFlag      = 0x04
+	uncertainFlag  = 0x08
+)
+
+func (i *identity) isZero() bool { return i.Exact == epcis.Digest{} }
+
+func (i *identity) appendEncoding(buffer []byte) []byte {
+	if i.isZero() {
+		return buffer
+	}
+	flags := byte(i.ListDetail)
+	if i.isPlain {
+		flags |= plainFlag
+	}
+	if i.isUncertain {
+		flags |= uncertainFlag
+	}
+	if buffer = append(append(append(buffer, i.Exact[:]...), i.Loose[:]...), flags); i.Transactions == 0 {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint64(buffer, i.Transactions)
+}
+
+func decodeIdentity(encoded []byte) (i identity) {
+	if len(encoded) < minIdentitySize {
+		return i
+	}
+	flags := encoded[2*digestSize]
+	i.Exact, i.Loose = epcis.Digest(encoded), epcis.Digest(encoded[digestSize:])
+	i.ListDetail, i.isPlain, i.isUncertain = epcis.ListDetail(flags&listDetailMask), flags&plainFlag != 0, flags&uncertainFlag != 0
+	if transactions := encoded[minIdentitySize:]; len(transactions) == 8 {
+		i.Transactions = binary.BigEndian.Uint64(transactions)
+	}
+	return i
+}

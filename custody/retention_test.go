@@ -1,0 +1,89 @@
+package custody
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
+	"github.com/ridgeway-exchange/chainlog/view"
+	"github.com/ridgeway-exchange/chainlog/view/viewtest"
+)
+
+func TestSilentShipmentKeepsItsHolderContainerAndHolds(t *testing.T) {
+	c := newTester(t)
+	c.Append("barrel", "storing", `{"holder":"urn:warehouse"}`)
+	c.appendEPCISAt(1, formatPacking("ADD", container, carton))
+	c.appendEPCISAt(2, formatHandOver(container, "urn:warehouse"))
+	c.Append(epcis.NormalizeIdentifier(container), "customs_hold", `{}`)
+	const departure = `"type":"ObjectEvent","action":"OBSERVE","bizStep":"departing","epcList":["barrel"]`
+	c.appendEPCIS(departure)
+	c.appendEPCIS(departure + errorDeclaration)
+	c.AdvanceClock(3000 * day)
+	c.requireHoldings("urn:warehouse", "barrel", carton, container)
+	c.requireContainer(carton, container)
+	c.requireHold(carton, true)
+	c.EraseKey("barrel")
+	c.requireHoldings("urn:warehouse", carton, container)
+}
+
+// buildShipmentEvents returns an event for each of 1,000 keys, with a hand-over in a payload of about 700 bytes.
+func buildShipmentEvents(dayNumber int, eventType string) (events []entry.Event) {
+	payload := fmt.Appendf(nil, `{"holder":"terminal","eventTime":"2025-01-01T00:00:00Z","note":"%0634d"}`, 0)
+	for index := range entry.MaxEvents {
+		events = append(events, entry.NewEvent(eventType, fmt.Appendf(nil, "shipment-%06d-%04d", dayNumber, index), payload))
+	}
+	return events
+}
+
+func TestRowCountStaysFlatUnderNewShipmentsThatEnd(t *testing.T) {
+	c := newTester(t)
+	for dayNumber := range 4 {
+		for _, eventType := range []string{"delivered", "customs_release"} {
+			c.AppendEvents(viewtest.DefaultSubject, buildShipmentEvents(dayNumber, eventType)...)
+		}
+		c.AdvanceClock(day - time.Hour)
+		if rowCount := testutil.Must(c.View.ComputeDigest(t.Context(), viewtest.Shard, 0)).RowCount; rowCount != entry.MaxEvents {
+			t.Fatalf("RowCount = %d on day %d, expected only that day's %d", rowCount, dayNumber, entry.MaxEvents)
+		}
+	}
+}
+
+// BenchmarkMemoryOfNewShipments reports the live heap of a view that has got 1,000 new shipments each day.
+func BenchmarkMemoryOfNewShipments(b *testing.B) {
+	measureHeap := func() float64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc)
+	}
+	for _, eventType := range []string{"delivered", "storing"} {
+		for _, dayCount := range []int{100, 200, 400} {
+			b.Run(fmt.Sprint(eventType, "/", dayCount), func(b *testing.B) {
+				source := memorysource.NewShard(logtest.NewLog(b))
+				for dayNumber := range dayCount {
+					source.Log.Admin.AppendEvents(buildShipmentEvents(dayNumber, eventType)...)
+					source.Log.AdvanceClock(day - time.Minute)
+					source.Log.AppendCheckpoint()
+				}
+				source.Publish()
+				for b.Loop() {
+					initialBytes := measureHeap()
+					v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
+						view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
+					testutil.Must(v.ReadAt(b.Context(), view.Positions{viewtest.Shard: source.Log.GetPosition()}, func(*view.Reader) error { return nil }))
+					b.ReportMetric((measureHeap()-initialBytes)/1e6, "MB")
+					testutil.RequireNoError(b, v.Close())
+				}
+			})
+		}
+	}
+}

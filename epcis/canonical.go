@@ -1,0 +1,123 @@
+package epcis
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
+)
+
+// maxValueDepth bounds the recursion into a member's value. Deeper values count as they are spelled.
+const maxValueDepth = 8
+
+var (
+	transactionTypePrefixes = []string{"urn:epcglobal:cbv:btt:", "https://ref.gs1.org/cbv/BTT-", "cbv:BTT-"}
+	sensorTermPrefixes      = []string{"https://gs1.org/voc/", "https://ref.gs1.org/voc/", "gs1:", "https://ref.gs1.org/cbv/Comp-", "cbv:Comp-"}
+)
+
+// canonicalEncoder gives JSON values equal encodings if they differ only in the order of their members and
+// elements, and in the spelling of numbers, identifiers, vocabulary terms and sensor times.
+type canonicalEncoder struct {
+	buffer []byte
+	// linkDetails has what the encoding omits from the links of objects, places and parties.
+	linkDetails []string
+}
+
+// addMembers encodes the members of event for which isSelected returns true.
+func (e *canonicalEncoder) addMembers(event gjson.Result, isSelected func(name string, value gjson.Result) bool) {
+	offsets := make([]int, 0, 16)
+	for name, value := range event.ForEach {
+		if isSelected(name.Str, value) {
+			offsets = append(offsets, len(e.buffer))
+			e.addValue(name.Str, name.Str, value, maxValueDepth)
+		}
+	}
+	e.sortParts(offsets)
+}
+
+// addValue encodes a value within the event's member eventMember. name is empty for an element of an array.
+func (e *canonicalEncoder) addValue(eventMember, name string, value gjson.Result, depth int) {
+	switch {
+	case value.Type == gjson.Number:
+		e.buffer = binary.BigEndian.AppendUint64(appendTexts(append(e.buffer, 'n'), name, getLargeDigits(value)), math.Float64bits(value.Num))
+	case value.Type == gjson.String:
+		text, detail := e.normalizeString(eventMember, name, jsonscan.GetString(value))
+		e.buffer = appendTexts(append(e.buffer, 's'), name, text, detail)
+	case value.Type != gjson.JSON, depth == 0:
+		e.buffer = appendTexts(append(e.buffer, 'r'), name, value.Raw)
+	default:
+		e.buffer = appendTexts(append(e.buffer, '('), name)
+		offsets := make([]int, 0, 8)
+		for elementName, element := range value.ForEach {
+			offsets = append(offsets, len(e.buffer))
+			e.addValue(eventMember, elementName.Str, element, depth-1)
+		}
+		e.sortParts(offsets)
+	}
+}
+
+// sortParts sorts and terminates the encodings that start at offsets and end the buffer.
+func (e *canonicalEncoder) sortParts(offsets []int) {
+	if end := len(e.buffer); len(offsets) > 1 {
+		parts, partEnd := make([][]byte, 0, 16), end
+		for _, offset := range slices.Backward(offsets) {
+			parts, partEnd = append(parts, e.buffer[offset:partEnd]), offset
+		}
+		slices.SortFunc(parts, bytes.Compare)
+		for _, part := range parts {
+			e.buffer = append(e.buffer, part...)
+		}
+		e.buffer = append(e.buffer[:offsets[0]], e.buffer[end:]...)
+	}
+	e.buffer = append(e.buffer, ')')
+}
+
+// normalizeString returns the canonical form of text, and the result of splitLink unless that goes to linkDetails.
+func (e *canonicalEncoder) normalizeString(eventMember, name, text string) (normalized, detail string) {
+	switch eventMember + "." + name {
+	case "parentID.parentID", "readPoint.id", "bizLocation.id", "sourceList.source", "destinationList.destination":
+		if normalized, detail = splitLink(text); detail != "" {
+			e.linkDetails = append(e.linkDetails, eventMember+detail)
+		}
+		return normalized, ""
+	case "bizTransactionList.type":
+		text = trimAnyPrefix(text, transactionTypePrefixes)
+	case "sensorElementList.type", "sensorElementList.exception", "sensorElementList.component":
+		text = trimAnyPrefix(text, sensorTermPrefixes)
+	case "sensorElementList.time", "sensorElementList.startTime", "sensorElementList.endTime":
+		if parsed, err := ParseEventTime(text); err == nil {
+			text = parsed.UTC().Format(time.RFC3339Nano)
+		}
+	}
+	return splitLink(normalizeTerm(text))
+}
+
+// splitLink normalizes text. If that is a link with more than its identifier, detail is all that follows its host.
+func splitLink(text string) (identifier, detail string) {
+	if identifier = NormalizeIdentifier(text); identifier == text || strings.EqualFold(text[:len("urn:")], "urn:") {
+		return identifier, ""
+	}
+	link, _ := url.Parse(text) // NormalizeIdentifier has parsed it.
+	// A location's extension 0 means that it has none.
+	path := strings.TrimSuffix(strings.Trim(link.EscapedPath(), "/"), "/254/0")
+	if link.RawQuery == "" && link.Fragment == "" && strings.Count(path, "/") == strings.Count(identifier[len(digitalLinkPrefix):], "/") {
+		return identifier, ""
+	}
+	return identifier, "/" + path + "?" + link.RawQuery + "#" + link.Fragment
+}
+
+// getLargeDigits returns the significant digits of a number from 2^53 on, where distinct integers share a float64.
+func getLargeDigits(value gjson.Result) string {
+	if math.Abs(value.Num) < 1<<53 {
+		return ""
+	}
+	mantissa, _, _ := strings.Cut(strings.ToLower(value.Raw), "e")
+	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
+}

@@ -1,0 +1,184 @@
+package epcis
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
+)
+
+// objectsHashName is the extension member that stands for the list elements which narrowing removed. Without it, an event
+// that corrects only a list would equal the withdrawn one. Its value is "OBJECTS:DETAILS", or "OBJECTS" from an earlier release.
+const objectsHashName = "urn:chainlog:objectsHash"
+
+// Digest is the first half of a SHA-256 hash.
+type Digest [16]byte
+
+// Extend returns the digest of d followed by texts.
+func (d Digest) Extend(texts ...string) Digest {
+	return computeDigest(appendTexts(append(make([]byte, 0, 256), d[:]...), texts...))
+}
+
+func computeDigest(data []byte) Digest {
+	sum := sha256.Sum256(data)
+	return Digest(sum[:])
+}
+
+// ListDetail says whether an event's lists have more than normalized identifiers and quantities:
+// a link with a lot or a query, or several business transactions as its keys.
+type ListDetail uint8
+
+// The values of ListDetail.
+const (
+	ListDetailAbsent ListDetail = iota
+	ListDetailPresent
+	// ListDetailUnknown is that of a copy that an earlier release narrowed.
+	ListDetailUnknown
+)
+
+// Identity tells whether two payloads under one key are the same event. An error declaration has that of its event.
+type Identity struct {
+	// Exact is equal for all deliveries of an event, and differs for a corrective event.
+	Exact Digest
+	// Loose also ignores the order of possessing parties, what normalization drops from the links
+	// of objects, places and parties, and the business transactions of an event that has those as its keys.
+	Loose Digest
+	// Transactions is a hash of those business transactions, or 0 if the payload does not tell.
+	Transactions uint64
+	ListDetail   ListDetail
+}
+
+// computeIdentity identifies an event by its eventID, or without one by its members. Writers
+// reuse IDs by mistake, so the facts count in either case. parties has all candidates for facts.Holder.
+func computeIdentity(event gjson.Result, eventID string, facts *Facts, parties []string) (identity Identity) {
+	buffer := binary.BigEndian.AppendUint64(make([]byte, 0, 1024), uint64(facts.Time.UnixNano()))
+	buffer = codec.AppendBool(append(buffer, byte(facts.Packing)), facts.UnpacksAll)
+	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(buffer, facts.IsByQuantity), math.Float64bits(facts.Quantity.Amount))
+	buffer = appendTexts(buffer, eventID, facts.Container, facts.Quantity.Unit)
+	if eventID != "" {
+		common := computeDigest(buffer)
+		return Identity{Exact: common.Extend(facts.Holder), Loose: common.Extend(slices.Sorted(slices.Values(parties))...)}
+	}
+	lists := summarizeLists(event)
+	encoder := canonicalEncoder{buffer: binary.BigEndian.AppendUint64(buffer, lists.objectsHash)}
+	encoder.addMembers(event, func(name string, value gjson.Result) bool {
+		return isIdentifyingMember(name, value) && (name != "bizTransactionList" || !lists.hasTransactionKeys)
+	})
+	identity.Loose, identity.ListDetail = computeDigest(encoder.buffer), lists.detail
+	slices.Sort(encoder.linkDetails)
+	identity.Exact = identity.Loose.Extend(append([]string{facts.Holder, lists.detailsHash}, encoder.linkDetails...)...)
+	if lists.hasTransactionKeys && lists.detailsHash != "" {
+		identity.Transactions = hashTexts(0, lists.detailsHash) | 1
+	}
+	return identity
+}
+
+// isIdentifyingMember reports whether a member of an event counts by its value.
+func isIdentifyingMember(name string, value gjson.Result) bool {
+	switch name {
+	case "@context", "recordTime", "errorDeclaration", "eventTime", "eventTimeZoneOffset":
+		return false
+	}
+	return !isObjectList(name) && !isGeneratedMember(name, value)
+}
+
+func isObjectList(name string) bool {
+	switch name {
+	case "epcList", "childEPCs", "inputEPCList", "outputEPCList", "quantityList", "childQuantityList", "inputQuantityList", "outputQuantityList":
+		return true
+	}
+	return false
+}
+
+// listSummary stands for the lists that an event had before any narrowing.
+type listSummary struct {
+	// objectsHash is the result of hashObjects.
+	objectsHash uint64
+	// detailsHash covers what objectsHash omits, or is empty.
+	detailsHash string
+	detail      ListDetail
+	// hasTransactionKeys reports that the event names business transactions, and no object or class.
+	hasTransactionKeys bool
+}
+
+// summarizeLists takes the summary of a narrowed copy from its member objectsHashName. Nothing can verify that member,
+// but as a mere input of a digest it makes no payload match one with other members or facts.
+func summarizeLists(event gjson.Result) (lists listSummary) {
+	var claim string
+	var transactions gjson.Result
+	hasObject := false
+	for name, value := range event.ForEach {
+		switch {
+		case name.Str == objectsHashName:
+			claim = value.Str
+		case name.Str == "bizTransactionList":
+			transactions = value
+		case name.Str == "parentID" && value.Str != "", isObjectList(name.Str) && value.Get("0").Exists():
+			hasObject = true
+		}
+	}
+	lists.hasTransactionKeys = !hasObject && transactions.Get("0").Exists()
+	objectsText, detailsHash, hasDetailsField := strings.Cut(claim, ":")
+	objectsHash, err := strconv.ParseUint(cmp.Or(objectsText, "0"), 16, 64)
+	isNarrowed := claim != "" && err == nil
+	if lists.objectsHash = objectsHash; !isNarrowed {
+		lists.objectsHash = hashObjects(event)
+	}
+	switch {
+	case isNarrowed && hasDetailsField:
+		lists.detailsHash = detailsHash
+	case !lists.hasTransactionKeys:
+		lists.detailsHash = hashLinkDetails(event)
+	case !isNarrowed:
+		var encoder canonicalEncoder
+		encoder.addValue("bizTransactionList", "", transactions, maxValueDepth)
+		lists.detailsHash = fmt.Sprintf("%x", computeDigest(encoder.buffer))
+	}
+	isSoleTransaction := lists.hasTransactionKeys && !isNarrowed && !transactions.Get("1").Exists()
+	if isNarrowed && !hasDetailsField {
+		lists.detail = ListDetailUnknown
+	} else if lists.detailsHash != "" && !isSoleTransaction {
+		lists.detail = ListDetailPresent
+	}
+	return lists
+}
+
+// hashLinkDetails returns a hash of what normalization drops from the links in the object lists of event, or "" if that is nothing.
+func hashLinkDetails(event gjson.Result) string {
+	var details []string
+	for name, list := range event.ForEach {
+		if !isObjectList(name.Str) {
+			continue
+		}
+		for _, element := range list.ForEach {
+			if text := cmp.Or(jsonscan.GetString(element), jsonscan.GetMemberString(element, "epcClass")); !strings.HasPrefix(text, "urn:") {
+				if _, detail := splitLink(text); detail != "" {
+					details = append(details, name.Str+detail)
+				}
+			}
+		}
+	}
+	if slices.Sort(details); len(details) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%x", Digest{}.Extend(details...))
+}
+
+// buildIdentityMembers returns the members that a narrowed copy of event needs to keep its Identity.
+func buildIdentityMembers(event []byte) []member {
+	object := gjson.ParseBytes(event)
+	if jsonscan.GetMemberString(object, "eventID") != "" || jsonscan.GetMemberString(object, objectsHashName) != "" {
+		return nil
+	}
+	lists := summarizeLists(object)
+	return []member{newMember(objectsHashName, encodeString(fmt.Sprintf("%x:%s", lists.objectsHash, lists.detailsHash)))}
+}

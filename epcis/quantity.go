@@ -1,0 +1,59 @@
+package epcis
+
+import (
+	"github.com/tidwall/gjson"
+
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
+)
+
+// Quantity is how much of a class, such as a lot, an event packs or unpacks.
+type Quantity struct {
+	// HasAmount is false if the event states no amount.
+	HasAmount bool
+	Amount    float64
+	// Unit is the member uom, or empty for a count.
+	Unit string
+	// IsObservation reports that the parent already had this quantity.
+	IsObservation bool
+}
+
+// maxAmount is the largest quantity of one element that counts as an amount.
+const maxAmount = 1e15
+
+// findQuantity returns what childQuantityList says of a normalized key. isListed is false if it lacks the key, or childEPCs has it.
+// A packing in several units has no amount, and an unpacking in several counts only the first, so neither understates what remains.
+func (fields *factFields) findQuantity(key string) (total Quantity, isListed bool) {
+	for _, element := range fields.childQuantities.ForEach {
+		if NormalizeIdentifier(jsonscan.GetMemberString(element, "epcClass")) != key {
+			continue
+		}
+		switch part := parseQuantity(element); {
+		case !isListed:
+			total, isListed = part, true
+		case total.HasAmount && part.HasAmount && part.Unit == total.Unit:
+			total.Amount += part.Amount
+		case fields.action != "DELETE":
+			total = Quantity{}
+		}
+	}
+	if !isListed {
+		return Quantity{}, false
+	}
+	for _, element := range fields.childInstances.ForEach {
+		if NormalizeIdentifier(jsonscan.GetString(element)) == key {
+			return Quantity{}, false
+		}
+	}
+	total.IsObservation = fields.action == "OBSERVE"
+	return total, true
+}
+
+func parseQuantity(element gjson.Result) (parsed Quantity) {
+	for name, value := range element.ForEach {
+		if name.Str == "quantity" && value.Type != gjson.Null {
+			// An invalid amount is 0, which unpacks nothing.
+			parsed = Quantity{HasAmount: true, Amount: min(max(value.Num, 0), maxAmount), Unit: jsonscan.GetMemberString(element, "uom")}
+		}
+	}
+	return parsed
+}

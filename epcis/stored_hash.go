@@ -1,0 +1,75 @@
+package epcis
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
+)
+
+// Logs hold the results of this file's functions, in the members that narrowing adds, so they must not change.
+// They are 64-bit sums, and only inputs of an Identity.
+
+// hashTransformation returns the number in a generated transformationID.
+func hashTransformation(event gjson.Result, facts *Facts) uint64 {
+	eventID := jsonscan.GetMemberString(event, "eventID")
+	sum := hashTexts(uint64(facts.Time.UnixNano()), eventID, facts.Holder, "", "0", "false")
+	if eventID != "" {
+		return sum
+	}
+	for name, value := range event.ForEach {
+		if isIdentifyingMember(name.Str, value) {
+			sum += hashTexts(hashValue(value, maxValueDepth), name.Str)
+		}
+	}
+	return sum + summarizeLists(event).objectsHash
+}
+
+// hashObjects covers the normalized identifiers and the quantities in the object lists of event.
+func hashObjects(event gjson.Result) (sum uint64) {
+	for name, value := range event.ForEach {
+		if isObjectList(name.Str) && value.Get("0").Exists() {
+			sum += hashTexts(hashValue(value, maxValueDepth), name.Str)
+		}
+	}
+	return sum
+}
+
+// hashValue ignores the order of members and elements, and takes every string for an identifier.
+func hashValue(value gjson.Result, depth int) (sum uint64) {
+	switch {
+	case value.Type == gjson.Number:
+		return hashTexts(math.Float64bits(value.Num))
+	case value.Type == gjson.String:
+		return hashTexts(0, normalizeStored(normalizeTerm(jsonscan.GetString(value))))
+	case value.Type != gjson.JSON, depth == 0:
+		return hashTexts(1, value.Raw)
+	}
+	for name, element := range value.ForEach {
+		sum += hashTexts(hashValue(element, depth-1), name.Str)
+	}
+	return sum
+}
+
+// normalizeStored is NormalizeIdentifier for only GS1 identifiers whose scheme is in lower case.
+func normalizeStored(identifier string) string {
+	return cmp.Or(convertSpelling(identifier, shortNames), identifier)
+}
+
+func hashTexts(seed uint64, texts ...string) uint64 {
+	buffer := binary.BigEndian.AppendUint64(make([]byte, 0, 256), seed)
+	digest := sha256.Sum256(appendTexts(buffer, texts...))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func appendTexts(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = codec.AppendBytes(buffer, text)
+	}
+	return buffer
+}
