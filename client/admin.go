@@ -56,7 +56,8 @@ func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, que
 	states, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
 		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
 	}, func(a, b *writerState) bool {
-		return a.revokedAt == b.revokedAt && proto.Equal(a.successors, b.successors) && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
+		return a.revokedAt == b.revokedAt && a.inheritedCreator == b.inheritedCreator && isSameRevokedKey(a.revokedKey, b.revokedKey) &&
+			proto.Equal(a.successors, b.successors) && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
 			return isSameHeldGrant(a, b) && (query.ignoreAcceptance || a.IsUnaccepted == b.IsUnaccepted)
 		}) && slices.EqualFunc(a.formerGrants, b.formerGrants, func(a, b *api.FormerGrant) bool { return proto.Equal(a, b) })
 	})
@@ -64,6 +65,12 @@ func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, que
 		return nil, err
 	}
 	return states[0], nil
+}
+
+// isSameRevokedKey ignores the fields that a replica without history leaves false.
+func isSameRevokedKey(a, b *api.RevokedKey) bool {
+	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() &&
+		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool { return proto.Equal(a, b) })
 }
 
 // ListGrants returns the live grants that key holds in shard, in the order in which it received them, as a
@@ -231,7 +238,7 @@ func isSameGrant(held *entry.Grant, requested *GrantRequest) bool {
 
 // PlanRevocation returns the entries that revoke every live grant of key, for AppendEntries or
 // Prepare. It returns none if the key holds none, so a repeated revocation finishes an interrupted
-// one. The latest grant is first, because revoking an ancestor would end it too.
+// one. The latest grant is first, because revoking an ancestor would end it too. Unlike Revoke, they bar no new grant.
 func (c *Client) PlanRevocation(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]entry.Entry, error) {
 	grants, err := c.listGrants(ctx, shard, newHeldGrantsQuery(key))
 	slices.SortFunc(grants, func(a, b HeldGrant) int { return cmp.Compare(b.Position, a.Position) })
@@ -252,25 +259,6 @@ func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey
 		entries = append(entries, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: grant.Position, PublicKey: newKey}})
 	}
 	return entries, err
-}
-
-// Revoke appends the entries of PlanRevocation. The error is that of the planning or, once all entries
-// are saved, of CheckRevoked.
-func (c *Client) Revoke(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]Result, error) {
-	entries, err := c.PlanRevocation(ctx, shard, key)
-	if err != nil {
-		return nil, err
-	}
-	return c.appendAndCheck(ctx, shard, entries, func() error { return c.CheckRevoked(ctx, shard, key) })
-}
-
-// Rotate is Revoke with PlanRotation and CheckRotated.
-func (c *Client) Rotate(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]Result, error) {
-	entries, err := c.PlanRotation(ctx, shard, oldKey, newKey)
-	if err != nil {
-		return nil, err
-	}
-	return c.appendAndCheck(ctx, shard, entries, func() error { return c.CheckRotated(ctx, shard, oldKey, newKey) })
 }
 
 // Attest appends the statement that the Client's key computed a snapshot.

@@ -65,10 +65,12 @@ func TestRotateAndRevokeCoverEveryGrantOfAKey(t *testing.T) {
 	requireAllSaved(t, results, 2)
 
 	admin := f.NewClient(f.Country.AdminSigner)
-	for _, expectedCount := range []int{2, 0} {
+	for range 2 {
 		results, err = admin.Revoke(t.Context(), shard, newSigner.GetPublicKey())
 		testutil.RequireNoError(t, err)
-		requireAllSaved(t, results, expectedCount)
+		requireAllSaved(t, results, 1)
+		requireEqual(t, "revocations", len(f.Log.CopyVerifier().GetRevocations().ListRevocations()), 1)
+		requireEqual(t, "grants of the new key", len(testutil.Must(admin.ListGrants(t.Context(), shard, newSigner.GetPublicKey()))), 0)
 	}
 	grants, err := admin.ListGrants(t.Context(), shard, oldKey)
 	testutil.RequireNoError(t, err)

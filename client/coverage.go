@@ -2,25 +2,74 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // maxNamedGrants bounds the grants that one error names.
 const maxNamedGrants = 10
 
-// CheckRevoked fails unless a majority confirms that no grant that key holds or has held in shard is
-// live. The error has entry.CodeUnsafeChange if it names such grants.
-func (c *Client) CheckRevoked(ctx context.Context, shard entry.ShardName, key entry.PublicKey) error {
-	return c.CheckRotated(ctx, shard, key, entry.PublicKey{})
+// CheckRevoked fails unless a majority confirms that no grant that key holds or has held is live in the shards of
+// pattern. For a wildcard, that includes the grants that were derived from those in another shard. The error has
+// entry.CodeUnsafeChange if it names such grants.
+func (c *Client) CheckRevoked(ctx context.Context, pattern entry.ShardName, key entry.PublicKey) error {
+	copies, err := c.planFlattenedCopies(ctx, pattern, key)
+	if len(copies) > 0 {
+		err = entry.Errorf(entry.CodeUnsafeChange, "copies of grants below key %s remain live in %v; revoke the key again", key, slices.Sorted(maps.Keys(copies)))
+	}
+	return errors.Join(c.CheckRotated(ctx, pattern, key, entry.PublicKey{}), err)
 }
 
-// CheckRotated is CheckRevoked for oldKey, except for the grants that newKey holds, and for the targets of
-// planned, the entries that the root keys have yet to sign.
-func (c *Client) CheckRotated(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey, planned ...entry.Entry) error {
+// CheckRotated is CheckRevoked for oldKey, except for the grants that newKey holds and their descendants, and for the
+// targets of planned, the entries of a single shard that the root keys have yet to sign.
+func (c *Client) CheckRotated(ctx context.Context, pattern entry.ShardName, oldKey, newKey entry.PublicKey, planned ...entry.Entry) error {
+	return c.CheckPlannedChange(ctx, pattern, oldKey, newKey, map[entry.ShardName][]entry.Entry{pattern: planned})
+}
+
+// CheckPlannedChange is CheckRotated with the planned entries of each shard.
+func (c *Client) CheckPlannedChange(ctx context.Context, pattern entry.ShardName, oldKey, newKey entry.PublicKey, planned map[entry.ShardName][]entry.Entry) error {
+	for _, entries := range planned {
+		// Its effect is known only after its submission.
+		if slices.ContainsFunc(entries, func(content entry.Entry) bool { return content.Kind == entry.KindRevokeKey }) {
+			return nil
+		}
+	}
+	return errors.Join(c.checkHeldGrants(ctx, pattern, oldKey, newKey, planned), c.checkDerivedGrants(ctx, pattern, oldKey, newKey))
+}
+
+// checkDerivedGrants fails if the authority of oldKey in one shard of a wildcard has led to a live grant in another.
+func (c *Client) checkDerivedGrants(ctx context.Context, pattern entry.ShardName, oldKey, newKey entry.PublicKey) error {
+	country, isWildcard := parseWildcard(pattern)
+	if !isWildcard {
+		return nil
+	}
+	shards, _, err := c.ResolveKnownShards(ctx, string(pattern))
+	if err == nil {
+		err = c.checkCreatedShards(ctx, country, oldKey, newKey)
+	}
+	if err != nil {
+		return err
+	}
+	return c.checkRotatedCopies(ctx, includeRegistry(pattern, shards), oldKey, newKey)
+}
+
+func (c *Client) checkHeldGrants(ctx context.Context, pattern entry.ShardName, oldKey, newKey entry.PublicKey, planned map[entry.ShardName][]entry.Entry) error {
+	shards, _, err := c.ResolveKnownShards(ctx, string(pattern))
+	if err != nil {
+		return err
+	}
+	return errors.Join(MapShards(includeRegistry(pattern, shards), func(shard entry.ShardName) error {
+		return c.checkShardGrants(ctx, shard, oldKey, newKey, planned[shard])
+	})...)
+}
+
+func (c *Client) checkShardGrants(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey, planned []entry.Entry) error {
 	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, ignoreAcceptance: true, includeFormer: true})
 	if err != nil {
 		return err
@@ -48,9 +97,9 @@ func (c *Client) CheckRotated(ctx context.Context, shard entry.ShardName, oldKey
 		len(remaining), oldKey, shard, strings.Join(remaining[:min(len(remaining), maxNamedGrants)], "; "))
 }
 
-// IsGrantRotated reports whether oldKey has held the live grant at position, and newKey holds it now.
+// isGrantRotated reports whether oldKey has held the live grant at position, and newKey holds it now.
 // It needs the permission of ListGrants for oldKey.
-func (c *Client) IsGrantRotated(ctx context.Context, shard entry.ShardName, position uint64, oldKey, newKey entry.PublicKey) (bool, error) {
+func (c *Client) isGrantRotated(ctx context.Context, shard entry.ShardName, position uint64, oldKey, newKey entry.PublicKey) (bool, error) {
 	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, ignoreAcceptance: true, includeFormer: true})
 	if err != nil {
 		return false, err
@@ -63,9 +112,9 @@ func (c *Client) IsGrantRotated(ctx context.Context, shard entry.ShardName, posi
 	return false, nil
 }
 
-// HasOtherSuccessor reports whether a grant of oldKey in shard, live or ended, was ever rotated to another key
+// hasOtherSuccessor reports whether a grant of oldKey in shard, live or ended, was ever rotated to another key
 // than newKey. It needs the permission of ListGrants for oldKey.
-func (c *Client) HasOtherSuccessor(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) (bool, error) {
+func (c *Client) hasOtherSuccessor(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) (bool, error) {
 	query := newHeldGrantsQuery(oldKey)
 	query.includeSuccessors = true
 	state, err := c.getAgreedGrants(ctx, shard, query)
@@ -78,11 +127,15 @@ func (c *Client) HasOtherSuccessor(ctx context.Context, shard entry.ShardName, o
 	return slices.ContainsFunc(state.successors.GetPublicKeys(), func(key []byte) bool { return !slices.Equal(key, newKey[:]) }), nil
 }
 
-// appendAndCheck appends entries, and returns the error of check if all are saved.
-func (c *Client) appendAndCheck(ctx context.Context, shard entry.ShardName, entries []entry.Entry, check func() error) ([]Result, error) {
-	results := c.AppendEntries(ctx, shard, entries...)
-	if slices.ContainsFunc(results, func(result Result) bool { return result.Err != nil }) {
-		return results, nil
+// GetConfirmedVerifier is GetVerifier for a state that covers every entry acknowledged before the call.
+func (c *Client) GetConfirmedVerifier(ctx context.Context, shard entry.ShardName) (*verifier.Verifier, error) {
+	head, err := c.GetConfirmedHead(ctx, shard, entry.GenesisPosition)
+	if err != nil {
+		return nil, err
 	}
-	return results, check()
+	state, err := c.GetVerifier(ctx, shard)
+	if err == nil && state.GetPosition() < head.Size {
+		return nil, entry.Errorf(entry.CodeNoQuorum, "shard %s has lost its majority, and no replica that answers has reached position %d", shard, head.Size)
+	}
+	return state, err
 }

@@ -67,12 +67,16 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 	}
 	definition, _ := route.state.GetShard(shard)
 	rootSession := newSession(state.shardID, state.getRootGrant())
-	proposed := make([]ProposedEntry, len(entries))
+	proposed, nextSequence := make([]ProposedEntry, len(entries)), rootSession.firstSequence
 	for i, content := range entries {
 		if content.Signatures, content.Events = nil, cloneWithCanonicalKeys(content.Events); content.ValidateFields() != nil {
 			return nil, content.ValidateFields()
 		}
-		proposed[i] = ProposedEntry{Shard: shard, ShardID: state.shardID, Genesis: definition.Genesis, Entry: rootSession.addHeader(content, rootSession.firstSequence+uint64(i))}
+		if content.Kind.NeedsGrant() {
+			content = rootSession.addHeader(content, nextSequence)
+			nextSequence++
+		}
+		proposed[i] = ProposedEntry{Shard: shard, ShardID: state.shardID, Genesis: definition.Genesis, Entry: content}
 	}
 	return proposed, nil
 }
@@ -156,6 +160,9 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 		return struct{}{}
 	})
 	proposal.IsUnsettled = slices.ContainsFunc(results, func(result Result) bool { return result.Outcome == Unknown })
+	if index := slices.IndexFunc(proposal.Entries, func(proposed ProposedEntry) bool { return proposed.Entry.RevokeKey != nil }); index >= 0 && !hasFailure(results) {
+		c.forwardRevocation(ctx, &proposal.Entries[index].Entry)
+	}
 	return results
 }
 

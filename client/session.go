@@ -43,6 +43,7 @@ type stateQuery struct {
 	targets           []uint64
 	previousGrant     uint64
 	forPort           entry.ShardName
+	revokedKey        []byte
 	// isSufficient, if set, ends the paging early.
 	isSufficient func(*writerState) bool
 }
@@ -63,6 +64,8 @@ type writerState struct {
 	unacceptedGrants []*api.UnacceptedGrant
 	successors       *api.Successors
 	formerGrants     []*api.FormerGrant
+	revokedKey       *api.RevokedKey
+	inheritedCreator uint64
 	// isPartial reports that the key has further grants.
 	isPartial bool
 }
@@ -123,6 +126,7 @@ func (s *session) allowsContent(content *entry.Entry) bool {
 
 var requiredPermissions = map[entry.Kind]entry.Permissions{
 	entry.KindGrant:     entry.PermissionGrant,
+	entry.KindReinstate: entry.PermissionGrant,
 	entry.KindTombstone: entry.PermissionErase,
 	entry.KindAttest:    entry.PermissionAttest,
 	entry.KindSplit:     entry.PermissionConfigure,
@@ -159,7 +163,7 @@ func (g *HeldGrant) checkContent(content *entry.Entry) *entry.Error {
 		}
 		limit := g.Grant
 		limit.Depth--
-		return content.NewGrant.CheckWithin(&limit)
+		return cmp.Or(content.NewGrant.CheckTypePrefixes(), content.NewGrant.CheckWithin(&limit))
 	}
 	return nil
 }
@@ -251,6 +255,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 	request := &api.GetWriterStateRequest{
 		Shard: string(shard), ForPort: string(query.forPort), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
+		RevokedKey: query.revokedKey,
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
 	for pageIndex := range maxPageCount {
@@ -276,6 +281,7 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 	if s.fetchTime = time.Now(); isFirst {
 		s.rootStreams, s.unacceptedGrants = response.GetRootStreams(), response.GetUnacceptedGrants()
 		s.formerGrants, s.successors = response.GetFormerGrants(), response.GetSuccessors()
+		s.revokedKey, s.inheritedCreator = response.GetRevokedKey(), response.GetInheritedCreator()
 		if ended := response.GetEndedGrant(); ended != nil {
 			s.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
 			s.revokedAt = response.GetRevokedAt()

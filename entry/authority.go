@@ -36,6 +36,15 @@ func (g *Grant) AllowsType(eventType string) bool {
 	return len(g.TypePrefixes) == 0
 }
 
+// CheckTypePrefixes returns CodeGrantTooWide if the grant's type prefixes would restrict nothing, or if it could erase
+// other types. Clients and nodes refuse such a new grant; it is no part of a verdict.
+func (g *Grant) CheckTypePrefixes() *Error {
+	if len(g.TypePrefixes) > 0 && (!g.Permissions.Contains(PermissionAppend) || g.Permissions.Contains(PermissionErase)) {
+		return Errorf(CodeGrantTooWide, "types %q restrict only append, so %s would apply to every type; issue that in a grant without types", g.TypePrefixes, g.Permissions&^PermissionAppend)
+	}
+	return nil
+}
+
 // IsExpired reports whether the grant has expired at timestamp.
 func (g *Grant) IsExpired(timestamp int64) bool { return g.ExpiresAt != 0 && timestamp >= g.ExpiresAt }
 

@@ -87,6 +87,12 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 		e.NewGrant = new(readGrant(&reader))
 	case KindRevoke:
 		e.Revoke = &Revoke{Grant: reader.ReadUvarint()}
+	case KindRevokeKey:
+		e.RevokeKey = readRevokeKey(&reader)
+	case KindReinstate:
+		e.Reinstate = new(Reinstate)
+		reader.ReadInto(e.Reinstate.Revocation[:])
+	case KindTrackKeys:
 	case KindRotate:
 		e.Rotate = readRotate(&reader)
 	case KindTombstone:

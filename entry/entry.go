@@ -59,6 +59,7 @@ const (
 var kindNames = [...]string{
 	KindEvents: "events", KindGenesis: "genesis", KindGrant: "grant", KindRevoke: "revoke",
 	KindRotate: "rotate", KindTombstone: "tombstone", KindAttest: "attest",
+	KindRevokeKey: "revoke_key", KindReinstate: "reinstate", KindTrackKeys: "track_keys",
 	KindCheckpoint: "checkpoint", KindConfigure: "configure",
 	KindSplit: "split", KindInherit: "inherit", KindEpoch: "epoch",
 }
@@ -78,7 +79,9 @@ func (k Kind) String() string {
 func (k Kind) IsDerived() bool { return k == KindCheckpoint || k == KindInherit || k == KindEpoch }
 
 // NeedsGrant reports whether a grant, or the root keys, must authorize entries of the kind.
-func (k Kind) NeedsGrant() bool { return k != KindGenesis && !k.IsDerived() }
+func (k Kind) NeedsGrant() bool {
+	return k != KindGenesis && k != KindRevokeKey && k != KindTrackKeys && !k.IsDerived()
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
@@ -111,6 +114,8 @@ type Entry struct {
 	Configure  *Configure
 	Split      *Split
 	Inherit    *Inherit
+	RevokeKey  *RevokeKey
+	Reinstate  *Reinstate
 
 	// Signatures are in ascending order of key: none on a derived kind, one or more under
 	// RootGrant, and otherwise exactly one.
@@ -184,6 +189,12 @@ func (e *Entry) getFields() fields {
 		return e.Split
 	case e.Kind == KindInherit && e.Inherit != nil:
 		return e.Inherit
+	case e.Kind == KindRevokeKey && e.RevokeKey != nil:
+		return e.RevokeKey
+	case e.Kind == KindReinstate && e.Reinstate != nil:
+		return e.Reinstate
+	case e.Kind == KindTrackKeys:
+		return emptyFields{}
 	}
 	return nil
 }

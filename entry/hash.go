@@ -62,7 +62,7 @@ func (e *Event) DeriveHashes(shardID Hash) {
 
 // ComputeDigest returns the hash that the entry's signers sign, which erasure does not change. It
 // calls DeriveHashes on every event, so it modifies e. A genesis ignores shardID, which is derived
-// from it.
+// from it, and so does a revoke_key entry.
 func (e *Entry) ComputeDigest(shardID Hash) Hash {
 	for i := range e.Events {
 		e.Events[i].DeriveHashes(shardID)
@@ -102,7 +102,7 @@ func visitBodies(entries []*Entry, visit func(*Event)) {
 
 // appendDigestInput requires the events' key hashes and commitments.
 func (e *Entry) appendDigestInput(buffer []byte, shardID Hash) []byte {
-	if e.Kind == KindGenesis {
+	if e.Kind == KindGenesis || e.Kind == KindRevokeKey {
 		shardID = Hash{}
 	}
 	buffer = e.appendHeader(append(append(buffer, tagDigest...), shardID[:]...))

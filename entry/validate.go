@@ -61,7 +61,7 @@ func (e *Entry) validateHeader() error {
 
 func (e *Entry) validateSignatureList() error {
 	minCount, maxCount := 1, 1
-	if e.Kind.IsDerived() {
+	if e.Kind.IsDerived() || e.Kind == KindTrackKeys {
 		minCount, maxCount = 0, 0
 	} else if e.Kind != KindGenesis && e.Grant == RootGrant {
 		maxCount = MaxRootKeys

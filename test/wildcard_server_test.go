@@ -91,7 +91,7 @@ func TestViewOfACountryIsNotReadyUntilAnAddedPortIsGrantedAgain(t *testing.T) {
 		cluster.MustRun("", "revoke", "nl/ams", "--public-key", publicKey)
 		harness.WaitUntil(t, "the view is not ready", func() bool { return !isProbeSuccessful(metricsAddress, "/readyz") })
 		cluster.MustRun(`{"key":"box","type":"loaded","payload":{"holder":"`+holder+`"}}`, "append", "nl/ams")
-		cluster.MustRun("", "grant", "nl/ams", "--public-key", publicKey, "--subject", "view", "--allow", "read")
+		cluster.MustRun("", "grant", "nl/ams", "--public-key", publicKey, "--subject", "view", "--allow", "read", "--reinstate")
 		harness.WaitUntil(t, "the view is ready again", func() bool { return isProbeSuccessful(metricsAddress, "/readyz") })
 		if result := cluster.MustRun("", "get", "nl/ams", "box", "--view", process.Address); !strings.Contains(result.Stdout, holder) {
 			t.Errorf("expected the holder %s in %s", holder, result)
@@ -107,7 +107,7 @@ func TestRelayOfACountryFollowsAShardAgainAfterANewGrant(t *testing.T) {
 	cluster.MustStart(process)
 	cluster.MustRun("", "revoke", "nl/rtm", "--public-key", publicKey)
 	harness.WaitUntil(t, "the relay reports the revocation", func() bool { return strings.Contains(process.ReadLogTail(), "permission_denied") })
-	cluster.MustRun("", "grant", "nl/rtm", "--public-key", publicKey, "--subject", "relay", "--allow", "read")
+	cluster.MustRun("", "grant", "nl/rtm", "--public-key", publicKey, "--subject", "relay", "--allow", "read", "--reinstate")
 	harness.WaitUntil(t, "the relay sends a page", func() bool {
 		ctx := harness.NewContext(t)
 		options := client.ConsumerOptions{From: harness.AppendAndGetPosition(t, cluster, 1) + 1, Relays: []string{process.Address}}

@@ -22,6 +22,12 @@ func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Er
 	if e.Kind == entry.KindGenesis || v.GetPosition() == 0 || v.inheritance.IsPending {
 		return v.Check(prepared, timestamp)
 	}
+	if isKeyEntry(e.Kind) {
+		if err := v.checkKeyEntry(prepared, timestamp); err != nil || e.RevokeKey == nil {
+			return err
+		}
+		return v.authority.CheckRevocationGrowth(e.RevokeKey.Signer)
+	}
 	grant, err := v.authority.Authenticate(e, timestamp)
 	if err != nil {
 		return err

@@ -23,6 +23,12 @@ func (v *Verifier) GetGrant(position uint64) (Grant, bool) {
 	return grant.Clone(), true
 }
 
+// FindLiveGrant is GetGrant for a live grant. It judges expiry by the time of the last entry, so it never misses one.
+func (v *Verifier) FindLiveGrant(position uint64) (_ Grant, isLive bool) {
+	grant, found := v.GetGrant(position)
+	return grant, found && grant.IsLive(v.timestamp)
+}
+
 // GetStream returns the state of one stream of an unpruned grant, without allocating.
 func (v *Verifier) GetStream(grantPosition uint64, number uint8) (Stream, bool) {
 	grant := v.authority.GetGrant(grantPosition)

@@ -17,6 +17,7 @@ func listStateSections() []stateSection {
 		0: {},
 		1: {(*Verifier).encodeSplits, (*Verifier).readSplits},
 		2: {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
+		3: {(*Verifier).encodeKeyFacts, (*Verifier).readKeyFacts},
 		5: {encodeEpochs, decodeEpochs},
 	}
 }

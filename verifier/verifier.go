@@ -122,6 +122,8 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 		return judgment{applyInherit: applyInherit}, err
 	case v.inheritance.IsPending:
 		return judgment{}, v.newPendingError()
+	case isKeyEntry(e.Kind):
+		return judgment{}, v.checkKeyEntry(prepared, timestamp)
 	}
 	grant, err := v.authority.Authenticate(e, timestamp)
 	if err == nil {
@@ -132,6 +134,9 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 	}
 	if err == nil {
 		err = v.checkEventsAllowed(e)
+	}
+	if err == nil && e.Kind == entry.KindReinstate {
+		err = v.authority.CheckReinstatement(e.Reinstate)
 	}
 	if err == nil && e.Kind == entry.KindSplit {
 		err = v.checkSplit(e.Split)
@@ -182,6 +187,10 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 		v.inheritance = Inheritance{Predecessor: e.Genesis.Predecessor, IsPending: e.Genesis.Predecessor != entry.Hash{}}
 	case entry.KindInherit:
 		judged.applyInherit()
+	case entry.KindRevokeKey:
+		v.authority.ApplyRevocation(e, verdict.Position, v.timestamp)
+	case entry.KindTrackKeys:
+		v.authority.StartTrackingKeys()
 	case entry.KindEpoch:
 		v.applyEpoch(*e.Epoch)
 	case entry.KindCheckpoint:

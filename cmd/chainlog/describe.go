@@ -24,6 +24,10 @@ func describeEntry(content *entry.Entry) string {
 		return "grant to " + describeGrant(content.NewGrant)
 	case entry.KindRevoke:
 		return fmt.Sprintf("revoke grant %d and its descendants", content.Revoke.Grant)
+	case entry.KindRevokeKey:
+		return describeRevocation(content.RevokeKey)
+	case entry.KindReinstate:
+		return fmt.Sprintf("reinstate the key of revocation %s", content.Reinstate.Revocation)
 	case entry.KindRotate:
 		if content.Rotate.Grant == entry.RootGrant {
 			return "rotate to " + describeRoots(content.Rotate.Roots)
@@ -57,14 +61,25 @@ func describeInherit(content *entry.Entry) string {
 	return "inherit a part of the country's revocations"
 }
 
+func describeRevocation(revocation *entry.RevokeKey) string {
+	scope, signer := "this shard", "the root keys"
+	if revocation.Country != "" {
+		scope = "every shard of " + revocation.Country
+	}
+	if revocation.Signer != (entry.PublicKey{}) {
+		signer = "key " + revocation.Signer.String()
+	}
+	return fmt.Sprintf("revoke key %s in %s, below %s", revocation.PublicKey, scope, signer)
+}
+
 func describeRoots(roots entry.Roots) string {
 	return fmt.Sprintf("%d of the root keys %v", roots.Threshold, roots.Keys)
 }
 
 func describeGrant(grant *entry.Grant) string {
 	description := fmt.Sprintf("%q, key %s: %s", grant.Subject, grant.PublicKey, grant.Permissions)
-	if len(grant.TypePrefixes) > 0 {
-		description += fmt.Sprintf(", types %q", grant.TypePrefixes)
+	if len(grant.TypePrefixes) > 0 && grant.Permissions.Contains(entry.PermissionAppend) {
+		description += fmt.Sprintf(", appends only types %q", grant.TypePrefixes)
 	}
 	if grant.Depth > 0 {
 		description += fmt.Sprintf(", depth %d", grant.Depth)

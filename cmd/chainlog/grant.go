@@ -52,6 +52,7 @@ func (list *commaList) UnmarshalJSON(data []byte) error {
 func newGrantCommand(app *application) *cobra.Command {
 	var spec grantSpec
 	var inputPath, preparePath string
+	var shouldReinstate bool
 	command := &cobra.Command{
 		Use:   "grant SHARD --public-key KEY --subject NAME --allow PERMISSION,...",
 		Short: "Delegate authority to a key",
@@ -80,6 +81,9 @@ give the values that a line omits.`,
 			if preparePath == "" { // submit checks a proposal's scope.
 				change.checkResult = func(ctx context.Context) error { return app.checkNoShardWasCreated(ctx, arguments[0], shards) }
 			}
+			if shouldReinstate {
+				return app.reinstateAndGrant(command.Context(), change, grants)
+			}
 			return app.runShardChange(command.Context(), change)
 		},
 	}
@@ -87,13 +91,37 @@ give the values that a line omits.`,
 	flags.StringVar(&spec.PublicKey, "public-key", "", "the holder's public `KEY`, in hex")
 	flags.StringVar(&spec.Subject, "subject", "", "the holder's `NAME`, which views and auditors see")
 	flags.StringSliceVar((*[]string)(&spec.Allow), "allow", nil, "`PERMISSIONS`: "+entry.AllPermissions.String())
-	flags.StringSliceVar((*[]string)(&spec.Types), "types", nil, "allow only event types with these `PREFIXES`")
+	flags.StringSliceVar((*[]string)(&spec.Types), "types", nil, "allow appending only event types with these `PREFIXES`")
 	flags.StringVar(&spec.Expires, "expires", "", "expiry `TIME`: a duration such as 30d or 12h, a date, or an RFC 3339 time")
 	flags.IntVar(&spec.Depth, "depth", -1, "number `N` of further delegation levels (default 1 with the grant permission, else 0)")
 	flags.Lookup("depth").DefValue = "0" // Help omits a zero default.
 	flags.StringVar(&inputPath, "from-file", "", "issue a grant for each line of `FILE`")
+	flags.BoolVar(&shouldReinstate, "reinstate", false, "grant the key, or every key of the file, although it was revoked")
 	addPrepareFlag(command, &preparePath)
 	return command
+}
+
+// reinstateAndGrant lifts the revocations of the keys of grants, and runs change, which issues them.
+func (app *application) reinstateAndGrant(ctx context.Context, change shardChange, grants []client.GrantRequest) (err error) {
+	if change.preparePath == "" {
+		for index := 0; index < len(grants) && err == nil; index++ {
+			err = app.logClient.Reinstate(ctx, entry.ShardName(change.scope.Pattern), grants[index].PublicKey)
+		}
+		return cmp.Or(app.runShardChange(ctx, change), err)
+	}
+	planGrants := change.planEntries
+	change.planEntries = func(ctx context.Context, logClient *client.Client, shard entry.ShardName) (entries []entry.Entry, _ error) {
+		for _, grant := range grants {
+			planned, err := logClient.PlanRootReinstatement(ctx, shard, grant.PublicKey)
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, planned...)
+		}
+		planned, err := planGrants(ctx, logClient, shard)
+		return append(entries, planned...), err
+	}
+	return app.runShardChange(ctx, change)
 }
 
 // readGrants returns the grant that defaults describes, or one for each line of the file at path.
@@ -155,6 +183,9 @@ func (spec grantSpec) parse(now time.Time) (grant client.GrantRequest, err error
 	grant.Subject = spec.Subject
 	for _, prefix := range spec.Types {
 		grant.TypePrefixes = append(grant.TypePrefixes, strings.TrimSpace(prefix))
+	}
+	if err := grant.CheckTypePrefixes(); err != nil {
+		return grant, err
 	}
 	return grant, (&entry.Entry{Kind: entry.KindGrant, NewGrant: &grant.Grant}).ValidateFields()
 }

@@ -89,11 +89,14 @@ func (app *application) printGrantTree(state *verifier.Verifier, now int64) {
 	printSubtree = func(grant *verifier.Grant, level int) {
 		line := grantLine{
 			Shard: state.GetShardName(), Position: grant.Position, Subject: grant.Subject, PublicKey: grant.PublicKey, Roots: grant.Roots,
-			Allow: grant.Permissions.ListNames(), Types: grant.TypePrefixes, Depth: grant.Depth, State: "live", RevokedAt: grant.RevokedAt,
+			Allow: grant.Permissions.ListNames(), Depth: grant.Depth, State: "live", RevokedAt: grant.RevokedAt,
 		}
 		text := describeRoots(grant.Roots)
 		if grant.Position != entry.RootGrant {
 			line.Parent, text = &grant.Parent, fmt.Sprintf("%d: %s", grant.Position, describeGrant(&grant.Grant))
+		}
+		if grant.Permissions.Contains(entry.PermissionAppend) {
+			line.Types = grant.TypePrefixes
 		}
 		if grant.ExpiresAt != 0 {
 			line.Expires = entry.FormatTimestamp(grant.ExpiresAt)

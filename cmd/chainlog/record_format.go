@@ -139,6 +139,10 @@ func getEntryDetails(content *entry.Entry) any {
 		return content.NewGrant
 	case entry.KindRevoke:
 		return content.Revoke
+	case entry.KindRevokeKey:
+		return content.RevokeKey
+	case entry.KindReinstate:
+		return content.Reinstate
 	case entry.KindRotate:
 		return content.Rotate
 	case entry.KindTombstone:

@@ -45,6 +45,9 @@ func (app *application) rotateGrants(ctx context.Context, pattern string, select
 	if err != nil {
 		return err
 	}
+	if newKey == (entry.PublicKey{}) {
+		return newUsageError("--new-public-key is zero, which is not a valid key")
+	}
 	if selector.publicKeyText == "" && selector.position == 0 {
 		signer, err := app.loadSigner()
 		if err != nil {
@@ -52,18 +55,7 @@ func (app *application) rotateGrants(ctx context.Context, pattern string, select
 		}
 		selector.publicKeyText = signer.GetPublicKey().String()
 	}
-	shards, err := selector.resolve(ctx, app, pattern)
-	if err != nil {
-		return err
-	}
-	planEntries := func(ctx context.Context, logClient *client.Client, shard entry.ShardName) ([]entry.Entry, error) {
-		if selector.position != 0 {
-			return []entry.Entry{{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: selector.position, PublicKey: newKey}}}, nil
-		}
-		return logClient.PlanRotation(ctx, shard, selector.publicKey, newKey)
-	}
-	change := shardChange{shards: shards, preparePath: preparePath, planEntries: planEntries, emptyErr: selector.newNotFoundError(pattern)}
-	return selector.runCheckedChange(ctx, app, pattern, change, newKey)
+	return app.changeGrants(ctx, pattern, selector, newKey, preparePath)
 }
 
 func (app *application) rotateRoots(ctx context.Context, pattern string, flags rootFlags, preparePath string) error {

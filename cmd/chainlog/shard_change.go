@@ -65,12 +65,17 @@ func (app *application) applyShardChange(ctx context.Context, change shardChange
 			return logClient.AppendEntries(ctx, shard, entries...)
 		}
 	})
+	return app.printShardResults(change.shards, resultsByShard, change.emptyErr)
+}
+
+// printShardResults returns the command's error, which is emptyErr if no shard has a result.
+func (app *application) printShardResults(shards []entry.ShardName, resultsByShard [][]client.Result, emptyErr error) error {
 	if len(slices.Concat(resultsByShard...)) == 0 {
-		return change.emptyErr
+		return emptyErr
 	}
 	var tally resultTally
 	for index, results := range resultsByShard {
-		shard := change.shards[index]
+		shard := shards[index]
 		if len(results) == 0 && !shard.IsRegistry() {
 			app.printResult(map[string]any{"outcome": "unchanged", "shard": shard}, "unchanged %s: there is nothing to do", shard)
 		}
@@ -103,6 +108,9 @@ func (app *application) prepareShardChange(ctx context.Context, logClient *clien
 		entries, err := change.planEntries(ctx, logClient, shard)
 		if err != nil {
 			return err
+		}
+		if len(entries) == 0 {
+			continue
 		}
 		proposed, err := logClient.Prepare(ctx, shard, entries...)
 		if err != nil {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -61,8 +60,10 @@ func (app *application) checkProposalScope(ctx context.Context, scope client.Pro
 	if scope.Pattern == "" {
 		return nil
 	}
-	if selector := (grantSelector{publicKey: scope.OldKey}); scope.OldKey != (entry.PublicKey{}) {
-		return errors.Join(selector.checkCoverage(ctx, app, scope.Pattern, shardChange{}, scope.NewKey), selector.checkDerivedGrants(ctx, app, scope.Pattern, scope.NewKey))
+	if pattern := entry.ShardName(scope.Pattern); scope.NewKey != (entry.PublicKey{}) && scope.OldKey != (entry.PublicKey{}) {
+		return app.logClient.CheckRotated(ctx, pattern, scope.OldKey, scope.NewKey)
+	} else if scope.OldKey != (entry.PublicKey{}) {
+		return app.logClient.CheckRevoked(ctx, pattern, scope.OldKey)
 	}
 	shards, err := app.logClient.ResolveShardList(ctx, scope.Pattern)
 	if omitted := slices.DeleteFunc(shards, func(shard entry.ShardName) bool { return slices.Contains(scope.Shards, shard) }); len(omitted) > 0 {

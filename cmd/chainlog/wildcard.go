@@ -3,15 +3,11 @@ package main
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
-
-// wildcardConfirmationTimeout is how long resolveKnownShards waits for a majority of the registry.
-const wildcardConfirmationTimeout = 3 * time.Second
 
 // unconfirmedWildcard is a pattern that was resolved from a registry that no majority confirmed.
 type unconfirmedWildcard struct {
@@ -26,24 +22,7 @@ func (app *application) resolveKnownShards(ctx context.Context, pattern string) 
 	if err != nil {
 		return nil, false, err
 	}
-	country, isWildcard := parseWildcard(pattern)
-	if !isWildcard {
-		shards, err = logClient.ResolveShards(ctx, pattern)
-		return shards, true, err
-	}
-	if _, err := logClient.GetCachedRegistry(ctx, country); err != nil {
-		return nil, false, err
-	}
-	confirmationCtx, cancel := context.WithTimeout(ctx, wildcardConfirmationTimeout)
-	defer cancel()
-	if shards, err = logClient.ResolveShards(confirmationCtx, pattern); entry.GetCode(err) != entry.CodeNoQuorum {
-		return shards, true, err
-	}
-	state, err := logClient.GetCachedRegistry(ctx, country)
-	if err != nil {
-		return nil, false, err
-	}
-	return state.ListDataShards(), false, nil
+	return logClient.ResolveKnownShards(ctx, pattern)
 }
 
 // resolveShardsAndRegistry is resolveKnownShards, except that a wildcard also names the registry, last.

@@ -84,6 +84,8 @@ func (s *State) CheckAction(grant *Grant, e *entry.Entry, position uint64, times
 		return s.checkTarget(grant, e.Revoke.Grant, timestamp)
 	case entry.KindRotate:
 		return s.checkRotation(grant, e.Rotate, timestamp)
+	case entry.KindReinstate:
+		return grant.checkPermission(entry.PermissionGrant)
 	case entry.KindTombstone:
 		return grant.checkPermission(entry.PermissionErase)
 	case entry.KindAttest:
@@ -151,7 +153,7 @@ func (s *State) checkDelegation(parent *Grant, child *entry.Grant, timestamp int
 	if len(s.grants) >= MaxGrants {
 		return entry.Errorf(entry.CodeLimitExceeded, "shard has %d grants, the limit: revoke some and write a checkpoint", MaxGrants)
 	}
-	return CheckKeys(child.PublicKey)
+	return s.checkRecipient(child.PublicKey, parent.Position)
 }
 
 // checkTarget checks that the grant at targetPosition is live, and is signer or its descendant.
@@ -176,5 +178,5 @@ func (s *State) checkRotation(signer *Grant, rotate *entry.Rotate, timestamp int
 	if len(s.grants[rotate.Grant].Rotations) >= MaxRotations {
 		return entry.Errorf(entry.CodeLimitExceeded, "grant %d has had %d rotations, the limit: issue a new grant", rotate.Grant, MaxRotations)
 	}
-	return CheckKeys(rotate.PublicKey)
+	return s.checkRecipient(rotate.PublicKey, s.grants[rotate.Grant].Parent)
 }

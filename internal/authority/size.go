@@ -1,6 +1,10 @@
 package authority
 
-import "github.com/ridgeway-exchange/chainlog/entry"
+import (
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
 
 // Limits of admission, which keep a state below MaxAdmittedBytes. They are no part of a verdict.
 const (
@@ -11,11 +15,15 @@ const (
 	reservedStreamCount   = 8
 	reservedRotationCount = 4
 
-	maxStreamBytes   = 15
-	maxRotationBytes = 10
+	maxStreamBytes = 15
+	// maxRotationBytes covers the position, the former key and the header of a key history.
+	maxRotationBytes   = 10 + 32 + maxFactHeaderBytes
+	maxFactHeaderBytes = 20
+	// maxRevocationBytes bounds the revoked keys. Only the root keys and their direct children may use its last quarter.
+	maxRevocationBytes = 64 << 20
 
 	// MaxAdmittedBytes bounds the encoding of a state whose entries each passed CheckGrowth.
-	MaxAdmittedBytes = maxBytesForGrowth + MaxGrants*(reservedStreamCount*maxStreamBytes+reservedRotationCount*maxRotationBytes)
+	MaxAdmittedBytes = maxBytesForGrowth + maxRevocationBytes + MaxGrants*(reservedStreamCount*maxStreamBytes+reservedRotationCount*maxRotationBytes)
 )
 
 // computeMaxBytes bounds the grant's encoded size, whatever its sequence numbers and revocation become.
@@ -32,6 +40,8 @@ func (g *Grant) computeMaxBytes() int64 {
 func (s *State) CheckGrowth(grant *Grant, e *entry.Entry) *entry.Error {
 	var addition string
 	switch {
+	case e.Kind == entry.KindReinstate:
+		return s.CheckRevocationGrowth(grant.PublicKey)
 	case e.Kind == entry.KindGrant && s.maxEncodedBytes >= maxBytesForGrants:
 		addition = "grant"
 	case s.maxEncodedBytes < maxBytesForGrowth:
@@ -52,4 +62,16 @@ func (s *State) countRotations(position uint64) int {
 		return len(grant.Rotations)
 	}
 	return 0
+}
+
+// CheckRevocationGrowth returns CodeLimitExceeded if signer, which is zero for the root keys, may record no further revocation.
+func (s *State) CheckRevocationGrowth(signer entry.PublicKey) *entry.Error {
+	limit := maxRevocationBytes
+	if signer != (entry.PublicKey{}) && !slices.ContainsFunc(s.byKey[signer], func(grant *Grant) bool { return grant.Parent == entry.RootGrant }) {
+		limit -= maxRevocationBytes / 4
+	}
+	if s.revocationBytes >= limit {
+		return entry.Errorf(entry.CodeLimitExceeded, "the shard's %d revoked keys take %d MiB, the limit for this signer: revoke with --grant, or with the operator's key", len(s.revocations), limit>>20)
+	}
+	return nil
 }

@@ -63,6 +63,16 @@ type State struct {
 	byKey    map[entry.PublicKey][]*Grant
 	// maxEncodedBytes is the sum of the grants' computeMaxBytes.
 	maxEncodedBytes int64
+
+	// keyHistories is indexed by the grant's position. It is nil before a track_keys entry.
+	keyHistories map[uint64]*keyHistory
+	byFormerKey  map[entry.PublicKey][]*Grant
+
+	revocations         []*Revocation
+	revocationsByDigest map[entry.Hash]*Revocation
+	revocationsByKey    map[entry.PublicKey][]*Revocation
+	// revocationBytes bounds the encoding of revocations and their reinstatements.
+	revocationBytes int
 }
 
 // NewState returns the state before the genesis, which has no grants.
@@ -125,7 +135,10 @@ func (s *State) applyAction(grant *Grant, e *entry.Entry, position uint64) {
 		s.addGrant(&Grant{GrantState: entry.GrantState{Position: position, Parent: grant.Position, Grant: *e.NewGrant}})
 	case entry.KindRevoke:
 		s.revokeSubtree(s.grants[e.Revoke.Grant], position)
+	case entry.KindReinstate:
+		s.addReinstaters(s.revocationsByDigest[e.Reinstate.Revocation], listIdentities(grant)...)
 	case entry.KindRotate:
+		s.recordRotation(s.grants[e.Rotate.Grant], grant)
 		s.rotateKey(s.grants[e.Rotate.Grant], e.Rotate, position)
 	}
 }
@@ -192,6 +205,7 @@ func (s *State) PruneGrants(timestamp int64) {
 	for key := range keys {
 		deleteFromIndex(s.byKey, key, hasEnded)
 	}
+	s.pruneKeyHistories()
 }
 
 func deleteFromIndex[Key comparable](index map[Key][]*Grant, key Key, shouldDelete func(*Grant) bool) {

@@ -37,8 +37,10 @@ type Query struct {
 	// ancestors has their issuers and the root keys, by position.
 	ancestors map[uint64]verifier.Grant
 	// targetIssuers has the issuers of each target that exists.
-	targetIssuers map[uint64][]entry.Issuer
-	rotated       []entry.GrantState
+	targetIssuers    map[uint64][]entry.Issuer
+	rotated          []entry.GrantState
+	inheritedCreator uint64
+	revokedKey       *api.RevokedKey
 }
 
 // NewQuery copies from state what request asks about key.
@@ -52,6 +54,9 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 	}
 	slices.SortFunc(q.held, func(a, b verifier.Grant) int { return cmp.Compare(a.GetAssignedAt(), b.GetAssignedAt()) })
 	q.ancestors[entry.RootGrant], _ = state.GetGrant(entry.RootGrant)
+	if state.GetInheritance().OpenedAt != 0 {
+		q.inheritedCreator = q.ancestors[entry.RootGrant].Rotations[0]
+	}
 	for i := range q.held {
 		for _, issuer := range q.held[i].Issuers {
 			if _, found := q.ancestors[issuer.Grant]; !found {
@@ -63,6 +68,13 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 		if target, found := state.GetGrant(position); found {
 			q.targetIssuers[position] = target.Issuers
 		}
+	}
+	switch len(request.RevokedKey) {
+	case 0:
+	case len(key):
+		q.revokedKey = q.describeRevokedKey(state.GetRevocations(), entry.PublicKey(request.RevokedKey))
+	default:
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "revoked_key has %d bytes, expected %d", len(request.RevokedKey), len(key))
 	}
 	if request.IncludeFormer {
 		q.rotated = state.ListRotatedGrants()
@@ -120,6 +132,7 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 			return nil, err
 		}
 	}
+	response.RevokedKey, response.InheritedCreator = q.completeRevokedKey(history), q.inheritedCreator
 	response.FormerGrants, err = q.listFormerGrants(history)
 	return response, err
 }

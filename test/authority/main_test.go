@@ -27,9 +27,18 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
+	return startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}})
+}
+
+// startInitialLevelFixture is startFixture for a country whose upgrade is not finalized.
+func startInitialLevelFixture(t *testing.T) *fixture {
+	return startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}, FeatureLevel: entry.FeatureLevelInitial})
+}
+
+func startFixtureWith(t *testing.T, options devcluster.Options) *fixture {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	return &fixture{harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}}), t}
+	return &fixture{harness.StartCluster(t, options), t}
 }
 
 func (f *fixture) getKeyPath(name string) string {

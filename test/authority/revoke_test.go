@@ -7,7 +7,7 @@ import (
 )
 
 func TestRevokeAndRotateNameAGrantThatWasRotatedAway(t *testing.T) {
-	f := startFixture(t)
+	f := startInitialLevelFixture(t)
 	position := f.issueGrant("admin", "nl/*", "stolen", "append")
 	f.runAs("stolen", "rotate", "nl/rtm", "--new-public-key", f.getKey("intermediate")).RequireExitCode(t, 0)
 	f.runAs("intermediate", "rotate", "nl/rtm", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
@@ -35,7 +35,7 @@ func TestRenewedBrokerRevokesItsScannerAndRotatesItsKey(t *testing.T) {
 
 	f.runAs("broker", "rotate", "nl", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
 	f.requireGrantUsed("successor", first)
-	f.issueGrant("successor", "nl", "scanner", "append", "--expires", "365d")
+	f.issueGrant("successor", "nl", "scanner", "append", "--expires", "365d", "--reinstate")
 }
 
 func TestRevokeNamesTheCopyOfAGrantThatWasRotatedAway(t *testing.T) {
@@ -50,7 +50,7 @@ func TestRevokeNamesTheCopyOfAGrantThatWasRotatedAway(t *testing.T) {
 	f.requireRefusal(fmt.Sprintf("remain live in nl/ams (grant %d,", copied), "admin", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 
 	f.MustRun("", "revoke", "nl/ams", "--grant", fmt.Sprint(copied))
-	f.issueGrant("admin", "nl", "stolen", "append")
+	f.issueGrant("admin", "nl", "stolen", "append", "--reinstate")
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 }
 
@@ -98,9 +98,9 @@ func TestSubmitNamesAShardThatWasCreatedWhileTheRootKeysSigned(t *testing.T) {
 	f.runAsRoot("grant", "nl/*", "--public-key", f.getKey("auditor"), "--subject", "auditor", "--allow", "read")
 	revocation := f.signAsRoot("revoke", "nl/*", "--public-key", f.getKey("auditor"))
 	f.createCopiedPort("admin", "nl/ams")
-	f.requireRefusal("remain live in nl/ams", "admin", "submit", revocation)
+	f.MustRun("", "submit", revocation)
 	f.requireGrantCounts("nl", map[string]int{"auditor": 0})
-	f.MustRun("", "revoke", "nl/ams", "--public-key", f.getKey("auditor"))
+	f.requireGrantCounts("nl/ams", map[string]int{"auditor": 0})
 	f.MustRun("", "submit", revocation)
 
 	rotation := f.signAsRoot("rotate", "nl/*", "--grant", "1", "--new-public-key", f.getKey("replacement"))
@@ -116,4 +116,13 @@ func TestSubmitNamesAPortThatOpenedAfterItsErasureWasPrepared(t *testing.T) {
 	f.requireRefusal("[nl/vli] were created after", "admin", "submit", erasure)
 	f.runAs("admin", "append", "NLVLI").RequireExitCode(t, 0)
 	f.runAsRoot("erase", "NLVLI,nl", "--key", "box-0")
+}
+
+func TestRootKeysReplaceTheCreatorInAPortThatHasInheritedIt(t *testing.T) {
+	f := startFixture(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "rotate", "nl/ams", "--new-public-key", f.getKey("thief"))
+	f.runAsRoot("rotate", "nl/*", "--grant", "1", "--new-public-key", f.getKey("replacement"))
+	f.runAs("thief", "append", "nl/ams").RequireExitCode(t, exitRefused)
+	f.runAs("replacement", "append", "nl/ams").RequireExitCode(t, 0)
 }

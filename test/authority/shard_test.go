@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -196,7 +197,7 @@ func (f *fixture) issueStaleCopy(destination string) uint64 {
 	f.issueGrant("admin", "nl", "kept", "append")
 	f.issueGrant("admin", "nl", "stolen", "append")
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
-	return f.issueGrant("admin", destination, "stolen", "append")
+	return f.issueGrant("admin", destination, "stolen", "append", "--reinstate")
 }
 
 func TestRepeatedCopyNamesAnEarlierCopyOfARevokedGrant(t *testing.T) {
@@ -269,7 +270,7 @@ func TestCopyIssuesNoGrantToAKeyThatWasRevokedSinceItsSelection(t *testing.T) {
 	if position != 0 {
 		err = fmt.Errorf("the revoked key was live until position %d", position)
 	}
-	testutil.ExpectFailure(t, "the revoked key was live", err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestNewPortRefusesNoAppendForLackOfAGrant(t *testing.T) {
@@ -298,4 +299,19 @@ func TestCopyRefusesAWildcardOfOnlyItsSource(t *testing.T) {
 	f.issueGrant("broker", "nl", "scanner", "append")
 	f.Run("", "shard", "copy-grants", "nl/*", "--from", "nl").RequireExitCode(t, 2)
 	f.requireGrantCounts("nl", map[string]int{"scanner": 1})
+}
+
+func TestCopyIssuesNoGrantToAKeyThatWasReplacedSinceItsSelection(t *testing.T) {
+	f, ctx := startFixture(t), harness.NewContext(t)
+	f.issueGrant("admin", "nl", "replaced", "append")
+	selection := testutil.Must(operator.SelectGrants(ctx, f.Client, "nl", "nl/rtm"))
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("replaced"), "--new-public-key", f.getKey("replacement"))
+	operator.CopyGrants(ctx, f.Client, "nl", "nl/rtm", selection.Own)
+	var failure error
+	for record, err := range f.Client.FindRecords(ctx, "nl/rtm", client.Query{Kind: entry.KindGrant}) {
+		if testutil.RequireNoError(t, err); record.Entry.NewGrant.PublicKey == f.getSigner("replaced").GetPublicKey() {
+			failure = fmt.Errorf("the replaced key got grant %d", record.Position)
+		}
+	}
+	testutil.ExpectFailure(t, "the replaced key got grant", failure)
 }

@@ -68,10 +68,23 @@ export interface Genesis {
   predecessor: Buffer | undefined;
 }
 
+/** The fields of a key's revocation. `signer` is zero for the root keys, and `country` is empty for one shard. */
+export interface RevokeKey {
+  kind: "revoke_key";
+  key: Buffer;
+  signer: Buffer;
+  country: string;
+  scopeId: Buffer;
+  nonce: Buffer;
+}
+
 /** The kind of an entry, with its fields. */
 export type Fields =
   | { kind: "events"; events: (EventBody | EventStub)[] }
   | Genesis
+  | RevokeKey
+  | { kind: "reinstate"; revocation: Buffer }
+  | { kind: "track_keys" }
   | Split
   | Inherit
   | Epoch
@@ -109,7 +122,8 @@ export const isDerived = (kind: Fields["kind"]): boolean =>
   kind === "checkpoint" || kind === "inherit" || kind === "epoch";
 
 /** Reports whether a grant, or the root keys, must authorize entries of `kind`. */
-export const needsGrant = (kind: Fields["kind"]): boolean => kind !== "genesis" && !isDerived(kind);
+export const needsGrant = (kind: Fields["kind"]): boolean =>
+  !["genesis", "revoke_key", "track_keys"].includes(kind) && !isDerived(kind);
 
 function decodeEvents(decoder: Decoder): { fields: Fields; stubSize: number } {
   let stubSize = 0;
@@ -160,6 +174,22 @@ function decodeTarget(decoder: Decoder): Target {
   return { keyHash, position, index };
 }
 
+function decodeRevokeKey(decoder: Decoder): RevokeKey {
+  const key = decoder.readFixed(KEY_SIZE);
+  const signer = decoder.readFixed(KEY_SIZE);
+  const country = decoder.readText(0, 2);
+  decoder.ensure(key.some(Boolean), "the revoked key is zero");
+  decoder.ensure(/^([a-z]{2})?$/.test(country), "the country is not two lowercase letters");
+  return {
+    kind: "revoke_key",
+    key,
+    signer,
+    country,
+    scopeId: decoder.readFixed(HASH_SIZE),
+    nonce: decoder.readFixed(16),
+  };
+}
+
 function decodeControlFields(decoder: Decoder, kind: number): Fields {
   switch (kind) {
     case 2:
@@ -198,6 +228,12 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return decodeSplit(decoder);
     case INHERIT_KIND:
       return decodeInherit(decoder, decodeEntry);
+    case 12:
+      return decodeRevokeKey(decoder);
+    case 13:
+      return { kind: "reinstate", revocation: decoder.readFixed(HASH_SIZE) };
+    case 15:
+      return { kind: "track_keys" };
     case 14:
       return decodeEpoch(decoder);
     default:
@@ -207,7 +243,7 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
 
 function decodeSignatures(decoder: Decoder, kind: Fields["kind"], grant: bigint): Entry["signatures"] {
   const decodeSignature = () => ({ key: decoder.readFixed(KEY_SIZE), signature: decoder.readFixed(SIGNATURE_SIZE) });
-  if (isDerived(kind)) return decoder.readList(decodeSignature, 0, 0);
+  if (isDerived(kind) || kind === "track_keys") return decoder.readList(decodeSignature, 0, 0);
   const signatures = decoder.readList(decodeSignature, 1, kind === "genesis" || grant !== 0n ? 1 : 16);
   decoder.ensure(isAscending(signatures.map(({ key }) => key)), "signature keys are not strictly ascending");
   return signatures;

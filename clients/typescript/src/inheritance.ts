@@ -1,8 +1,10 @@
 import { isUtf8 } from "node:buffer";
 import { createRootFields } from "./authority.js";
+import { Decoder } from "./encoding.js";
 import type { Fields } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { formatOrigin, type Head, listSignerSets, parseHead } from "./head.js";
+import { applyFact } from "./key_facts.js";
 import { Frontier, verifyInclusion } from "./merkle.js";
 import { getCountry } from "./names.js";
 import type { IncludedRecord, Inherit, InheritedRecord } from "./port_entries.js";
@@ -94,7 +96,11 @@ export class GrantImport {
 
   /** Applies a part of the predecessor's authority that its grants and rotations do not define. */
   applyFact(fact: Buffer): void {
-    ensureValid(false, `unknown fact type ${fact.readUInt8()}`);
+    applyFact(
+      this.state,
+      new Decoder(fact, "invalid_inheritance"),
+      (position) => this.portPositions.get(position) ?? 0n,
+    );
   }
 
   /** Returns the tree of the grants so far, at the predecessor's positions. */
@@ -116,7 +122,8 @@ export class GrantImport {
   replaceAuthority(port: State, timestamp: bigint): void {
     for (const grant of this.state.grants.values()) grant.revokedAt = this.origins.get(grant.position)?.revokedAt ?? 0n;
     pruneGrants(this.state, timestamp);
-    port.grants = this.state.grants;
+    const { grants, isTrackingKeys, revocations } = this.state;
+    Object.assign(port, { grants, isTrackingKeys, revocations });
   }
 }
 

@@ -71,7 +71,7 @@ function encodePermanentFields(shardId: Buffer, events: readonly (EventBody | Ev
 /** Returns the digest that an entry's signers sign. */
 export function computeDigest(shardId: Buffer, { fields, encodedHeader, encodedFields }: Entry): Buffer {
   const permanentFields = fields.kind === "events" ? encodePermanentFields(shardId, fields.events) : encodedFields;
-  const scope = fields.kind === "genesis" ? Buffer.alloc(HASH_SIZE) : shardId;
+  const scope = fields.kind === "genesis" || fields.kind === "revoke_key" ? Buffer.alloc(HASH_SIZE) : shardId;
   return computeHash("CL1D", scope, encodedHeader, permanentFields);
 }
 

@@ -1,4 +1,5 @@
 import { Decoder, encodeBytes, encodeUint8 } from "./encoding.js";
+import { keyFactsSection } from "./key_facts.js";
 import { inheritanceSection, splitsSection } from "./port_state.js";
 import { epochSection } from "./epoch.js";
 import type { State } from "./state.js";
@@ -16,6 +17,7 @@ function getSections(): Map<number, StateSection> {
   return new Map<number, StateSection>([
     [1, splitsSection],
     [2, inheritanceSection],
+    [3, keyFactsSection],
     [5, epochSection],
   ]);
 }

@@ -17,6 +17,7 @@ import {
   encodeVarint,
   HASH_SIZE,
 } from "./encoding.js";
+import type { Revocation } from "./key_facts.js";
 import { Frontier } from "./merkle.js";
 import { decodeShardName } from "./names.js";
 import type { AcceptedSplit, Inheritance } from "./port_state.js";
@@ -31,6 +32,9 @@ export interface Grant extends GrantFields {
   /** The position of the revocation, or 0. */
   revokedAt: bigint;
   rotations: bigint[];
+  /** The keys that rotations have replaced since `track_keys`, and how many of them precede the last rotation by an ancestor. */
+  formerKeys: Buffer[];
+  replacedKeyCount: number;
   streams: Map<number, { session: number; lastSequence: bigint }>;
 }
 
@@ -47,6 +51,9 @@ export interface State {
   /** By position, and inserted in ascending order. */
   grants: Map<bigint, Grant>;
   registryEntries: { position: bigint; data: Buffer }[];
+  isTrackingKeys: boolean;
+  /** By digest in hex, and inserted in the order of their acceptance. */
+  revocations: Map<string, Revocation>;
   splits: AcceptedSplit[];
   /** Set if the genesis names a predecessor. */
   inheritance?: Inheritance;
@@ -67,13 +74,24 @@ export function createInitialState(shardId: Buffer): State {
     pendingSince: 0n,
     grants: new Map(),
     registryEntries: [],
+    isTrackingKeys: false,
+    revocations: new Map(),
     splits: [],
   };
 }
 
 /** Returns a grant that has not been used, rotated or revoked. */
 export function createGrant(fields: GrantFields, position: bigint, parent: bigint): Grant {
-  return { ...fields, position, parent, revokedAt: 0n, rotations: [], streams: new Map() };
+  return {
+    ...fields,
+    position,
+    parent,
+    revokedAt: 0n,
+    rotations: [],
+    formerKeys: [],
+    replacedKeyCount: 0,
+    streams: new Map(),
+  };
 }
 
 /** Reports whether a grant is neither revoked nor expired at `timestamp`. */
@@ -177,6 +195,8 @@ export function decodeState(data: Buffer): State {
     pendingSince: decoder.readInt64(),
     grants: new Map(decoder.readList(() => decodeGrantWithStreams(decoder))),
     registryEntries: decoder.readList(() => ({ position: decoder.readVarint(), data: decoder.readBytes() })),
+    isTrackingKeys: false,
+    revocations: new Map(),
     splits: [],
   };
   decodeSections(state, decoder);

@@ -27,6 +27,7 @@ import {
   type LogRecord,
 } from "./record.js";
 import { checkGenesisKeys, Registry } from "./registry.js";
+import { applyReinstatement, applyRevocation, checkRecipient, recordRotation, revokeGrants } from "./revocation.js";
 import { isValidKey } from "./signature.js";
 import {
   createGrant,
@@ -175,6 +176,15 @@ export class Verifier {
     }
     ensure(this.state.inheritance?.openedAt !== 0n, "not_ready", "the port has not inherited its grants");
     this.sparseImport = undefined;
+    if (fields.kind === "revoke_key") {
+      applyRevocation(this.state, record, fields, () => this.authenticateSigner(record));
+      return "";
+    }
+    if (fields.kind === "track_keys") {
+      ensure(!this.state.isTrackingKeys, "invalid_target", "the shard already tracks former keys");
+      this.state.isTrackingKeys = true;
+      return "";
+    }
     const signer = this.authenticateSigner(record);
     if (!this.isSparse) checkSequence(signer, entry);
     this.applyFields(record, signer, fields);
@@ -254,7 +264,7 @@ export class Verifier {
   private applyFields(
     record: DecodedRecord,
     signer: Grant,
-    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" | "inherit" | "epoch" }>,
+    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" | "revoke_key" | "track_keys" | "inherit" | "epoch" }>,
   ) {
     switch (fields.kind) {
       case "events": {
@@ -269,14 +279,24 @@ export class Verifier {
       case "grant":
         this.addGrant(record, signer, fields.grant);
         break;
-      case "revoke":
-        this.revokeGrant(this.authorizeTarget(record, signer, fields.target), record.position);
+      case "revoke": {
+        const target = this.authorizeTarget(record, signer, fields.target);
+        revokeGrants(this.state, record.position, (grant) => grant === target);
+        break;
+      }
+      case "reinstate":
+        checkPermission(signer, "grant");
+        if (!this.isSparse) applyReinstatement(this.state, signer, fields.revocation);
         break;
       case "rotate": {
         const target = this.authorizeTarget(record, signer, fields.target);
         const isBelowLimit = target.position === 0n || target.rotations.length < MAX_ROTATION_COUNT;
         ensure(isBelowLimit, "limit_exceeded", `the grant has ${MAX_ROTATION_COUNT} rotations`);
         checkKeys(fields.keySet);
+        if (target.position !== 0n) {
+          checkRecipient(this.state, fields.keySet, target.parent);
+          recordRotation(this.state, target, signer);
+        }
         Object.assign(target, fields.keySet).rotations.push(record.position);
         break;
       }
@@ -310,6 +330,7 @@ export class Verifier {
     ensure(!isExpired(fields, timestamp), "invalid_target", "the new grant has expired");
     ensure(this.state.grants.size < MAX_GRANT_COUNT, "limit_exceeded", `the state has ${MAX_GRANT_COUNT} grants`);
     checkKeys(fields);
+    checkRecipient(this.state, fields, signer.position);
     this.state.grants.set(position, createGrant(fields, position, signer.position));
   }
 
@@ -319,16 +340,6 @@ export class Verifier {
     ensure(target && isLive(target, timestamp), "invalid_target", "the target grant is not live");
     ensure(path.includes(signer), "permission_denied", "the signer's grant is neither the target nor an ancestor");
     return target;
-  }
-
-  private revokeGrant(target: Grant, position: bigint): void {
-    target.revokedAt = position;
-    // A parent precedes its children, so one pass reaches every descendant.
-    for (const grant of this.state.grants.values()) {
-      if (grant.revokedAt === 0n && this.state.grants.get(grant.parent)?.revokedAt === position) {
-        grant.revokedAt = position;
-      }
-    }
   }
 
   private applyChanges({ position, data }: DecodedRecord, signer: Grant, changes: Change[]): void {

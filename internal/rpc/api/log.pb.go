@@ -757,7 +757,9 @@ type GetWriterStateRequest struct {
 	// Fill successors.
 	IncludeSuccessors bool `protobuf:"varint,9,opt,name=include_successors,json=includeSuccessors,proto3" json:"include_successors,omitempty"`
 	// Fail with the code "moved" if this port has been split from shard.
-	ForPort       string `protobuf:"bytes,70,opt,name=for_port,json=forPort,proto3" json:"for_port,omitempty"`
+	ForPort string `protobuf:"bytes,70,opt,name=for_port,json=forPort,proto3" json:"for_port,omitempty"`
+	// A key that public_key is about to revoke or reinstate. A public_key of 32 zero bytes stands for the root keys.
+	RevokedKey    []byte `protobuf:"bytes,80,opt,name=revoked_key,json=revokedKey,proto3" json:"revoked_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +864,13 @@ func (x *GetWriterStateRequest) GetForPort() string {
 	return ""
 }
 
+func (x *GetWriterStateRequest) GetRevokedKey() []byte {
+	if x != nil {
+		return x.RevokedKey
+	}
+	return nil
+}
+
 type GetWriterStateResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId []byte                 `protobuf:"bytes,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -885,9 +894,13 @@ type GetWriterStateResponse struct {
 	// The first 10 such grants.
 	UnacceptedGrants []*UnacceptedGrant `protobuf:"bytes,10,rep,name=unaccepted_grants,json=unacceptedGrants,proto3" json:"unaccepted_grants,omitempty"`
 	// Present only with include_successors.
-	Successors    *Successors `protobuf:"bytes,11,opt,name=successors,proto3" json:"successors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Successors *Successors `protobuf:"bytes,11,opt,name=successors,proto3" json:"successors,omitempty"`
+	// Present only with revoked_key.
+	RevokedKey *RevokedKey `protobuf:"bytes,80,opt,name=revoked_key,json=revokedKey,proto3" json:"revoked_key,omitempty"`
+	// In a port that has inherited its grants, the position of the country's grant 1.
+	InheritedCreator uint64 `protobuf:"varint,81,opt,name=inherited_creator,json=inheritedCreator,proto3" json:"inherited_creator,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetWriterStateResponse) Reset() {
@@ -997,6 +1010,155 @@ func (x *GetWriterStateResponse) GetSuccessors() *Successors {
 	return nil
 }
 
+func (x *GetWriterStateResponse) GetRevokedKey() *RevokedKey {
+	if x != nil {
+		return x.RevokedKey
+	}
+	return nil
+}
+
+func (x *GetWriterStateResponse) GetInheritedCreator() uint64 {
+	if x != nil {
+		return x.InheritedCreator
+	}
+	return 0
+}
+
+type RevokedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether the shard accepts a revocation by public_key.
+	CanSign bool `protobuf:"varint,1,opt,name=can_sign,json=canSign,proto3" json:"can_sign,omitempty"`
+	// The number of live grants that it would end, without their descendants.
+	TargetCount uint64 `protobuf:"varint,2,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
+	// Whether the key has ever held a grant in the shard.
+	HasHeldGrant bool `protobuf:"varint,3,opt,name=has_held_grant,json=hasHeldGrant,proto3" json:"has_held_grant,omitempty"`
+	// The last 1,000 revocations of the key that apply to the grants that public_key issues.
+	Revocations []*KeyRevocation `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Whether it has never held one with the grant permission. Both are false on a replica without the history.
+	HasNeverDelegated bool `protobuf:"varint,5,opt,name=has_never_delegated,json=hasNeverDelegated,proto3" json:"has_never_delegated,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RevokedKey) Reset() {
+	*x = RevokedKey{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedKey) ProtoMessage() {}
+
+func (x *RevokedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedKey.ProtoReflect.Descriptor instead.
+func (*RevokedKey) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RevokedKey) GetCanSign() bool {
+	if x != nil {
+		return x.CanSign
+	}
+	return false
+}
+
+func (x *RevokedKey) GetTargetCount() uint64 {
+	if x != nil {
+		return x.TargetCount
+	}
+	return 0
+}
+
+func (x *RevokedKey) GetHasHeldGrant() bool {
+	if x != nil {
+		return x.HasHeldGrant
+	}
+	return false
+}
+
+func (x *RevokedKey) GetRevocations() []*KeyRevocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *RevokedKey) GetHasNeverDelegated() bool {
+	if x != nil {
+		return x.HasNeverDelegated
+	}
+	return false
+}
+
+type KeyRevocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signed revoke_key entry.
+	Entry []byte `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Whether public_key or one of its issuers has lifted it.
+	IsReinstated  bool `protobuf:"varint,2,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRevocation) Reset() {
+	*x = KeyRevocation{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRevocation) ProtoMessage() {}
+
+func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
+func (*KeyRevocation) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeyRevocation) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *KeyRevocation) GetIsReinstated() bool {
+	if x != nil {
+		return x.IsReinstated
+	}
+	return false
+}
+
 type UnacceptedGrant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1009,7 +1171,7 @@ type UnacceptedGrant struct {
 
 func (x *UnacceptedGrant) Reset() {
 	*x = UnacceptedGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1183,7 @@ func (x *UnacceptedGrant) String() string {
 func (*UnacceptedGrant) ProtoMessage() {}
 
 func (x *UnacceptedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1196,7 @@ func (x *UnacceptedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnacceptedGrant.ProtoReflect.Descriptor instead.
 func (*UnacceptedGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnacceptedGrant) GetPosition() uint64 {
@@ -1068,7 +1230,7 @@ type Successors struct {
 
 func (x *Successors) Reset() {
 	*x = Successors{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1242,7 @@ func (x *Successors) String() string {
 func (*Successors) ProtoMessage() {}
 
 func (x *Successors) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1255,7 @@ func (x *Successors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successors.ProtoReflect.Descriptor instead.
 func (*Successors) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Successors) GetPublicKeys() [][]byte {
@@ -1116,7 +1278,7 @@ type FormerGrant struct {
 
 func (x *FormerGrant) Reset() {
 	*x = FormerGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1290,7 @@ func (x *FormerGrant) String() string {
 func (*FormerGrant) ProtoMessage() {}
 
 func (x *FormerGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1303,7 @@ func (x *FormerGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGrant.ProtoReflect.Descriptor instead.
 func (*FormerGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FormerGrant) GetPosition() uint64 {
@@ -1189,7 +1351,7 @@ type WriterGrant struct {
 
 func (x *WriterGrant) Reset() {
 	*x = WriterGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1363,7 @@ func (x *WriterGrant) String() string {
 func (*WriterGrant) ProtoMessage() {}
 
 func (x *WriterGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1376,7 @@ func (x *WriterGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterGrant.ProtoReflect.Descriptor instead.
 func (*WriterGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriterGrant) GetPosition() uint64 {
@@ -1297,7 +1459,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1471,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1484,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamState) GetStream() uint32 {
@@ -1357,7 +1519,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1531,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1544,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetHeadRequest) GetShard() string {
@@ -1435,7 +1597,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1609,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1622,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHeadResponse) GetHead() []byte {
@@ -1496,7 +1658,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1670,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1683,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetPositionsRequest) GetNonce() []byte {
@@ -1555,7 +1717,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1729,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1742,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetPositionsResponse) GetNonce() []byte {
@@ -1629,7 +1791,7 @@ type GetConsistencyProofRequest struct {
 
 func (x *GetConsistencyProofRequest) Reset() {
 	*x = GetConsistencyProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1803,7 @@ func (x *GetConsistencyProofRequest) String() string {
 func (*GetConsistencyProofRequest) ProtoMessage() {}
 
 func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1816,7 @@ func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetConsistencyProofRequest) GetShard() string {
@@ -1687,7 +1849,7 @@ type GetConsistencyProofResponse struct {
 
 func (x *GetConsistencyProofResponse) Reset() {
 	*x = GetConsistencyProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1861,7 @@ func (x *GetConsistencyProofResponse) String() string {
 func (*GetConsistencyProofResponse) ProtoMessage() {}
 
 func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1874,7 @@ func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetConsistencyProofResponse) GetHashes() [][]byte {
@@ -1734,7 +1896,7 @@ type GetLeafProofRequest struct {
 
 func (x *GetLeafProofRequest) Reset() {
 	*x = GetLeafProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1908,7 @@ func (x *GetLeafProofRequest) String() string {
 func (*GetLeafProofRequest) ProtoMessage() {}
 
 func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1921,7 @@ func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofRequest.ProtoReflect.Descriptor instead.
 func (*GetLeafProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetLeafProofRequest) GetShard() string {
@@ -1793,7 +1955,7 @@ type GetLeafProofResponse struct {
 
 func (x *GetLeafProofResponse) Reset() {
 	*x = GetLeafProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1967,7 @@ func (x *GetLeafProofResponse) String() string {
 func (*GetLeafProofResponse) ProtoMessage() {}
 
 func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1980,7 @@ func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofResponse.ProtoReflect.Descriptor instead.
 func (*GetLeafProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetLeafProofResponse) GetLeafHash() []byte {
@@ -1852,7 +2014,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2026,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2039,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Page) GetFirstPosition() uint64 {
@@ -1939,7 +2101,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2113,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2126,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2011,7 +2173,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2185,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2198,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadResponse) GetPage() *Page {
@@ -2062,7 +2224,7 @@ type ProvedRecord struct {
 
 func (x *ProvedRecord) Reset() {
 	*x = ProvedRecord{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2236,7 @@ func (x *ProvedRecord) String() string {
 func (*ProvedRecord) ProtoMessage() {}
 
 func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2249,7 @@ func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedRecord.ProtoReflect.Descriptor instead.
 func (*ProvedRecord) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProvedRecord) GetPosition() uint64 {
@@ -2141,7 +2303,7 @@ type GetRecordsRequest struct {
 
 func (x *GetRecordsRequest) Reset() {
 	*x = GetRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2315,7 @@ func (x *GetRecordsRequest) String() string {
 func (*GetRecordsRequest) ProtoMessage() {}
 
 func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2328,7 @@ func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRecordsRequest) GetShard() string {
@@ -2209,7 +2371,7 @@ type GetRecordsResponse struct {
 
 func (x *GetRecordsResponse) Reset() {
 	*x = GetRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2383,7 @@ func (x *GetRecordsResponse) String() string {
 func (*GetRecordsResponse) ProtoMessage() {}
 
 func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2396,7 @@ func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRecordsResponse) GetHead() []byte {
@@ -2282,7 +2444,7 @@ type FindRecordsRequest struct {
 
 func (x *FindRecordsRequest) Reset() {
 	*x = FindRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2456,7 @@ func (x *FindRecordsRequest) String() string {
 func (*FindRecordsRequest) ProtoMessage() {}
 
 func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2469,7 @@ func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsRequest.ProtoReflect.Descriptor instead.
 func (*FindRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindRecordsRequest) GetShard() string {
@@ -2408,7 +2570,7 @@ type FindRecordsResponse struct {
 
 func (x *FindRecordsResponse) Reset() {
 	*x = FindRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2582,7 @@ func (x *FindRecordsResponse) String() string {
 func (*FindRecordsResponse) ProtoMessage() {}
 
 func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2595,7 @@ func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsResponse.ProtoReflect.Descriptor instead.
 func (*FindRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindRecordsResponse) GetHead() []byte {
@@ -2486,7 +2648,7 @@ type FindPositionsRequest struct {
 
 func (x *FindPositionsRequest) Reset() {
 	*x = FindPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2660,7 @@ func (x *FindPositionsRequest) String() string {
 func (*FindPositionsRequest) ProtoMessage() {}
 
 func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2673,7 @@ func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindPositionsRequest) GetShard() string {
@@ -2617,7 +2779,7 @@ type FindPositionsResponse struct {
 
 func (x *FindPositionsResponse) Reset() {
 	*x = FindPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2791,7 @@ func (x *FindPositionsResponse) String() string {
 func (*FindPositionsResponse) ProtoMessage() {}
 
 func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2804,7 @@ func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindPositionsResponse) GetPositions() []uint64 {
@@ -2695,7 +2857,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2869,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2882,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetCheckpointRequest) GetShard() string {
@@ -2760,7 +2922,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2934,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2947,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetCheckpointResponse) GetHead() []byte {
@@ -2837,7 +2999,7 @@ type CheckReadPermissionRequest struct {
 
 func (x *CheckReadPermissionRequest) Reset() {
 	*x = CheckReadPermissionRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +3011,7 @@ func (x *CheckReadPermissionRequest) String() string {
 func (*CheckReadPermissionRequest) ProtoMessage() {}
 
 func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3024,7 @@ func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionRequest.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckReadPermissionRequest) GetShard() string {
@@ -2901,7 +3063,7 @@ type CheckReadPermissionResponse struct {
 
 func (x *CheckReadPermissionResponse) Reset() {
 	*x = CheckReadPermissionResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3075,7 @@ func (x *CheckReadPermissionResponse) String() string {
 func (*CheckReadPermissionResponse) ProtoMessage() {}
 
 func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3088,7 @@ func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionResponse.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 // RelayOffer tells a source that the caller will serve what it receives to others.
@@ -2944,7 +3106,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3118,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3131,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RelayOffer) GetPort() uint32 {
@@ -3005,7 +3167,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3179,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3192,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Relay) GetAddress() string {
@@ -3104,7 +3266,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12!\n" +
 	"\frequire_open\x18F \x01(\bR\vrequireOpen\"D\n" +
 	"\x11GetLeaderResponse\x12/\n" +
-	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\xf9\x02\n" +
+	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\x9a\x03\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3117,7 +3279,9 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x0eprevious_grant\x18\a \x01(\x04R\rpreviousGrant\x12+\n" +
 	"\x11ignore_acceptance\x18\b \x01(\bR\x10ignoreAcceptance\x12-\n" +
 	"\x12include_successors\x18\t \x01(\bR\x11includeSuccessors\x12\x19\n" +
-	"\bfor_port\x18F \x01(\tR\aforPort\"\x9f\x04\n" +
+	"\bfor_port\x18F \x01(\tR\aforPort\x12\x1f\n" +
+	"\vrevoked_key\x18P \x01(\fR\n" +
+	"revokedKey\"\x86\x05\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -3135,7 +3299,20 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	" \x03(\v2\x1c.chainlog.v1.UnacceptedGrantR\x10unacceptedGrants\x127\n" +
 	"\n" +
 	"successors\x18\v \x01(\v2\x17.chainlog.v1.SuccessorsR\n" +
-	"successors\"_\n" +
+	"successors\x128\n" +
+	"\vrevoked_key\x18P \x01(\v2\x17.chainlog.v1.RevokedKeyR\n" +
+	"revokedKey\x12+\n" +
+	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\"\xde\x01\n" +
+	"\n" +
+	"RevokedKey\x12\x19\n" +
+	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
+	"\ftarget_count\x18\x02 \x01(\x04R\vtargetCount\x12$\n" +
+	"\x0ehas_held_grant\x18\x03 \x01(\bR\fhasHeldGrant\x12<\n" +
+	"\vrevocations\x18\x04 \x03(\v2\x1a.chainlog.v1.KeyRevocationR\vrevocations\x12.\n" +
+	"\x13has_never_delegated\x18\x05 \x01(\bR\x11hasNeverDelegated\"J\n" +
+	"\rKeyRevocation\x12\x14\n" +
+	"\x05entry\x18\x01 \x01(\fR\x05entry\x12#\n" +
+	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\"_\n" +
 	"\x0fUnacceptedGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -3328,7 +3505,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -3342,35 +3519,37 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*GetLeaderResponse)(nil),           // 9: chainlog.v1.GetLeaderResponse
 	(*GetWriterStateRequest)(nil),       // 10: chainlog.v1.GetWriterStateRequest
 	(*GetWriterStateResponse)(nil),      // 11: chainlog.v1.GetWriterStateResponse
-	(*UnacceptedGrant)(nil),             // 12: chainlog.v1.UnacceptedGrant
-	(*Successors)(nil),                  // 13: chainlog.v1.Successors
-	(*FormerGrant)(nil),                 // 14: chainlog.v1.FormerGrant
-	(*WriterGrant)(nil),                 // 15: chainlog.v1.WriterGrant
-	(*StreamState)(nil),                 // 16: chainlog.v1.StreamState
-	(*GetHeadRequest)(nil),              // 17: chainlog.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),             // 18: chainlog.v1.GetHeadResponse
-	(*GetPositionsRequest)(nil),         // 19: chainlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),        // 20: chainlog.v1.GetPositionsResponse
-	(*GetConsistencyProofRequest)(nil),  // 21: chainlog.v1.GetConsistencyProofRequest
-	(*GetConsistencyProofResponse)(nil), // 22: chainlog.v1.GetConsistencyProofResponse
-	(*GetLeafProofRequest)(nil),         // 23: chainlog.v1.GetLeafProofRequest
-	(*GetLeafProofResponse)(nil),        // 24: chainlog.v1.GetLeafProofResponse
-	(*Page)(nil),                        // 25: chainlog.v1.Page
-	(*ReadRequest)(nil),                 // 26: chainlog.v1.ReadRequest
-	(*ReadResponse)(nil),                // 27: chainlog.v1.ReadResponse
-	(*ProvedRecord)(nil),                // 28: chainlog.v1.ProvedRecord
-	(*GetRecordsRequest)(nil),           // 29: chainlog.v1.GetRecordsRequest
-	(*GetRecordsResponse)(nil),          // 30: chainlog.v1.GetRecordsResponse
-	(*FindRecordsRequest)(nil),          // 31: chainlog.v1.FindRecordsRequest
-	(*FindRecordsResponse)(nil),         // 32: chainlog.v1.FindRecordsResponse
-	(*FindPositionsRequest)(nil),        // 33: chainlog.v1.FindPositionsRequest
-	(*FindPositionsResponse)(nil),       // 34: chainlog.v1.FindPositionsResponse
-	(*GetCheckpointRequest)(nil),        // 35: chainlog.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 36: chainlog.v1.GetCheckpointResponse
-	(*CheckReadPermissionRequest)(nil),  // 37: chainlog.v1.CheckReadPermissionRequest
-	(*CheckReadPermissionResponse)(nil), // 38: chainlog.v1.CheckReadPermissionResponse
-	(*RelayOffer)(nil),                  // 39: chainlog.v1.RelayOffer
-	(*Relay)(nil),                       // 40: chainlog.v1.Relay
+	(*RevokedKey)(nil),                  // 12: chainlog.v1.RevokedKey
+	(*KeyRevocation)(nil),               // 13: chainlog.v1.KeyRevocation
+	(*UnacceptedGrant)(nil),             // 14: chainlog.v1.UnacceptedGrant
+	(*Successors)(nil),                  // 15: chainlog.v1.Successors
+	(*FormerGrant)(nil),                 // 16: chainlog.v1.FormerGrant
+	(*WriterGrant)(nil),                 // 17: chainlog.v1.WriterGrant
+	(*StreamState)(nil),                 // 18: chainlog.v1.StreamState
+	(*GetHeadRequest)(nil),              // 19: chainlog.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),             // 20: chainlog.v1.GetHeadResponse
+	(*GetPositionsRequest)(nil),         // 21: chainlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),        // 22: chainlog.v1.GetPositionsResponse
+	(*GetConsistencyProofRequest)(nil),  // 23: chainlog.v1.GetConsistencyProofRequest
+	(*GetConsistencyProofResponse)(nil), // 24: chainlog.v1.GetConsistencyProofResponse
+	(*GetLeafProofRequest)(nil),         // 25: chainlog.v1.GetLeafProofRequest
+	(*GetLeafProofResponse)(nil),        // 26: chainlog.v1.GetLeafProofResponse
+	(*Page)(nil),                        // 27: chainlog.v1.Page
+	(*ReadRequest)(nil),                 // 28: chainlog.v1.ReadRequest
+	(*ReadResponse)(nil),                // 29: chainlog.v1.ReadResponse
+	(*ProvedRecord)(nil),                // 30: chainlog.v1.ProvedRecord
+	(*GetRecordsRequest)(nil),           // 31: chainlog.v1.GetRecordsRequest
+	(*GetRecordsResponse)(nil),          // 32: chainlog.v1.GetRecordsResponse
+	(*FindRecordsRequest)(nil),          // 33: chainlog.v1.FindRecordsRequest
+	(*FindRecordsResponse)(nil),         // 34: chainlog.v1.FindRecordsResponse
+	(*FindPositionsRequest)(nil),        // 35: chainlog.v1.FindPositionsRequest
+	(*FindPositionsResponse)(nil),       // 36: chainlog.v1.FindPositionsResponse
+	(*GetCheckpointRequest)(nil),        // 37: chainlog.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 38: chainlog.v1.GetCheckpointResponse
+	(*CheckReadPermissionRequest)(nil),  // 39: chainlog.v1.CheckReadPermissionRequest
+	(*CheckReadPermissionResponse)(nil), // 40: chainlog.v1.CheckReadPermissionResponse
+	(*RelayOffer)(nil),                  // 41: chainlog.v1.RelayOffer
+	(*Relay)(nil),                       // 42: chainlog.v1.Relay
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3380,48 +3559,50 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	1,  // 4: chainlog.v1.AppendResult.error:type_name -> chainlog.v1.Error
 	2,  // 5: chainlog.v1.AppendResult.leader:type_name -> chainlog.v1.LeaderHint
 	2,  // 6: chainlog.v1.GetLeaderResponse.leader:type_name -> chainlog.v1.LeaderHint
-	15, // 7: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
-	16, // 8: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
+	17, // 7: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
+	18, // 8: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
 	1,  // 9: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
-	14, // 10: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
-	12, // 11: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
-	13, // 12: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
-	16, // 13: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	25, // 14: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	28, // 15: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	28, // 16: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	28, // 17: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 18: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 19: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 20: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	17, // 21: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	19, // 22: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	21, // 23: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	23, // 24: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	26, // 25: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	29, // 26: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	31, // 27: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	33, // 28: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	35, // 29: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	37, // 30: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 31: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 32: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	11, // 33: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	18, // 34: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	20, // 35: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	22, // 36: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	24, // 37: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	27, // 38: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	30, // 39: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	32, // 40: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	34, // 41: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	36, // 42: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	38, // 43: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	31, // [31:44] is the sub-list for method output_type
-	18, // [18:31] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 10: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
+	14, // 11: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
+	15, // 12: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
+	12, // 13: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
+	13, // 14: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
+	18, // 15: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	27, // 16: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	30, // 17: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	30, // 18: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	30, // 19: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 20: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 21: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 22: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	19, // 23: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	21, // 24: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	23, // 25: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	25, // 26: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	28, // 27: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	31, // 28: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	33, // 29: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	35, // 30: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	37, // 31: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	39, // 32: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 33: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 34: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	11, // 35: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	20, // 36: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	22, // 37: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	24, // 38: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	26, // 39: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	29, // 40: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	32, // 41: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	34, // 42: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	36, // 43: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	38, // 44: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	40, // 45: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }
@@ -3431,23 +3612,23 @@ func file_chainlog_v1_log_proto_init() {
 	}
 	file_chainlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_chainlog_v1_log_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_log_proto_msgTypes[30].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[32].OneofWrappers = []any{
 		(*FindRecordsRequest_KeyHash)(nil),
 		(*FindRecordsRequest_Kind)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[32].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[34].OneofWrappers = []any{
 		(*FindPositionsRequest_KeyHash)(nil),
 		(*FindPositionsRequest_Kind)(nil),
 		(*FindPositionsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[34].OneofWrappers = []any{}
+	file_chainlog_v1_log_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

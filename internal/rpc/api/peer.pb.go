@@ -768,6 +768,113 @@ func (x *ListReferencesResponse) GetEvictedPosition() uint64 {
 	return 0
 }
 
+type ListRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are 0, or from the previous response.
+	PoolId        uint64 `protobuf:"fixed64,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsRequest) Reset() {
+	*x = ListRevocationsRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsRequest) ProtoMessage() {}
+
+func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListRevocationsRequest) GetPoolId() uint64 {
+	if x != nil {
+		return x.PoolId
+	}
+	return 0
+}
+
+func (x *ListRevocationsRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type ListRevocationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Signed revoke_key entries.
+	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The request for those that follow.
+	Next          *ListRevocationsRequest `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsResponse) Reset() {
+	*x = ListRevocationsResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsResponse) ProtoMessage() {}
+
+func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListRevocationsResponse) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListRevocationsResponse) GetNext() *ListRevocationsRequest {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type ListSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -777,7 +884,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +896,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +909,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListSnapshotsRequest) GetShard() string {
@@ -822,7 +929,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +941,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +954,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListSnapshotsResponse) GetManifestHashes() [][]byte {
@@ -869,7 +976,7 @@ type FetchSnapshotFileRequest struct {
 
 func (x *FetchSnapshotFileRequest) Reset() {
 	*x = FetchSnapshotFileRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +988,7 @@ func (x *FetchSnapshotFileRequest) String() string {
 func (*FetchSnapshotFileRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1001,7 @@ func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchSnapshotFileRequest) GetShard() string {
@@ -927,7 +1034,7 @@ type FetchSnapshotFileResponse struct {
 
 func (x *FetchSnapshotFileResponse) Reset() {
 	*x = FetchSnapshotFileResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1046,7 @@ func (x *FetchSnapshotFileResponse) String() string {
 func (*FetchSnapshotFileResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1059,7 @@ func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchSnapshotFileResponse) GetData() []byte {
@@ -1015,7 +1122,13 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x01 \x03(\fR\n" +
 	"references\x12)\n" +
-	"\x10evicted_position\x18\x02 \x01(\x04R\x0fevictedPosition\",\n" +
+	"\x10evicted_position\x18\x02 \x01(\x04R\x0fevictedPosition\"I\n" +
+	"\x16ListRevocationsRequest\x12\x17\n" +
+	"\apool_id\x18\x01 \x01(\x06R\x06poolId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"l\n" +
+	"\x17ListRevocationsResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x127\n" +
+	"\x04next\x18\x02 \x01(\v2#.chainlog.v1.ListRevocationsRequestR\x04next\",\n" +
 	"\x14ListSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\"@\n" +
 	"\x15ListSnapshotsResponse\x12'\n" +
@@ -1026,7 +1139,7 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\vis_manifest\x18\x03 \x01(\bR\n" +
 	"isManifest\"/\n" +
 	"\x19FetchSnapshotFileResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x06\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\x8f\a\n" +
 	"\vPeerService\x12S\n" +
 	"\fFetchRecords\x12 .chainlog.v1.FetchRecordsRequest\x1a!.chainlog.v1.FetchRecordsResponse\x12S\n" +
 	"\fProveRecords\x12 .chainlog.v1.ProveRecordsRequest\x1a!.chainlog.v1.ProveRecordsResponse\x12S\n" +
@@ -1034,7 +1147,8 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x0fFetchCheckpoint\x12#.chainlog.v1.FetchCheckpointRequest\x1a$.chainlog.v1.FetchCheckpointResponse\x12V\n" +
 	"\rConfirmObject\x12!.chainlog.v1.ConfirmObjectRequest\x1a\".chainlog.v1.ConfirmObjectResponse\x12V\n" +
 	"\rRecheckObject\x12!.chainlog.v1.RecheckObjectRequest\x1a\".chainlog.v1.RecheckObjectResponse\x12Y\n" +
-	"\x0eListReferences\x12\".chainlog.v1.ListReferencesRequest\x1a#.chainlog.v1.ListReferencesResponse\x12V\n" +
+	"\x0eListReferences\x12\".chainlog.v1.ListReferencesRequest\x1a#.chainlog.v1.ListReferencesResponse\x12\\\n" +
+	"\x0fListRevocations\x12#.chainlog.v1.ListRevocationsRequest\x1a$.chainlog.v1.ListRevocationsResponse\x12V\n" +
 	"\rListSnapshots\x12!.chainlog.v1.ListSnapshotsRequest\x1a\".chainlog.v1.ListSnapshotsResponse\x12b\n" +
 	"\x11FetchSnapshotFile\x12%.chainlog.v1.FetchSnapshotFileRequest\x1a&.chainlog.v1.FetchSnapshotFileResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 
@@ -1050,7 +1164,7 @@ func file_chainlog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_peer_proto_rawDescData
 }
 
-var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*FetchRecordsRequest)(nil),       // 0: chainlog.v1.FetchRecordsRequest
 	(*FetchRecordsResponse)(nil),      // 1: chainlog.v1.FetchRecordsResponse
@@ -1066,37 +1180,42 @@ var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*RecheckObjectResponse)(nil),     // 11: chainlog.v1.RecheckObjectResponse
 	(*ListReferencesRequest)(nil),     // 12: chainlog.v1.ListReferencesRequest
 	(*ListReferencesResponse)(nil),    // 13: chainlog.v1.ListReferencesResponse
-	(*ListSnapshotsRequest)(nil),      // 14: chainlog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 15: chainlog.v1.ListSnapshotsResponse
-	(*FetchSnapshotFileRequest)(nil),  // 16: chainlog.v1.FetchSnapshotFileRequest
-	(*FetchSnapshotFileResponse)(nil), // 17: chainlog.v1.FetchSnapshotFileResponse
-	(*ProvedRecord)(nil),              // 18: chainlog.v1.ProvedRecord
+	(*ListRevocationsRequest)(nil),    // 14: chainlog.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),   // 15: chainlog.v1.ListRevocationsResponse
+	(*ListSnapshotsRequest)(nil),      // 16: chainlog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 17: chainlog.v1.ListSnapshotsResponse
+	(*FetchSnapshotFileRequest)(nil),  // 18: chainlog.v1.FetchSnapshotFileRequest
+	(*FetchSnapshotFileResponse)(nil), // 19: chainlog.v1.FetchSnapshotFileResponse
+	(*ProvedRecord)(nil),              // 20: chainlog.v1.ProvedRecord
 }
 var file_chainlog_v1_peer_proto_depIdxs = []int32{
-	18, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	0,  // 1: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
-	2,  // 2: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
-	4,  // 3: chainlog.v1.PeerService.GetChainHash:input_type -> chainlog.v1.GetChainHashRequest
-	6,  // 4: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
-	8,  // 5: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
-	10, // 6: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
-	12, // 7: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
-	14, // 8: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
-	16, // 9: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
-	1,  // 10: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
-	3,  // 11: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
-	5,  // 12: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
-	7,  // 13: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
-	9,  // 14: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
-	11, // 15: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
-	13, // 16: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
-	15, // 17: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
-	17, // 18: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
-	10, // [10:19] is the sub-list for method output_type
-	1,  // [1:10] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	20, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	14, // 1: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
+	0,  // 2: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
+	2,  // 3: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
+	4,  // 4: chainlog.v1.PeerService.GetChainHash:input_type -> chainlog.v1.GetChainHashRequest
+	6,  // 5: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
+	8,  // 6: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
+	10, // 7: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
+	12, // 8: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
+	14, // 9: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
+	16, // 10: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
+	18, // 11: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
+	1,  // 12: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
+	3,  // 13: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
+	5,  // 14: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
+	7,  // 15: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
+	9,  // 16: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
+	11, // 17: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
+	13, // 18: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
+	15, // 19: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
+	17, // 20: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
+	19, // 21: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
+	12, // [12:22] is the sub-list for method output_type
+	2,  // [2:12] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_peer_proto_init() }
@@ -1111,7 +1230,7 @@ func file_chainlog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_peer_proto_rawDesc), len(file_chainlog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if result.Err = checkFeatureLevel(&result.Prepared.Entry, featureLevel); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
+			} else if result.Err = q.checkAuthorityFields(&result.Prepared.Entry, featureLevel); result.Err != nil {
+				pending.outcome, failed = outcomeRejected, append(failed, pending)
 			} else if pending.condition != nil && len(result.Prepared.Entry.Events) == 0 {
 				pending.outcome, result.Err, failed = api.Outcome_OUTCOME_REFUSED, errConditionWithoutEvents, append(failed, pending)
 			} else if result.Err = checkAdmission(state, result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
@@ -43,6 +45,17 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 	})
 	finishAttempts(failed)
 	return q.observeConditions(valid)
+}
+
+// checkAuthorityFields refuses a grant whose types restrict too little, and a revocation for another cluster's country.
+func (q *Queue) checkAuthorityFields(e *entry.Entry, level entry.FeatureLevel) *entry.Error {
+	switch {
+	case e.Kind == entry.KindGrant && level >= entry.FeatureLevelRecordedFacts:
+		return e.NewGrant.CheckTypePrefixes()
+	case e.Kind == entry.KindRevokeKey && e.RevokeKey.Country != "" && e.RevokeKey.ScopeID != q.shard.GetRegistryID():
+		return entry.Errorf(entry.CodeInvalidTarget, "the revocation is for registry %s, and that of shard %s is %s", e.RevokeKey.ScopeID, q.name, q.shard.GetRegistryID())
+	}
+	return nil
 }
 
 // checkAdmission is CheckAuthority at latestTime. If the signer holds a renewal, it leaves the expiry of events

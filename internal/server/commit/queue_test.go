@@ -68,6 +68,8 @@ func (s *fakeShard) ConfirmTimestamp(context.Context) (int64, error) {
 
 func (*fakeShard) GetFeatureLevel() entry.FeatureLevel { return entry.LatestFeatureLevel }
 
+func (*fakeShard) GetRegistryID() entry.Hash { return entry.Hash{} }
+
 func (*fakeShard) GetLatestTime() int64 { return time.Now().UnixMicro() }
 
 func (*fakeShard) GetLeaderHint() *api.LeaderHint { return &api.LeaderHint{Node: "nl-2"} }

@@ -33,6 +33,8 @@ type Target interface {
 	GetLatestTime() int64
 	// GetFeatureLevel returns the country's level in this node's copy of the registry.
 	GetFeatureLevel() entry.FeatureLevel
+	// GetRegistryID returns the shard ID of the country's registry.
+	GetRegistryID() entry.Hash
 	// Submit hands entries to the replica without blocking. Each tag must come back exactly once
 	// through Queue.CompleteBatch or Queue.Complete.
 	Submit(submissions []replica.Submission)

@@ -28,6 +28,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
 	"github.com/ridgeway-exchange/chainlog/internal/server/schedule"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
@@ -346,7 +347,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runRevocationPolling, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
@@ -383,6 +384,7 @@ func (n *Node) completeEnvironment() {
 	})
 	n.addCleanup(env.Scheduler.Close)
 	env.Checks = shard.NewSignatureChecks(env.Scheduler)
+	env.Revocations = revocations.NewPool(getRegistryID(n.registry.GetVersion().State))
 	env.Budget = commit.NewBudget(n.config.MaxPendingBytes)
 	env.TrustDisk, env.MaxReplayedRecords = n.config.TrustDiskAfterReboot, n.config.MaxReplayedRecords
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)

@@ -44,7 +44,7 @@ func (t *commitTarget) GetLatestTime() int64 {
 
 // Submit implements commit.Target.
 func (t *commitTarget) Submit(submissions []replica.Submission) {
-	if submissions = (*Runner)(t).refuseWithoutSpace(submissions); len(submissions) == 0 || t.raftCalls.post(func() { t.replica.Submit(submissions...) }) {
+	if submissions = (*Runner)(t).prependKeyEntries((*Runner)(t).refuseWithoutSpace(submissions)); len(submissions) == 0 || t.raftCalls.post(func() { t.replica.Submit(submissions...) }) {
 		return
 	}
 	failures, err := make([]replica.Failure, len(submissions)), (*Runner)(t).newStoppedError()
@@ -104,6 +104,9 @@ func (t *commitTarget) ResolveDuplicate(result replica.Result, condition *replic
 	t.applyMutex.Unlock()
 	if hasStoreFailed {
 		return result, storage.ErrFailed
+	}
+	if result.Prepared != nil && result.Prepared.Entry.Kind == entry.KindRevokeKey {
+		return (*Runner)(t).resolveRepeatedRevocation(result)
 	}
 	resolved, err := replica.ResolveDuplicate(storedHistory{t.store}, t.id, result, condition)
 	if errors.Is(err, storage.ErrNotStored) {

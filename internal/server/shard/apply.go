@@ -3,7 +3,6 @@ package shard
 import (
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -77,7 +76,7 @@ func (s *Runner) applyBatch(batch replica.Batch) (replica.Applied, error) {
 	s.verifierMutex.Lock()
 	applied := s.applier.Apply(batch)
 	if slices.ContainsFunc(applied.Verified.GetRecords(), func(record verifier.Record) bool { return record.Entry.Kind != entry.KindEvents }) {
-		s.permissions.Store(&sync.Map{})
+		s.handleAuthorityChange()
 	}
 	s.verifierMutex.Unlock()
 

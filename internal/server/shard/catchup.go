@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -148,7 +147,7 @@ func (s *Runner) installSnapshot(snapshot replica.Snapshot, state *verifier.Veri
 	if err := s.applier.Install(snapshot, state); err != nil {
 		return err
 	}
-	s.permissions.Store(&sync.Map{})
+	s.handleAuthorityChange()
 	s.publishApplied()
 	return nil
 }

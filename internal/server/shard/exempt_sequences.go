@@ -12,7 +12,7 @@ const maxExemptSessions = 1024
 
 // isExemptFromReserve reports whether entries of kind are saved while the disk is below reserve_bytes.
 func isExemptFromReserve(kind entry.Kind) bool {
-	return kind == entry.KindRevoke || kind == entry.KindRotate || kind == entry.KindTombstone
+	return kind == entry.KindRevoke || kind == entry.KindRevokeKey || kind == entry.KindRotate || kind == entry.KindTombstone
 }
 
 type sessionKey struct {

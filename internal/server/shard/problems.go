@@ -12,24 +12,26 @@ import (
 
 // The codes of the problems that background tasks record.
 const (
-	problemSyncFailed       = "sync_failed"
-	problemCatchUpFailed    = "catch_up_failed"
-	problemCompactionFailed = "compaction_failed"
-	problemBackfillFailed   = "backfill_failed"
-	problemNoUsableSnapshot = "no_usable_snapshot"
-	problemImportFailed     = "import_failed"
-	problemCorruptData      = "corrupt_data"
+	problemSyncFailed        = "sync_failed"
+	problemCatchUpFailed     = "catch_up_failed"
+	problemCompactionFailed  = "compaction_failed"
+	problemBackfillFailed    = "backfill_failed"
+	problemNoUsableSnapshot  = "no_usable_snapshot"
+	problemImportFailed      = "import_failed"
+	problemCorruptData       = "corrupt_data"
+	problemRevocationMissing = "revocation_missing"
 )
 
 // remedies holds the advice for each problem that a background task records.
 var remedies = map[string]string{
-	problemSyncFailed:       "free disk space on this node; the replica retries by itself",
-	problemCatchUpFailed:    "check that the shard's other replicas are running and reachable; the replica retries by itself. After a recovery that lost its entries, save this disk and replace it",
-	problemCompactionFailed: "free disk space on this node, then run `chainlog compact`",
-	problemBackfillFailed:   "keep the replica that this one replaces running; the replica retries by itself",
-	problemNoUsableSnapshot: "run two attesters of the view, check their logs, and run `chainlog checkpoint`; to retire a view, revoke its attesters",
-	problemImportFailed:     "restore the majority of the country's shard; the port retries by itself. If that shard refused the split, run `chainlog shard create` again",
-	problemCorruptData:      "start the shard's other replicas so that this one can repair itself, and check this node's disk",
+	problemSyncFailed:        "free disk space on this node; the replica retries by itself",
+	problemCatchUpFailed:     "check that the shard's other replicas are running and reachable; the replica retries by itself. After a recovery that lost its entries, save this disk and replace it",
+	problemCompactionFailed:  "free disk space on this node, then run `chainlog compact`",
+	problemBackfillFailed:    "keep the replica that this one replaces running; the replica retries by itself",
+	problemNoUsableSnapshot:  "run two attesters of the view, check their logs, and run `chainlog checkpoint`; to retire a view, revoke its attesters",
+	problemImportFailed:      "restore the majority of the country's shard; the port retries by itself. If that shard refused the split, run `chainlog shard create` again",
+	problemCorruptData:       "start the shard's other replicas so that this one can repair itself, and check this node's disk",
+	problemRevocationMissing: "restore the shard's majority, and it appends them by itself; if their signer was replaced, run `chainlog revoke` again with a current issuer's key",
 }
 
 // problemSet keeps the error that each background task last met. It is safe for concurrent use.

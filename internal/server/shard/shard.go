@@ -35,6 +35,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/peer"
 	"github.com/ridgeway-exchange/chainlog/internal/server/raftlog"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
 	"github.com/ridgeway-exchange/chainlog/internal/server/schedule"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
@@ -58,9 +59,10 @@ type Environment struct {
 	Budget  *commit.Budget
 	Logger  *slog.Logger
 
-	Scheduler *schedule.Scheduler
-	Checks    *SignatureChecks
-	Staleness *staleness.Monitor
+	Scheduler   *schedule.Scheduler
+	Checks      *SignatureChecks
+	Staleness   *staleness.Monitor
+	Revocations *revocations.Pool
 
 	TrustDisk                      bool
 	ErasureDeadline, ScrubInterval time.Duration
@@ -144,6 +146,9 @@ type Runner struct {
 	getReplacements func() map[uint64]entry.Record
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
+	// revocations is guarded by verifierMutex. authorityChanges wakes runRevocationExchange.
+	revocations      *revocations.Tracker
+	authorityChanges wait.Signal
 	// assignments is the index of writerstate.History.
 	assignments writerstate.Index
 	// exemptSequences decides which fillers may use the disk's reserve.
@@ -182,6 +187,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		logger:         env.Logger.With("shard", definition.Name),
 		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: rate.NewLimiter(readerStateBytesPerSecond, readerStateBurstBytes),
 		lacksHistory: wait.NewSignal(), inherits: definition.Inherits,
+		authorityChanges: wait.NewSignal(), revocations: revocations.NewTracker(env.Revocations),
 	}
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -231,7 +237,7 @@ func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, no
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
 	s.workers.Go(func() { s.getReplacements() }) // This releases the replayed records.
-	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runHandOver, s.runImport} {
+	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runRevocationExchange, s.runHandOver, s.runImport} {
 		s.workers.Go(func() { run(s.ctx) })
 	}
 	for _, task := range []*schedule.Task{s.commitTask, s.raftCalls.task, s.applyCalls.task, s.heads.calls.task} {

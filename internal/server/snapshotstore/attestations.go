@@ -54,7 +54,7 @@ func (s *shardStore) updateAttestations(log *storage.ShardStore) error {
 	position := log.GetPosition()
 	start := max(s.attestedThrough, s.getOldestCheckpoint(position))
 	// A grant's attestations precede its revocation.
-	for _, kind := range []entry.Kind{entry.KindAttest, entry.KindRevoke} {
+	for _, kind := range []entry.Kind{entry.KindAttest, entry.KindRevoke, entry.KindRevokeKey} {
 		for after := start; after < position; {
 			var err error
 			if after, err = visitEntries(log, kind, after, position, s.applyEntry); err != nil {
@@ -86,10 +86,18 @@ func (s *shardStore) updateHolders(log *storage.ShardStore) {
 	}
 }
 
-func (s *shardStore) applyEntry(_ uint64, decoded *entry.Entry) {
-	if decoded.Kind == entry.KindRevoke {
+func (s *shardStore) applyEntry(position uint64, decoded *entry.Entry) {
+	if decoded.Kind != entry.KindAttest {
+		isRevoked := func(a snapshot.Attester) bool {
+			if decoded.Kind == entry.KindRevoke {
+				return a.Grant == decoded.Revoke.Grant
+			}
+			// The zero state is that of a pruned grant.
+			grant := s.getGrant(a.Grant)
+			return grant.RevokedAt == position || grant.Position != a.Grant && a.Key == decoded.RevokeKey.PublicKey
+		}
 		for _, manifest := range s.manifests {
-			manifest.attesters = slices.DeleteFunc(manifest.attesters, func(a snapshot.Attester) bool { return a.Grant == decoded.Revoke.Grant })
+			manifest.attesters = slices.DeleteFunc(manifest.attesters, isRevoked)
 		}
 		return
 	}

@@ -66,6 +66,12 @@ func (c *Cluster) Commit(log *logtest.Log, data []byte) *api.AppendResult {
 	defer c.appendMutex.Unlock()
 	index, prepared := c.updateIndex(log), &verifier.Prepare(log.ID, [][]byte{data})[0]
 	saved, isUsed := index.saved[getSequenceKey(&prepared.Entry)]
+	if prepared.Entry.Kind == entry.KindRevokeKey {
+		revocation := index.GetRevocations().GetRevocation(prepared.Digest)
+		if isUsed = revocation != nil; isUsed {
+			saved = savedEntry{revocation.Position, revocation.Digest}
+		}
+	}
 	switch err := index.Check(prepared, log.GetClock()); {
 	case err == nil:
 		saved.position = log.AppendData(data).Position

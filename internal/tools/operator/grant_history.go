@@ -59,7 +59,8 @@ func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entr
 		return nil, err
 	}
 	history := grantHistory{entry.GenesisPosition: newPastGrant(genesis.Entry)}
-	for _, kind := range []entry.Kind{entry.KindInherit, entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
+	revocations := map[entry.PublicKey][]client.Record{}
+	for _, kind := range []entry.Kind{entry.KindInherit, entry.KindGrant, entry.KindRotate, entry.KindRevoke, entry.KindRevokeKey} {
 		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: head.Size}) {
 			if err != nil {
 				return nil, err
@@ -71,11 +72,19 @@ func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entr
 			case e.Rotate != nil && history[e.Rotate.Grant] != nil:
 				history[e.Rotate.Grant].keys = append(history[e.Rotate.Grant].keys, e.Rotate.PublicKey)
 				history[e.Rotate.Grant].addSigner(e)
+			case kind == entry.KindRevokeKey:
+				revocations[e.RevokeKey.PublicKey] = append(revocations[e.RevokeKey.PublicKey], record)
 			case kind == entry.KindRevoke && history[e.Revoke.Grant] != nil:
 				history[e.Revoke.Grant].isRevoked = true
 				history[e.Revoke.Grant].addSigner(e)
 			}
 		}
+	}
+	for position, grant := range history {
+		grant.isRevoked = grant.isRevoked || slices.ContainsFunc(revocations[grant.keys[len(grant.keys)-1]], func(record client.Record) bool {
+			signer := record.Entry.RevokeKey.Signer
+			return record.Position > position && (signer == entry.PublicKey{} || history.descendsFromKey(position, signer))
+		})
 	}
 	return history, nil
 }

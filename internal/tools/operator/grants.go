@@ -176,7 +176,7 @@ func CopyGrants(ctx context.Context, logClient *client.Client, source, destinati
 		switch failure := entry.AsError(result.Err); {
 		case failure == nil:
 			copies[result.Receipt.Position] = originals[i]
-		case failure.Code == entry.CodeInvalidTarget: // The grant has expired since the source's last entry.
+		case failure.Code == entry.CodeInvalidTarget, failure.Code == entry.CodeKeyRevoked: // The grant has ended since the source's last entry.
 			continue
 		default:
 			result.Err = entry.Errorf(failure.Code, "copying the grant of %q failed: %s", grants[i].Subject, failure.Message)

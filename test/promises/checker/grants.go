@@ -14,6 +14,8 @@ type grantTable struct {
 	grants        map[uint64]*grant
 	rootThreshold int
 	rootKeys      []spec.PublicKey
+
+	isTrackingKeys bool
 }
 
 type grant struct {
@@ -21,6 +23,8 @@ type grant struct {
 	parent    *grant
 	isRevoked bool
 	sequences map[byte]uint64
+
+	formerKeys []spec.PublicKey
 }
 
 var requiredPermissions = map[byte]byte{
@@ -48,6 +52,11 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 		t.addGrant(position, e.NewGrant, t.grants[0])
 		return nil
 	case e.Kind == spec.KindCheckpoint, e.Kind == spec.KindEpoch:
+		return nil
+	case e.Kind == spec.KindRevokeKey:
+		return t.revokeKey(e)
+	case e.Kind == spec.KindTrackKeys:
+		t.isTrackingKeys = true
 		return nil
 	}
 	signer := t.grants[e.Grant]
@@ -120,6 +129,7 @@ func (t *grantTable) changeGrant(e *spec.Entry, signer *grant) error {
 	case e.TargetGrant == 0:
 		t.rootThreshold, t.rootKeys = e.RootThreshold, e.RootKeys
 	default:
+		t.recordRotation(target, signer)
 		target.Key = e.NewGrant.Key
 	}
 	return nil

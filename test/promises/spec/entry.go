@@ -27,7 +27,10 @@ const (
 	KindTombstone
 	KindAttest
 	KindCheckpoint
-	KindEpoch = 14
+	KindRevokeKey = 12
+	KindReinstate = 13
+	KindEpoch     = 14
+	KindTrackKeys = 15
 )
 
 // The permission bits that entries need.
@@ -79,6 +82,8 @@ type Entry struct {
 	NewGrant Grant
 	// TargetGrant belongs to a revocation or a rotation.
 	TargetGrant uint64
+	// RevokedKey and Revoker belong to a revoke_key entry.
+	RevokedKey, Revoker PublicKey
 	// RootThreshold and RootKeys belong to a genesis, or to a rotation of grant 0.
 	RootThreshold int
 	RootKeys      []PublicKey
@@ -125,7 +130,7 @@ func DecodeEntry(shardID Hash, data []byte) (*Entry, error) {
 		e.readFields(r)
 		permanentFields = data[len(header):r.offset]
 	}
-	if e.Kind == KindGenesis {
+	if e.Kind == KindGenesis || e.Kind == KindRevokeKey {
 		shardID = Hash{}
 	}
 	e.Digest = computeHash("CL1D", shardID[:], header, permanentFields)
@@ -172,6 +177,13 @@ func (e *Entry) readFields(r *reader) {
 		e.readGrant(r)
 	case KindRevoke:
 		e.TargetGrant = r.readVarint()
+	case KindRevokeKey:
+		e.RevokedKey, e.Revoker = PublicKey(r.readFixed(32)), PublicKey(r.readFixed(32))
+		r.readBytes()        // country
+		r.readFixed(32 + 16) // scope and nonce
+	case KindReinstate:
+		r.readFixed(32) // digest
+	case KindTrackKeys:
 	case KindRotate:
 		if e.TargetGrant = r.readVarint(); e.TargetGrant == 0 {
 			e.readRoots(r)

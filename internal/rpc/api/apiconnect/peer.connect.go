@@ -54,6 +54,9 @@ const (
 	// PeerServiceListReferencesProcedure is the fully-qualified name of the PeerService's
 	// ListReferences RPC.
 	PeerServiceListReferencesProcedure = "/chainlog.v1.PeerService/ListReferences"
+	// PeerServiceListRevocationsProcedure is the fully-qualified name of the PeerService's
+	// ListRevocations RPC.
+	PeerServiceListRevocationsProcedure = "/chainlog.v1.PeerService/ListRevocations"
 	// PeerServiceListSnapshotsProcedure is the fully-qualified name of the PeerService's ListSnapshots
 	// RPC.
 	PeerServiceListSnapshotsProcedure = "/chainlog.v1.PeerService/ListSnapshots"
@@ -78,6 +81,8 @@ type PeerServiceClient interface {
 	RecheckObject(context.Context, *connect.Request[api.RecheckObjectRequest]) (*connect.Response[api.RecheckObjectResponse], error)
 	// ListReferences returns a page of the objects that hold the replica's sealed segments.
 	ListReferences(context.Context, *connect.Request[api.ListReferencesRequest]) (*connect.Response[api.ListReferencesResponse], error)
+	// ListRevocations returns country-wide revocations that the node knows. It waits up to 5 s for one.
+	ListRevocations(context.Context, *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error)
 	// ListSnapshots returns the view snapshots that the replica stores.
 	ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error)
 	// FetchSnapshotFile returns a manifest or a chunk, even from a replica that has been replaced.
@@ -137,6 +142,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListReferences")),
 			connect.WithClientOptions(opts...),
 		),
+		listRevocations: connect.NewClient[api.ListRevocationsRequest, api.ListRevocationsResponse](
+			httpClient,
+			baseURL+PeerServiceListRevocationsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListRevocations")),
+			connect.WithClientOptions(opts...),
+		),
 		listSnapshots: connect.NewClient[api.ListSnapshotsRequest, api.ListSnapshotsResponse](
 			httpClient,
 			baseURL+PeerServiceListSnapshotsProcedure,
@@ -161,6 +172,7 @@ type peerServiceClient struct {
 	confirmObject     *connect.Client[api.ConfirmObjectRequest, api.ConfirmObjectResponse]
 	recheckObject     *connect.Client[api.RecheckObjectRequest, api.RecheckObjectResponse]
 	listReferences    *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
+	listRevocations   *connect.Client[api.ListRevocationsRequest, api.ListRevocationsResponse]
 	listSnapshots     *connect.Client[api.ListSnapshotsRequest, api.ListSnapshotsResponse]
 	fetchSnapshotFile *connect.Client[api.FetchSnapshotFileRequest, api.FetchSnapshotFileResponse]
 }
@@ -200,6 +212,11 @@ func (c *peerServiceClient) ListReferences(ctx context.Context, req *connect.Req
 	return c.listReferences.CallUnary(ctx, req)
 }
 
+// ListRevocations calls chainlog.v1.PeerService.ListRevocations.
+func (c *peerServiceClient) ListRevocations(ctx context.Context, req *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error) {
+	return c.listRevocations.CallUnary(ctx, req)
+}
+
 // ListSnapshots calls chainlog.v1.PeerService.ListSnapshots.
 func (c *peerServiceClient) ListSnapshots(ctx context.Context, req *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error) {
 	return c.listSnapshots.CallUnary(ctx, req)
@@ -226,6 +243,8 @@ type PeerServiceHandler interface {
 	RecheckObject(context.Context, *connect.Request[api.RecheckObjectRequest]) (*connect.Response[api.RecheckObjectResponse], error)
 	// ListReferences returns a page of the objects that hold the replica's sealed segments.
 	ListReferences(context.Context, *connect.Request[api.ListReferencesRequest]) (*connect.Response[api.ListReferencesResponse], error)
+	// ListRevocations returns country-wide revocations that the node knows. It waits up to 5 s for one.
+	ListRevocations(context.Context, *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error)
 	// ListSnapshots returns the view snapshots that the replica stores.
 	ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error)
 	// FetchSnapshotFile returns a manifest or a chunk, even from a replica that has been replaced.
@@ -281,6 +300,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListReferences")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListRevocationsHandler := connect.NewUnaryHandler(
+		PeerServiceListRevocationsProcedure,
+		svc.ListRevocations,
+		connect.WithSchema(peerServiceMethods.ByName("ListRevocations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceListSnapshotsHandler := connect.NewUnaryHandler(
 		PeerServiceListSnapshotsProcedure,
 		svc.ListSnapshots,
@@ -309,6 +334,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRecheckObjectHandler.ServeHTTP(w, r)
 		case PeerServiceListReferencesProcedure:
 			peerServiceListReferencesHandler.ServeHTTP(w, r)
+		case PeerServiceListRevocationsProcedure:
+			peerServiceListRevocationsHandler.ServeHTTP(w, r)
 		case PeerServiceListSnapshotsProcedure:
 			peerServiceListSnapshotsHandler.ServeHTTP(w, r)
 		case PeerServiceFetchSnapshotFileProcedure:
@@ -348,6 +375,10 @@ func (UnimplementedPeerServiceHandler) RecheckObject(context.Context, *connect.R
 
 func (UnimplementedPeerServiceHandler) ListReferences(context.Context, *connect.Request[api.ListReferencesRequest]) (*connect.Response[api.ListReferencesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.ListReferences is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListRevocations(context.Context, *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.ListRevocations is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error) {

@@ -1,0 +1,98 @@
+import { type KeySet, Permission } from "./authority.js";
+import { computeHash, HASH_SIZE } from "./encoding.js";
+import type { RevokeKey } from "./entry.js";
+import { ensure } from "./errors.js";
+import { MAX_SIGNER_PATH_COUNT } from "./key_facts.js";
+import { getCountry } from "./names.js";
+import type { DecodedRecord } from "./record.js";
+import { getGrantPath, type Grant, isLive, type State } from "./state.js";
+
+/** The key and the subject path of the root keys. */
+const ROOT_IDENTITY = Buffer.alloc(HASH_SIZE);
+
+const getKey = (grant: Grant): Buffer => (grant.position === 0n ? undefined : grant.keys[0]) ?? ROOT_IDENTITY;
+
+function computeSubjectPath(state: State, grant: Grant): string {
+  return getGrantPath(state, grant.position)
+    .slice(0, -1)
+    .reduceRight<Buffer>((path, { subject }) => computeHash("CL1P", path, Buffer.from(subject)), ROOT_IDENTITY)
+    .toString("hex");
+}
+
+const listIdentities = (state: State, grant: Grant) => [
+  getKey(grant).toString("hex"),
+  computeSubjectPath(state, grant),
+];
+
+/** Marks the grants for which `isTarget` holds, and their descendants, as revoked at `position`. */
+export function revokeGrants(state: State, position: bigint, isTarget: (grant: Grant) => boolean): void {
+  // A parent precedes its children, so one pass reaches every descendant.
+  for (const grant of state.grants.values()) {
+    if (grant.revokedAt === 0n && (state.grants.get(grant.parent)?.revokedAt === position || isTarget(grant))) {
+      grant.revokedAt = position;
+    }
+  }
+}
+
+/** Judges and applies a `revoke_key` entry. `authenticateRoots` checks its signatures as those of the root keys. */
+export function applyRevocation(
+  state: State,
+  record: DecodedRecord,
+  fields: RevokeKey,
+  authenticateRoots: () => void,
+): void {
+  const { key, signer, country, scopeId } = fields;
+  const { position, timestamp, data, entry } = record;
+  const digest = record.digest.toString("hex");
+  const isInScope = country === "" ? scopeId.equals(state.shardId) : country === getCountry(state.shardName);
+  ensure(isInScope, "invalid_target", "the revocation is for other shards");
+  ensure(!state.revocations.has(digest), "invalid_target", "the shard already has the revocation");
+  const signerGrants = [...state.grants.values()].filter(
+    (grant) => getKey(grant).equals(signer) && isLive(grant, timestamp),
+  );
+  if (signer.equals(ROOT_IDENTITY)) {
+    authenticateRoots();
+  } else {
+    const isSigned = entry.signatures.every((signature) => signature.key.equals(signer));
+    ensure(isSigned && signerGrants.length > 0, "wrong_key", "the signer holds no live grant");
+  }
+  const paths = signerGrants
+    .filter((grant) => grant.position !== 0n && grant.depth > 0 && grant.permissions & Permission.grant)
+    .map((grant) => computeSubjectPath(state, grant));
+  const signerPaths = [...new Set(paths)].slice(0, MAX_SIGNER_PATH_COUNT);
+  revokeGrants(state, position, (grant) => {
+    const isHeld = getKey(grant).equals(key);
+    const isControlled = isHeld || grant.formerKeys.slice(grant.replacedKeyCount).some((former) => former.equals(key));
+    if (!isControlled || !isLive(grant, timestamp)) return false;
+    return (
+      (isHeld && key.equals(signer)) ||
+      getGrantPath(state, grant.parent).some((issuer) => getKey(issuer).equals(signer))
+    );
+  });
+  state.revocations.set(digest, { ...fields, digest, data, position, signerPaths, reinstaters: new Set() });
+}
+
+/** Judges and applies a `reinstate` entry under `signer`. */
+export function applyReinstatement(state: State, signer: Grant, digest: Buffer): void {
+  const revocation = state.revocations.get(digest.toString("hex"));
+  ensure(revocation, "invalid_target", "the shard has no such revocation");
+  for (const identity of listIdentities(state, signer)) revocation.reinstaters.add(identity);
+}
+
+/** Throws `key_revoked` if a revocation bars `recipient` from a child of the grant at `issuerPosition`. */
+export function checkRecipient(state: State, recipient: KeySet, issuerPosition: bigint): void {
+  for (const { key, signer, signerPaths, reinstaters } of state.revocations.values()) {
+    if (!recipient.keys.some((other) => other.equals(key))) continue;
+    const identities = getGrantPath(state, issuerPosition).flatMap((grant) => listIdentities(state, grant));
+    const isCovered =
+      key.equals(signer) || [signer.toString("hex"), ...signerPaths].some((other) => identities.includes(other));
+    ensure(!isCovered || identities.some((identity) => reinstaters.has(identity)), "key_revoked", "the key is revoked");
+  }
+}
+
+/** Keeps the key that a rotation under `signer` is about to take from `target`. */
+export function recordRotation(state: State, target: Grant, signer: Grant): void {
+  if (!state.isTrackingKeys) return;
+  target.formerKeys.push(getKey(target));
+  if (signer !== target) target.replacedKeyCount = target.formerKeys.length;
+}

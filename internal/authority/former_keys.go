@@ -1,0 +1,77 @@
+package authority
+
+import (
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// keyHistory has the keys that rotations have taken from one grant since the track_keys entry, oldest first.
+type keyHistory struct {
+	keys []entry.PublicKey
+	// replacedCount counts those before the last rotation that an ancestor signed. None of them chose the present key.
+	replacedCount int
+}
+
+// IsTrackingKeys reports whether the state has applied a track_keys entry.
+func (s *State) IsTrackingKeys() bool { return s.keyHistories != nil }
+
+// StartTrackingKeys applies a track_keys entry.
+func (s *State) StartTrackingKeys() {
+	s.keyHistories, s.byFormerKey = map[uint64]*keyHistory{}, map[entry.PublicKey][]*Grant{}
+}
+
+// recordRotation precedes a rotation of grant under signer.
+func (s *State) recordRotation(grant, signer *Grant) {
+	if !s.IsTrackingKeys() || grant.Position == entry.RootGrant {
+		return
+	}
+	if history := s.addFormerKey(grant, grant.PublicKey); signer != grant {
+		history.replacedCount = len(history.keys)
+	}
+}
+
+func (s *State) addFormerKey(grant *Grant, key entry.PublicKey) *keyHistory {
+	history := s.keyHistories[grant.Position]
+	if history == nil {
+		history = new(keyHistory)
+		s.keyHistories[grant.Position] = history
+	}
+	if !slices.Contains(history.keys, key) {
+		s.byFormerKey[key] = append(s.byFormerKey[key], grant)
+	}
+	history.keys = append(history.keys, key)
+	return history
+}
+
+// listControlledGrants returns the unpruned grants that key holds, or whose present key its holder may have chosen.
+func (s *State) listControlledGrants(key entry.PublicKey) []*Grant {
+	grants := slices.Clone(s.byKey[key])
+	for _, grant := range s.byFormerKey[key] {
+		if history := s.keyHistories[grant.Position]; grant.PublicKey != key && slices.Contains(history.keys[history.replacedCount:], key) {
+			grants = append(grants, grant)
+		}
+	}
+	return grants
+}
+
+func (s *State) hasFormerKey(grant *Grant, key entry.PublicKey) bool {
+	history := s.keyHistories[grant.Position]
+	return history != nil && slices.Contains(history.keys, key)
+}
+
+// pruneKeyHistories removes the histories of pruned grants.
+func (s *State) pruneKeyHistories() {
+	keys := map[entry.PublicKey]bool{}
+	for position, history := range s.keyHistories {
+		if s.grants[position] == nil {
+			delete(s.keyHistories, position)
+			for _, key := range history.keys {
+				keys[key] = true
+			}
+		}
+	}
+	for key := range keys {
+		deleteFromIndex(s.byFormerKey, key, func(grant *Grant) bool { return s.grants[grant.Position] == nil })
+	}
+}

@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// revocationRetryInterval separates the attempts of a replica that lacks a revocation.
+const revocationRetryInterval = 100 * time.Millisecond
+
+// unansweredTag is the tag of a submission whose result nobody waits for.
+type unansweredTag struct{}
+
+// handleAuthorityChange requires verifierMutex.
+func (s *Runner) handleAuthorityChange() {
+	s.permissions.Store(&sync.Map{})
+	s.revocations.Invalidate()
+	s.authorityChanges.Notify()
+}
+
+// getExpiryTime returns the time by which a new proposal would judge expiry. It requires verifierMutex.
+func (s *Runner) getExpiryTime() int64 {
+	return max(s.getClock().GetTime(), s.applier.GetVerifier().GetTimestamp())
+}
+
+// prependKeyEntries puts the revocations that the shard lacks before submissions, and track_keys before a shard's first rotation.
+func (s *Runner) prependKeyEntries(submissions []replica.Submission) []replica.Submission {
+	recipients, hasRotation := map[entry.PublicKey]bool{}, false
+	for _, submission := range submissions {
+		switch submitted := &submission.Prepared.Entry; {
+		case submitted.Kind == entry.KindGrant:
+			recipients[submitted.NewGrant.PublicKey] = true
+		case submitted.Kind == entry.KindRotate && submitted.Rotate.Grant != entry.RootGrant:
+			recipients[submitted.Rotate.PublicKey], hasRotation = true, true
+		}
+	}
+	if len(recipients) == 0 && s.revocations.IsSettled() || !s.hasKeyEntries() {
+		return submissions
+	}
+	s.verifierMutex.Lock()
+	state := s.applier.GetVerifier()
+	encodings := s.revocations.ListMissing(state, s.getExpiryTime(), recipients)
+	if hasRotation && !state.GetRevocations().IsTrackingKeys() {
+		encodings = append(encodings, (&entry.Entry{Kind: entry.KindTrackKeys}).Encode())
+	}
+	s.verifierMutex.Unlock()
+	return slices.Concat(s.prepareUnanswered(encodings), submissions)
+}
+
+func (s *Runner) hasKeyEntries() bool {
+	return s.env.GetRegistry().GetFeatureLevel() >= entry.KindRevokeKey.GetFeatureLevel()
+}
+
+func (s *Runner) prepareUnanswered(encodings [][]byte) []replica.Submission {
+	prepared, submissions := verifier.Prepare(s.id, encodings), make([]replica.Submission, len(encodings))
+	for index := range prepared {
+		submissions[index] = replica.Submission{Prepared: &prepared[index], Tag: unansweredTag{}}
+	}
+	return submissions
+}
+
+// runRevocationExchange gives the shard's revocations to the node's pool, and appends those that the shard lacks.
+func (s *Runner) runRevocationExchange(ctx context.Context) {
+	for ctx.Err() == nil {
+		hasPoolGrown := s.env.Revocations.Growth.GetChannel()
+		s.verifierMutex.Lock()
+		state, timestamp := s.applier.GetVerifier(), s.getExpiryTime()
+		recorded, missing := s.revocations.TakeRecorded(state), s.revocations.ListMissing(state, timestamp, nil)
+		problem := s.revocations.CheckSigners(timestamp)
+		s.verifierMutex.Unlock()
+		s.env.Revocations.AddEntries(recorded...)
+		if len(missing) > 0 {
+			s.problems.setError(problemRevocationMissing, s.appendRevocations(ctx, missing))
+			wait.Sleep(ctx, revocationRetryInterval)
+			continue
+		}
+		s.problems.setError(problemRevocationMissing, problem)
+		select {
+		case <-hasPoolGrown:
+		case <-s.authorityChanges:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// appendRevocations appends encodings if this replica leads. It fails if that does, or if no replica leads.
+func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) error {
+	switch current := s.status.Load(); {
+	case !s.hasKeyEntries():
+		return fmt.Errorf("the shard lacks %d revocations of other shards, which need 'chainlog upgrade finalize'", len(encodings))
+	case current.IsLeader:
+		submissions := s.prepareUnanswered(encodings)
+		_, err := s.callReplica(ctx, func(tag any) {
+			submissions[len(submissions)-1].Tag = tag
+			s.replica.Submit(submissions...)
+		})
+		// That code means that another copy came first.
+		if err != nil && entry.GetCode(err) != entry.CodeInvalidTarget {
+			return fmt.Errorf("append %d revocations of other shards: %w", len(encodings), err)
+		}
+	case current.Leader == 0:
+		return fmt.Errorf("the shard lacks %d revocations of other shards, and has no leader to append them", len(encodings))
+	}
+	return nil
+}
+
+// resolveRepeatedRevocation turns the refusal of a revoke_key entry into its receipt, if it has one in this shard.
+func (s *Runner) resolveRepeatedRevocation(result replica.Result) (replica.Result, error) {
+	s.verifierMutex.Lock()
+	saved := s.applier.GetVerifier().GetRevocations().GetRevocation(result.Prepared.Digest)
+	s.verifierMutex.Unlock()
+	if saved == nil || saved.Position == 0 {
+		return result, nil
+	}
+	return replica.ResolveDuplicate(revocationHistory{storedHistory{s.store}, saved.Position}, s.id, result, nil)
+}
+
+// revocationHistory is the replica.History of a saved revoke_key entry, which has no sequence number.
+type revocationHistory struct {
+	storedHistory
+	position uint64
+}
+
+// FindSequence implements replica.History.
+func (h revocationHistory) FindSequence(uint64, uint8, uint64) (uint64, error) {
+	return h.position, nil
+}
+
+// GetRegistryID implements commit.Target.
+func (t *commitTarget) GetRegistryID() entry.Hash { return t.env.Revocations.RegistryID }

@@ -1,0 +1,49 @@
+package writerstate
+
+import (
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const maxListedRevocations = 1000
+
+// describeRevokedKey returns what the request's key, which is zero for the root keys, needs to revoke or reinstate revokedKey.
+func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.PublicKey) *api.RevokedKey {
+	var issuers []uint64
+	for i := range q.held {
+		if q.held[i].IsLive(q.timestamp) {
+			issuers = append(issuers, q.held[i].Position)
+		}
+	}
+	if q.key == (entry.PublicKey{}) {
+		issuers = append(issuers, entry.RootGrant)
+	}
+	described := &api.RevokedKey{CanSign: len(issuers) > 0, TargetCount: uint64(len(state.ListRevocationTargets(revokedKey, q.key, q.timestamp)))}
+	for _, revocation := range state.ListRevocationsOf(revokedKey) {
+		for _, issuer := range issuers {
+			if isCovered, isReinstated := state.GetCoverage(revocation, issuer); isCovered {
+				described.Revocations = append(described.Revocations, &api.KeyRevocation{Entry: revocation.Data, IsReinstated: isReinstated})
+				break
+			}
+		}
+	}
+	described.Revocations = described.Revocations[max(len(described.Revocations)-maxListedRevocations, 0):]
+	return described
+}
+
+// completeRevokedKey adds the part of the description that needs history, if the replica has it.
+func (q *Query) completeRevokedKey(history History) *api.RevokedKey {
+	if q.revokedKey == nil || !q.revokedKey.CanSign && q.key != entry.PublicKey(q.request.RevokedKey) {
+		return q.revokedKey
+	}
+	tenures, err := history.listTenures(entry.PublicKey(q.request.RevokedKey), q.position)
+	q.revokedKey.HasHeldGrant = len(tenures) > 0
+	q.revokedKey.HasNeverDelegated = err == nil && !slices.ContainsFunc(tenures, func(held tenure) bool {
+		issued, err := history.readAssignment(held.grant)
+		return err != nil || issued.permissions.Contains(entry.PermissionGrant)
+	})
+	return q.revokedKey
+}

@@ -1,0 +1,127 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func (f *fixture) waitUntilRevoked(name string, shard entry.ShardName) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, fmt.Sprintf("%s refuses %s", shard, name), func() bool {
+		return strings.Contains(f.runAs(name, "append", string(shard)).Stdout, string(entry.CodeGrantRevoked))
+	})
+}
+
+func TestRevocationReachesAShardWhoseOnlyNodeWasDown(t *testing.T) {
+	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 3, ReplicaCount: 1})
+	registry := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl"))
+	hosts := slices.Concat(registry.ListReplicaNodes("nl"), registry.ListReplicaNodes("nl/_registry"))
+	spare := f.GetNode(slices.DeleteFunc(slices.Clone(registry.ListNodes()), func(node entry.Node) bool { return slices.Contains(hosts, node) })[0].Name)
+	f.issueGrant("admin", "nl", "rotated", "append")
+	f.MustRun("", "shard", "create", "nl/ams", "--nodes", spare.Name)
+	f.runAs("rotated", "rotate", "nl/ams", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
+	f.issueGrant("admin", "nl/ams", "local", "append")
+	f.MustRun("", "checkpoint", "nl/ams")
+
+	spare.Stop()
+	for _, name := range []string{"rotated", "local"} {
+		if result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`) {
+			t.Fatalf("expected a receipt of nl, and a failure: %s", result)
+		}
+	}
+	f.MustStart(spare)
+	f.waitUntilRevoked("thief", "nl/ams")
+	f.waitUntilRevoked("local", "nl/ams")
+	f.MustRun("", "status", "--wait")
+}
+
+func TestStatusReportsARevocationWhoseSignerWasReplaced(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl/*", "stolen", "append")
+	f.runAs("broker", "rotate", "nl/rtm", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	f.runAs("broker", "revoke", "nl/*", "--public-key", f.getKey("stolen")).RequireExitCode(t, exitRefused)
+	harness.WaitUntil(t, "status reports the missing revocation", func() bool {
+		result := f.Run("", "status", "--check")
+		return result.ExitCode != 0 && strings.Contains(result.Stdout, "revocation_missing")
+	})
+	f.runAs("successor", "revoke", "nl/rtm", "--public-key", f.getKey("stolen")).RequireExitCode(t, 0)
+	f.MustRun("", "status", "--wait")
+}
+
+func TestRepeatedEnrollmentRevivesNoRevokedKey(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant", "--expires", "365d")
+	f.issueGrant("broker", "nl/*", "stolen", "append")
+	first := f.runAs("broker", "revoke", "nl/*", "--public-key", f.getKey("stolen")).RequireExitCode(t, 0)
+	f.MustRun("", "checkpoint", "nl")
+	if repeated := f.runAs("broker", "revoke", "nl/*", "--public-key", f.getKey("stolen")); repeated.Stdout != first.Stdout {
+		t.Fatalf("expected the receipts %s: %s", first.Stdout, repeated)
+	}
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant", "--expires", "730d")
+	for _, shard := range []string{"nl", "nl/rtm", "nl/ams"} {
+		f.requireRefusal("key_revoked", "broker", "grant", shard, "--public-key", f.getKey("stolen"), "--subject", "stolen", "--allow", "append")
+	}
+
+	f.issueGrant("broker", "nl/*", "stolen", "append", "--reinstate")
+	f.appendEvent("stolen", "nl/ams")
+	f.issueGrant("broker", "nl/*", "stolen", "append", "--expires", "700d")
+	f.runAsRoot("revoke", "nl/*", "--public-key", f.getKey("stolen"))
+	f.runAs("stolen", "append", "nl/ams").RequireExitCode(t, exitRefused)
+	f.runAsRoot("grant", "nl/*", "--public-key", f.getKey("stolen"), "--subject", "stolen", "--allow", "append", "--reinstate")
+	f.appendEvent("stolen", "nl/ams")
+}
+
+func TestLibraryRevokesInACountryAndRefusesWhatTheCommandsRefuse(t *testing.T) {
+	f, ctx := startFixture(t), harness.NewContext(t)
+	grant := entry.Grant{PublicKey: f.getSigner("stolen").GetPublicKey(), Subject: "stolen", Permissions: entry.PermissionAppend}
+	testutil.RequireNoError(t, f.Client.Grant(ctx, "nl", grant)[0].Err)
+	testutil.RequireNoError(t, testutil.Must(f.Client.Revoke(ctx, "nl/*", grant.PublicKey))[0].Err)
+	testutil.RequireCode(t, f.Client.Grant(ctx, "nl", grant)[0].Err, entry.CodeKeyRevoked)
+
+	for _, permissions := range []entry.Permissions{entry.PermissionRead, entry.PermissionErase, entry.PermissionAppend | entry.PermissionErase} {
+		grant = entry.Grant{PublicKey: f.getSigner("limited").GetPublicKey(), Subject: "limited", Permissions: permissions, TypePrefixes: []string{"gate_"}}
+		f.runAs("admin", "grant", "nl", "--public-key", f.getKey("limited"), "--subject", "limited", "--allow", permissions.String(), "--types", "gate_").RequireExitCode(t, 2)
+		testutil.RequireCode(t, f.Client.Grant(ctx, "nl", grant)[0].Err, entry.CodeGrantTooWide)
+		// Prepare checks nothing, so this is the node's refusal.
+		proposal := client.Proposal{Entries: testutil.Must(f.Client.Prepare(ctx, "nl", entry.Entry{Kind: entry.KindGrant, NewGrant: &grant}))}
+		proposal.Sign(f.getSigner("root-1"))
+		proposal.Sign(f.getSigner("root-2"))
+		testutil.RequireCode(t, f.Client.SubmitProposal(ctx, &proposal)[0].Err, entry.CodeGrantTooWide)
+	}
+}
+
+func TestRevokingABrokerEndsTheFlattenedCopiesOfItsScanners(t *testing.T) {
+	f := startInitialLevelFixture(t)
+	for _, name := range []string{"first", "second", "third"} {
+		f.issueGrant("admin", "nl/*", name+"-broker", "append,read,grant")
+		f.issueGrant(name+"-broker", "nl", name+"-scanner", "append")
+		f.issueGrant("admin", "nl/rtm", name+"-scanner", "append")
+	}
+	// A broker cannot pass off an earlier grant as a copy of its own, nor one whose key has another issuer.
+	f.issueGrant("admin", "nl/rtm", "inspector", "append")
+	f.issueGrant("first-broker", "nl", "inspector", "append")
+	f.issueGrant("first-broker", "nl", "moved", "append")
+	f.issueGrant("admin", "nl/*", "moved", "append")
+	f.runAs("first-scanner", "rotate", "nl/rtm", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("first-broker"))
+	f.requireGrantCounts("nl/rtm", map[string]int{"successor": 0, "second-scanner": 1, "third-scanner": 1, "inspector": 1, "moved": 1})
+
+	f.MustRun("", "revoke", "nl", "--public-key", f.getKey("second-broker"))
+	f.MustRun("", "checkpoint", "nl")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("second-broker"))
+	f.runAsRoot("revoke", "nl/*", "--public-key", f.getKey("third-broker"))
+	f.requireGrantCounts("nl/rtm", map[string]int{"second-scanner": 0, "third-scanner": 0, "inspector": 1})
+	f.requireRefusal("key_revoked", "admin", "grant", "nl", "--public-key", f.getKey("second-broker"), "--subject", "broker", "--allow", "append")
+}

@@ -1,0 +1,57 @@
+package verifier
+
+import (
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/authority"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+)
+
+// Revocation is an accepted revoke_key entry. It must not be modified.
+type Revocation = authority.Revocation
+
+// Revocations is the read-only view of a Verifier's revoked keys. It is valid until the next Apply.
+type Revocations interface {
+	IsTrackingKeys() bool
+	ListRevocations() []*Revocation
+	ListRevocationsOf(key entry.PublicKey) []*Revocation
+	GetRevocation(digest entry.Hash) *Revocation
+	GetCoverage(revocation *Revocation, issuerPosition uint64) (isCovered, isReinstated bool)
+	HasCurrentSigner(e *entry.Entry, timestamp int64) bool
+	ListRevocationTargets(key, signer entry.PublicKey, timestamp int64) []*Grant
+	NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool
+}
+
+// GetRevocations returns the shard's revoked keys.
+func (v *Verifier) GetRevocations() Revocations { return v.authority }
+
+// isKeyEntry reports whether kind is judged by checkKeyEntry.
+func isKeyEntry(kind entry.Kind) bool {
+	return kind == entry.KindRevokeKey || kind == entry.KindTrackKeys
+}
+
+func (v *Verifier) checkKeyEntry(prepared *Prepared, timestamp int64) *entry.Error {
+	switch revocation := prepared.Entry.RevokeKey; {
+	case revocation == nil && v.authority.IsTrackingKeys():
+		return entry.Errorf(entry.CodeInvalidTarget, "shard %s already tracks former keys", v.name)
+	case revocation == nil:
+		return nil
+	case revocation.Country != v.name.GetCountry() && (revocation.Country != "" || revocation.ScopeID != v.shardID):
+		return entry.Errorf(entry.CodeInvalidTarget, "the revocation for country %q and scope %s does not include shard %s", revocation.Country, revocation.ScopeID, v.name)
+	}
+	return v.authority.CheckRevocation(&prepared.Entry, prepared.Digest, timestamp)
+}
+
+func (v *Verifier) encodeKeyFacts() []byte {
+	if facts := v.authority.ListFacts(); len(facts) > 0 {
+		return codec.AppendList(nil, facts, codec.AppendBytes)
+	}
+	return nil
+}
+
+func (v *Verifier) readKeyFacts(reader *codec.Reader) {
+	for count := reader.ReadCount(codec.NoLimit); count > 0 && reader.GetError() == nil; count-- {
+		if err := v.authority.RestoreFact(reader.ReadBytes()); err != nil {
+			reader.Fail("%v", err)
+		}
+	}
+}
