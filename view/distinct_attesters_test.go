@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
 
 // addAttester grants the attest permission to the key named keyName.
@@ -96,5 +97,18 @@ func TestStartReadsNoRotationsOfWriters(t *testing.T) {
 	f.openView(source, Options{}).requireState("forged")
 	if count := source.count.Load(); count != 0 {
 		t.Errorf("the start read %d rotations, expected none", count)
+	}
+}
+
+func TestInheritedAttestersCountAsInTheirCountry(t *testing.T) {
+	for firstKeyName, expectedState := range map[string]string{"other key": "forged", "kept key": "e1;"} {
+		country := logtest.NewCountry(t, "nl").CreateShard("nl")
+		kept, rotated := addAttester(country, "first subject", "kept key"), addAttester(country, "second subject", firstKeyName)
+		rotated.Rotate(rotated, logtest.NewSigner("rotated key"))
+		port := country.OpenPort(testShard)
+		f := &fixture{Source: memorysource.NewShard(port), t: t, admin: port.Admin, definition: newTrailDefinition()}
+		f.admin.AppendEvent("plain", "k", "e1")
+		f.attestManifest(f.forgeSnapshot(), port.GetInheritedWriter(kept), port.GetInheritedWriter(rotated))
+		f.openView(f.Source, Options{}).requireState(expectedState)
 	}
 }

@@ -210,7 +210,7 @@ func (app *application) printProvedEntry(proved *verifier.ProvedEntry) {
 			description = describeRoots(grant.Roots)
 		}
 		if len(grant.Rotations) > 0 {
-			description += fmt.Sprintf(" (rotated at %v)", grant.Rotations)
+			description += fmt.Sprintf(" (keys assigned at %v)", grant.Rotations)
 		}
 		app.printText("    %s", description)
 	}

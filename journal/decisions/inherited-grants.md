@@ -9,7 +9,8 @@ children and outlived the broker's revocation. A port needs the tree itself, and
 | Chunks of states and signed records, with IDs from 2^48 | Not built. A proof would carry a whole chunk, up to 1 MiB of other parties' grants, or need a second tree. Every reader that fetches a grant or a rotation by its ID, or orders IDs, would need a second path. |
 | **One `inherit` entry for each signed record** | Chosen. A grant's ID stays its position, and readers need only `Entry.GetAuthorityEntry`. Proof files did not change. |
 
-`BenchmarkImportOf20000Grants` builds and applies 20,003 entries, 5.4 MB, in 1.5 s (one run, on a loaded 32-core EPYC).
+`BenchmarkImportOf20000Grants` builds and applies 20,003 entries, 5.4 MB, in 1.5 s. With that many grants on three local nodes, `shard create` took 1.7 s,
+`prove --key` 0.16 s for a file of 12 kB, and an audit of the port 0.5 s in Go and 41 s in TypeScript. Each is one run, on a loaded 32-core EPYC.
 
 - **Positions are filled in at apply.** The first plan had the builder write the port's position of each record's signer. A checkpoint between two entries
   shifts those, so `ResolveInherit` derives them, and the proposed bytes are the same on every retry.
