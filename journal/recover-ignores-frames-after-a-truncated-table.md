@@ -6,6 +6,6 @@
 
 **Cause.** Without the state files, the table's length determines the end of the store. No rows are rebuilt for the frames after it.
 
-**Fix.** None was attempted: a change to recovery could not have been tested independently in time. The bug is open.
+**Fix.** The frames determine the end: [One decision for each recovery](decisions/recovery-decision.md).
 
-**Test.** `TestRecoverOffersIntactFramesAfterTheEndOfATruncatedTable` in `test`, expected to fail.
+**Test.** `TestRecoverOffersIntactFramesAfterTheEndOfATruncatedTable`.

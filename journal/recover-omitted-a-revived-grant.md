@@ -7,4 +7,4 @@
 - **Test:** `TestRecoverListsAGrantWhoseRevocationItDiscards`.
 - **Cost:** One more listing for each resumed shard.
 - **Dry run:** It omitted the same grant. With `--accept-loss-after`, the node now lists the grants at that position if its intact records end there (same test). Each page of that listing reads all its records.
-- **Open:** A dry run repairs nothing and applies no genesis, so it still omits such a grant if the prefix needs a repair or is empty (`TestRecoverAtPositionZeroListsTheGrantsOfTheGenesis/dry_run`, expected to fail).
+- **Replaced:** That missed a prefix that needed a repair or was empty. The dry run now lists the grants of the plan: [One decision for each recovery](decisions/recovery-decision.md).

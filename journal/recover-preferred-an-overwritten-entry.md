@@ -6,4 +6,4 @@
 - **Fix:** Only a contradiction with applied records does. Otherwise `recover` offers the salvaged records, names the contradiction, and needs `--accept-loss-after`.
 - **Test:** `TestRecoverPrefersStoredRecordsToAContradictingUnappliedEntry` and `TestRecoverPrefersStoredRecordsToAContradictingLogOfEqualLength`.
 - **Cost:** `recover` verifies the salvaged records also if the log is longer. If they cannot be read, such a log is used as before.
-- **Still open:** Only records that verify are compared, so a damaged first contradicting record hides the contradiction. `TestRecoverDoesNotReplaceADamagedRecordByAnUnappliedEntry` is expected to fail.
+- **Replaced:** A damaged first contradicting record hid the contradiction. An unapplied entry now needs a link: [One decision for each recovery](decisions/recovery-decision.md).

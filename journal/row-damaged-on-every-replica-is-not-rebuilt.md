@@ -6,6 +6,6 @@
 
 **Cause.** The background repair uses only peers. It does not rebuild a row from the local frame.
 
-**Fix.** None was attempted: a change to the repair could not have been tested independently in time. The bug is open.
+**Fix.** The replica's own frames are a source of that repair: [One decision for each recovery](decisions/recovery-decision.md).
 
-**Test.** `TestRepairRebuildsARowThatIsDamagedOnEverySurvivingReplica` in `test`, expected to fail. It erases nothing, so `status` reports the row as `corrupt_data`: `compaction_failed` also needs an erasure that no background compaction has finished.
+**Test.** `TestRepairRebuildsARowThatIsDamagedOnEverySurvivingReplica`.

@@ -1,10 +1,8 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -23,26 +21,19 @@ func TestRepairRebuildsARowThatIsDamagedOnEverySurvivingReplica(t *testing.T) {
 	}
 	wipeNodes(t, cluster.Nodes[2])
 	cluster.MustStart(cluster.Nodes...)
-	var err error
-	harness.WaitUntil(t, "status reports the damaged row or a healthy shard", func() bool {
-		result := cluster.Run("", "status", "nl/rtm", "--check")
-		if strings.Contains(result.Stdout, ".table is corrupt") {
-			err = errors.New(result.Stdout)
-		}
-		return err != nil || result.ExitCode == 0
-	})
-	testutil.ExpectFailure(t, ".table is corrupt at position", err)
+	cluster.MustRun("", "status", "nl/rtm", "--wait") // The third replica has then copied every record.
+	cluster.MustRun("", "audit", "nl/rtm")
 }
 
 func TestRecoverOffersIntactFramesAfterTheEndOfATruncatedTable(t *testing.T) {
 	t.Parallel()
 	const headerBytes, rowBytes = 57, 40
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	appendForReceipts(t, cluster, 8)
+	receipts := appendForReceipts(t, cluster, 8)
 	damageLastReplica(t, cluster) // no record has damagedKey
 	damageStateFiles(t, cluster.Nodes[0])
 	path := testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.table")))[0]
 	testutil.RequireNoError(t, os.Truncate(path, headerBytes+5*rowBytes))
 	cluster.MustStart(cluster.Nodes...)
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=5", checkOfferedPosition(t, cluster, 9))
+	requireRecoveryThrough(t, cluster, receipts, 1)
 }

@@ -40,10 +40,14 @@ func TestRecoverDoesNotReplaceADamagedRecordByAnUnappliedEntry(t *testing.T) {
 	cluster, receipts := buildContradictingLog(t, strings.TrimSpace(damagedEvent)+"\n"+harness.FormatEvents("key", 5))
 	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
 	cluster.MustStart(cluster.Nodes...)
-	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=7", "nl/rtm")
-	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "changed during the recovery", "nl/rtm", "--accept-loss-after", "nl/rtm=7"))
+	offer := fmt.Sprint("nl/rtm=", receipts[0].Position-1)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after "+offer, "nl/rtm")
+	waitForRecoverRefusal(t, cluster, "would replace the contradicting entries", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[0].Position))
+	cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", offer)
 	requireResumedShardWithRegistryAt(t, cluster, 2)
-	testutil.ExpectFailure(t, "position 7 has chain hash", checkChainHashes(cluster, receipts[:1]))
+	if result := cluster.MustRun("", "read", "nl/rtm"); strings.Contains(result.Stdout, loggedKey) {
+		t.Fatalf("the shard has the unapplied entry: %s", result)
+	}
 }
 
 // buildContradictingLog returns a stopped cluster whose first node has the last copy. Its damaged store

@@ -157,12 +157,12 @@ func TestRecoverRepairsTheLastCopyFromItsWriteAheadLog(t *testing.T) {
 
 func TestRepairFromTheWriteAheadLogSurvivesASecondStart(t *testing.T) {
 	t.Parallel()
-	cluster, _ := damageLoggedRecord(t)
+	cluster, receipts := damageLoggedRecord(t)
 	cluster.MustStart(cluster.Nodes...)
 	harness.WaitUntil(t, "the first node has wiped its write-ahead log", func() bool { return len(findWriteAheadFiles(cluster.Nodes[0], damagedKey)) == 0 })
 	cluster.Nodes[0].Stop()
 	cluster.MustStart(cluster.Nodes[0])
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=2", checkOfferedPosition(t, cluster, 6))
+	requireRecoveryThrough(t, cluster, receipts, 2)
 }
 
 func TestRecoverCombinesADamagedStoreAndADamagedWriteAheadLog(t *testing.T) {

@@ -105,6 +105,7 @@ func TestRestoreRefusesSalvagedStubsWhoseTombstoneTheBackupLacks(t *testing.T) {
 	// The salvage would rebuild the tombstone's row from its frame.
 	slotEnd := binary.BigEndian.Uint64(testutil.Must(os.ReadFile(path))[headerBytes+2*rowBytes-8:]) >> 24
 	testutil.RequireNoError(t, os.Truncate(strings.TrimSuffix(path, ".table")+".records", int64(slotEnd)))
+	damageStateFiles(t, cluster.Nodes[0]) // They would show that position 3 existed.
 	salvageStore(t, cluster.Nodes[0], shardID)
 	requireRestoreRefusal(t, cluster, directory, "tombstone at position 3")
 }
@@ -408,13 +409,23 @@ func stopLastReplicaAt(t *testing.T, cluster *harness.Cluster, position uint64) 
 	wipeNodes(t, cluster.Nodes[1:]...)
 }
 
+// destroyGenesis zeroes the timestamp of nl/rtm's first record on process, so that the registry's entry cannot repair it.
+func destroyGenesis(t *testing.T, process *devcluster.Process) {
+	t.Helper()
+	const headerBytes, maxTimestampEnd = 57, 18
+	path := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records")))[0]
+	content := testutil.Must(os.ReadFile(path))
+	clear(content[headerBytes:][:maxTimestampEnd])
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+}
+
 func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	cluster.MustRun(damagedEvent, "append", "nl/rtm")
 	appendForReceipts(t, cluster, 10)
 	damageLastReplica(t, cluster)
-	corruptRecordsOfKey(t, cluster.Nodes[0], "nl/rtm")
+	destroyGenesis(t, cluster.Nodes[0])
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=0", "nl/rtm")
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=0")

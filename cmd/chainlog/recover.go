@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +24,7 @@ func newRecoverCommand(app *application) *cobra.Command {
 		Long: `Resumes a shard from the most recent log on the nodes that answer. Run it only when 'status' names it:
 after a reboot with a node gone for good, or when a majority has lost its data. A majority of the
 nodes must run, even with empty disks. A shard that has a leader is left alone. 'nl/*' includes
-the registry.
+the registry. Damaged records are repaired from any intact copy, and later ones come from the object store.
 
 It refuses if it cannot rule out the loss of a receipt, and names the flag that accepts that loss:
 
@@ -71,7 +73,10 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
 				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
-					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard), isDryRun)
+					if isDryRun {
+						return app.printRecoveryPlan(ctx, countryOperator, shard, getOptions(shard))
+					}
+					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard))
 				})...)
 			})
 		},
@@ -79,19 +84,45 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 	command.Flags().StringArrayVar(&headPaths, "head", nil, "a signed head, or a directory of them, at `PATH`; may be repeated")
 	command.Flags().StringSliceVar(&lostNodes, "lost-node", nil, "accept the loss of the entries that only `NODE` holds; may be repeated")
 	command.Flags().StringToInt64Var(&acceptedPositions, "accept-loss-after", nil, "accept the loss of the receipts after `SHARD=POSITION`; may be repeated")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "name the grants to review, and resume nothing")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the plan and the grants to review, and change nothing")
 	return command
 }
 
-func (app *application) recoverShard(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, options operator.RecoveryOptions, isDryRun bool) error {
-	grants, err := app.reviewGrants(ctx, countryOperator, shard, options.AcceptLossAfter, isDryRun)
+func (app *application) printRecoveryPlan(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, options operator.RecoveryOptions) error {
+	preview, err := countryOperator.PlanRecovery(ctx, shard, options)
 	if err != nil {
 		return err
 	}
-	if isDryRun {
-		app.printResult(map[string]any{"shard": shard, "recovered": false, "grants_to_review": grants}, "%s has %d grants to review and was left alone", shard, len(grants))
+	result := map[string]any{"shard": shard, "recovered": false, "grants_to_review": app.reviewGrants(shard, preview.Review)}
+	if preview.NodeName == "" {
+		app.printResult(result, "%s has a leader and was left alone", shard)
 		return nil
 	}
+	result["node"], result["plan"] = preview.NodeName, preview.Plan
+	text := formatRecoveryPlan(&preview.Plan)
+	if preview.Refusal != "" {
+		result["refusal"], text = preview.Refusal, fmt.Sprintf("%s\nWith these flags, recover refuses: %s", text, preview.Refusal)
+	}
+	app.printResult(result, "%s would continue from the log on %s%s", shard, preview.NodeName, text)
+	return nil
+}
+
+// formatRecoveryPlan returns "" for the nil plan of a node that reports none.
+func formatRecoveryPlan(plan *operator.RecoveryPlan) string {
+	if plan == nil {
+		return ""
+	}
+	return strings.Join(append([]string{fmt.Sprintf(" at position %d", plan.Position)}, plan.Steps...), "\n  ")
+}
+
+func (app *application) recoverShard(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, options operator.RecoveryOptions) error {
+	review, err := countryOperator.ReviewGrants(ctx, shard)
+	if err != nil {
+		return err
+	}
+	grants := app.reviewGrants(shard, review)
+	var plan *operator.RecoveryPlan
+	options.OnApplied = func(applied operator.RecoveryPlan) { plan = &applied }
 	nodeName, err := countryOperator.RecoverShard(ctx, shard, options)
 	if nodeName != "" {
 		grants = app.reviewResumedGrants(ctx, countryOperator, shard, nodeName, grants)
@@ -104,7 +135,8 @@ func (app *application) recoverShard(ctx context.Context, countryOperator *opera
 	case nodeName == "":
 		app.printResult(map[string]any{"shard": shard, "recovered": false}, "%s has a leader and was left alone", shard)
 	default:
-		app.printResult(map[string]any{"shard": shard, "recovered": true, "node": nodeName, "grants_to_review": grants}, "%s continues from the log on %s", shard, nodeName)
+		app.printResult(map[string]any{"shard": shard, "recovered": true, "node": nodeName, "plan": plan, "grants_to_review": grants},
+			"%s continues from the log on %s%s", shard, nodeName, formatRecoveryPlan(plan))
 	}
 	return err
 }

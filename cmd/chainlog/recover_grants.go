@@ -19,25 +19,15 @@ type reviewedGrant struct {
 	Allow     []string        `json:"allow"`
 }
 
-// reviewGrants names, on standard error, the grants with which a shard without a leader would resume.
-func (app *application) reviewGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, acceptLossAfter *uint64, isDryRun bool) (grants []reviewedGrant, _ error) {
-	// A recovery needs no verification of the prefix here, because reviewResumedGrants follows it.
-	var prefixPosition uint64
-	if isDryRun && acceptLossAfter != nil {
-		prefixPosition = *acceptLossAfter
-	}
-	review, err := countryOperator.ReviewGrants(ctx, shard, prefixPosition)
-	// Without isDryRun, the node itself refuses unless its log is the most recent.
-	if isDryRun && review.AdvancedNode != "" {
-		return nil, entry.Errorf(entry.CodeNotLeader, "node %s has applied more records of %s; to list their grants, give its key_file as --key-file", review.AdvancedNode, shard)
-	}
-	if err != nil || len(review.Grants) == 0 {
-		return []reviewedGrant{}, err
+// reviewGrants names, on standard error, the grants of review.
+func (app *application) reviewGrants(shard entry.ShardName, review operator.GrantReview) []reviewedGrant {
+	if len(review.Grants) == 0 {
+		return []reviewedGrant{}
 	}
 	grants, text := formatGrantReview(review)
 	app.printNotice("%s may have lost the revocations, rotations and erasures after position %d. Review these grants, which are valid there, and repeat what is missing:%s",
 		shard, review.Position, text)
-	return grants, nil
+	return grants
 }
 
 // reviewResumedGrants returns the grants with which shard has resumed on nodeName, and names them unless they equal

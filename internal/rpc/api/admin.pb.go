@@ -990,7 +990,8 @@ func (x *RecoverRequest) GetAcceptLossAfter() uint64 {
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica's state before the call.
-	PreviousState string `protobuf:"bytes,1,opt,name=previous_state,json=previousState,proto3" json:"previous_state,omitempty"`
+	PreviousState string        `protobuf:"bytes,1,opt,name=previous_state,json=previousState,proto3" json:"previous_state,omitempty"`
+	Plan          *RecoveryPlan `protobuf:"bytes,45,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1033,198 @@ func (x *RecoverResponse) GetPreviousState() string {
 	return ""
 }
 
+func (x *RecoverResponse) GetPlan() *RecoveryPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+type RecoveryPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last record with which the shard resumes.
+	Position  uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	ChainHash []byte `protobuf:"bytes,2,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	// Descriptions of what the node repairs, adds and gives up.
+	Steps         []string `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryPlan) Reset() {
+	*x = RecoveryPlan{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryPlan) ProtoMessage() {}
+
+func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
+func (*RecoveryPlan) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RecoveryPlan) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *RecoveryPlan) GetChainHash() []byte {
+	if x != nil {
+		return x.ChainHash
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetSteps() []string {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+type PlanRecoveryRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Recovery *RecoverRequest        `protobuf:"bytes,1,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// As in ListLiveGrantsRequest. The node decides again for each page.
+	FromPosition  uint64 `protobuf:"varint,2,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRecoveryRequest) Reset() {
+	*x = PlanRecoveryRequest{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRecoveryRequest) ProtoMessage() {}
+
+func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PlanRecoveryRequest) GetRecovery() *RecoverRequest {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *PlanRecoveryRequest) GetFromPosition() uint64 {
+	if x != nil {
+		return x.FromPosition
+	}
+	return 0
+}
+
+type PlanRecoveryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  *RecoveryPlan          `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	// Why Recover would not apply the plan, or empty.
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Encoded states of the grants that are live at the plan's position, in ascending order.
+	Grants        [][]byte `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	HasMoreGrants bool     `protobuf:"varint,4,opt,name=has_more_grants,json=hasMoreGrants,proto3" json:"has_more_grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRecoveryResponse) Reset() {
+	*x = PlanRecoveryResponse{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRecoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRecoveryResponse) ProtoMessage() {}
+
+func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRecoveryResponse.ProtoReflect.Descriptor instead.
+func (*PlanRecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PlanRecoveryResponse) GetPlan() *RecoveryPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *PlanRecoveryResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *PlanRecoveryResponse) GetGrants() [][]byte {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *PlanRecoveryResponse) GetHasMoreGrants() bool {
+	if x != nil {
+		return x.HasMoreGrants
+	}
+	return false
+}
+
 type TakeOverStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1043,7 +1236,7 @@ type TakeOverStoreRequest struct {
 
 func (x *TakeOverStoreRequest) Reset() {
 	*x = TakeOverStoreRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1248,7 @@ func (x *TakeOverStoreRequest) String() string {
 func (*TakeOverStoreRequest) ProtoMessage() {}
 
 func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1261,7 @@ func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TakeOverStoreRequest) GetShard() string {
@@ -1095,7 +1288,7 @@ type TakeOverStoreResponse struct {
 
 func (x *TakeOverStoreResponse) Reset() {
 	*x = TakeOverStoreResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1300,7 @@ func (x *TakeOverStoreResponse) String() string {
 func (*TakeOverStoreResponse) ProtoMessage() {}
 
 func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1313,7 @@ func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TakeOverStoreResponse) GetEpoch() uint64 {
@@ -1141,7 +1334,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1346,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1359,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1192,7 +1385,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1397,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1410,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1234,16 +1427,13 @@ type ListLiveGrantsRequest struct {
 	FromPosition uint64 `protobuf:"varint,2,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
 	// Wait until the replica has applied the genesis and the whole log with which Recover resumed it.
 	WaitUntilResumed bool `protobuf:"varint,3,opt,name=wait_until_resumed,json=waitUntilResumed,proto3" json:"wait_until_resumed,omitempty"`
-	// If not 0, and the intact prefix of the stored or salvaged records ends exactly here, list the
-	// grants at this position. That reads all those records.
-	PrefixPosition uint64 `protobuf:"varint,4,opt,name=prefix_position,json=prefixPosition,proto3" json:"prefix_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1445,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1458,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1292,16 +1482,9 @@ func (x *ListLiveGrantsRequest) GetWaitUntilResumed() bool {
 	return false
 }
 
-func (x *ListLiveGrantsRequest) GetPrefixPosition() uint64 {
-	if x != nil {
-		return x.PrefixPosition
-	}
-	return 0
-}
-
 type ListLiveGrantsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last position that the replica has applied, or prefix_position.
+	// The last position that the replica has applied.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Encoded grant states in ascending order; empty after the last page.
 	Grants        [][]byte `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
@@ -1311,7 +1494,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1506,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1519,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1438,9 +1621,23 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x12/\n" +
 	"\x11accept_loss_after\x18\x04 \x01(\x04H\x00R\x0facceptLossAfter\x88\x01\x01B\x14\n" +
-	"\x12_accept_loss_after\"8\n" +
+	"\x12_accept_loss_after\"g\n" +
 	"\x0fRecoverResponse\x12%\n" +
-	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\"S\n" +
+	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\x12-\n" +
+	"\x04plan\x18- \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\"_\n" +
+	"\fRecoveryPlan\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"chain_hash\x18\x02 \x01(\fR\tchainHash\x12\x14\n" +
+	"\x05steps\x18\x03 \x03(\tR\x05steps\"s\n" +
+	"\x13PlanRecoveryRequest\x127\n" +
+	"\brecovery\x18\x01 \x01(\v2\x1b.chainlog.v1.RecoverRequestR\brecovery\x12#\n" +
+	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"\x9f\x01\n" +
+	"\x14PlanRecoveryResponse\x12-\n" +
+	"\x04plan\x18\x01 \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x16\n" +
+	"\x06grants\x18\x03 \x03(\fR\x06grants\x12&\n" +
+	"\x0fhas_more_grants\x18\x04 \x01(\bR\rhasMoreGrants\"S\n" +
 	"\x14TakeOverStoreRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\"-\n" +
@@ -1450,21 +1647,21 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\"4\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xa9\x01\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x97\x01\n" +
 	"\x15ListLiveGrantsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12,\n" +
-	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumed\x12'\n" +
-	"\x0fprefix_position\x18\x04 \x01(\x04R\x0eprefixPosition\"L\n" +
+	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumedJ\x04\b\x04\x10\x05R\x0fprefix_position\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06grants\x18\x02 \x03(\fR\x06grants2\xcc\x05\n" +
+	"\x06grants\x18\x02 \x03(\fR\x06grants2\xa1\x06\n" +
 	"\fAdminService\x12O\n" +
 	"\tGetStatus\x12\x1d.chainlog.v1.GetStatusRequest\x1a\x1e.chainlog.v1.GetStatusResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x10CompareChainHash\x12$.chainlog.v1.CompareChainHashRequest\x1a%.chainlog.v1.CompareChainHashResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x10CreateCheckpoint\x12$.chainlog.v1.CreateCheckpointRequest\x1a%.chainlog.v1.CreateCheckpointResponse\x12D\n" +
 	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12D\n" +
-	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12Y\n" +
+	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12S\n" +
+	"\fPlanRecovery\x12 .chainlog.v1.PlanRecoveryRequest\x1a!.chainlog.v1.PlanRecoveryResponse\x12Y\n" +
 	"\x0eListLiveGrants\x12\".chainlog.v1.ListLiveGrantsRequest\x1a#.chainlog.v1.ListLiveGrantsResponse\x12V\n" +
 	"\rTakeOverStore\x12!.chainlog.v1.TakeOverStoreRequest\x1a\".chainlog.v1.TakeOverStoreResponse\x12e\n" +
 	"\x12TransferLeadership\x12&.chainlog.v1.TransferLeadershipRequest\x1a'.chainlog.v1.TransferLeadershipResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
@@ -1481,7 +1678,7 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
@@ -1497,12 +1694,15 @@ var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*CompactResponse)(nil),            // 11: chainlog.v1.CompactResponse
 	(*RecoverRequest)(nil),             // 12: chainlog.v1.RecoverRequest
 	(*RecoverResponse)(nil),            // 13: chainlog.v1.RecoverResponse
-	(*TakeOverStoreRequest)(nil),       // 14: chainlog.v1.TakeOverStoreRequest
-	(*TakeOverStoreResponse)(nil),      // 15: chainlog.v1.TakeOverStoreResponse
-	(*TransferLeadershipRequest)(nil),  // 16: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 17: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 18: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 19: chainlog.v1.ListLiveGrantsResponse
+	(*RecoveryPlan)(nil),               // 14: chainlog.v1.RecoveryPlan
+	(*PlanRecoveryRequest)(nil),        // 15: chainlog.v1.PlanRecoveryRequest
+	(*PlanRecoveryResponse)(nil),       // 16: chainlog.v1.PlanRecoveryResponse
+	(*TakeOverStoreRequest)(nil),       // 17: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 18: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 19: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 20: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 21: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 22: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
@@ -1510,27 +1710,32 @@ var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	2,  // 2: chainlog.v1.GetStatusResponse.outdated_clients:type_name -> chainlog.v1.OutdatedClient
 	4,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
 	5,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
-	0,  // 5: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
-	6,  // 6: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
-	8,  // 7: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
-	10, // 8: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	12, // 9: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	18, // 10: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	14, // 11: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
-	16, // 12: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 13: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	7,  // 14: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	9,  // 15: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	11, // 16: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	13, // 17: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	19, // 18: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	15, // 19: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
-	17, // 20: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	13, // [13:21] is the sub-list for method output_type
-	5,  // [5:13] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	14, // 5: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	12, // 6: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
+	14, // 7: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	0,  // 8: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
+	6,  // 9: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
+	8,  // 10: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
+	10, // 11: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
+	12, // 12: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	15, // 13: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
+	21, // 14: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	17, // 15: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	19, // 16: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 17: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	7,  // 18: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	9,  // 19: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	11, // 20: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	13, // 21: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	16, // 22: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
+	22, // 23: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	18, // 24: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	20, // 25: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_admin_proto_init() }
@@ -1546,7 +1751,7 @@ func file_chainlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,7 +31,7 @@ var HandlerOptions = connect.WithHandlerOptions(
 
 func selectRequestLimits(spec connect.Spec) []connect.HandlerOption {
 	switch spec.Procedure {
-	case apiconnect.AppendServiceAppendProcedure, apiconnect.AdminServiceRecoverProcedure,
+	case apiconnect.AppendServiceAppendProcedure, apiconnect.AdminServiceRecoverProcedure, apiconnect.AdminServicePlanRecoveryProcedure,
 		apiconnect.SnapshotServicePutManifestProcedure, apiconnect.SnapshotServicePutChunkProcedure:
 		unmarshalJSON := protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal
 		return []connect.HandlerOption{

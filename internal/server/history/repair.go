@@ -168,11 +168,12 @@ func (r *Repairer) repairSuspect(ctx context.Context, position uint64) error {
 	return err
 }
 
-// repairSlice scrubs the slice that starts at position from, and repairs it from peers.
+// repairSlice scrubs the slice that starts at position from, and repairs it from peers and from its own frames.
 func (r *Repairer) repairSlice(ctx context.Context, from uint64) error {
 	damage, err := r.config.Store.Scrub(ctx, storage.Range{From: from, To: from + scrubSliceRecords - 1})
 	if err == nil && !damage.IsEmpty() {
-		if err = r.config.Store.Repair(ctx, damage, batch.ListRotations(listCopies(r.config.ListPeers()))...); err == nil {
+		copies := append(listCopies(r.config.ListPeers()), r.config.Store.GetCurrentLog())
+		if err = r.config.Store.Repair(ctx, damage, batch.ListRotations(copies)...); err == nil {
 			r.config.Logger.Warn("repaired damaged storage from peers", "ranges", damage.Ranges, "checkpoints", damage.Checkpoints)
 		} else if position, _ := storage.FindDamage(err); storage.IsCorruption(err) && position >= from && position < from+scrubSliceRecords {
 			r.config.OnBeyondRepair()

@@ -132,7 +132,11 @@ func (s *adminService) Recover(ctx context.Context, request *connect.Request[api
 	}
 	previousState := hosted.GetStatus().State
 	s.logger.Warn("an operator requested recovery", "shard", hosted.GetName(), "state", previousState, "public_key", transport.GetPeer(ctx).PublicKey)
-	return newResponse(&api.RecoverResponse{PreviousState: previousState}, (*Node)(s).recoverShard(ctx, hosted, request.Msg))
+	plan, err := (*Node)(s).recoverShard(ctx, hosted, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return newResponse(&api.RecoverResponse{PreviousState: previousState, Plan: encodeRecoveryPlan(plan)}, nil)
 }
 
 // TransferLeadership implements apiconnect.AdminServiceHandler.

@@ -29,16 +29,22 @@ func (s *adminService) ListLiveGrants(ctx context.Context, request *connect.Requ
 			return nil, entry.Errorf(entry.CodeNotReady, "the replica of %s has not applied its log within %s", hosted.GetName(), resumeTimeout)
 		}
 	}
-	grants, position, err := hosted.ListPrefixGrants(ctx, request.Msg.PrefixPosition)
-	if err != nil {
-		return nil, err
-	}
-	response, byteCount := &api.ListLiveGrantsResponse{Position: position}, 0
-	for i := 0; i < len(grants) && byteCount < grantPageBytes; i++ {
-		if grants[i].Position >= request.Msg.FromPosition {
+	grants, position := hosted.ListLiveGrants()
+	page, _ := encodeGrantPage(grants, request.Msg.FromPosition)
+	return newResponse(&api.ListLiveGrantsResponse{Position: position, Grants: page}, nil)
+}
+
+// encodeGrantPage encodes the first of the ascending grants from fromPosition on.
+func encodeGrantPage(grants []entry.GrantState, fromPosition uint64) (page [][]byte, hasMore bool) {
+	byteCount := 0
+	for i := range grants {
+		if byteCount >= grantPageBytes {
+			return page, true
+		}
+		if grants[i].Position >= fromPosition {
 			encoded := grants[i].AppendEncoding(nil)
-			response.Grants, byteCount = append(response.Grants, encoded), byteCount+len(encoded)
+			page, byteCount = append(page, encoded), byteCount+len(encoded)
 		}
 	}
-	return newResponse(response, nil)
+	return page, false
 }

@@ -170,6 +170,7 @@ func TestStoreIsSalvagedOnlyOnceAPeerHoldsAnIntactHistory(t *testing.T) {
 	writer.appendEntry(newEventEntry("key", marker))
 	testutil.RequireNoError(t, writer.appendEvents(300))
 	c.checkReceipts(c.nodes, writer)
+	c.wipeWriteAheadLogs()
 	c.stopNodes(c.nodes...)
 	for _, node := range c.nodes {
 		corruptMarker(t, filepath.Join(node.config.DataDirectory, storageDirectory), marker)
@@ -250,6 +251,7 @@ func TestDamagedSegmentIsReportedOfflineAndRepairedFromPeers(t *testing.T) {
 					t.Fatalf("the report is %+v, expected IsIntact to be %t", report, isExpectedIntact)
 				}
 			}
+			c.wipeWriteAheadLogs()
 			c.stopNodes(faultyNode)
 			checkOffline(true)
 			corruptMarker(t, directory, marker)

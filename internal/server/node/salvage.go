@@ -35,14 +35,15 @@ func (f *registryFollower) salvageShards(ctx context.Context) error {
 	return nil
 }
 
-// hasCopyOnPeer reports whether another node holds an intact history through the replica's position.
+// hasCopyOnPeer reports whether another node holds an intact history with the chain hash that the replica has applied.
 func (n *Node) hasCopyOnPeer(ctx context.Context, hosted *hostedShard) bool {
-	position := hosted.GetApplied().Position
-	return slices.ContainsFunc(hosted.ListLivePeers(), func(peer entry.Node) bool {
-		return slices.ContainsFunc(n.fetchStatus(ctx, peer).GetShards(), func(status *api.ShardStatus) bool {
-			return status.Shard == string(hosted.GetName()) && hasIntactHistory(status) && status.Position >= position
-		})
+	applied := hosted.GetApplied()
+	intactPeers := slices.DeleteFunc(hosted.ListLivePeers(), func(peer entry.Node) bool {
+		status := findShardStatus(n.fetchStatus(ctx, peer), hosted.GetName())
+		return status == nil || !hasIntactHistory(status)
 	})
+	matchCount, _ := n.countMatchingReplicas(ctx, hosted.GetName(), applied, intactPeers)
+	return matchCount > 0
 }
 
 // readSalvagedPage serves a peer's repair from the records that a salvage has set aside. They may be
@@ -52,14 +53,13 @@ func (s *peerService) readSalvagedPage(ctx context.Context, request *api.FetchRe
 	if err != nil {
 		return nil, err
 	}
-	if request.FromPosition == 0 || request.FromPosition > request.ToPosition {
+	salvaged := hosted.GetStore().GetSalvagedLog()
+	if salvaged == nil {
 		return nil, storage.ErrNotStored
 	}
 	err = s.reads.RunBulk(ctx, func() (int, error) {
-		err := hosted.GetStore().ReadSalvagedRecords(func(salvaged *storage.ShardStore) (err error) {
-			page, _, err = storage.Copy{Records: salvaged}.ReadPage(ctx, request.FromPosition, request.ToPosition, 0)
-			return err
-		})
+		var err error
+		page, _, err = salvaged.ReadPage(ctx, request.FromPosition, request.ToPosition, 0)
 		return len(page), err
 	})
 	return page, err

@@ -48,6 +48,7 @@ func TestReplicasWithoutIndexesRepairTheirDifferentDamagedRecords(t *testing.T) 
 	}
 	testutil.RequireNoError(t, writer.appendEvents(20))
 	c.checkReceipts(c.nodes, writer)
+	c.wipeWriteAheadLogs()
 	c.stopNodes(c.nodes...)
 	for _, node := range c.nodes {
 		directory := filepath.Join(node.config.DataDirectory, storageDirectory)

@@ -40,9 +40,9 @@ type RecoveryRequest struct {
 	AcceptLossAfter *uint64
 	// Epoch, if not nil, is recorded after the log, with a higher Number if a peer knows that one.
 	Epoch *Epoch
-	// TrialPosition, if not 0, is the position to which the caller would restore a replica without a log.
-	// Recover then changes nothing, and answers with the refusal or the Plan of that restored replica.
-	TrialPosition uint64
+	// IsSurvey makes Recover change nothing, and answer with a Plan even if it would refuse. The Check
+	// methods of that Plan's review return the refusals.
+	IsSurvey bool
 	// Review answers the Recovery.Plan of the previous call, or is nil.
 	Review *RecoveryReview
 }
@@ -115,14 +115,22 @@ func (r *Replica) evaluateRecovery() {
 	if len(r.reports.listSilentNodes()) > 0 || r.snapshot != nil || !r.hasLog() && (r.pipeline.outstandingCount > 0 || r.isAppliedUnstored) {
 		return
 	}
-	if bestNode, err := r.reports.checkRecovery(); err != nil {
+	own, request := r.buildReport(), &r.recovery.request
+	if request.IsSurvey {
+		r.finishRecoveryWithPlan(r.reports.buildSurveyPlan())
+		return
+	}
+	if err := r.reports.checkAnswers(own); err != nil {
+		r.finishRecovery(err, 0)
+		return
+	}
+	if bestNode, err := request.checkRecency(own, r.reports.listReports()); err != nil {
 		r.finishRecovery(err, bestNode)
 		return
 	}
-	switch plan, review := r.reports.buildRecoveryPlan(), r.recovery.request.Review; {
-	case review == nil || r.recovery.request.TrialPosition != 0 || !review.plan.isEqual(plan):
-		r.finishRecovery(nil, 0)
-		r.effects.Recoveries[len(r.effects.Recoveries)-1].Plan = plan
+	switch plan, review := r.reports.buildRecoveryPlan(own), request.Review; {
+	case review == nil || !review.plan.isEqual(plan):
+		r.finishRecoveryWithPlan(plan)
 	case review.refusal != nil:
 		r.finishRecovery(review.refusal, 0)
 	case !r.recovery.isFreezing:
@@ -135,51 +143,44 @@ func (r *Replica) evaluateRecovery() {
 	}
 }
 
-// buildRecoveryReport is buildReport as of the TrialPosition of the recovery, if that has one.
-func (c *reportCollector) buildRecoveryReport() *report {
-	own := c.buildReport()
-	if position := c.recovery.request.TrialPosition; position != 0 {
-		own.position, own.applied = position, logVersion{last: getInitialID(position)}
-	}
-	return own
+func (r *Replica) finishRecoveryWithPlan(plan *RecoveryPlan) {
+	r.finishRecovery(nil, 0)
+	r.effects.Recoveries[len(r.effects.Recoveries)-1].Plan = plan
 }
 
-// checkRecovery returns why this replica must not start a generation, given the answers.
-func (c *reportCollector) checkRecovery() (bestNode NodeID, err *entry.Error) {
-	own, request := c.buildRecoveryReport(), &c.recovery.request
-	reports := append([]*report{own}, c.listReports()...)
-	for _, p := range reports {
+// checkAnswers returns why this replica must not start a generation, whatever its log holds.
+func (c *reportCollector) checkAnswers(own *report) *entry.Error {
+	request := &c.recovery.request
+	for _, p := range append([]*report{own}, c.listReports()...) {
 		switch {
 		case p.isLeader:
-			return 0, request.newHasLeaderError(getNode(p.id))
+			return request.newHasLeaderError(getNode(p.id))
 		case p.isRecovering && p != own:
-			return 0, request.newConcurrentRecoveryError(getNode(p.id))
+			return request.newConcurrentRecoveryError(getNode(p.id))
 		}
 	}
-	if err := c.checkAbsentNodes(own); err != nil {
-		return 0, err
-	}
-	if best := findMostRecentReport(reports); best != own {
+	return c.checkAbsentNodes(own)
+}
+
+// checkRecency fails if one of answers has more recent data than own, and returns its node.
+func (q *RecoveryRequest) checkRecency(own *report, answers []*report) (bestNode NodeID, err *entry.Error) {
+	if best := findMostRecentReport(append([]*report{own}, answers...)); best != own {
 		return getNode(best.id), entry.Errorf(entry.CodeNotLeader, "node %s holds a more recent log than node %s; run recover there",
-			request.formatNodes(getNode(best.id)), request.formatNodes(c.config.Node))
+			q.formatNodes(getNode(best.id)), q.formatNodes(getNode(own.id)))
 	}
 	return 0, nil
 }
 
-// BeginRestore gives up the log of review for records that end after it or have overwritten it, and that state has verified.
-// The caller installs the returned Snapshot and calls ReportSnapshot. It returns nil if the replica has
-// moved on since review. A nil review stands for a replica without a log.
+// BeginRestore gives up the log of review for the records that state has verified, which include the applied ones.
+// The caller installs the returned Snapshot and calls ReportSnapshot. It returns nil if the replica has moved on since review.
 func (r *Replica) BeginRestore(review *RecoveryReview, state *verifier.Verifier) *Snapshot {
 	r.now = r.config.Clock()
 	own := r.buildReport()
-	extendsLog := !own.hasLog && state.GetPosition() > own.position
-	if review != nil {
-		extendsLog = own.getDataThrough(own.last).logVersion == review.plan.version && (review.IsOverwritten || state.GetPosition() > review.EndPosition)
-	}
-	if r.isClosed || r.leader != 0 || r.snapshot != nil || r.recovery != nil || !extendsLog {
+	hasMovedOn := own.getDataThrough(own.last).logVersion != review.plan.version || own.position != review.log.frontier.GetSize()
+	if r.isClosed || r.leader != 0 || r.snapshot != nil || r.recovery != nil || hasMovedOn {
 		return nil
 	}
-	r.rejoin("verified records extend beyond the log")
+	r.rejoin("verified records replace the log")
 	r.snapshot = &pendingSnapshot{point: newInitialPoint(state), isEmitted: true}
 	return &Snapshot{Point: r.snapshot.point}
 }

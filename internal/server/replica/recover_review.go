@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // RecoveryPlan is the log from which a recovery would continue, and what the other nodes hold. It is immutable.
@@ -24,6 +25,8 @@ type RecoveryPlan struct {
 	// unlinkedNodes have set aside entries that may follow the log, but after a gap.
 	unlinkedNodes []NodeID
 	isRestored    bool
+	// survey is nil unless the request has IsSurvey.
+	survey *recoverySurvey
 }
 
 // peerRecords describes the records that another node has applied. They cover every head that it holds.
@@ -43,8 +46,7 @@ func (p *RecoveryPlan) isEqual(other *RecoveryPlan) bool {
 		slices.Equal(p.unlinkedNodes, other.unlinkedNodes) && p.mayBeSuperseded == other.mayBeSuperseded
 }
 
-func (c *reportCollector) buildRecoveryPlan() *RecoveryPlan {
-	own := c.buildRecoveryReport()
+func (c *reportCollector) buildRecoveryPlan(own *report) *RecoveryPlan {
 	plan := &RecoveryPlan{
 		node: c.config.Node, version: own.getDataThrough(own.last).logVersion, entries: slices.Clone(c.listUnappliedEntries()),
 		damagedQuorum: c.findQuorumNodes(own, hasLostData), isRestored: !own.hasLog && c.applied.isRestored(),
@@ -68,11 +70,11 @@ func (c *reportCollector) buildRecoveryPlan() *RecoveryPlan {
 type RecoveryReview struct {
 	// EndPosition is the position of the last record that the plan's log produces.
 	EndPosition uint64
-	// IsOverwritten is set by a caller that has found committed records which contradict the log's unapplied entries.
-	IsOverwritten bool
-	log           *replayedLog
-	plan          *RecoveryPlan
-	refusal       *entry.Error
+	state       *verifier.Verifier
+	request     RecoveryRequest
+	log         *replayedLog
+	plan        *RecoveryPlan
+	refusal     *entry.Error
 }
 
 // ComputeRoot returns the root of the log's first size records. size must not exceed EndPosition.
@@ -99,40 +101,11 @@ func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, hi
 			}
 		}
 	}
-	return &RecoveryReview{EndPosition: a.point.Position, log: log, plan: plan, refusal: plan.checkLog(log, &request)}, nil
-}
-
-// CheckPrefix returns why the recovery would refuse a log of only the records of frontier, which history must hold.
-func (p *RecoveryPlan) CheckPrefix(frontier proof.Frontier, request RecoveryRequest, history History) error {
-	if refusal := p.checkLog(&replayedLog{history: history, frontier: frontier}, &request); refusal != nil {
-		return refusal
-	}
-	return nil
-}
-
-// GetPeerPosition returns the last position that another node outside request.LostNodes has applied.
-func (p *RecoveryPlan) GetPeerPosition(request RecoveryRequest) (position uint64) {
-	for _, peer := range p.peers {
-		if !slices.Contains(request.LostNodes, peer.node) {
-			position = max(position, peer.position)
-		}
-	}
-	return position
-}
-
-// CheckUnappliedEntries fails if another node outside request.LostNodes has entries that a prefix of the log may lack.
-func (p *RecoveryPlan) CheckUnappliedEntries(request RecoveryRequest) error {
-	for _, peer := range p.peers {
-		if peer.hasUnappliedEntries && !slices.Contains(request.LostNodes, peer.node) {
-			return entry.Errorf(entry.CodeUnsafeChange, "node %[1]s holds entries after position %[3]d that the intact records on node %[2]s may lack; "+
-				"to discard them add --lost-node %[1]s, or to keep them stop %[2]s and add --lost-node %[2]s", request.formatNodes(peer.node), request.formatNodes(p.node), peer.position)
-		}
-	}
-	return nil
+	return &RecoveryReview{EndPosition: a.point.Position, state: a.verifier, request: request, log: log, plan: plan, refusal: plan.checkLog(log, &request)}, nil
 }
 
 // checkLog returns why continuing from log may lose a receipt whose loss request does not accept.
-func (p *RecoveryPlan) checkLog(log *replayedLog, request *RecoveryRequest) *entry.Error {
+func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *entry.Error {
 	name, end := request.formatNodes(p.node), log.getEndPosition()
 	for _, head := range request.Heads {
 		if head.Size > end {
@@ -171,7 +144,7 @@ func (p *RecoveryPlan) checkLog(log *replayedLog, request *RecoveryRequest) *ent
 }
 
 // describeConflict names the data of peer that log may lack, or returns "".
-func (p *RecoveryPlan) describeConflict(log *replayedLog, peer peerRecords) string {
+func (p *RecoveryPlan) describeConflict(log resumedChain, peer peerRecords) string {
 	isSameGeneration := peer.generation != 0 && peer.generation == p.version.generation
 	isIncluded := peer.position == 0
 	if !isIncluded && peer.position <= log.getEndPosition() {

@@ -124,6 +124,14 @@ func (s *Runner) listCatchUpSources(snapshot replica.Snapshot) []entry.Node {
 
 // skipToSnapshot restarts the store at the snapshot, which state has reached. The Repairer backfills the history.
 func (s *Runner) skipToSnapshot(snapshot replica.Snapshot, state *verifier.Verifier) error {
+	return s.moveToSnapshot(snapshot, state, func(applyPoint []byte) error {
+		defer s.repairer.RequestBackfill()
+		return s.store.StartAt(getStart(state), applyPoint)
+	})
+}
+
+// moveToSnapshot installs the snapshot, which state has reached, once moveStore has made the store end there.
+func (s *Runner) moveToSnapshot(snapshot replica.Snapshot, state *verifier.Verifier, moveStore func(applyPoint []byte) error) error {
 	// The store and the applier must move together, so a trial applier checks the snapshot first.
 	trial, err := replica.NewApplier(s.id, nil)
 	if err != nil {
@@ -134,10 +142,9 @@ func (s *Runner) skipToSnapshot(snapshot replica.Snapshot, state *verifier.Verif
 	}
 	s.syncs.mutex.Lock()
 	defer s.syncs.mutex.Unlock()
-	if err := s.store.StartAt(getStart(state), s.encodeApplyPoint(trial, nil)); err != nil {
+	if err := moveStore(s.encodeApplyPoint(trial, nil)); err != nil {
 		return err
 	}
-	s.repairer.RequestBackfill()
 	return s.installSnapshot(snapshot, state)
 }
 

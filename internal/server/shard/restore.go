@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -31,29 +30,11 @@ func encodeRestoredPoint(state *verifier.Verifier) []byte {
 func (s *Runner) ListLiveGrants() (grants []entry.GrantState, position uint64) {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
-	return listLiveGrants(s.applier.GetVerifier())
+	return ListLiveGrantsOf(s.applier.GetVerifier())
 }
 
-// ListPrefixGrants is ListLiveGrants, but at prefixPosition if that is not 0 and the intact prefix of the
-// stored or salvaged records ends there. It repairs nothing.
-func (s *Runner) ListPrefixGrants(ctx context.Context, prefixPosition uint64) (grants []entry.GrantState, position uint64, err error) {
-	grants, position = s.ListLiveGrants()
-	var state *verifier.Verifier
-	switch {
-	case prefixPosition > position:
-		state, err = s.store.VerifySalvagedPrefix(ctx)
-	case prefixPosition > 0 && prefixPosition < position && s.store.GetFirstPosition() == entry.GenesisPosition:
-		state, err = s.store.VerifyPrefix(ctx, position)
-	default:
-		return grants, position, nil
-	}
-	if err == nil && state.GetPosition() == prefixPosition {
-		grants, position = listLiveGrants(state)
-	}
-	return grants, position, err
-}
-
-func listLiveGrants(state *verifier.Verifier) (grants []entry.GrantState, position uint64) {
+// ListLiveGrantsOf is Runner.ListLiveGrants at the position of state.
+func ListLiveGrantsOf(state *verifier.Verifier) (grants []entry.GrantState, position uint64) {
 	for _, grant := range state.ListGrants() {
 		if grant.IsLive(state.GetTimestamp()) {
 			grants = append(grants, grant.GrantState)

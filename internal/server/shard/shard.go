@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -140,10 +141,12 @@ type Runner struct {
 	hasStoreFailed atomic.Bool
 	// needsSalvage is set when the store cannot be repaired in place.
 	needsSalvage atomic.Bool
-	// salvagingRecovery is the context of the last Recover that returned ErrSalvageRequested, or nil.
+	// recoveryMutex is held during Recover, before any other lock.
+	recoveryMutex sync.Mutex
+	// salvagingRecovery is the context of the last Recover that returned recovery.ErrNeedsSalvage, or nil.
 	salvagingRecovery atomic.Pointer[context.Context]
-	// getReplacements returns the records of the replayed write-ahead log that replace damaged ones. Its first call searches them.
-	getReplacements func() map[uint64]entry.Record
+	// unusedProposals holds the entries of the replayed write-ahead log if repairFromLog failed, and is otherwise nil.
+	unusedProposals iter.Seq2[int64, []byte]
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
 	// revocations is guarded by verifierMutex. authorityChanges wakes runRevocationExchange.
@@ -208,6 +211,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	rand.Read(config.Seed[:])
 	s.log, config.Records = env.Log.OpenGroup(s.group, s.syncs.requestRelease)
 	config.HasLostWrites = s.log.HasLostWrites()
+	s.repairFromLog(config.Records)
 	s.replica, err = replica.New(config)
 	// A write-ahead log that reaches back to the genesis refills the store by itself.
 	if err == nil && isSalvaged && s.replica.GetStatus().State == replica.StateStale {
@@ -221,7 +225,6 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	}
 	s.compactions = s.newCompactionScheduler(point.currentAt)
 	s.repairer = s.newRepairer(point.scrub)
-	s.getReplacements = s.newReplacementSearch(config.Records)
 	s.publishApplied()
 	s.status.Store(&status{Status: s.replica.GetStatus(), replaced: make(chan struct{})})
 	if err := s.initializeHeads(definition.Origin, placement, point.head); err != nil {
@@ -236,7 +239,6 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, note []byte)) {
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
-	s.workers.Go(func() { s.getReplacements() }) // This releases the replayed records.
 	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runRevocationExchange, s.runHandOver, s.runImport} {
 		s.workers.Go(func() { run(s.ctx) })
 	}

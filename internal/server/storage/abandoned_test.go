@@ -16,7 +16,6 @@ func TestForeignStubPassesAScrubButNotTheCheckOfARecovery(t *testing.T) {
 	position := h.Admin.AppendEvent("scan", "erased", "abandoned payload")
 	size := h.Admin.AppendEvent("scan", "kept", "")
 	shard := h.openShard(t, openTestStore(t, newTestOptions(fileSystem)))
-	emptyPeer := h.openShard(t, openTestStore(t, newTestOptions(vfs.NewMem())))
 	testutil.RequireNoError(t, errors.Join(h.syncTo(shard, size), shard.EraseAbandoned(t.Context(), []entry.Target{{KeyHash: entry.HashKey(h.ID, []byte("erased"))}})))
 	for name, content := range readAllFiles(fileSystem, testDirectory) {
 		if bytes.Contains(content, []byte("abandoned payload")) {
@@ -26,7 +25,7 @@ func TestForeignStubPassesAScrubButNotTheCheckOfARecovery(t *testing.T) {
 	if damage := testutil.Must(shard.Scrub(t.Context(), allPositions)); !damage.IsEmpty() {
 		t.Errorf("Scrub reported %+v, expected no damage", damage)
 	}
-	if damagedPosition, err := shard.RepairRecordsAfter(t.Context(), 0, listSources(Copy{Records: emptyPeer})...); damagedPosition != position {
-		t.Errorf("RepairRecordsAfter returned %d, %v; expected position %d", damagedPosition, err, position)
+	if damagedPosition, err := shard.GetCurrentLog().FindDamage(t.Context(), 1); damagedPosition != position {
+		t.Errorf("FindDamage returned %d, %v; expected position %d", damagedPosition, err, position)
 	}
 }

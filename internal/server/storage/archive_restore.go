@@ -14,7 +14,7 @@ import (
 func (b *backfill) evictRestoredSegments(ctx context.Context, position uint64) error {
 	l := b.prefix
 	for source := l.getSegment(l.evictedPosition.Load() + 1); !b.keepsRestoredSegments && source.last <= min(position, l.getCompactedPosition()); source = l.getSegment(source.last + 1) {
-		object, err := b.provideRestoredObject(ctx, source)
+		object, err := b.shard.provideRestoredObject(ctx, l, source, b.log.base)
 		if b.keepsRestoredSegments = errors.Is(err, objectstore.ErrNotOwner); b.keepsRestoredSegments {
 			l.store.options.Logger.Warn("the object store has an owner and lacks a segment, so this and all later ones stay on the disk; --upload-missing would upload it", "shard", b.shard.name, "first_position", source.first)
 			return nil
@@ -40,12 +40,12 @@ func (b *backfill) evictRestoredSegments(ctx context.Context, position uint64) e
 }
 
 // provideRestoredObject returns an object with the content of source. It uploads one only if the store has
-// none, because the backup may hold content that was erased since.
-func (b *backfill) provideRestoredObject(ctx context.Context, source segment) (Object, error) {
-	l, latest := b.prefix, sealed.Name{First: source.first}
+// none, because the backup may hold content that was erased since. l has every tombstone up to lastTombstone applied.
+func (s *ShardStore) provideRestoredObject(ctx context.Context, l *recordLog, source segment, lastTombstone uint64) (Object, error) {
+	latest := sealed.Name{First: source.first}
 	var err error
 	if latest.LastChainHash, err = l.getChainHash(source.last); err == nil {
-		err = b.shard.checkStoreOwner(ctx)
+		err = s.checkStoreOwner(ctx)
 	}
 	scan := func(visit recordVisitor) error { return l.scanLocalSegment(ctx, source, anyTombstone, visit) }
 	isStub := map[entry.Target]bool{}
@@ -69,7 +69,7 @@ func (b *backfill) provideRestoredObject(ctx context.Context, source segment) (O
 		}
 		return l.scanObject(ctx, object, func(_ entry.Hash, records []sealed.Record) (err error) {
 			l.visitEvents(records, func(target entry.Target, erasedBy uint64) {
-				if erasedBy != 0 && erasedBy <= b.log.base && !isStub[target] {
+				if erasedBy != 0 && erasedBy <= lastTombstone && !isStub[target] {
 					err = newObjectError(object.Name, &uncoveredStubError{target, erasedBy})
 				}
 			})

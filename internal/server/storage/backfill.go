@@ -55,6 +55,11 @@ func (s *ShardStore) StartAt(start Start, applyPoint []byte) error {
 			state.Log = *keptState
 		}
 	}
+	return s.reopenLogs(state)
+}
+
+// reopenLogs writes state, and replaces the open logs by those that it lists. The caller holds s.syncMutex.
+func (s *ShardStore) reopenLogs(state shardState) error {
 	if err := s.checkpoints.writePending(); err != nil {
 		return err
 	}

@@ -29,6 +29,9 @@ type logState struct {
 	// Position is the last durable record.
 	Position  uint64     `json:"position"`
 	ChainHash entry.Hash `json:"chain_hash"`
+	// HasDamagedEnd marks a salvaged log whose record at Position is damaged, or follows damage and has no
+	// row. Its files are not truncated, nothing is appended to it, and ChainHash is zero if it is unknown.
+	HasDamagedEnd bool `json:"has_damaged_end,omitempty"`
 	// CompactedPosition is a position up to which every tombstone is applied to the files.
 	CompactedPosition uint64 `json:"compacted_position"`
 	// HasCheckedErasures is false if the files may nevertheless hold bodies that those tombstones cover:
@@ -139,7 +142,7 @@ func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logS
 	if l.baseFrontier, err = proof.DecodeFrontier(state.BaseFrontier); err != nil {
 		return nil, err
 	}
-	if err := l.recoverFiles(); err != nil {
+	if err := l.recoverFiles(state.HasDamagedEnd); err != nil {
 		return nil, err
 	}
 	if l.index, err = store.indexes.OpenIndex(state.ID, state.Base, state.Position); err != nil {
@@ -157,15 +160,15 @@ func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logS
 	return l, nil
 }
 
-// recoverFiles finishes an interrupted compaction, and removes everything above the durable position.
-func (l *recordLog) recoverFiles() error {
+// recoverFiles finishes an interrupted compaction, and unless keepsEnd removes everything above the durable position.
+func (l *recordLog) recoverFiles(keepsEnd bool) error {
 	if err := createDirectory(l.files, l.directory); err != nil {
 		return err
 	}
 	if err := l.replayJournal(); err != nil {
 		return err
 	}
-	if err := l.removeRewriteFiles(); err != nil {
+	if err := l.removeRewriteFiles(); err != nil || keepsEnd {
 		return err
 	}
 	next := l.position + 1

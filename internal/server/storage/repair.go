@@ -29,16 +29,13 @@ func (s *ShardStore) Repair(ctx context.Context, damage Damage, sources ...batch
 // repairLog repairs log. later is the log that follows it, or log itself.
 func (s *ShardStore) repairLog(ctx context.Context, log, later *recordLog, damage Damage, sources []batch.PageSource) error {
 	for _, positions := range mergeDenseRanges(damage.Ranges, log.segmentHeight) {
-		err := log.catchUpIndex()
-		hasIndex := err == nil
-		if isDamage(err) {
-			err = s.invalidateBacklog(log, err)
-		}
-		if err != nil {
-			return err
-		}
+		var err error
 		for _, source := range sources {
-			if err = (&repair{shard: s, log: log, later: later, source: log.addSignerFallback(source), hasIndex: hasIndex}).replaceRange(ctx, positions); !entry.GetCode(err).IsIntegrityFailure() {
+			var r *repair
+			if r, err = s.newRepair(log, later, log.addSignerFallback(source)); err != nil {
+				return err
+			}
+			if err = r.runExclusively(func() error { return r.replaceRange(ctx, positions) }); !entry.GetCode(err).IsIntegrityFailure() {
 				break
 			}
 		}
@@ -86,11 +83,35 @@ type repair struct {
 	source     batch.PageSource
 	// hasIndex is false if the index of log ends before a damaged record.
 	hasIndex bool
+	// lastTombstone is the last one that erases a fetched body.
+	lastTombstone uint64
+	// skipsEarlierDamage is set if the source may be gone before the records that precede the range are repaired.
+	skipsEarlierDamage bool
 	// anchors has the chain hash at the end of each page of the range.
 	anchors []batch.Anchor
 	// position is that of the last verdict, and indexErr the first failure to look one up.
 	position uint64
 	indexErr error
+}
+
+func (s *ShardStore) newRepair(log, later *recordLog, source batch.PageSource) (*repair, error) {
+	err := log.catchUpIndex()
+	r := &repair{shard: s, log: log, later: later, source: source, hasIndex: err == nil, lastTombstone: anyTombstone}
+	if isDamage(err) {
+		err = s.invalidateBacklog(log, err)
+	}
+	return r, err
+}
+
+// runExclusively calls replace while every record is in the files, and no other maintenance changes them.
+func (r *repair) runExclusively(replace func() error) error {
+	r.log.maintenanceMutex.Lock()
+	defer r.log.maintenanceMutex.Unlock()
+	if err := r.log.writeBuffer(false); err != nil {
+		return err
+	}
+	r.log.releaseWrittenChunks(0)
+	return replace()
 }
 
 // findIntactRow returns the first position from position on, in the direction of
@@ -119,18 +140,12 @@ func (r *repair) addUncopyableRecords(ctx context.Context, positions Range) (Ran
 
 func (r *repair) replaceRange(ctx context.Context, positions Range) error {
 	l := r.log
-	l.maintenanceMutex.Lock()
-	defer l.maintenanceMutex.Unlock()
 	if positions.From <= l.base || positions.From > positions.To {
 		return fmt.Errorf("repair positions %d to %d: %w", positions.From, positions.To, ErrNotStored)
 	}
 	if positions.From = max(positions.From, l.evictedPosition.Load()+1); positions.From > positions.To {
 		return nil
 	}
-	if err := l.writeBuffer(false); err != nil {
-		return err
-	}
-	l.releaseWrittenChunks(0)
 	positions, err := r.addUncopyableRecords(ctx, positions)
 	if err != nil {
 		return err
@@ -143,21 +158,30 @@ func (r *repair) replaceRange(ctx context.Context, positions Range) error {
 	if err != nil {
 		return err
 	}
+	return r.replaceBetween(ctx, batch.Anchor{Position: before, ChainHash: beforeHash}, batch.Anchor{Position: to, ChainHash: toHash})
+}
+
+// replaceBetween replaces the records after start through end.
+func (r *repair) replaceBetween(ctx context.Context, start, end batch.Anchor) error {
+	l := r.log
+	if l.isEvicted(start.Position + 1) {
+		return fmt.Errorf("replace the evicted position %d: %w", start.Position+1, ErrNotStored)
+	}
 	l.forgetSigners()
-	if err := r.computeAnchors(ctx, batch.Anchor{Position: before, ChainHash: beforeHash}, batch.Anchor{Position: to, ChainHash: toHash}); err != nil {
+	if err := r.computeAnchors(ctx, start, end); err != nil {
 		return err
 	}
-	r.position = before
-	chain, judge := verifier.NewHashChain(before, beforeHash), batch.Judge(r)
+	r.position = start.Position
+	chain, judge := verifier.NewHashChain(start.Position, start.ChainHash), batch.Judge(r)
 	if !r.hasIndex {
-		if state, err := r.shard.replayLog(ctx, l, before, before); err == nil {
+		if state, err := r.shard.replayLog(ctx, l, start.Position, start.Position); err == nil {
 			chain, judge = state.GetChain(), state
-		} else if !errors.Is(err, ErrNotStored) {
+		} else if !errors.Is(err, ErrNotStored) && (!r.skipsEarlierDamage || !isDamage(err)) {
 			return err
 		}
 	}
 	reader := batch.Reader{ShardID: l.codec.shardID, Source: r.readAnchoredPage, Checks: batch.Checks{CheckStubs: r.checkStubs}}
-	return r.rewriteSegments(ctx, Range{before + 1, to}, reader.ReadBatches(ctx, chain, judge, to))
+	return r.rewriteSegments(ctx, Range{start.Position + 1, end.Position}, reader.ReadBatches(ctx, chain, judge, end.Position))
 }
 
 // computeAnchors hashes the source's records after start, and fails unless they lead to end. The rows
@@ -202,9 +226,10 @@ func (r *repair) rewriteSegments(ctx context.Context, positions Range, batches i
 	nextBatch, stop := iter.Pull2(batches)
 	defer stop()
 	var records []Record
+	finder := frameFinder{log: &r.log.logFiles}
 	replaceSlot := func(output *chunk, stored *storedRecord) error {
 		if stored.Position < positions.From || stored.Position > positions.To {
-			return r.log.copySlot(output, stored)
+			return finder.copySlot(output, stored)
 		}
 		if len(records) == 0 {
 			verified, err, _ := nextBatch()
@@ -243,7 +268,7 @@ func (r *repair) rewriteSegments(ctx context.Context, positions Range, batches i
 // Apply implements batch.Judge with the verdicts that the index kept when the records were first stored.
 func (r *repair) Apply(prepared *verifier.Prepared, _ int64) (verdict verifier.Verdict) {
 	if !r.hasIndex {
-		// No checkpoint precedes the record in a log that StartAt began, and a replica appends no rejected entry.
+		// The records before this one cannot be replayed, and a replica appends no rejected entry.
 		return verifier.Verdict{Err: prepared.Err}
 	}
 	r.position++
@@ -308,7 +333,10 @@ func (r *repair) eraseCoveredEvents(record *Record) (_ entry.Record, err error) 
 	erased, decoded := record.Record, *record.Entry
 	decoded.Events = slices.Clone(decoded.Events)
 	for i := 0; i < len(decoded.Events) && err == nil; i++ {
-		decoded.Events[i].ErasedBy, err = r.findTombstone(record, i)
+		var tombstone uint64
+		if tombstone, err = r.findTombstone(record, i); tombstone <= r.lastTombstone {
+			decoded.Events[i].ErasedBy = tombstone
+		}
 	}
 	if decoded.HasStubs() {
 		erased.Data = decoded.Encode()

@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -36,7 +35,7 @@ func (s *Store) SalvageShard(name entry.ShardName, shardID entry.Hash) (*ShardSt
 			return nil, err
 		}
 		state := shard.newEmptyState()
-		if state.Prefix, err = shard.restoreIntactEnd(kept); err != nil {
+		if state.Prefix, err = shard.prepareSalvagedLog(kept); err != nil {
 			return nil, err
 		}
 		if err := shard.retainOtherLogs(&state); err != nil {
@@ -71,31 +70,45 @@ func (s *ShardStore) retainOtherLogs(state *shardState) error {
 	return nil
 }
 
-// findLocalRange returns the positions of the rows in the files of a log, or zeros, and the names of those files.
+// findLocalRange returns the positions from a log's first local segment to its last intact frame or row,
+// or zeros if it has no such segment, and the names of its files.
 func (s *ShardStore) findLocalRange(id uint64) (positions Range, names []string, err error) {
-	directory := (&logState{ID: id}).getDirectory(s.directory)
-	if names, err = s.store.files.List(directory); err != nil {
+	state := logState{ID: id, SegmentHeight: s.store.options.SegmentHeight}
+	if names, err = s.store.files.List(state.getDirectory(s.directory)); err != nil {
 		return positions, nil, err
 	}
-	var firstPositions []uint64
-	for _, name := range names {
-		if first, err := strconv.ParseUint(strings.TrimSuffix(name, tableSuffix), 10, 64); err == nil {
-			firstPositions = append(firstPositions, first)
-		}
-	}
+	firstPositions := listFirstPositions(names, recordsSuffix, tableSuffix)
 	if len(firstPositions) == 0 {
 		return positions, names, nil
 	}
-	table, err := s.store.files.OpenForRead(fmt.Sprintf("%s/%016d%s", directory, slices.Max(firstPositions), tableSuffix))
-	if err != nil {
-		return positions, nil, err
+	state.Base = firstPositions[0] - 1
+	files := newLogFiles(s.store.files, s.directory, s.id, &state)
+	for _, first := range slices.Backward(firstPositions) {
+		scanner, err := files.newFrameScanner(files.getSegment(first))
+		if err != nil {
+			return positions, nil, err
+		}
+		if last, err := scanner.findLastPosition(); last != 0 || err != nil {
+			return Range{state.Base + 1, last}, names, err
+		}
 	}
-	defer table.Close()
-	size, err := table.GetSize()
-	return Range{slices.Min(firstPositions), slices.Max(firstPositions) - 1 + uint64(max(size-headerBytes, 0)/rowBytes)}, names, err
+	return Range{state.Base + 1, state.Base}, names, nil
 }
 
-// findOldestLog returns the state of the log that starts at position 1, with an upper bound as its position.
+// listFirstPositions returns, in ascending order, those of the segments that have a file with one of suffixes among names.
+func listFirstPositions(names []string, suffixes ...string) (positions []uint64) {
+	for _, name := range names {
+		first, err := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(name)), 10, 64)
+		if err == nil && first > 0 && slices.Contains(suffixes, path.Ext(name)) {
+			positions = append(positions, first)
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// findOldestLog returns the state of the log that starts at position 1, up to its last known position.
+// Without a state file, its chain hash is zero.
 func (s *ShardStore) findOldestLog() (logState, error) {
 	oldest := s.newEmptyState().Log
 	state, err := readShardState(s.store.files, s.directory)
@@ -120,9 +133,14 @@ func (s *ShardStore) findOldestLog() (logState, error) {
 		if err != nil {
 			return oldest, err
 		}
-		if (positions.From == 1 || slices.Contains(names, fmt.Sprintf("%016d%s", 1, referenceSuffix))) && positions.To > oldest.Position {
+		referenced := listFirstPositions(names, referenceSuffix)
+		if positions.From == 0 && len(referenced) > 0 {
+			positions.From = slices.Max(referenced) + 1<<oldest.SegmentHeight
+			positions.To = positions.From - 1
+		}
+		if (positions.From == 1 || slices.Contains(referenced, 1)) && positions.To > oldest.Position {
 			oldest.ID, oldest.Position, oldest.EvictedPosition = id, positions.To, positions.From-1
-			oldest.AdoptedPosition = oldest.EvictedPosition
+			oldest.AdoptedPosition, oldest.ChainHash = oldest.EvictedPosition, entry.Hash{}
 		}
 	}
 	return oldest, nil
@@ -133,6 +151,7 @@ func (s *ShardStore) findOldestLog() (logState, error) {
 func (s *ShardStore) findIntactEnd(state logState) (*logState, error) {
 	files, batch := newLogFiles(s.store.files, s.directory, s.id, &state), new(readBatch)
 	maxPosition := state.Position
+	state.HasDamagedEnd = false
 	for to := maxPosition; to > state.EvictedPosition; {
 		from := to - min(to-state.EvictedPosition, maxBatchRecordCount) + 1
 		state.Position = 0
@@ -233,17 +252,6 @@ func (s *ShardStore) removeSalvagedLogs(state shardState) error {
 	return s.replaceLogs(state, s.log, nil)
 }
 
-// ReadSalvagedRecords calls read with a view of the records of VerifySalvagedRecords. The view is valid
-// during the call, and only for reads of records and roots.
-func (s *ShardStore) ReadSalvagedRecords(read func(salvaged *ShardStore) error) error {
-	s.logMutex.RLock()
-	defer s.logMutex.RUnlock()
-	if s.isClosed || s.prefix == nil || s.log.base > 0 {
-		return fmt.Errorf("salvaged records from position 1 on: %w", ErrNotStored)
-	}
-	return read(&ShardStore{log: s.prefix})
-}
-
 // VerifySalvagedRecords returns the verifier after the records from position 1 on that SalvageShard
 // has set aside. A StartAt there makes them the shard's records again.
 func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verifier, error) {
@@ -252,112 +260,4 @@ func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verif
 		return nil, fmt.Errorf("salvaged records from position 1 on: %w", ErrNotStored)
 	}
 	return s.replayLog(ctx, prefix, prefix.getPosition(), prefix.getPosition())
-}
-
-// CheckSalvagedRecords fails unless the records of VerifySalvagedRecords are intact and hold the tombstones of their stubs.
-func (s *ShardStore) CheckSalvagedRecords(ctx context.Context) error {
-	log, prefix := s.getLogs()
-	if prefix == nil || log.base > 0 {
-		return nil
-	}
-	position, err := prefix.findSelfContainedPrefix(ctx, prefix.getPosition())
-	if err == nil && position < prefix.getPosition() {
-		return fmt.Errorf("a salvaged record after position %d is damaged, or is a stub whose tombstone is missing", position)
-	}
-	return err
-}
-
-// RepairSalvagedRecords is Repair for the records of VerifySalvagedRecords. It stops at the first
-// damaged range that no source has.
-func (s *ShardStore) RepairSalvagedRecords(ctx context.Context, sources ...batch.PageSource) error {
-	s.backfillMutex.Lock()
-	defer s.backfillMutex.Unlock()
-	log, prefix := s.getLogs()
-	if prefix == nil || log.base > 0 {
-		return nil
-	}
-	_, err := s.repairLogAfter(ctx, prefix, 0, sources)
-	return err
-}
-
-// RepairRecordsAfter is Repair for the local records after position that fail their checksum or cite foreignTombstone. It stops
-// at the first range that it cannot repair, and returns its first position with the error.
-func (s *ShardStore) RepairRecordsAfter(ctx context.Context, position uint64, sources ...batch.PageSource) (damagedPosition uint64, _ error) {
-	log, _ := s.getLogs()
-	return s.repairLogAfter(ctx, log, position, sources)
-}
-
-func (s *ShardStore) repairLogAfter(ctx context.Context, log *recordLog, position uint64, sources []batch.PageSource) (damagedPosition uint64, _ error) {
-	var damage Damage
-	err := log.scanBatches(max(position, log.base, log.evictedPosition.Load())+1, log.getPosition(), func(batch *readBatch) error {
-		for i := range batch.records {
-			if stored := &batch.records[i]; !stored.isIntact() || FindCitedPosition(stored.Data) == foreignTombstone {
-				damage.addPosition(stored.Position)
-			}
-		}
-		return ctx.Err()
-	})
-	if err != nil {
-		return 0, err
-	}
-	// repairLog would merge dense ranges into one that a lagging source lacks.
-	for _, positions := range damage.Ranges {
-		if err := s.repairLog(ctx, log, log, Damage{Ranges: []Range{positions}}, sources); err != nil {
-			return positions.From, err
-		}
-	}
-	return 0, nil
-}
-
-// VerifySalvagedPrefix is VerifySalvagedRecords for the longest prefix that is intact and holds
-// the tombstones of its stubs, which may be empty.
-func (s *ShardStore) VerifySalvagedPrefix(ctx context.Context) (*verifier.Verifier, error) {
-	log, prefix := s.getLogs()
-	if prefix == nil || log.base > 0 {
-		return verifier.New(s.id), nil
-	}
-	return s.verifyLogPrefix(ctx, prefix, prefix.getPosition())
-}
-
-// VerifyPrefix is VerifySalvagedPrefix for the shard's own records up to maxPosition. GetFirstPosition must be 1.
-func (s *ShardStore) VerifyPrefix(ctx context.Context, maxPosition uint64) (*verifier.Verifier, error) {
-	log, _ := s.getLogs()
-	return s.verifyLogPrefix(ctx, log, maxPosition)
-}
-
-func (s *ShardStore) verifyLogPrefix(ctx context.Context, log *recordLog, maxPosition uint64) (*verifier.Verifier, error) {
-	for position := maxPosition; position > 0; {
-		state, err := s.replayLog(ctx, log, position, position)
-		if err == nil {
-			// The replay started at a checkpoint and resolved no stub, but the peers must copy every record.
-			if position, err = log.findSelfContainedPrefix(ctx, position); err != nil || position == state.GetPosition() {
-				return state, err
-			}
-			continue
-		}
-		damage, isDamaged := errors.AsType[*CorruptionError](err)
-		if !isDamaged || damage.Position == 0 || damage.Position > position {
-			return state, err
-		}
-		position = damage.Position - 1
-	}
-	return verifier.New(s.id), nil
-}
-
-// findSelfContainedPrefix returns the last position up to maxPosition through which the local records are intact
-// and cite no later tombstone.
-func (l *recordLog) findSelfContainedPrefix(ctx context.Context, maxPosition uint64) (uint64, error) {
-	position, citedPosition := min(l.evictedPosition.Load(), maxPosition), uint64(0)
-	err := l.scanBatches(position+1, maxPosition, func(batch *readBatch) error {
-		for i := range batch.records {
-			stored := &batch.records[i]
-			if !stored.isIntact() {
-				citedPosition = math.MaxUint64
-			} else if citedPosition = max(citedPosition, FindCitedPosition(stored.Data)); citedPosition <= stored.Position {
-				position = stored.Position
-			}
-		}
-		return ctx.Err()
-	})
-	return position, err
 }

@@ -6,73 +6,70 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// restoreIntactEnd is findIntactEnd for a log from position 1 on, after it has rebuilt the damaged rows
-// of the intact frames that follow that end. A repair cannot, because it needs a later intact row.
-func (s *ShardStore) restoreIntactEnd(state logState) (*logState, error) {
+// prepareSalvagedLog returns the state under which a salvage opens a log from position 1 on, or nil if it is empty.
+// It rebuilds the damaged rows of the intact frames after the last readable record, and gives up no position.
+func (s *ShardStore) prepareSalvagedLog(state logState) (*logState, error) {
 	end, err := s.findIntactEnd(state)
-	if err != nil || end == nil && state.EvictedPosition > 0 {
-		return nil, err
+	if err != nil || state.Position <= state.EvictedPosition {
+		return end, err
 	}
-	position, chainHash := uint64(0), s.id
-	if end != nil {
-		position, chainHash = end.Position, end.ChainHash
-	}
-	files, intactPosition := newLogFiles(s.store.files, s.directory, s.id, &state), position
-	for position < state.Position {
-		last := files.getSegment(position + 1).last
-		if position, chainHash, err = files.rebuildRows(&state, position, chainHash); err != nil {
-			return nil, err
+	files := newLogFiles(s.store.files, s.directory, s.id, &state)
+	if end != nil || state.EvictedPosition == 0 {
+		position, chainHash := uint64(0), s.id
+		if end != nil {
+			position, chainHash = end.Position, end.ChainHash
 		}
-		if position < last {
-			break
+		for isComplete := true; isComplete && position < state.Position; {
+			last := files.getSegment(position + 1).last
+			if position, chainHash, err = files.rebuildRows(&state, position, chainHash); err != nil {
+				return nil, err
+			}
+			isComplete = position == last
+		}
+		if end, err = s.findIntactEnd(state); err != nil || end != nil && end.Position == state.Position {
+			return end, err
 		}
 	}
-	if position == intactPosition {
-		return end, nil
-	}
-	return s.findIntactEnd(state)
+	state.HasDamagedEnd = true
+	return &state, nil
 }
 
 // rebuildRows durably writes the rows of one segment's consecutive intact frames after position, whose row must be intact. It
 // returns the last position and its chain hash. It writes nothing if the frames contradict an intact row or the chain hash of state.
 func (f *logFiles) rebuildRows(state *logState, position uint64, chainHash entry.Hash) (uint64, entry.Hash, error) {
 	source := f.getSegment(position + 1)
-	// rows[i] is the row before position source.first+i.
-	rows, err := f.readRows([]row{{slotEnd: headerBytes}}, source, source.first, min(source.last, state.Position))
+	scanner, err := f.newFrameScanner(source)
 	if err != nil {
 		return position, chainHash, err
 	}
-	rows = rows[position+1-source.first:]
-	scanner, hasher := frameScanner{log: f, source: source}, chainHasher{shardID: f.codec.shardID}
-	rebuilt := []row{{chainHash, rows[0].slotEnd}}
-	for i, value := range rows[1:] {
-		scanner.offset = rebuilt[i].slotEnd
-		stored, err := scanner.readFrame(position + uint64(i) + 1)
+	var rebuilt []row
+	hasher, computed := chainHasher{shardID: f.codec.shardID}, chainHash
+	for next := position + 1; next <= min(source.last, state.Position); next++ {
+		stored, err := scanner.readFrame(next)
 		if err != nil {
 			return position, chainHash, err
 		}
 		if stored == nil {
 			break
 		}
-		computed, _ := hasher.hashRecord(rebuilt[i].chainHash, &stored.Record)
-		// Without a state file, state.ChainHash is that of the empty log.
-		contradictsState := stored.Position == state.Position && state.ChainHash != state.BaseChainHash && computed != state.ChainHash
+		computed, _ = hasher.hashRecord(computed, &stored.Record)
+		value := scanner.rows[next-source.first]
+		contradictsState := next == state.Position && state.ChainHash != entry.Hash{} && computed != state.ChainHash
 		if contradictsState || !value.isDamaged() && computed != value.chainHash {
 			return position, chainHash, nil
 		}
-		if rows[i].isDamaged() {
-			rebuilt[i].slotEnd = scanner.offset - int64(stored.frameBytes) // includes the unused zeros
+		if len(rebuilt) > 0 {
+			rebuilt[len(rebuilt)-1].slotEnd = scanner.frameEnd - int64(stored.frameBytes) // includes the unused zeros
 		}
 		if value.isDamaged() {
-			value = row{computed, scanner.offset + int64(getStubGrowth(stored.Data))}
+			value = row{computed, scanner.frameEnd + int64(getStubGrowth(stored.Data))}
 		}
 		rebuilt = append(rebuilt, value)
 	}
-	count := len(rebuilt) - 1
-	if count > 0 {
-		err = f.writeRows(source, position+1, rebuilt[1:])
+	if len(rebuilt) > 0 {
+		err = f.writeRows(source, position+1, rebuilt)
 	}
-	return position + uint64(count), rebuilt[count].chainHash, err
+	return position + uint64(len(rebuilt)), computed, err
 }
 
 // writeRows durably overwrites the rows of source from position from on. The table file may be missing.

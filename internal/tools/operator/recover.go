@@ -22,6 +22,8 @@ type RecoveryOptions struct {
 	AcceptLossAfter *uint64
 	// SeedAddresses may belong to nodes that a restored registry lacks. LostNodes names those by address.
 	SeedAddresses []string
+	// OnApplied, if not nil, receives the plan with which a node has resumed the shard.
+	OnApplied func(RecoveryPlan)
 }
 
 // RecoverShard makes a shard that cannot elect a leader continue from the most recent log on the
@@ -82,7 +84,7 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		}
 	}
 	// A damaged store defers to such a log too.
-	if err != nil && damage != nil && options.AcceptLossAfter != nil {
+	if err != nil && damage != nil {
 		if nodeName, damage = o.recoverFromDamagedStore(ctx, name, candidates, options); nodeName != "" {
 			return nodeName, nil
 		}
@@ -187,8 +189,12 @@ func (o *Operator) selectAuthorizingCandidates(candidates []ReplicaStatus) []Rep
 
 func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, nodeName string, options RecoveryOptions) error {
 	service, err := getAdminService(ctx, o.Client, o.Country, nodeName)
-	if err == nil {
-		_, err = service.Recover(ctx, connect.NewRequest(options.buildRequest(shard)))
+	if err != nil {
+		return err
+	}
+	response, err := service.Recover(ctx, connect.NewRequest(options.buildRequest(shard)))
+	if err == nil && response.Msg.Plan != nil && options.OnApplied != nil {
+		options.OnApplied(decodeRecoveryPlan(response.Msg.Plan))
 	}
 	return err
 }

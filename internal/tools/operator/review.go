@@ -18,13 +18,10 @@ type GrantReview struct {
 	Position uint64
 	// Grants are live at Position. The root keys come first.
 	Grants []entry.GrantState
-	// AdvancedNode, if not empty, has applied more records than the reviewed node, whose key the Client has.
-	AdvancedNode string
 }
 
 // ReviewGrants asks the most advanced replica that answers. It returns no grants if the shard has a leader.
-// If prefixPosition is not 0, it prefers a damaged replica whose intact records end there, unless another has applied more.
-func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName, prefixPosition uint64) (review GrantReview, err error) {
+func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName) (review GrantReview, err error) {
 	status, err := GetShardStatus(ctx, o.Client, name)
 	if err != nil || status.Leader != "" {
 		return review, err
@@ -33,27 +30,15 @@ func (o *Operator) ReviewGrants(ctx context.Context, name entry.ShardName, prefi
 	if err != nil {
 		return review, err
 	}
-	for _, candidate := range o.selectAuthorizingCandidates(candidates) {
-		if prefixPosition == 0 || candidate.report.GetPosition() <= prefixPosition && candidate.report.GetSalvagedPosition() < prefixPosition ||
-			slices.ContainsFunc(candidates, func(peer ReplicaStatus) bool {
-				return peer.Name != candidate.Name && peer.report.GetPosition() > prefixPosition
-			}) {
-			continue
-		}
-		review, err = o.reviewNodeGrants(ctx, candidate.Name, &api.ListLiveGrantsRequest{Shard: string(name), PrefixPosition: prefixPosition})
-		if err != nil || review.Position == prefixPosition {
-			return review, err
-		}
-	}
-	comparePositions := func(a, b ReplicaStatus) int { return cmp.Compare(a.report.GetPosition(), b.report.GetPosition()) }
 	best := slices.MaxFunc(o.selectAuthorizingCandidates(candidates), comparePositions)
 	if best.report != nil {
 		review, err = o.reviewNodeGrants(ctx, best.Name, &api.ListLiveGrantsRequest{Shard: string(name)})
 	}
-	if advanced := slices.MaxFunc(candidates, comparePositions); comparePositions(advanced, best) > 0 {
-		review.AdvancedNode = advanced.Name
-	}
 	return review, err
+}
+
+func comparePositions(a, b ReplicaStatus) int {
+	return cmp.Compare(a.report.GetPosition(), b.report.GetPosition())
 }
 
 // ReviewResumedGrants returns the grants that are live at the end of the log with which the shard has resumed on nodeName.
@@ -79,12 +64,20 @@ func (o *Operator) reviewNodeGrants(ctx context.Context, nodeName string, reques
 		if review.Position = response.Msg.Position; len(response.Msg.Grants) == 0 {
 			return review, nil
 		}
-		for _, encoded := range response.Msg.Grants {
-			grant, err := entry.DecodeGrantState(encoded)
-			if err != nil || grant.Position < request.FromPosition {
-				return review, entry.Errorf(entry.CodeInvalidState, "node %s listed an invalid grant of %s from position %d", nodeName, request.Shard, request.FromPosition)
-			}
-			review.Grants, request.FromPosition = append(review.Grants, grant), grant.Position+1
+		if request.FromPosition, err = review.addPage(nodeName, response.Msg.Grants, request.FromPosition); err != nil {
+			return review, err
 		}
 	}
+}
+
+// addPage adds the encoded grants that nodeName has listed from fromPosition on, and returns the start of the next page.
+func (r *GrantReview) addPage(nodeName string, page [][]byte, fromPosition uint64) (uint64, error) {
+	for _, encoded := range page {
+		grant, err := entry.DecodeGrantState(encoded)
+		if err != nil || grant.Position < fromPosition {
+			return 0, entry.Errorf(entry.CodeInvalidState, "node %s listed an invalid grant from position %d", nodeName, fromPosition)
+		}
+		r.Grants, fromPosition = append(r.Grants, grant), grant.Position+1
+	}
+	return fromPosition, nil
 }

@@ -45,6 +45,9 @@ const (
 	AdminServiceCompactProcedure = "/chainlog.v1.AdminService/Compact"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/chainlog.v1.AdminService/Recover"
+	// AdminServicePlanRecoveryProcedure is the fully-qualified name of the AdminService's PlanRecovery
+	// RPC.
+	AdminServicePlanRecoveryProcedure = "/chainlog.v1.AdminService/PlanRecovery"
 	// AdminServiceListLiveGrantsProcedure is the fully-qualified name of the AdminService's
 	// ListLiveGrants RPC.
 	AdminServiceListLiveGrantsProcedure = "/chainlog.v1.AdminService/ListLiveGrants"
@@ -75,6 +78,8 @@ type AdminServiceClient interface {
 	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
 	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
+	// PlanRecovery returns what Recover would do, and changes nothing. It needs the same permission.
+	PlanRecovery(context.Context, *connect.Request[api.PlanRecoveryRequest]) (*connect.Response[api.PlanRecoveryResponse], error)
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
 	ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error)
@@ -130,6 +135,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
+		planRecovery: connect.NewClient[api.PlanRecoveryRequest, api.PlanRecoveryResponse](
+			httpClient,
+			baseURL+AdminServicePlanRecoveryProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PlanRecovery")),
+			connect.WithClientOptions(opts...),
+		),
 		listLiveGrants: connect.NewClient[api.ListLiveGrantsRequest, api.ListLiveGrantsResponse](
 			httpClient,
 			baseURL+AdminServiceListLiveGrantsProcedure,
@@ -158,6 +169,7 @@ type adminServiceClient struct {
 	createCheckpoint   *connect.Client[api.CreateCheckpointRequest, api.CreateCheckpointResponse]
 	compact            *connect.Client[api.CompactRequest, api.CompactResponse]
 	recover            *connect.Client[api.RecoverRequest, api.RecoverResponse]
+	planRecovery       *connect.Client[api.PlanRecoveryRequest, api.PlanRecoveryResponse]
 	listLiveGrants     *connect.Client[api.ListLiveGrantsRequest, api.ListLiveGrantsResponse]
 	takeOverStore      *connect.Client[api.TakeOverStoreRequest, api.TakeOverStoreResponse]
 	transferLeadership *connect.Client[api.TransferLeadershipRequest, api.TransferLeadershipResponse]
@@ -186,6 +198,11 @@ func (c *adminServiceClient) Compact(ctx context.Context, req *connect.Request[a
 // Recover calls chainlog.v1.AdminService.Recover.
 func (c *adminServiceClient) Recover(ctx context.Context, req *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error) {
 	return c.recover.CallUnary(ctx, req)
+}
+
+// PlanRecovery calls chainlog.v1.AdminService.PlanRecovery.
+func (c *adminServiceClient) PlanRecovery(ctx context.Context, req *connect.Request[api.PlanRecoveryRequest]) (*connect.Response[api.PlanRecoveryResponse], error) {
+	return c.planRecovery.CallUnary(ctx, req)
 }
 
 // ListLiveGrants calls chainlog.v1.AdminService.ListLiveGrants.
@@ -222,6 +239,8 @@ type AdminServiceHandler interface {
 	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
 	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
+	// PlanRecovery returns what Recover would do, and changes nothing. It needs the same permission.
+	PlanRecovery(context.Context, *connect.Request[api.PlanRecoveryRequest]) (*connect.Response[api.PlanRecoveryResponse], error)
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
 	ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error)
@@ -273,6 +292,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServicePlanRecoveryHandler := connect.NewUnaryHandler(
+		AdminServicePlanRecoveryProcedure,
+		svc.PlanRecovery,
+		connect.WithSchema(adminServiceMethods.ByName("PlanRecovery")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListLiveGrantsHandler := connect.NewUnaryHandler(
 		AdminServiceListLiveGrantsProcedure,
 		svc.ListLiveGrants,
@@ -303,6 +328,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceCompactHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
+		case AdminServicePlanRecoveryProcedure:
+			adminServicePlanRecoveryHandler.ServeHTTP(w, r)
 		case AdminServiceListLiveGrantsProcedure:
 			adminServiceListLiveGrantsHandler.ServeHTTP(w, r)
 		case AdminServiceTakeOverStoreProcedure:
@@ -336,6 +363,10 @@ func (UnimplementedAdminServiceHandler) Compact(context.Context, *connect.Reques
 
 func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.Recover is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PlanRecovery(context.Context, *connect.Request[api.PlanRecoveryRequest]) (*connect.Response[api.PlanRecoveryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.PlanRecovery is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error) {

@@ -1,0 +1,142 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// ErrNeedsSalvage is the result of Apply for BaseIntactPrefix. A running replica cannot take back applied
+// records, so the caller must stop it, salvage its store, and start again with Collect.
+var ErrNeedsSalvage = errors.New("the replica must be salvaged before the recovery continues")
+
+// Replica is the running replica that Apply changes. Both methods give up its Raft log, and make it a restored replica at state.
+type Replica interface {
+	// ResumeStore calls resume, which makes the store end at state with applyPoint.
+	ResumeStore(ctx context.Context, state *verifier.Verifier, resume func(applyPoint []byte) error) error
+	// AppendRecords durably stores batches, which lead from the applied records to state.
+	AppendRecords(ctx context.Context, state *verifier.Verifier, batches iter.Seq2[batch.Verified, error]) error
+}
+
+// Apply makes plan's repairs, and its next change of the replica. Unless plan.KeepsLog, the caller then
+// collects and decides again, which gives the rest of the same plan. So does a call after a crash.
+func Apply(ctx context.Context, plan *Plan, store *storage.ShardStore, target Replica) error {
+	local, lastTombstone := plan.Local, plan.Local.Position
+	if plan.Base == BaseLog {
+		lastTombstone = proof.MaxSize
+	}
+	log := local.chain.log
+	if err := applyRepairs(ctx, log, local.Repairs, lastTombstone); err != nil || plan.KeepsLog() {
+		return err
+	}
+	if plan.Base == BaseIntactPrefix {
+		// A salvage would prefer the records of an earlier one, which the prefix has used.
+		if err := store.DiscardSalvagedRecords(); err != nil {
+			return err
+		}
+		return ErrNeedsSalvage
+	}
+	reached := local.History
+	if plan.Base == BaseLog {
+		reached = plan.History
+	}
+	// The replica advances its verifier.
+	state, err := cloneVerifier(reached.state)
+	switch {
+	case err != nil:
+		return err
+	case plan.Base != BaseLog:
+		return target.ResumeStore(ctx, state, func(applyPoint []byte) error {
+			return log.ResumeAt(batch.Anchor{Position: local.Position, ChainHash: local.ChainHash}, applyPoint)
+		})
+	case len(plan.Extension.objects) == 0:
+		return target.AppendRecords(ctx, state, func(yield func(batch.Verified, error) bool) {
+			for _, verified := range plan.Extension.batches {
+				if !yield(verified, nil) {
+					return
+				}
+			}
+		})
+	}
+	return addObjects(ctx, plan, state, store, target)
+}
+
+// addObjects leaves the records of plan.Extension in their objects, since they may not fit the disk. That evicts
+// all earlier segments, so it copies the records instead if the store lacks one of those and takes no upload.
+func addObjects(ctx context.Context, plan *Plan, state *verifier.Verifier, store *storage.ShardStore, target Replica) error {
+	log, objects := plan.Local.chain.log, plan.Extension.objects
+	earlier, providingErr := log.ProvideObjects(ctx, objects[0].First)
+	if errors.Is(providingErr, objectstore.ErrNotOwner) {
+		start, err := cloneVerifier(plan.Local.state)
+		if err == nil {
+			err = target.AppendRecords(ctx, state, newObjectReader(log, state.GetShardID(), objects).Advance(ctx, start, plan.Position))
+		}
+		if err != nil {
+			return errors.Join(err, providingErr)
+		}
+		return nil
+	} else if providingErr != nil {
+		return providingErr
+	}
+	if err := target.ResumeStore(ctx, state, func(applyPoint []byte) error { return log.AdoptObjects(slices.Concat(earlier, objects), applyPoint) }); err != nil {
+		return err
+	}
+	return store.IndexAdoptedObjects(ctx)
+}
+
+// RepairFromProposals repairs the damaged ones among the last recordCount records of each log of store, as far as
+// the entries of a write-ahead log give their stored chain hashes. It must precede the release of those entries.
+// proposed yields them in order, each with a lower bound for its timestamp.
+func RepairFromProposals(ctx context.Context, store *storage.ShardStore, recordCount uint64, proposed iter.Seq2[int64, []byte]) (err error) {
+	for _, log := range []*storage.StoredLog{store.GetCurrentLog(), store.GetSalvagedLog()} {
+		if log != nil {
+			err = errors.Join(err, repairLogFromProposals(ctx, log, recordCount, proposed))
+		}
+	}
+	return err
+}
+
+func repairLogFromProposals(ctx context.Context, log *storage.StoredLog, recordCount uint64, proposed iter.Seq2[int64, []byte]) (failures error) {
+	var proposals *source
+	positions := log.GetLocalRange()
+	for from := positions.To - min(positions.To, recordCount) + 1; ; {
+		damagedPosition, err := log.FindDamage(ctx, from)
+		if damagedPosition == 0 {
+			return errors.Join(failures, err)
+		}
+		if proposals == nil {
+			proposals = newProposalSource(log, proposed)
+		}
+		local := newChain(log, batch.Anchor{Position: positions.To}, []*source{proposals})
+		start, err := local.findAnchorBefore(damagedPosition)
+		if err != nil {
+			return errors.Join(failures, err)
+		}
+		end, repairs, err := local.walk(ctx, start, true)
+		if err == nil {
+			from, err = local.findNextAnchor(max(end.Position+1, damagedPosition))
+		}
+		if err != nil {
+			return errors.Join(failures, err)
+		}
+		// Damaged rows alone need no entry, so they do not delay the start.
+		repairs = slices.DeleteFunc(repairs, func(repair Repair) bool { return len(repair.Runs) == 0 })
+		failures, from = errors.Join(failures, applyRepairs(ctx, log, repairs, proof.MaxSize)), from+1
+	}
+}
+
+func applyRepairs(ctx context.Context, log *storage.StoredLog, repairs []Repair, lastTombstone uint64) error {
+	for i, repair := range repairs {
+		if err := log.ReplaceRecords(ctx, repair.Start, repair.End, lastTombstone, newRepairedSource(log, repairs[i:i+1])); err != nil {
+			return err
+		}
+	}
+	return nil
+}

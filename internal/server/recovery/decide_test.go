@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// startSalvaged starts the node without its state files, and applies the first appliedCount records of raftLog.
+func (n *testNode) startSalvaged(raftLog *logtest.Log, appliedCount uint64) {
+	n.changeFiles("state", deleteFile)
+	n.start()
+	if n.raftLog = raftLog; appliedCount > 0 {
+		testutil.RequireNoError(n.t, n.shard.Append(raftLog.GetBatch(1, appliedCount)))
+		testutil.RequireNoError(n.t, n.shard.Sync(appliedCount, raftLog.Fork(appliedCount).CopyVerifier().EncodeState()))
+	}
+}
+
+// The store has 8 receipts. The Raft log shares the first 4, and then has either the same or overwritten entries.
+func TestUnappliedEntryTakesNoPositionOfAStoredRecord(t *testing.T) {
+	t.Parallel()
+	const commonCount, storedCount = 4, 8
+	history := appendEventsThrough(logtest.NewLog(t), 10)
+	intact := newTestNode(t, history, storedCount)
+	for _, logSize := range []uint64{5, storedCount, 10} {
+		for _, raftLog := range []*logtest.Log{history.Fork(logSize), forkAfter(history, commonCount, logSize)} {
+			isOverwritten := raftLog.GetChainHash(logSize) != history.GetChainHash(logSize)
+			for _, appliedCount := range []uint64{0, 3} {
+				for _, damaged := range []uint64{2, 5, 7} {
+					for _, hasTable := range []bool{true, false} {
+						t.Run(fmt.Sprintf("log=%d,overwritten=%t,applied=%d,damaged=%d,table=%t", logSize, isOverwritten, appliedCount, damaged, hasTable), func(t *testing.T) {
+							t.Parallel()
+							n := intact.cloneDisk(t)
+							if n.damageFrame(damaged); !hasTable {
+								n.changeFiles(".table", deleteFile)
+							}
+							n.startSalvaged(raftLog, appliedCount)
+							expected := max(damaged-1, appliedCount)
+							if hasTable && damaged <= appliedCount {
+								expected = storedCount
+							}
+							if hasTable && !isOverwritten {
+								expected = max(expected, logSize)
+							}
+							if expected != logSize {
+								n.requireRefusal(acceptLossAfter(logSize), fmt.Sprint("--accept-loss-after nl/rtm=", expected))
+							}
+							n.requireRecovery(acceptLossAfter(expected), history, expected)
+						})
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestSalvagedRecordsOfAnAbandonedHistoryAreNotOffered(t *testing.T) {
+	t.Parallel()
+	abandoned := appendEventsThrough(logtest.NewLog(t), 8)
+	intact, current := newTestNode(t, abandoned, 8), forkAfter(abandoned, 4, 10)
+	t.Run("an applied record contradicts them", func(t *testing.T) {
+		n := intact.cloneDisk(t)
+		n.startSalvaged(current, 5)
+		n.requireRecovery(replica.RecoveryRequest{}, current, 10)
+	})
+	recovered := recoverAfter(abandoned, 4, 10)
+	t.Run("the log has a later epoch", func(t *testing.T) {
+		n := intact.cloneDisk(t)
+		n.startSalvaged(recovered, 0)
+		n.requireRecovery(replica.RecoveryRequest{}, recovered, 10)
+	})
+	t.Run("damage hides their epoch", func(t *testing.T) {
+		n := intact.cloneDisk(t)
+		n.damageFrame(3)
+		n.startSalvaged(recovered, 0)
+		n.requireRefusal(replica.RecoveryRequest{}, "keep the log by giving position 10")
+		n.requireRecovery(acceptLossAfter(10), recovered, 10)
+	})
+	t.Run("a head contradicts them", func(t *testing.T) {
+		n := intact.cloneDisk(t)
+		n.startSalvaged(current, 0)
+		n.requireRefusal(giveHead(current, 4), "would replace the contradicting entries")
+		n.requireRecovery(giveHead(current, 5), current, 10)
+	})
+}
+
+func TestUnappliedEntryTakesNoPositionOfARecordThatAPeerHasSalvaged(t *testing.T) {
+	t.Parallel()
+	history := appendEventsThrough(logtest.NewLog(t), 8)
+	n := startRestoredNode(t, history, 4, nil)
+	n.salvagedPeers = []SalvagedPeer{{NodeName: "nl-2", Records: logtest.Copy{Log: history}, LastPosition: 6}}
+	n.raftLog = forkAfter(history, 5, 8)
+	n.requireRefusal(acceptLossAfter(8), "--lost-node nl-2")
+	n.raftLog = history
+	n.requireRecovery(acceptLossAfter(8), history, 8)
+}

@@ -1,0 +1,187 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+const archivedPosition = 3 * segmentLength
+
+func newArchivedHistory(t *testing.T) *logtest.Log {
+	log := newErasedHistory(t)
+	appendEventsThrough(log, 150).AppendCheckpoint()
+	return appendEventsThrough(log, archivedPosition+5)
+}
+
+func openBucket(t *testing.T) objectstore.Bucket {
+	return testutil.Must(objectstore.Open("file://" + t.TempDir()))
+}
+
+// uploadHistories returns a bucket with the sealed segments of each of histories.
+func uploadHistories(t *testing.T, histories ...*logtest.Log) objectstore.Bucket {
+	bucket := openBucket(t)
+	testutil.RequireNoError(t, objectstore.Claim(t.Context(), bucket, "nl"))
+	for _, history := range histories {
+		n := newTestNode(t, history, history.GetPosition())
+		n.objects = bucket
+		n.start()
+		returnTrue := func(context.Context) bool { return true }
+		archiver := n.shard.NewArchiver(storage.ArchiveConfig{
+			IsUploader: returnTrue, HasCaughtUp: returnTrue, SyncTombstones: func() error { return nil }, GetMajority: func() int { return 1 },
+			IsConfirmed: func(context.Context, storage.Object) bool { return true },
+		})
+		for testutil.Must(archiver.RunStep(t.Context())) {
+		}
+		n.stop()
+	}
+	return bucket
+}
+
+func startRestoredNode(t *testing.T, history *logtest.Log, position uint64, bucket objectstore.Bucket) *testNode {
+	n := newTestNode(t, history, position)
+	n.objects = bucket
+	n.start()
+	return n
+}
+
+func findObjectName(t *testing.T, bucket objectstore.Bucket, first uint64) string {
+	for _, object := range testutil.Must(bucket.List(t.Context(), "shards/")) {
+		if strings.Contains(object.Name, fmt.Sprintf("/%016d/", first)) {
+			return object.Name
+		}
+	}
+	t.Fatalf("no object starts at position %d", first)
+	return ""
+}
+
+func TestRecoveryContinuesWithTheObjectsAfterABackup(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	bucket := uploadHistories(t, history)
+	for _, position := range []uint64{0, 5, segmentLength, erasedPosition + 1, archivedPosition - 1} {
+		t.Run(fmt.Sprint(position), func(t *testing.T) {
+			t.Parallel()
+			n := startRestoredNode(t, history, position, bucket)
+			n.requireRecovery(giveHead(history, 140), history, archivedPosition)
+			n.requireRecords(archivedPosition)
+			testutil.Must(n.shard.GetCheckpoint(151))
+			testutil.RequireNoError(t, n.shard.Append(history.GetBatch(archivedPosition+1, history.GetPosition())))
+		})
+	}
+}
+
+func TestObjectsRepairAndContinueADamagedStore(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	intact := newTestNode(t, history, lastPosition)
+	intact.objects = uploadHistories(t, history)
+	for _, damage := range listFileDamages()[1:] {
+		t.Run(damage.name, func(t *testing.T) {
+			t.Parallel()
+			n := intact.cloneDisk(t)
+			damage.apply(n)
+			n.start()
+			n.requireRecovery(giveHead(history, 5), history, archivedPosition)
+			n.requireRecords(archivedPosition)
+		})
+	}
+}
+
+func TestHeadDoesNotAcceptTheLossOfUnusableObjects(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	for name, test := range map[string]struct {
+		damage   func(*testing.T, objectstore.Bucket) error
+		position uint64
+	}{
+		"missing object": {func(t *testing.T, bucket objectstore.Bucket) error {
+			return bucket.Delete(t.Context(), findObjectName(t, bucket, segmentLength+1))
+		}, segmentLength},
+		"empty object": {func(t *testing.T, bucket objectstore.Bucket) error {
+			return bucket.Put(t.Context(), findObjectName(t, bucket, 2*segmentLength+1), func(io.Writer) error { return nil })
+		}, 2 * segmentLength},
+		"missing marker": {func(t *testing.T, bucket objectstore.Bucket) error { return bucket.Delete(t.Context(), "country/nl") }, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bucket := uploadHistories(t, history)
+			testutil.RequireNoError(t, test.damage(t, bucket))
+			n := startRestoredNode(t, history, 5, bucket)
+			n.requireRefusal(giveHead(history, 5), fmt.Sprintf("the object store may hold receipts after position %d ", test.position))
+			n.requireRecovery(acceptLossAfter(test.position), history, test.position)
+			n.requireRecords(test.position)
+		})
+	}
+}
+
+// foreignBucket is a store that another cluster owns.
+type foreignBucket struct{ objectstore.Bucket }
+
+func (foreignBucket) Put(context.Context, string, func(io.Writer) error) error {
+	return objectstore.ErrNotOwner
+}
+
+func TestLocalSegmentWithoutAnObjectSurvivesTheAdditionOfLaterObjects(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	for _, isOwner := range []bool{true, false} {
+		bucket := uploadHistories(t, history)
+		testutil.RequireNoError(t, bucket.Delete(t.Context(), findObjectName(t, bucket, 1)))
+		if !isOwner {
+			bucket = foreignBucket{bucket}
+		}
+		n := startRestoredNode(t, history, erasedPosition-1, bucket)
+		n.requireRecovery(giveHead(history, 5), history, archivedPosition)
+		n.requireRecords(archivedPosition)
+	}
+}
+
+func TestObjectsOfAnotherHistoryAreToldApartByHashes(t *testing.T) {
+	t.Parallel()
+	abandoned := appendEventsThrough(logtest.NewLog(t), archivedPosition)
+	current := forkAfter(abandoned, 10, 2*segmentLength)
+	both, onlyAbandoned := uploadHistories(t, abandoned, current), uploadHistories(t, abandoned)
+	t.Run("the backup follows the fork", func(t *testing.T) {
+		startRestoredNode(t, current, 11, both).requireRecovery(giveHead(current, 11), current, 2*segmentLength)
+		startRestoredNode(t, current, 11, onlyAbandoned).requireRecovery(giveHead(current, 11), current, 11)
+	})
+	t.Run("the backup precedes the fork", func(t *testing.T) {
+		n := startRestoredNode(t, current, 10, both)
+		n.requireRefusal(giveHead(current, 10), "fork after position 10")
+		n.requireRefusal(acceptLossAfter(10), "fork after position 10")
+		n.requireRecovery(giveHead(current, 11), current, 2*segmentLength)
+		startRestoredNode(t, current, 10, both).requireRecovery(acceptLossAfter(2*segmentLength), current, 2*segmentLength)
+	})
+	t.Run("one has a later epoch", func(t *testing.T) {
+		recovered := recoverAfter(abandoned, 10, 2*segmentLength)
+		startRestoredNode(t, recovered, 5, uploadHistories(t, abandoned, recovered)).requireRecovery(giveHead(recovered, 5), recovered, 2*segmentLength)
+	})
+	t.Run("only a row follows the fork", func(t *testing.T) {
+		n := newTestNode(t, current, 20)
+		n.changeFiles(".records", func(content []byte) []byte { return content[:len(content)/2] })
+		n.objects = onlyAbandoned
+		n.start()
+		n.requireRecovery(acceptLossAfter(10), current, 10)
+	})
+	t.Run("only a salvaged row follows the fork", func(t *testing.T) {
+		n := newTestNode(t, current, 20)
+		n.changeFiles(".records", func(content []byte) []byte { return content[:len(content)/2] })
+		n.objects = onlyAbandoned
+		n.startSalvaged(current.Fork(10), 10)
+		n.requireRecovery(acceptLossAfter(10), current, 10)
+	})
+	t.Run("only an unapplied entry follows the fork", func(t *testing.T) {
+		n := startRestoredNode(t, current, 10, onlyAbandoned)
+		n.raftLog = current.Fork(12)
+		n.requireRefusal(giveHead(current, 10), "fork after position 10")
+		n.requireRecovery(acceptLossAfter(12), current, 12)
+	})
+}

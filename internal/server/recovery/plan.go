@@ -1,0 +1,71 @@
+package recovery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// Base says which of a node's own records a Plan keeps.
+type Base int
+
+const (
+	// BaseLog keeps the applied records and, without an extension, the Raft log.
+	BaseLog Base = iota
+	// BaseApplied keeps the applied records, but not the unapplied entries.
+	BaseApplied
+	// BaseSalvaged keeps the verified prefix of the salvaged records in place of both.
+	BaseSalvaged
+	// BaseIntactPrefix keeps the applied records before a damaged one.
+	BaseIntactPrefix
+)
+
+// Plan is how a node resumes a shard.
+type Plan struct {
+	// History is what the shard resumes with.
+	History
+	Base  Base
+	Local Prefix
+	// Extension continues Local, or is nil.
+	Extension *Extension
+	// DiscardedPosition ends the positions after History that the node has records or entries for, or is 0.
+	DiscardedPosition uint64
+}
+
+// KeepsLog reports whether the replica resumes from its Raft log as it is.
+func (p *Plan) KeepsLog() bool { return p.Base == BaseLog && p.Extension == nil }
+
+// GetVerifier returns the state at the end of the plan's History. The caller must not modify it.
+func (p *Plan) GetVerifier() *verifier.Verifier { return p.state }
+
+// ListSteps describes for an operator what the plan changes.
+func (p *Plan) ListSteps() (steps []string) {
+	if repairs := p.Local.Repairs; len(repairs) > 0 {
+		recordCounts := map[string]uint64{}
+		for _, repair := range repairs {
+			for _, run := range repair.Runs {
+				recordCounts[run.Source] += run.To - run.From + 1
+			}
+		}
+		step := fmt.Sprintf("repair the damage in positions %d to %d", repairs[0].Start.Position+1, repairs[len(repairs)-1].End.Position)
+		for _, name := range slices.Sorted(maps.Keys(recordCounts)) {
+			step += fmt.Sprintf(", with %d records from %s", recordCounts[name], name)
+		}
+		steps = append(steps, step)
+	}
+	if p.Base == BaseSalvaged {
+		steps = append(steps, fmt.Sprintf("reuse positions 1 to %d of the damaged store", p.Local.Position))
+	}
+	if p.Extension != nil {
+		steps = append(steps, fmt.Sprintf("take positions %d to %d from %s", p.Local.Position+1, p.Position, p.Extension.Source))
+	}
+	if p.DiscardedPosition != 0 {
+		steps = append(steps, fmt.Sprintf("give up positions %d to %d", p.Position+1, p.DiscardedPosition))
+	}
+	if p.Local.StoreErr != nil {
+		steps = append(steps, fmt.Sprintf("use nothing that the object store may hold after position %d: %v", p.Position, p.Local.StoreErr))
+	}
+	return steps
+}

@@ -1,0 +1,50 @@
+package archive
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// The object also has a stub whose tombstone is lost with the open segment.
+func TestRecoverKeepsTheEventsThatOnlyTheObjectStoreHolds(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
+	backup := t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", backup)
+	cluster.MustRun(harness.FormatEvents("first", 1), "append", shard)
+	cluster.MustRun("", "checkpoint", shard)
+	appendSegment(t, cluster)
+	waitUntilEvicted(t, cluster.Nodes...)
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", shard)
+	for _, process := range cluster.Nodes {
+		testutil.RequireNoError(t, process.Wipe())
+	}
+	cluster.MustRun("", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0]))
+	cluster.MustStart(cluster.Nodes...)
+
+	heads, step := filepath.Join(backup, "heads"), fmt.Sprintf("take positions 2 to %d from the object store", segmentRecordCount)
+	harness.WaitUntil(t, "a dry run names the object, and no refusal", func() bool {
+		result := cluster.Run("", "recover", "nl/*", "--head", heads, "--dry-run")
+		return result.ExitCode == 0 && strings.Contains(result.Stdout, step) && !strings.Contains(result.Stdout, "refusal")
+	})
+	requireOutput(t, cluster.MustRun("", "recover", "nl/*", "--head", heads), step)
+	cluster.MustRun("", "store", "take-over", "nl/*")
+	var remedy []string
+	harness.WaitUntil(t, "status names the erasure", func() bool {
+		remedy = regexp.MustCompile("`chainlog (erase [^`]+)`").FindStringSubmatch(cluster.Run("", "status", shard).Stdout)
+		return remedy != nil
+	})
+	cluster.MustRun("", strings.Fields(remedy[1])...)
+	cluster.MustRun("", "status", shard, "--wait")
+	cluster.MustRun("", "compact", shard)
+	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
+}
