@@ -154,15 +154,13 @@ func TestRotationBackSavesNoUnknownEntryAfterALaterOne(t *testing.T) {
 		}
 		return handle(data)
 	})
+	f.Log.TrackKeys() // A replica appends this before the shard's first rotation.
 	f.Log.Admin.Rotate(f.scanner, logtest.NewSigner("other"))
 	requireEqual(t, "outcome", appendAll(t, writer, "delayed")[0].Outcome, client.Unknown)
 	f.requireSaved(writer, "later")
-	f.Log.Admin.Rotate(f.scanner, signer)
-	var err error
-	if result := f.Commit(f.Log, *delayed.Load()); result.Outcome == api.Outcome_OUTCOME_SAVED {
-		err = fmt.Errorf("the delayed entry is saved at position %d", result.Position)
-	}
-	testutil.ExpectFailure(t, "the delayed entry is saved", err)
+	rotation := f.Commit(f.Log, f.Log.Admin.Sign(entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: f.scanner.Grant, PublicKey: signer.GetPublicKey()}}))
+	requireEqual(t, "outcome of the delayed entry", f.Commit(f.Log, *delayed.Load()).Outcome, api.Outcome_OUTCOME_REFUSED)
+	requireEqual(t, "code of the rotation back", entry.Code(rotation.GetError().GetCode()), entry.CodeInvalidKey)
 }
 
 func TestFillerThatConfirmsWrongKeyInvalidatesDelayedSuccessors(t *testing.T) {

@@ -82,6 +82,9 @@ func (v *Verifier) Check(prepared *Prepared, timestamp int64) *entry.Error {
 		return err
 	}
 	_, err := v.judge(prepared, timestamp)
+	if err == nil && prepared.Entry.Kind == entry.KindRotate {
+		return v.authority.CheckKeyReuse(prepared.Entry.Rotate)
+	}
 	return err
 }
 

@@ -60,6 +60,15 @@ func (s *State) hasFormerKey(grant *Grant, key entry.PublicKey) bool {
 	return history != nil && slices.Contains(history.keys, key)
 }
 
+// CheckKeyReuse refuses a rotation that would return a grant to a key that it has lost, which would validate that
+// key's delayed entries after later ones. The rotation has passed CheckAction. This is no part of a verdict.
+func (s *State) CheckKeyReuse(rotation *entry.Rotate) *entry.Error {
+	if grant := s.grants[rotation.Grant]; grant.PublicKey != rotation.PublicKey && s.hasFormerKey(grant, rotation.PublicKey) {
+		return entry.Errorf(entry.CodeInvalidKey, "grant %d has held key %s before; rotate it to a new key", rotation.Grant, rotation.PublicKey)
+	}
+	return nil
+}
+
 // pruneKeyHistories removes the histories of pruned grants.
 func (s *State) pruneKeyHistories() {
 	keys := map[entry.PublicKey]bool{}

@@ -55,12 +55,13 @@ func TestRevokeNamesTheCopyOfAGrantThatWasRotatedAway(t *testing.T) {
 }
 
 func TestRotateNamesAShardThatASuccessorCreated(t *testing.T) {
-	f := startFixture(t)
+	f := startInitialLevelFixture(t) // Only that level admits a rotation back.
 	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("thief"))
 	f.createCopiedPort("thief", "nl/ams")
 	for _, shard := range []string{"nl", "nl/rtm", "nl/_registry"} {
 		f.runAs("thief", "rotate", shard, "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
 	}
+	f.MustRun("", "upgrade", "finalize", "nl")
 	arguments := []string{"rotate", "nl/*", "--public-key", f.getKey("admin"), "--new-public-key", f.getKey("replacement")}
 	f.requireRefusal("[nl/ams] were created under", "admin", append(arguments, "--prepare", filepath.Join(t.TempDir(), "proposal.json"))...)
 
