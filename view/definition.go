@@ -92,6 +92,8 @@ type ErasureObserver interface {
 
 // Change is the difference between two states of a key. An absent state is empty.
 type Change struct {
+	// Key is empty while all events of a row are erased and ReduceErased keeps its state. The erasure of
+	// the last one is reported as the row's removal under its key, and then its addition without one.
 	Key []byte
 	// KeyHash stands for Key in [Reader.GetByKeyHash]. An index that stores it
 	// instead of Key holds no pointer for the garbage collector to follow.
