@@ -52,7 +52,7 @@ func (f *rangeFlags) buildOptions() (audit.Options, error) {
 	if f.workerCount > maxAuditWorkers {
 		return audit.Options{}, newUsageError("--workers is %d; the limit is %d", f.workerCount, maxAuditWorkers)
 	}
-	if err := checkOutputFile(f.saveHeadPath); err != nil {
+	if err := fileutil.CheckOutputPath(f.saveHeadPath, nil); err != nil {
 		return audit.Options{}, err
 	}
 	options := audit.Options{FirstPosition: f.fromCheckpoint, WorkerCount: int(f.workerCount)}

@@ -34,7 +34,7 @@ file also has the key's history in the country's shard, which took the port's ea
 		Example: "  chainlog prove nl/rtm 42 --output proof.json\n  chainlog prove nl/rtm --key CSQU3054383 --output proof.json\n  chainlog verify proof.json --trust trust.json",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := checkOutputFile(flags.outputPath); err != nil {
+			if err := fileutil.CheckOutputPath(flags.outputPath, nil); err != nil {
 				return err
 			}
 			switch hasPosition := len(arguments) == 2; {

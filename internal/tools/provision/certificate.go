@@ -186,13 +186,17 @@ func encodeCertificate(encoded []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
 }
 
-// writeCertificate refuses to replace a private key or a CA's certificate, which may be the only copy.
+// writeCertificate replaces no CA's certificate, nor anything else that fileutil.CheckOutputPath protects.
 func writeCertificate(path string, pemText []byte) error {
-	existing, _ := fileutil.ReadText(path) // A missing file holds neither.
-	if block, _ := pem.Decode(existing); block != nil {
-		if certificate, err := x509.ParseCertificate(block.Bytes); block.Type != "CERTIFICATE" || err == nil && certificate.IsCA {
-			return entry.Errorf(entry.CodeAlreadyExists, "%s holds a key or a CA's certificate and was not replaced; choose another path", path)
-		}
+	isFirstBlock := true
+	if err := fileutil.CheckOutputPath(path, func(block *pem.Block) bool {
+		// The certificates of its CAs may follow a node's.
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		isCAFile := isFirstBlock && err == nil && certificate.IsCA
+		isFirstBlock = false
+		return block.Type == "CERTIFICATE" && !isCAFile
+	}); err != nil {
+		return err
 	}
 	return fileutil.WriteFile(path, pemText, 0o644)
 }
