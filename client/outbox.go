@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -76,6 +75,8 @@ type Outbox struct {
 	// KeepsKeyOrder, if set before Enqueue, leaves a refused entry refused once a later entry with one of its keys is saved or queued.
 	// That applies neither to one with a condition, nor to one that returns with another Fingerprint.
 	KeepsKeyOrder bool
+	// DropsRefusedPayloads, if set before Upload, keeps only the types and keys of a refused entry.
+	DropsRefusedPayloads bool
 	// GetOrderGroup, if set before Upload, returns the group of the entry with id, or "" for none. While a group has entries that a
 	// restore has lost, Upload stops at its queued ones with entry.CodeUnsafeChange. Enqueue those again, or call SkipLostEntries.
 	GetOrderGroup func(id []byte) string
@@ -87,8 +88,12 @@ type Outbox struct {
 	uploadMutex sync.Mutex
 	// nextDeferredCheckTime is guarded by uploadMutex.
 	nextDeferredCheckTime time.Time
-	// closeMutex is held for reading by read transactions, which may use the pages that Close overwrites.
+	// closeMutex is held for reading by read transactions, which may use the pages that zeroFreePages overwrites.
+	// It is taken after uploadMutex, and never inside a transaction.
 	closeMutex sync.RWMutex
+	// overwriteDuration is that of the latest pass of overwriteFreePages.
+	overwriteDuration    atomic.Int64
+	isOverwriteScheduled atomic.Bool
 	// runStartTime is the result of getFinishTime in OpenOutbox.
 	runStartTime int64
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
@@ -213,6 +218,7 @@ func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 	if err := cmp.Or(outbox.convertError(err), outbox.convertError(fileutil.SyncDirectory(directory))); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
+	outbox.scheduleOverwrite() // The previous process may have been killed.
 	return outbox, nil
 }
 
@@ -252,34 +258,6 @@ func (o *Outbox) runReadTransaction(read func(*bbolt.Tx) error) error {
 	o.closeMutex.RLock()
 	defer o.closeMutex.RUnlock()
 	return o.database.View(read)
-}
-
-// zeroFreePages overwrites the pages that earlier transactions have freed. No read transaction may
-// be open. The commit of tx syncs the file.
-func zeroFreePages(tx *bbolt.Tx) (err error) {
-	file, err := os.OpenFile(tx.DB().Path(), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	pageBytes := tx.DB().Info().PageSize
-	content, zeros := make([]byte, pageBytes), make([]byte, pageBytes)
-	for id := 0; ; id++ {
-		page, err := tx.Page(id)
-		if err != nil || page == nil {
-			return err
-		}
-		if page.Type != "free" {
-			continue
-		}
-		offset := int64(id) * int64(pageBytes)
-		if _, err = file.ReadAt(content, offset); err == nil && !bytes.Equal(content, zeros) {
-			_, err = file.WriteAt(zeros, offset)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 // Enqueue durably queues entries, all or none, with one sync. It skips an entry whose ID is queued

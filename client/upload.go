@@ -288,6 +288,16 @@ func (u *upload) handleFailure(batch []queuedEntry, failedIndex int, result Resu
 // storeBatch syncs the records of batch, and then dequeues and reports those with a final result.
 // On a full disk it uses the reserve, in as many transactions as that needs.
 func (u *upload) storeBatch(batch []queuedEntry) error {
+	defer u.scheduleOverwrite()
+	for i := range batch {
+		if u.DropsRefusedPayloads && batch[i].record.outcome == Refused {
+			events := slices.Clone(batch[i].content.Events)
+			for index := range events {
+				events[index].Payload = nil
+			}
+			batch[i].record.data = encodeUnsigned(events)
+		}
+	}
 	writeBatch := func(tx *bbolt.Tx) error { return putRecords(tx, batch) }
 	err := u.database.Update(writeBatch)
 	if err != nil && u.database.Update(releaseReserve) == nil {

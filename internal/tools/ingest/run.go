@@ -97,7 +97,7 @@ func OpenRun(ctx context.Context, logClient *client.Client, options Options, rep
 		return nil, err
 	}
 	run.outbox.ReceiptDirectory, run.outbox.RoutesToCountry = options.ReceiptDirectory, true
-	run.outbox.KeepsKeyOrder, run.outbox.GetOrderGroup = true, run.getOrderGroup
+	run.outbox.KeepsKeyOrder, run.outbox.DropsRefusedPayloads, run.outbox.GetOrderGroup = true, true, run.getOrderGroup
 	run.outbox.MayRefuse = func(id []byte) bool { return run.isNew[string(id)] || options.RefusesUnauthorized }
 	queuedCount, countErr := run.outbox.CountQueued()
 	inputs, err := loadInputs(run.outbox, client.GetOutboxPath(options.OutboxDirectory, options.Shard)+".exiting")

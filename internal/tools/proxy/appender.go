@@ -141,6 +141,7 @@ func (a *Appender) getUploader(shard entry.ShardName) (*uploader, error) {
 		}
 		outbox.IsUnordered = true // The requests are independent.
 		outbox.RoutesToCountry = true
+		outbox.DropsRefusedPayloads = true
 		created := &uploader{client: a.client, shard: shard, outbox: outbox, retention: a.retention, requests: make(chan *request, maxBatchRequests)}
 		a.uploaders[shard] = created
 		a.uploads.Go(func() { created.runUploads(a.ctx) })
