@@ -24,6 +24,9 @@ type ConsumerOptions struct {
 	// From is the first position to return. Without Start, verification begins at the latest
 	// checkpoint before it.
 	From uint64
+	// After resumes a read, in place of From and Start. If the shard's chain lacks it, NewConsumer or
+	// Next fails with entry.CodeChainMismatch before any record is returned.
+	After Cursor
 	// Start is the verified state after which to continue, such as Checkpoint.Verifier. The
 	// Consumer modifies it in each call of Next.
 	Start *verifier.Verifier
@@ -117,6 +120,16 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 	if options.Node != "" && !slices.ContainsFunc(route.listReplicas(), func(replica node) bool { return replica.Name == options.Node }) {
 		return nil, entry.Errorf(entry.CodeNotFound, "node %q is not a replica of shard %s; 'chainlog status' lists the replicas", options.Node, shard)
 	}
+	if options.After != (Cursor{}) {
+		if options.From != 0 || options.Start != nil || options.After.Position == 0 {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "After (%s) needs a position, and excludes From and Start", options.After)
+		}
+		// This spares the wait for a position that a restored shard has not reached. Next checks the record itself.
+		if err := c.CheckCursor(ctx, shard, options.After); entry.GetCode(err) == entry.CodeChainMismatch {
+			return nil, err
+		}
+		options.From = options.After.Position
+	}
 	state, err := c.getStartState(ctx, route, options)
 	if err != nil {
 		return nil, err
@@ -177,7 +190,15 @@ func (c *Consumer) Next(ctx context.Context) (*Batch, error) {
 		if c.ctx.Err() != nil {
 			return nil, context.Cause(c.ctx)
 		}
-		if batch := c.applyBatch(c.remainder); len(batch.Records) > 0 {
+		batch := c.applyBatch(c.remainder)
+		if after := c.options.After; len(batch.Records) > 0 && batch.Records[0].Position == after.Position {
+			if batch.Records[0].ChainHash != after.ChainHash {
+				c.cancel(newCursorError(c.shard, after))
+				continue
+			}
+			batch.Records = batch.Records[1:]
+		}
+		if len(batch.Records) > 0 {
 			return batch, nil
 		}
 	}

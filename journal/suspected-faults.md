@@ -5,12 +5,9 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Area | Suspicion |
 |---|---|
 | Registry | A node judges `configure` by its own clock until a majority has answered once. It has no better clock then, and a refusal would prevent `recover`. |
-| Object store | A delayed upload, or one by `restore`, holds erased content until a replica rewrites it. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
-| Views | A lagging replica could put an erased payload into the history cache. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
-| Proofs | Seen once: `prove --output` overwrote the trust file. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
 | Grants | If a holder rotates a grant and its copy to different keys during `shard create`, the correction may overwrite the copy's key. |

@@ -28,8 +28,9 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
 
   POST /v1/append?shard=S           one event or an array; an Idempotency-Key header makes retries safe;
                                     the first event may have "if_last_position"
-  GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end
-  GET  /v1/read?shard=S             also from, to and min_position
+  GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end;
+                                    resume with after=POSITION:CHAIN_HASH in place of from
+  GET  /v1/read?shard=S             also from, after, to and min_position
   GET  /v1/get?shard=S&key=K        also /v1/history, and /v1/holdings with party; all take min_position`,
 		Example: `  chainlog proxy --listen 127.0.0.1:7600
   curl -H "Authorization: Bearer $(cat .chainlog-proxy/token)" 'http://127.0.0.1:7600/v1/get?shard=nl/rtm&key=CSQU3054383'`,
@@ -48,6 +49,7 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
 type proxyHandler struct {
 	app      *application
 	appender *proxy.Appender
+	cursors  *proxy.CursorStore
 
 	viewMutex        sync.Mutex // guards the fields below
 	viewClient       *viewservice.Client
@@ -76,7 +78,7 @@ func (app *application) runProxy(ctx context.Context, listenAddress, stateDirect
 	if err := app.printReady(); err != nil {
 		return err
 	}
-	return server.Serve(ctx, &proxyHandler{app: app, appender: appender})
+	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: proxy.NewCursorStore(logClient, stateDirectory)})
 }
 
 func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

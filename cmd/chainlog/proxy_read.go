@@ -31,8 +31,8 @@ var readRoutes = map[string]readRoute{
 	"/v1/get":       {newGetCommand, []string{"shard", "key"}, []string{"min_position"}, false},
 	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position"}, false},
 	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after", "after_base64"}, false},
-	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "to"}, false},
-	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from"}, true},
+	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to"}, false},
+	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after"}, true},
 }
 
 // parseProxyQuery refuses unknown parameters, since a misspelled min_position would allow a stale answer.
@@ -68,11 +68,11 @@ func (h *proxyHandler) serveRead(writer http.ResponseWriter, request *http.Reque
 	body := &responseStream{writer: writer}
 	app := &application{
 		configFlag: h.app.configFlag, timeout: h.app.timeout, isJSON: true, logClient: h.app.logClient, sharedViewClient: h.getViewClient(),
-		stdout: bufio.NewWriter(body), stderr: noticeWriter(writer.Header()),
+		stdout: bufio.NewWriter(body), stderr: noticeWriter(writer.Header()), proxyCursors: h.cursors,
 	}
 	err := route.runCommand(app, request, body)
 	if err == nil && route.isSubscription {
-		err = entry.Errorf(entry.CodeUnavailable, "the proxy is stopping; subscribe again from the next position")
+		err = entry.Errorf(entry.CodeUnavailable, "the proxy is stopping; subscribe again after the last entry")
 	}
 	if err == nil {
 		_ = app.flushOutput() // It fails only if the caller has left.
@@ -110,23 +110,17 @@ func (r readRoute) runCommand(app *application, request *http.Request, body *res
 		}
 	}
 	if r.isSubscription {
-		if err := app.acceptSubscription(request.Context(), arguments[0], body); err != nil {
-			return err
-		}
+		app.acceptSubscription = func(shard entry.ShardName) error { return app.sendSubscriptionStatus(request.Context(), shard, body) }
 	}
 	return command.RunE(command, arguments)
 }
 
-// acceptSubscription sends the status at once, because the first entry may be hours away.
-func (app *application) acceptSubscription(ctx context.Context, shardText string, body *responseStream) error {
-	shard, err := app.resolveShard(ctx, shardText)
-	if err != nil {
-		return err
-	}
+// sendSubscriptionStatus does not wait for the first entry, which may be hours away.
+func (app *application) sendSubscriptionStatus(ctx context.Context, shard entry.ShardName, body *responseStream) error {
 	if err := app.logClient.CheckReadPermission(ctx, shard); entry.GetCode(err) == entry.CodePermissionDenied && !shard.IsRegistry() {
 		return err
 	}
-	_, err = body.Write(nil)
+	_, err := body.Write(nil)
 	return err
 }
 

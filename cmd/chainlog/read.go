@@ -23,6 +23,7 @@ const formatChunkSize = 256
 
 type readOptions struct {
 	from, to    uint64
+	after       client.Cursor
 	minPosition uint64
 	isFollowing bool
 	node        string
@@ -30,18 +31,32 @@ type readOptions struct {
 
 func newReadCommand(app *application) *cobra.Command {
 	var options readOptions
+	var afterText string
 	command := &cobra.Command{
 		Use:   "read SHARD",
 		Short: "Print verified entries",
 		Long: `Prints a shard's entries in order, each after checking its hashes, signature and authority against a
 head that a majority of the replicas signed. It covers every entry acknowledged before the call.
-Without a majority it stops at the latest signed head, and says so on standard error.`,
+Without a majority it stops at the latest signed head, and says so on standard error.
+
+To resume, give the position and chain hash of the last entry that you have processed to --after. If a
+restore has lost that entry, it exits with 5.`,
 		Example: `  chainlog read nl/rtm
   chainlog read NLRTM --from 1000 --follow --json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.to != 0 && options.to < options.from {
 				return newUsageError("--to is %d, below --from %d", options.to, options.from)
+			}
+			if command.Flags().Changed("after") {
+				if command.Flags().Changed("from") {
+					return newUsageError("--after and --from exclude each other")
+				}
+				var err error
+				if options.after, err = client.ParseCursor(afterText); err != nil {
+					return err
+				}
+				options.from = 0
 			}
 			shard, err := app.resolveShard(command.Context(), arguments[0])
 			if err != nil {
@@ -56,6 +71,7 @@ Without a majority it stops at the latest signed head, and says so on standard e
 	}
 	flags := command.Flags()
 	flags.Uint64Var(&options.from, "from", entry.GenesisPosition, "first `POSITION` to print")
+	flags.StringVar(&afterText, "after", "", "resume after the entry with `POSITION:CHAIN_HASH`")
 	flags.Uint64Var(&options.to, "to", 0, "last `POSITION` to print (default: the head)")
 	flags.BoolVar(&options.isFollowing, "follow", false, "keep printing new entries until interrupted")
 	flags.StringVar(&options.node, "node", "", "read only from the replica on this `NODE`")
@@ -68,7 +84,14 @@ func addMinPositionFlag(command *cobra.Command, minPosition *uint64) {
 }
 
 func (app *application) readShard(ctx context.Context, shard entry.ShardName, options readOptions) error {
-	from, to := max(options.from, entry.GenesisPosition), cmp.Or(options.to, math.MaxUint64)
+	from, to := max(options.from, options.after.Position+1), cmp.Or(options.to, math.MaxUint64)
+	recordDelivery := func(client.Cursor) {}
+	if app.proxyCursors != nil {
+		var err error
+		if recordDelivery, err = app.proxyCursors.BeginRead(ctx, shard, max(options.from, 1)-1); err != nil {
+			return err
+		}
+	}
 	total := int64(-1)
 	if !options.isFollowing || options.minPosition > 0 {
 		head, err := app.getCurrentHead(ctx, shard, options.minPosition)
@@ -76,7 +99,9 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 			return err
 		}
 		if !options.isFollowing {
-			if to = min(to, head.Size); from > to {
+			if to = min(to, head.Size); from > to && options.after.Position != 0 {
+				return app.logClient.CheckCursor(ctx, shard, options.after)
+			} else if from > to {
 				return nil
 			}
 			total = int64(to - from + 1)
@@ -85,11 +110,16 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 	if options.node != "" && options.to == 0 && !options.isFollowing {
 		app.waitForNodeHead(ctx, shard, options.node, to)
 	}
-	consumer, err := app.logClient.NewConsumer(ctx, shard, client.ConsumerOptions{From: from, Node: options.node})
+	consumer, err := app.logClient.NewConsumer(ctx, shard, client.ConsumerOptions{From: options.from, After: options.after, Node: options.node})
 	if err != nil {
 		return err
 	}
 	defer consumer.Close()
+	if app.acceptSubscription != nil {
+		if err := app.acceptSubscription(shard); err != nil {
+			return err
+		}
+	}
 	// A bar that cannot be drawn does not affect the result, so its errors are ignored.
 	bar := app.newResultProgressBar(total, "reading")
 	defer func() { _ = bar.Finish() }()
@@ -101,6 +131,7 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		}
 		records := batch.Records[:min(uint64(len(batch.Records)), to-position)]
 		position += uint64(len(records))
+		recordDelivery(client.Cursor{Position: position, ChainHash: records[len(records)-1].ChainHash})
 		app.printRecords(records)
 		if err := app.flushOutput(); err != nil {
 			return err

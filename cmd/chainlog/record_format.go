@@ -73,10 +73,17 @@ func appendRecordMembers(line []byte, record *client.Record) []byte {
 // payload that is not JSON, is null, and its bytes follow in base64.
 func appendEventMembers(line []byte, event *entry.Event) []byte {
 	line = appendJSONString(append(line, `"type":`...), event.Type)
-	if event.IsStub() {
-		line = hex.AppendEncode(append(line, `,"key_hash":"`...), event.KeyHash[:])
-		return strconv.AppendUint(append(line, `","erased_by":`...), event.ErasedBy, 10)
+	if !event.IsStub() {
+		line = appendBodyMembers(line, event)
 	}
+	line = append(hex.AppendEncode(append(line, `,"key_hash":"`...), event.KeyHash[:]), '"')
+	if event.IsStub() {
+		line = strconv.AppendUint(append(line, `,"erased_by":`...), event.ErasedBy, 10)
+	}
+	return line
+}
+
+func appendBodyMembers(line []byte, event *entry.Event) []byte {
 	if utf8.Valid(event.Key) {
 		line = appendJSONString(append(line, `,"key":`...), string(event.Key))
 	} else {

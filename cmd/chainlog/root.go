@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/proxy"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
@@ -43,6 +45,9 @@ type application struct {
 	logClient *client.Client // set by openClient
 	// unconfirmedWildcard is set by resolveShardsAndRegistry.
 	unconfirmedWildcard *unconfirmedWildcard
+	// proxyCursors is set for a request of the proxy, and acceptSubscription for one that follows a shard.
+	proxyCursors       *proxy.CursorStore
+	acceptSubscription func(entry.ShardName) error
 	// sharedViewClient, if set, keeps connections to views across the invocations of one process.
 	sharedViewClient *viewservice.Client
 }

@@ -47,7 +47,7 @@ public class Broker {
         .formatted(row.replaceFirst(".*?\"if_last_position\":(\\d+).*", "$1"));
     System.out.println(readFirstLine(buildRequest(directory, "append?shard=nl/rtm").POST(HttpRequest.BodyPublishers.ofString(release))));
 
-    // A real subscriber reads every line, stores its position, and reconnects from the next one.
+    // A real subscriber reads every line, and reconnects with after=POSITION:CHAIN_HASH of the last.
     System.out.println(readFirstLine(buildRequest(directory, "subscribe?shard=nl/rtm&from=" + position)));
   }
 }

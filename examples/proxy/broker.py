@@ -37,6 +37,6 @@ release = {"key": event["key"], "type": "customs_release", "if_last_position": r
 with call_proxy("append", json.dumps(release).encode(), shard="nl/rtm") as response:
     print(json.dumps(json.load(response)))
 
-# A real subscriber stores each position, and reconnects from the next one.
+# A real subscriber stores each position and chain hash, and reconnects with after=POSITION:CHAIN_HASH.
 with call_proxy("subscribe", shard="nl/rtm", **{"from": receipt["position"]}) as response:
     print(json.dumps(json.loads(response.readline())))

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// Cursor names the last record that a reader has processed. Unlike a position, it belongs to one history,
+// so a read that resumes from it notices a restore. The zero value precedes the genesis.
+type Cursor struct {
+	Position  uint64     `json:"position"`
+	ChainHash entry.Hash `json:"chain_hash"`
+}
+
+// ParseCursor parses the result of Cursor.String.
+func ParseCursor(text string) (cursor Cursor, err error) {
+	position, chainHash, _ := strings.Cut(text, ":")
+	if cursor.Position, err = strconv.ParseUint(position, 10, 63); err != nil || cursor.Position == 0 || cursor.ChainHash.UnmarshalText([]byte(chainHash)) != nil {
+		return Cursor{}, entry.Errorf(entry.CodeInvalidArgument, "the cursor is %.100q; expected POSITION:CHAIN_HASH of an entry", text)
+	}
+	return cursor, nil
+}
+
+// String returns POSITION:CHAIN_HASH.
+func (c Cursor) String() string { return fmt.Sprintf("%d:%s", c.Position, c.ChainHash) }
+
+// CheckCursor fails with entry.CodeChainMismatch if a majority shows that the shard's chain lacks cursor.
+// Unlike CheckReceipt, it succeeds without a majority if the latest signed head has it.
+func (c *Client) CheckCursor(ctx context.Context, shard entry.ShardName, cursor Cursor) error {
+	head, isConfirmed, err := c.GetHead(ctx, shard, 0)
+	if err != nil {
+		return err
+	}
+	err = c.checkReceiptInHead(ctx, Receipt{Shard: shard, Position: cursor.Position, ChainHash: cursor.ChainHash}, head)
+	switch {
+	case entry.GetCode(err) != entry.CodeChainMismatch:
+		return err
+	case !isConfirmed:
+		return entry.Errorf(entry.CodeNoQuorum, "the reachable replicas of %s lack the entry %s, and no majority answers", shard, cursor)
+	}
+	return newCursorError(shard, cursor)
+}
+
+func newCursorError(shard entry.ShardName, cursor Cursor) error {
+	return entry.Errorf(entry.CodeChainMismatch, "shard %s lacks the entry %s, as after a restore; discard what you have read since an earlier cursor that it accepts, or read from the start", shard, cursor)
+}

@@ -1,0 +1,109 @@
+package proxy
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// CursorStore remembers how far the proxy has delivered each shard, so that a subscriber that resumes from
+// a bare position does not continue one history with another. It is safe for concurrent use.
+type CursorStore struct {
+	client    *client.Client
+	directory string
+
+	mutex  sync.Mutex // guards shards, their states and their files
+	shards map[entry.ShardName]*deliveryState
+}
+
+// deliveryState is the content of a shard's file, in big-endian order.
+type deliveryState struct {
+	// Latest is the highest delivered record of the current history.
+	Latest client.Cursor
+	// AbandonedPosition is the highest position delivered from any of AbandonedCount other histories.
+	AbandonedPosition, AbandonedCount uint64
+}
+
+// NewCursorStore returns the store in the proxy's state directory.
+func NewCursorStore(logClient *client.Client, directory string) *CursorStore {
+	return &CursorStore{client: logClient, directory: directory, shards: map[entry.ShardName]*deliveryState{}}
+}
+
+// BeginRead fails if the caller may have read up to resumedPosition in a history that the shard has given up. That is 0
+// for a read from the genesis or from a cursor. recordDelivery must get the last record of each batch before it is sent.
+func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resumedPosition uint64) (recordDelivery func(client.Cursor), _ error) {
+	checked, err := s.loadState(shard)
+	if err != nil {
+		return nil, err
+	}
+	if checked.Latest.Position != 0 {
+		err = s.client.CheckCursor(ctx, shard, checked.Latest)
+	}
+	isAbandoned := entry.GetCode(err) == entry.CodeChainMismatch
+	if err != nil && !isAbandoned {
+		if resumedPosition != 0 {
+			return nil, err
+		}
+		// The read may be of another history, so it must not replace Latest.
+		return func(client.Cursor) {}, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.shards[shard]
+	if isAbandoned && state.AbandonedCount == checked.AbandonedCount {
+		*state = deliveryState{AbandonedPosition: max(state.AbandonedPosition, state.Latest.Position), AbandonedCount: state.AbandonedCount + 1}
+	}
+	if resumedPosition != 0 && resumedPosition <= state.AbandonedPosition {
+		return nil, entry.Errorf(entry.CodeChainMismatch, "the proxy has delivered positions up to %d from a history that shard %s no longer has, as after a restore; "+
+			"resume with after=POSITION:CHAIN_HASH, or read from the start", state.AbandonedPosition, shard)
+	}
+	abandonedCount := state.AbandonedCount
+	return func(delivered client.Cursor) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if state.AbandonedCount != abandonedCount {
+			state.AbandonedPosition = max(state.AbandonedPosition, delivered.Position)
+		} else if delivered.Position > state.Latest.Position {
+			state.Latest = delivered
+		}
+		logFailure("save a cursor", writeState(s.getPath(shard), state))
+	}, nil
+}
+
+func (s *CursorStore) getPath(shard entry.ShardName) string {
+	return filepath.Join(s.directory, strings.ReplaceAll(string(shard), "/", ".")+".cursor")
+}
+
+func (s *CursorStore) loadState(shard entry.ShardName) (deliveryState, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.shards[shard] == nil {
+		var state deliveryState
+		data, err := os.ReadFile(s.getPath(shard))
+		if len(data) > 0 {
+			_, err = binary.Decode(data, binary.BigEndian, &state)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return state, entry.Errorf(entry.CodeCorruptData, "read %s: %v; delete it if no subscriber has missed a restore", s.getPath(shard), err)
+		}
+		s.shards[shard] = &state
+	}
+	return *s.shards[shard], nil
+}
+
+// writeState overwrites less than a sector in place. It does not sync, which would delay each delivery.
+func writeState(path string, state *deliveryState) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(binary.Write(file, binary.BigEndian, state), file.Close())
+}
