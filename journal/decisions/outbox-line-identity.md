@@ -1,0 +1,39 @@
+# The identity of a line in an outbox
+
+## Problem
+
+`append` named each line by a hash of its input so far. A scanner's second, equal scan therefore got the first one's receipt and was never appended.
+Corrections were inferred from digests of refused lines, a backlog and links between inputs, and a restore made those disagree.
+
+## Decision
+
+An `id` is the only complete answer. For lines without one, the outbox records each input: its first line, its file's size, time and hash, and how its latest run ended.
+`decideLine` turns those facts and the user's flag into repeat, new or ambiguous. Within one input, an edited version is matched as a multiset of fingerprints, which replaces the digests.
+
+| Option for lines without an `id` | Result |
+|---|---|
+| Always a repeat | Loses events. |
+| Always ambiguous | A retry after a crash or an outage would need a flag, which a script would then always pass. |
+| A repeat of the latest input only | Still loses the second of two equal scans. |
+| A repeat if the payload has a time | Infers identity from content again. |
+| A repeat of the same file, or of the previous run if that failed | Chosen. |
+
+It has two costs. A growing input from a pipe now needs IDs or `--assume-repeat`. And an equal input directly after a failed run counts as its retry: the outbox sees
+the same bytes and states in both cases, so only an `id` or `--assume-new` can tell them apart. An input of an earlier release has no record, and counts as a repeat once more.
+
+A kill between recording a success and exiting would make the caller's retry ambiguous. That interval has two syncs, so a marker file covers it, and its removal is the process's last step.
+
+## Order
+
+An outbox has no copy of a saved event, so after a restore it can keep an input's order only by waiting for that input. Holding the whole queue would stop a device
+whose old inputs are gone; only the lost lines' own input waits, and what is queued behind it.
+
+A rerun queued its refused lines again, so a new grant saved an old release after a later hold. Never retrying would break the usual repair of a missing grant.
+The outbox instead records each refused entry's keys until a later entry has one of them.
+
+## Changed tests
+
+- The tests of `cmd/chainlog/append_*_test.go` moved to `internal/tools/ingest`. The three expected failures after a restore are ordinary tests; their piped repeats state `AssumeRepeat`.
+- `TestLinesAfterACorrectedOneOfTheFirstReleaseAreRecognized` replaces the test of missing digests. It first failed: an upload destroyed the events from which fingerprints are computed, hence `migrateQueue`.
+- Piped repeats in `test/commands` and `test/archive` pass `--assume-repeat`.
+- `outbox.txtar` and `outbox_correction.txtar` keep their counts of events. A corrected first line now needs the flag, and a refused line that is split in two needs none.
