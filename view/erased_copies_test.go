@@ -63,7 +63,8 @@ func TestHistoryOmitsErasedPayloadsThatAReplicaStillServes(t *testing.T) {
 	source := unerasedSource{f.Source, map[uint64]*client.Record{}}
 	appendEvent := func(payload string) uint64 {
 		position := f.admin.AppendEvent("plain", "k", payload)
-		for record := range f.FindKeyRecords(t.Context(), [][]byte{[]byte("k")}, position) {
+		for record, err := range f.FindKeyRecords(t.Context(), [][]byte{[]byte("k")}, position) {
+			testutil.RequireNoError(t, err)
 			source.byPosition[position] = record
 		}
 		return position

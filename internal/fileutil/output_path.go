@@ -13,7 +13,7 @@ import (
 // CheckOutputPath fails if path holds a key, a trust file or a configuration, any of which may be the only copy.
 // It judges the content, so no link or other spelling of the path passes. mayReplace, if not nil, accepts some PEM blocks.
 func CheckOutputPath(path string, mayReplace func(*pem.Block) bool) error {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+	if info, _ := os.Stat(path); info == nil || !info.Mode().IsRegular() {
 		return nil // The write reports a path that it cannot use.
 	}
 	// No command reads its settings from a file that fails here for its size or encoding.

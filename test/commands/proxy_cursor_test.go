@@ -20,7 +20,8 @@ func TestReadsResumeOnlyFromACursorOfTheShard(t *testing.T) {
 	proxy := startProxy(t, cluster)
 	cursors := harness.DecodeLines[client.Cursor](t, cluster.MustRun(harness.FormatEvents("box", 2), "append", "nl/rtm"))
 	for _, route := range []string{"read", "subscribe"} {
-		response := testutil.Must(proxy.sendRequest(fmt.Sprintf("%s?shard=nl/rtm&after=%s", route, cursors[0]), ""))
+		response, err := proxy.sendRequest(fmt.Sprintf("%s?shard=nl/rtm&after=%s", route, cursors[0]), "")
+		testutil.RequireNoError(t, err)
 		var first client.Cursor
 		if testutil.RequireNoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&first), response.Body.Close())); first != cursors[1] {
 			t.Errorf("%s starts with %s, expected %s", route, first, cursors[1])
