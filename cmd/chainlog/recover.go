@@ -72,12 +72,16 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 				}
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
+				err := errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
 					if isDryRun {
 						return app.printRecoveryPlan(ctx, countryOperator, shard, getOptions(shard))
 					}
 					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard))
 				})...)
+				if err != nil || isDryRun || !slices.Contains(shards, entry.ShardName(countryOperator.Country)) {
+					return err
+				}
+				return countryOperator.RepeatLostSplits(ctx)
 			})
 		},
 	}

@@ -70,12 +70,13 @@ func TestInvalidChangesAreRejectedAsAWhole(t *testing.T) {
 		"earlier start of the registry": {
 			entry.AddReplicaSet{Shard: "nl/_registry", Nodes: []uint16{1}, StartPosition: 2}, entry.ExtendReplicaSet{Shard: "nl/_registry", Index: 1, StartPosition: 1},
 		},
-		"existing shard":          {create(existing.GetRecord(1).Data)},
-		"another country's shard": {create(logtest.NewCountry(t, "de").CreateShard("de/ham").GetRecord(1).Data)},
-		"unsigned genesis":        {create(badSignature)},
-		"genesis of another kind": {create(country.Registry.GetRecord(2).Data)},
-		"unknown CA":              {entry.RemoveCA{Certificate: []byte{2}}},
-		"unknown witness":         {entry.RemoveWitness{Name: "witness"}},
+		"existing shard":           {create(existing.GetRecord(1).Data)},
+		"split of an unknown port": {entry.PlanSplit{Port: "nl/vli"}},
+		"another country's shard":  {create(logtest.NewCountry(t, "de").CreateShard("de/ham").GetRecord(1).Data)},
+		"unsigned genesis":         {create(badSignature)},
+		"genesis of another kind":  {create(country.Registry.GetRecord(2).Data)},
+		"unknown CA":               {entry.RemoveCA{Certificate: []byte{2}}},
+		"unknown witness":          {entry.RemoveWitness{Name: "witness"}},
 	} {
 		changes = append([]entry.Change{entry.AddCA{Certificate: []byte{1}}}, changes...)
 		if code := appendChanges(country.Registry.Admin, changes...); code != entry.CodeInvalidConfiguration {

@@ -298,3 +298,24 @@ func TestMinPositionBeyondBothHeadsAndTheKeysSumIsNotAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestProxyFollowsAPortsSplit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1})
+	proxy := startProxy(t, cluster)
+	requireSavedIn := func(expected string, headers ...string) {
+		t.Helper()
+		if answer := proxy.getAnswer("append?shard=NLAMS", `{"key":"box","type":"scanned"}`, headers...); answer.status != http.StatusOK || string(answer.Shard) != expected {
+			t.Errorf("with headers %q, the answer is %+v, expected a receipt of %s", headers, answer, expected)
+		}
+	}
+	for _, shard := range []string{"nl", "nl/ams"} {
+		requireSavedIn(shard)
+		requireSavedIn(shard, "Idempotency-Key", shard)
+		cluster.MustRun("", "shard", "create", "NLAMS")
+	}
+	requireSavedIn("nl", "Idempotency-Key", "nl")
+	if history := cluster.MustRun("", "history", "NLAMS", "box"); strings.Count(history.Stdout, `"scanned"`) != 4 {
+		t.Errorf("expected 4 events: %s", history)
+	}
+}

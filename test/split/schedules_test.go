@@ -224,3 +224,15 @@ func TestPortOfAnEarlierReleaseGetsTheSplitAlone(t *testing.T) {
 		t.Errorf("the port has grants %+v, expected only the root keys and its creator", grants)
 	}
 }
+
+func TestPortOpensOnlyAfterUpgradeFinalize(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
+	writer := f.openWriter(f.addKey(f.Client, "scanner", 0))
+	if result := f.Run("", "shard", "create", "NLAMS"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "upgrade finalize") {
+		t.Fatalf("expected a refusal that names upgrade finalize: %s", result)
+	}
+	f.requireSavedIn(country, writer)
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.MustRun("", "shard", "create", "NLAMS")
+	f.requireSavedIn(port, writer)
+}

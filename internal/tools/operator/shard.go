@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -101,6 +102,23 @@ func (o *Operator) waitUntilSplit(ctx context.Context, port entry.ShardName) err
 		}
 		return "", err
 	})
+}
+
+// RepeatLostSplits appends the split of each inheriting port that a recovery of the country's shard has lost.
+func (o *Operator) RepeatLostSplits(ctx context.Context) error {
+	state, err := o.Client.GetCachedRegistry(ctx, o.Country)
+	if err != nil {
+		return err
+	}
+	for _, port := range state.ListShards() {
+		if !port.Inherits {
+			continue
+		}
+		if splitErr := o.Client.EnsureSplit(ctx, port.Name); splitErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s has resumed, but may lack the split of %[2]s: %w; run 'chainlog shard create %[2]s' with an operator's key", o.Country, port.Name, splitErr))
+		}
+	}
+	return err
 }
 
 // waitForFounder returns once one of members can tell a new shard from one that it has lost, or none answers.
