@@ -81,8 +81,8 @@ func (app *application) copyGrants(ctx context.Context, source grantSource, shar
 		return nil, 0, err
 	}
 	grants := selection.Own
-	if count := len(selection.Delegated) + len(selection.Unrelated); count > 0 {
-		app.printNotice("%d grants of %s are from other issuers, who can copy them with 'chainlog shard copy-grants'", count, shard)
+	if selection.OtherCount > 0 {
+		app.printNotice("%d grants of %s are from other issuers, who can copy them with 'chainlog shard copy-grants'", selection.OtherCount, shard)
 	}
 	for _, grant := range selection.Withdrawn {
 		app.printNotice("skipped the grant of %q: its key or an issuer's was revoked or replaced in %s; 'chainlog grant' can issue it again", grant.Subject, destination)

@@ -2,10 +2,12 @@ package split
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -162,6 +164,37 @@ func TestRevocationAfterTheSplitWaitsForThePendingPort(t *testing.T) {
 	revocation.RequireExitCode(t, 0)
 	if _, err := f.openWriter(scanner).Append(harness.NewContext(t), newEvent("box")); client.GetOutcome(err) != client.Refused {
 		t.Errorf("the revoked broker's scanner got %v, expected a refusal", err)
+	}
+}
+
+func TestRevocationCoversAPortThatOpensAfterItListedTheShards(t *testing.T) {
+	checkKeyChangeAcrossOpening(t, "revoke")
+}
+
+func TestRotationCoversAPortThatOpensAfterItListedTheShards(t *testing.T) {
+	checkKeyChangeAcrossOpening(t, "rotate", "--new-public-key", entry.GenerateSigner().GetPublicKey().String())
+}
+
+// checkKeyChangeAcrossOpening opens the port while a command is paused between its list of shards and its change of the country's.
+func checkKeyChangeAcrossOpening(t *testing.T, arguments ...string) {
+	f, countryNode, portNode := startSeparatedFixture(t)
+	ctx, scanner := harness.NewContext(t), f.addKey(f.Client, "scanner", 0)
+	f.MustRun("", "shard", "create", "NLRTM", "--nodes", portNode.Name)
+	countryNode.Stop()
+	command := exec.CommandContext(ctx, harness.GetExecutable(t),
+		append(arguments, "nl/*", "--public-key", formatKey(scanner), "--config", f.ConfigPath, "--timeout", harness.Timeout.String())...)
+	command.Stderr = t.Output()
+	testutil.RequireNoError(t, command.Start())
+	harness.WaitUntil(t, "the command has changed nl/rtm", func() bool {
+		return len(testutil.Must(f.Client.ListGrants(ctx, "nl/rtm", scanner.GetSigner().GetPublicKey()))) == 0
+	})
+	testutil.RequireNoError(t, command.Process.Signal(syscall.SIGSTOP))
+	f.MustStart(countryNode)
+	f.MustRun("", "shard", "create", "NLAMS", "--nodes", portNode.Name)
+	testutil.RequireNoError(t, command.Process.Signal(syscall.SIGCONT))
+	testutil.RequireNoError(t, command.Wait())
+	if _, err := f.openWriter(scanner).Append(ctx, newEvent("box")); client.GetOutcome(err) != client.Refused {
+		t.Errorf("the old key got %v, expected a refusal", err)
 	}
 }
 

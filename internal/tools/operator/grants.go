@@ -39,14 +39,12 @@ type GrantSelection struct {
 	// Own are the grants that the key issued, and for a key that holds a grant from the root keys
 	// also the root's other grants.
 	Own []entry.GrantState
-	// Delegated are the grants that the holders of those issued in turn.
-	Delegated []entry.GrantState
-	// Unrelated are the grants of other keys that descend from neither.
-	Unrelated []entry.GrantState
-	// Withdrawn are the grants whose key, or an issuer's key, has lost a grant in the destination.
+	// OtherCount counts the grants from other issuers.
+	OtherCount int
+	// Withdrawn are the grants whose key has lost a grant in the destination.
 	Withdrawn []entry.GrantState
-	// Unaccepted are the delegated or rotated grants whose key has accepted neither them nor their subject. The
-	// other lists have only their read permission, because the key would accept a copy from the operator.
+	// Unaccepted are the rotated grants whose key has accepted neither them nor their subject.
+	// Own has only their read permission, because the key would accept a copy from the operator.
 	Unaccepted []entry.GrantState
 }
 
@@ -74,34 +72,29 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 		return selection, err
 	}
 	key := logClient.GetSigner().GetPublicKey()
-	// childLists has, for each grant, the list to which its children belong.
-	childLists := map[uint64]*[]entry.GrantState{entry.RootGrant: &selection.Unrelated}
-	if slices.ContainsFunc(grants, func(grant verifier.Grant) bool {
+	isOwnIssuer := map[uint64]bool{entry.RootGrant: slices.ContainsFunc(grants, func(grant verifier.Grant) bool {
 		return grant.PublicKey == key && grant.Parent == entry.RootGrant && !isUnaccepted[grant.Position]
-	}) {
-		childLists[entry.RootGrant] = &selection.Own
-	}
+	})}
+	// isDelegated marks the descendants of the key's grants. One that has come back to the key is still its issuer's to revoke.
+	isDelegated := map[uint64]bool{}
 	for _, grant := range grants { // A parent precedes its children.
-		list := childLists[grant.Parent]
-		if grant.PublicKey == key && !isUnaccepted[grant.Position] && list != &selection.Delegated {
-			childLists[grant.Position] = &selection.Own
+		if grant.PublicKey == key && !isUnaccepted[grant.Position] && !isDelegated[grant.Parent] {
+			isOwnIssuer[grant.Position] = true
 			continue
 		}
-		if isWithdrawn[grant.Position] && list != &selection.Unrelated {
-			list = &selection.Withdrawn
-		}
-		if childLists[grant.Position] = list; list == &selection.Own {
-			childLists[grant.Position] = &selection.Delegated
-		}
-		// A key continues under a grant with the same subject once its accepted grants have ended.
-		if isUnaccepted[grant.Position] && !isAcceptedSubject[grantHolder{grant.PublicKey, grant.Subject}] && (list == &selection.Delegated || len(grant.Rotations) > 0) {
-			if grant.PublicKey != key && grant.Permissions != entry.PermissionRead && list != &selection.Unrelated {
-				selection.Unaccepted = append(selection.Unaccepted, grant.GrantState)
+		switch isDelegated[grant.Position] = isOwnIssuer[grant.Parent] || isDelegated[grant.Parent]; {
+		case grant.PublicKey == key:
+		case !isOwnIssuer[grant.Parent]:
+			selection.OtherCount++
+		case isWithdrawn[grant.Position]:
+			selection.Withdrawn = append(selection.Withdrawn, grant.GrantState)
+		case isUnaccepted[grant.Position] && !isAcceptedSubject[grantHolder{grant.PublicKey, grant.Subject}] && len(grant.Rotations) > 0 && grant.Permissions != entry.PermissionRead:
+			selection.Unaccepted = append(selection.Unaccepted, grant.GrantState)
+			if grant.Permissions, grant.TypePrefixes, grant.Depth = grant.Permissions&entry.PermissionRead, nil, 0; grant.Permissions != 0 {
+				selection.Own = append(selection.Own, grant.GrantState)
 			}
-			grant.Permissions, grant.TypePrefixes, grant.Depth = grant.Permissions&entry.PermissionRead, nil, 0
-		}
-		if grant.PublicKey != key && grant.Permissions != 0 {
-			*list = append(*list, grant.GrantState)
+		default:
+			selection.Own = append(selection.Own, grant.GrantState)
 		}
 	}
 	return selection, nil
