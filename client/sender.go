@@ -126,7 +126,10 @@ func (s *sender) handleSetupError(err *entry.Error) {
 		return
 	}
 	s.pipeline.lastFailure = retry.SelectFailure(s.pipeline.lastFailure, err)
-	s.selector.reportFailure(time.Now())
+	// A majority confirms that a port is pending, so that is no failure of this replica.
+	if err.Code != entry.CodePortPending {
+		s.selector.reportFailure(time.Now())
+	}
 	s.mutex.Unlock()
 	s.leaveFailedCountry()
 	wait.Sleep(s.ctx, s.backoff.GetNextDelay(err))
