@@ -46,6 +46,8 @@ Two limits have no fix:
 With 20,000 grants, three nodes and a killed leader, on a 32-core machine at a load average of about 70, the port's writers waited 1.9 to 3.8 s in four runs and none failed. The kill of the port's leader came at positions 4,098 and 5,458 of the import.
 The wait grows with the grants, and a writer's default timeout is 10 s.
 
+At feature level 1, with one new node and two of c66c6c6, twelve routed writers saved 17,830 events, and all three replicas had the same chain.
+
 ## Wrong guesses
 
 - That the grant tree is all of a port's authority. Which grants a key accepts was derived from its earlier entries, which a port does not import; `test/split/acceptance_test.go` has both consequences.
