@@ -56,7 +56,7 @@ func TestRowCountStaysFlatUnderNewShipmentsThatEnd(t *testing.T) {
 	}
 }
 
-// BenchmarkMemoryOfNewShipments reports the live heap of a view that has got 1,000 new shipments each day.
+// BenchmarkMemoryOfNewShipments reports the live heap and the mapped rows of a view that has got 1,000 new shipments each day.
 func BenchmarkMemoryOfNewShipments(b *testing.B) {
 	measureHeap := func() float64 {
 		var statistics runtime.MemStats
@@ -80,7 +80,8 @@ func BenchmarkMemoryOfNewShipments(b *testing.B) {
 					v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
 						view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
 					testutil.Must(v.ReadAt(b.Context(), view.Positions{viewtest.Shard: source.Log.GetPosition()}, func(*view.Reader) error { return nil }))
-					b.ReportMetric((measureHeap()-initialBytes)/1e6, "MB")
+					b.ReportMetric((measureHeap()-initialBytes)/1e6, "heap-MB")
+					b.ReportMetric(float64(v.GetStatus()[0].MemoryBytes)/1e6, "rows-MB")
 					testutil.RequireNoError(b, v.Close())
 				}
 			})

@@ -2,6 +2,7 @@ package epcis
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -21,6 +22,7 @@ const (
 // Facts is what one EPCIS event says about the custody of one key. Identifiers and vocabulary
 // terms are normalized, and an empty field means that the event does not change that fact.
 type Facts struct {
+	// Identity is zero unless the event hands over, packs or unpacks.
 	Identity Identity
 	// IsErrorDeclaration reports that the event withdraws another. The other fields repeat the
 	// withdrawn event's.
@@ -71,17 +73,20 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 		Disposition:        normalizeTerm(fields.disposition),
 	}
 	var holders []string
-	switch destinations := listPossessingParties(fields.destinations, "destination"); normalizeTerm(fields.step) {
+	switch normalizeTerm(fields.step) {
 	case "accepting", "consigning", "receiving":
-		holders = destinations
+		holders = listPossessingParties(fields.destinations, "destination")
 	case "shipping":
-		holders, facts.Recipient = listPossessingParties(fields.sources, "source"), cmp.Or(destinations...)
+		holders = listPossessingParties(fields.sources, "source")
+		fallthrough
 	default:
-		facts.Recipient = cmp.Or(destinations...)
+		facts.Recipient = cmp.Or(listPossessingParties(fields.destinations, "destination")...)
 	}
 	facts.Holder = cmp.Or(holders...)
 	facts.setPacking(key, object, &fields)
-	facts.Identity = computeIdentity(object, fields.eventID, &facts, holders)
+	if facts.Holder != "" || facts.Packing != 0 || facts.UnpacksAll || fields.hasHolderMember {
+		facts.Identity = computeIdentity(object, fields.eventID, &facts, holders)
+	}
 	return facts, true
 }
 
@@ -90,7 +95,7 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 type factFields struct {
 	eventID, eventType, eventTime, action, step, disposition, parent, location string
 	sources, destinations, childInstances, childQuantities                     gjson.Result
-	isErrorDeclaration                                                         bool
+	isErrorDeclaration, hasHolderMember                                        bool
 }
 
 // readFactFields makes one pass without reflection, since every view runs it on every event.
@@ -119,6 +124,8 @@ func readFactFields(object gjson.Result) (fields factFields) {
 			fields.destinations = value
 		case "errorDeclaration":
 			fields.isErrorDeclaration = value.IsObject()
+		case "holder":
+			fields.hasHolderMember = true
 		case "childEPCs":
 			fields.childInstances = value
 		case "childQuantityList":
@@ -178,4 +185,6 @@ func listPossessingParties(list gjson.Result, memberName string) (parties []stri
 	return parties
 }
 
-func hasElements(list gjson.Result) bool { return list.IsArray() && list.Get("0").Exists() }
+func hasElements(list gjson.Result) bool {
+	return list.IsArray() && strings.TrimSpace(list.Raw[1:]) != "]"
+}

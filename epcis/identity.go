@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/gjson"
 
@@ -57,16 +58,29 @@ type Identity struct {
 	ListDetail   ListDetail
 }
 
+const encodingBufferBytes = 4 << 10
+
+var encodingBuffers = sync.Pool{New: func() any { return new([encodingBufferBytes]byte) }}
+
 // computeIdentity identifies an event by its eventID, or without one by its members. Writers
 // reuse IDs by mistake, so the facts count in either case. parties has all candidates for facts.Holder.
 func computeIdentity(event gjson.Result, eventID string, facts *Facts, parties []string) (identity Identity) {
-	buffer := binary.BigEndian.AppendUint64(make([]byte, 0, 1024), uint64(facts.Time.UnixNano()))
+	pooled := encodingBuffers.Get().(*[encodingBufferBytes]byte)
+	defer func() {
+		// The pool must not keep content that may be erased.
+		clear(pooled[:])
+		encodingBuffers.Put(pooled)
+	}()
+	buffer := binary.BigEndian.AppendUint64(pooled[:0], uint64(facts.Time.UnixNano()))
 	buffer = codec.AppendBool(append(buffer, byte(facts.Packing)), facts.UnpacksAll)
 	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(buffer, facts.IsByQuantity), math.Float64bits(facts.Quantity.Amount))
 	buffer = appendTexts(buffer, eventID, facts.Container, facts.Quantity.Unit)
 	if eventID != "" {
-		common := computeDigest(buffer)
-		return Identity{Exact: common.Extend(facts.Holder), Loose: common.Extend(slices.Sorted(slices.Values(parties))...)}
+		identity.Exact = computeDigest(appendTexts(buffer, facts.Holder))
+		if identity.Loose = identity.Exact; len(parties) > 1 {
+			identity.Loose = computeDigest(appendTexts(buffer, slices.Sorted(slices.Values(parties))...))
+		}
+		return identity
 	}
 	lists := summarizeLists(event)
 	encoder := canonicalEncoder{buffer: binary.BigEndian.AppendUint64(buffer, lists.objectsHash)}
@@ -122,11 +136,11 @@ func summarizeLists(event gjson.Result) (lists listSummary) {
 			claim = value.Str
 		case name.Str == "bizTransactionList":
 			transactions = value
-		case name.Str == "parentID" && value.Str != "", isObjectList(name.Str) && value.Get("0").Exists():
+		case name.Str == "parentID" && value.Str != "", isObjectList(name.Str) && hasElements(value):
 			hasObject = true
 		}
 	}
-	lists.hasTransactionKeys = !hasObject && transactions.Get("0").Exists()
+	lists.hasTransactionKeys = !hasObject && hasElements(transactions)
 	objectsText, detailsHash, hasDetailsField := strings.Cut(claim, ":")
 	objectsHash, err := strconv.ParseUint(cmp.Or(objectsText, "0"), 16, 64)
 	isNarrowed := claim != "" && err == nil
@@ -156,14 +170,13 @@ func summarizeLists(event gjson.Result) (lists listSummary) {
 func hashLinkDetails(event gjson.Result) string {
 	var details []string
 	for name, list := range event.ForEach {
-		if !isObjectList(name.Str) {
+		// Every link has a slash or an escape.
+		if !isObjectList(name.Str) || !strings.ContainsAny(list.Raw, `/\`) {
 			continue
 		}
 		for _, element := range list.ForEach {
-			if text := cmp.Or(jsonscan.GetString(element), jsonscan.GetMemberString(element, "epcClass")); !strings.HasPrefix(text, "urn:") {
-				if _, detail := splitLink(text); detail != "" {
-					details = append(details, name.Str+detail)
-				}
+			if _, detail := splitLink(cmp.Or(jsonscan.GetString(element), jsonscan.GetMemberString(element, "epcClass"))); detail != "" {
+				details = append(details, name.Str+detail)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
 		for index, spellings := range test.groups {
 			for _, spelling := range spellings {
 				members := fmt.Sprintf(test.format, spelling)
-				for _, event := range mapEventMembers(t, `"type":"ObjectEvent","epcList":["urn:a","urn:b"],`+members) {
+				for _, event := range mapEventMembers(t, `"type":"ObjectEvent","holder":"x","epcList":["urn:a","urn:b"],`+members) {
 					facts, _ := ParseFacts([]byte(event.Key), event.Payload)
 					if otherIndex, found := groupIndexes[facts.Identity.Loose]; found && otherIndex != index {
 						t.Errorf("%s has the fingerprint of %s", members, test.groups[otherIndex][0])
@@ -74,6 +74,7 @@ func FuzzCopiesOfAnEventHaveOneIdentity(f *testing.F) {
 	f.Add(`"epcList":[],"bizTransactionList":[{"bizTransaction":"a","type":"po"},{"bizTransaction":"b"}]`)
 	f.Add(`"parentID":"p","childQuantityList":[{"epcClass":"c","quantity":1},{"epcClass":"d"},{"epcClass":"c","quantity":2}]`)
 	f.Fuzz(func(t *testing.T, members string) {
+		members = `"holder":"x",` + members
 		ParseFacts([]byte("c"), []byte(`{"type":"AggregationEvent","action":"ADD","eventTime":"2026-03-01T08:00:00Z",`+members+`}`))
 		if _, err := ReadDocument(bytes.NewReader(wrapEvent(members))); err != nil {
 			return

@@ -18,7 +18,7 @@ func mapEventMembers(t *testing.T, members string) []LogEvent {
 }
 
 func TestNarrowedTransformationsShareATransformationID(t *testing.T) {
-	const members = `"type":"TransformationEvent","inputEPCList":["urn:a","urn:b"],"outputEPCList":["urn:c","urn:d"]`
+	const members = `"type":"TransformationEvent","holder":"x","inputEPCList":["urn:a","urn:b"],"outputEPCList":["urn:c","urn:d"]`
 	events := mapEventMembers(t, members)
 	wholeFacts, _ := ParseFacts(nil, events[0].Payload)
 	wholeHash, _ := HashSharedContent(events[0].Payload)
@@ -37,7 +37,7 @@ func TestNarrowedTransformationsShareATransformationID(t *testing.T) {
 		t.Errorf("payload %s: expected only the writer's transformationID", named.Payload)
 	}
 	// Outboxes store hashes of this encoding.
-	if expected := `{"eventTime":"2026-03-01T08:00:00Z","type":"TransformationEvent","outputEPCList":["urn:d"]}`; string(events[1].SourcePayload) != expected {
+	if expected := `{"eventTime":"2026-03-01T08:00:00Z","type":"TransformationEvent","holder":"x","outputEPCList":["urn:d"]}`; string(events[1].SourcePayload) != expected {
 		t.Errorf("SourcePayload = %s, expected %s", events[1].SourcePayload, expected)
 	}
 }

@@ -1,4 +1,5 @@
 // Identifiers are processed as latin1 strings, which have one character for each byte of a key.
+import { isIPv6 } from "node:net";
 import { encodeEventKey } from "./encoding.js";
 
 const DIGITAL_LINK_PREFIX = "https://id.gs1.org/";
@@ -78,9 +79,9 @@ const SHORT_NAMES = new Map(
 );
 
 const USER_PATTERN = /[\w\-.~!$&'()*+,;=:%@]*@/;
-const HOST_PATTERN = /\[[\da-f.]*:[\da-f:.]+\]|(?:[\w\-.~!$&'()*+,;=<>"\]\x80-\xff]|%[89a-f][\da-f]|%25)*/;
+const HOST_PATTERN = /\[(?<address>[\da-f:.]+)(?:%25[\w\-.~:]+)?\]|(?:[\w\-.~!$&'()*+,;=<>"\]\x80-\xff]|%[89a-f][\da-f]|%25)*/;
 const LINK_PATTERN = new RegExp(
-  `^https?://(?:${USER_PATTERN.source})?(?:${HOST_PATTERN.source})(?::\\d*)?(/[^?#]*)`,
+  `^https?://(?:${USER_PATTERN.source})?(?:${HOST_PATTERN.source})(?::\\d*)?(?<path>/[^?#]*)`,
   "i",
 );
 const INVALID_ESCAPE_PATTERN = /%(?![\da-f]{2})/i;
@@ -141,7 +142,8 @@ function buildKey(scheme: Scheme, company: string, reference: string): string | 
 
 /** Returns the decoded segments of the path of `link`, or none if it is no valid HTTP URL. */
 function splitPath(link: string): string[] {
-  const path = LINK_PATTERN.exec(link)?.[1];
+  const { path, address } = LINK_PATTERN.exec(link)?.groups ?? {};
+  if (address && !isIPv6(address)) return [];
   const hasControlCharacter = /^[^#]*[^\x20-\x7e\x80-\xff]/.test(link);
   if (!path || hasControlCharacter || INVALID_ESCAPE_PATTERN.test(link.replace(/^([^?#]*)\?[^#]*/, "$1"))) return [];
   // In a path with a character that needs an escape, an escaped slash also separates segments.
