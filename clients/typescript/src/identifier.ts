@@ -79,7 +79,8 @@ const SHORT_NAMES = new Map(
 );
 
 const USER_PATTERN = /[\w\-.~!$&'()*+,;=:%@]*@/;
-const HOST_PATTERN = /\[(?<address>[\da-f:.]+)(?:%25[\w\-.~:]+)?\]|(?:[\w\-.~!$&'()*+,;=<>"\]\x80-\xff]|%[89a-f][\da-f]|%25)*/;
+const HOST_PATTERN =
+  /\[(?<address>[\da-f:.]+)(?:%25[\w\-.~:]+)?\]|(?:[\w\-.~!$&'()*+,;=<>"\]\x80-\xff]|%[89a-f][\da-f]|%25)*/;
 const LINK_PATTERN = new RegExp(
   `^https?://(?:${USER_PATTERN.source})?(?:${HOST_PATTERN.source})(?::\\d*)?(?<path>/[^?#]*)`,
   "i",
