@@ -23,6 +23,8 @@ the same bytes and states in both cases, so only an `id` or `--assume-new` can t
 
 A kill between recording a success and exiting would make the caller's retry ambiguous. That interval has two syncs, so a marker file covers it, and its removal is the process's last step.
 
+For 200,000 lines, in two runs on a busy 32-core machine, the first upload took 7.2 and 7.7 s of user CPU time against 7.9 and 8.7 s before. A repeat took 2.7 and 2.6 s against 1.8 and 2.1 s.
+
 ## Order
 
 An outbox has no copy of a saved event, so after a restore it can keep an input's order only by waiting for that input. Holding the whole queue would stop a device
