@@ -43,12 +43,19 @@ func (h ErasedHold) String() string {
 type holdHistory struct {
 	key   string
 	holds []ErasedHold
+	// lastChanges has the position * entry.MaxEvents + index of the latest opening and release of each hold.
+	lastChanges map[holdChange]uint64
 	// packings also has the unpackings, of the key as a child and as a parent.
 	packings []packingEvent
 	// erasurePosition is that of the latest tombstone for the whole key.
 	erasurePosition uint64
 	// hasDeclaration reports an error declaration, which may withdraw any of packings.
 	hasDeclaration bool
+}
+
+type holdChange struct {
+	name      string
+	isRelease bool
 }
 
 type packingEvent struct {
@@ -70,7 +77,7 @@ type holdSearch struct {
 // of the containers that an erased packing links it to. It searches for the latter in shard, in containerShards
 // and in their predecessors. From and To of bounds apply to shard.
 //
-// It reads the log and needs no view. It may include a hold that was released under another spelling or in another shard,
+// It reads the log and needs no view. It may include a hold that was released under another noncanonical spelling or in another shard,
 // and that of a former container if the unpacking is in another shard, may be withdrawn, or states an amount.
 func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, targets []entry.Target, bounds Query, containerShards ...entry.ShardName) (holds []ErasedHold, _ error) {
 	shards, err := c.AddPredecessors(ctx, append([]entry.ShardName{shard}, containerShards...))
@@ -112,6 +119,9 @@ func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, tar
 func (s *holdSearch) listHolds(target entry.Target, shards []entry.ShardName, unread map[entry.ShardName][]entry.KeyHash) (holds []ErasedHold) {
 	addHolds := func(history *holdHistory, key string, isInherited bool) {
 		for _, hold := range history.holds {
+			if s.isReleasedUnderCanonicalKey(history, hold, unread) {
+				continue
+			}
 			hold.Target, hold.Key, hold.IsInherited = target, key, isInherited
 			holds = append(holds, hold)
 		}
@@ -137,6 +147,20 @@ func (s *holdSearch) listHolds(target entry.Target, shards []entry.ShardName, un
 		}
 	}
 	return holds
+}
+
+// isReleasedUnderCanonicalKey reports whether a hold of history has a later release under the spelling that writers now store.
+func (s *holdSearch) isReleasedUnderCanonicalKey(history *holdHistory, hold ErasedHold, unread map[entry.ShardName][]entry.KeyHash) bool {
+	canonicalKey := epcis.NormalizeIdentifier(history.key)
+	if canonicalKey == history.key {
+		return false
+	}
+	keyHash := entry.HashKey(s.shardIDs[hold.Shard], []byte(canonicalKey))
+	if s.histories[keyHash] == nil {
+		unread[hold.Shard] = append(unread[hold.Shard], keyHash)
+		return false
+	}
+	return s.histories[keyHash].lastChanges[holdChange{hold.Name, true}] > history.lastChanges[holdChange{hold.Name, false}]
 }
 
 // listOpenLinks returns the key's packings, without those that a later event of the key has certainly ended.
@@ -222,6 +246,12 @@ func (h *holdHistory) applyEvent(shard entry.ShardName, record *Record, index in
 	hasName := func(hold ErasedHold) bool { return hold.Name == name }
 	if change == holdtype.Opened && len(h.holds) >= holdtype.MaxOpenCount && !slices.ContainsFunc(h.holds, hasName) {
 		name = holdtype.OverflowName
+	}
+	if change != 0 {
+		if h.lastChanges == nil {
+			h.lastChanges = map[holdChange]uint64{}
+		}
+		h.lastChanges[holdChange{name, change == holdtype.Released}] = record.Position*entry.MaxEvents + uint64(index)
 	}
 	if change == holdtype.Released {
 		h.holds = slices.DeleteFunc(h.holds, hasName)
