@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -149,14 +150,19 @@ func TestIdleConsumerHoldsItsPollsAndStillSeesAFork(t *testing.T) {
 		consumer, _ := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[0].Name, HeadFile: headFile})
 		requireRecords(t, consumer, f.Log, 1)
 		time.Sleep(2 * time.Second)
-		var answerCount atomic.Int32
+		var answerCount, registryAnswerCount atomic.Int32
 		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-			if _, isHead := message.(*api.GetHeadResponse); isHead {
+			response, isHead := message.(*api.GetHeadResponse)
+			if isHead && bytes.Contains(response.Head, []byte(f.Country.Registry.Name)) {
+				registryAnswerCount.Add(1)
+			} else if isHead {
 				answerCount.Add(1)
 			}
 		}})
 		time.Sleep(7 * time.Second)
 		requireEqual(t, "heads sent to an idle consumer", answerCount.Load(), 0)
+		// The Client changes its registry's source every 30 s, first at a random time.
+		requireEqual(t, "at most one head of the registry was sent", registryAnswerCount.Load() <= 1, true)
 
 		// A replica that answers at once with an old head must not hide the other's fork of equal size.
 		f.Nodes[1].SetBehavior(fakecluster.Behavior{MaxPosition: 5})
