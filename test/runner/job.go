@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// jobTimeout ends a job that hangs. It exceeds -test.timeout, at which a test prints its goroutines.
+const jobTimeout = 16 * time.Minute
+
 type jobKind int
 
 const (
@@ -48,6 +51,8 @@ func executeJob(ctx context.Context, j job) result {
 	}
 	defer os.Remove(outputFile.Name()) //nolint:errcheck // A leftover temporary file harms no test.
 	defer outputFile.Close()
+	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
+	defer cancel()
 	command := exec.CommandContext(ctx, j.argv[0], j.argv[1:]...)
 	command.Dir, command.Stdout, command.Stderr = j.directory, outputFile, outputFile
 	command.Env = append(command.Environ(), j.environment...)
@@ -60,5 +65,5 @@ func executeJob(ctx context.Context, j job) result {
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // It fails if the process group is empty.
 	measured := cost{time.Since(startTime), command.ProcessState.UserTime() + command.ProcessState.SystemTime()}
 	output, readErr := os.ReadFile(outputFile.Name())
-	return result{j, measured, string(output), errors.Join(err, readErr)}
+	return result{j, measured, string(output), errors.Join(err, ctx.Err(), readErr)}
 }

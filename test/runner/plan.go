@@ -16,7 +16,7 @@ import (
 )
 
 // testFlags apply to the process of one top-level test, so -test.parallel limits its subtests.
-var testFlags = []string{"-test.paniconexit0", "-test.timeout=20m", "-test.parallel=4"}
+var testFlags = []string{"-test.paniconexit0", "-test.timeout=15m", "-test.parallel=4"}
 
 var testNamePattern = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\S*$`)
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, symlink } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -64,10 +64,17 @@ export class Cluster {
   static async start(): Promise<Cluster> {
     const directory = await mkdtemp(join(tmpdir(), "chainlog-typescript-"));
     const binary = join(directory, "chainlog");
-    await promisify(execFile)("go", ["build", "-o", binary, "./cmd/chainlog"], {
-      cwd: new URL("../../../..", import.meta.url),
-    });
-    const child = spawn(binary, ["dev", "--shards", SHARD], { cwd: directory, stdio: ["ignore", "pipe", "inherit"] });
+    const buildDirectory = process.env.CHAINLOG_TEST_BUILD_DIRECTORY;
+    if (buildDirectory) {
+      await symlink(join(buildDirectory, "chainlog"), binary);
+    } else {
+      await promisify(execFile)("go", ["build", "-o", binary, "./cmd/chainlog"], {
+        cwd: new URL("../../../..", import.meta.url),
+      });
+    }
+    // With an inherited stderr, a cluster that outlives a crashed test file would block `node --test`.
+    const child = spawn(binary, ["dev", "--shards", SHARD], { cwd: directory, stdio: ["ignore", "pipe", "pipe"] });
+    child.stderr.pipe(process.stderr);
     for await (const line of createInterface(child.stdout)) {
       if (line !== "ready") continue;
       const nodes = await readJson<NodeProcess[]>(join(directory, ".chainlog/nodes.json"));
