@@ -27,13 +27,11 @@ import (
 // previousRelease is the commit whose nodes and writers can run beside this one's.
 const previousRelease = "c66c6c60ddc0"
 
-// buildPreviousRelease skips the test in a checkout without that commit, such as a source archive.
+// buildPreviousRelease needs a checkout with that commit, unlike a source archive.
 func buildPreviousRelease(t *testing.T) string {
 	testutil.SkipIfShort(t)
 	directory, git := t.TempDir(), []string{"-C", harness.GetModuleRoot()}
-	if exec.Command("git", append(git, "cat-file", "-e", previousRelease)...).Run() != nil {
-		t.Skipf("the test needs git and commit %s", previousRelease)
-	}
+	testutil.RequirePrerequisite(t, "git and commit "+previousRelease, exec.Command("git", append(git, "cat-file", "-e", previousRelease)...).Run())
 	for _, command := range []*exec.Cmd{
 		exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), previousRelease)...),
 		exec.Command("tar", "-xf", "source.tar"),
@@ -49,6 +47,7 @@ func buildPreviousRelease(t *testing.T) string {
 
 // startPreviousCluster starts a country that executable has created, with that program on each node and view.
 func startPreviousCluster(t *testing.T, executable string) *harness.Cluster {
+	harness.LockFixedPorts(t, previousRelease)
 	directory := t.TempDir()
 	dev := exec.CommandContext(harness.NewContext(t), executable, "dev", "--directory", directory, "--shards", "nl,nl/rtm", "--base-port", "9740")
 	output := testutil.Must(dev.StdoutPipe())
