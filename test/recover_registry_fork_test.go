@@ -58,7 +58,7 @@ func startWithRecoveredRegistry(t *testing.T, cluster *harness.Cluster, returned
 func requireRecoveredRegistry(t *testing.T, cluster *harness.Cluster, returned *devcluster.Process) {
 	t.Helper()
 	harness.WaitUntil(t, returned.Name+" has quarantined its copy", func() bool {
-		return len(testutil.Must(filepath.Glob(filepath.Join(returned.DataDirectory, "quarantine", "registry-*.json")))) > 0
+		return len(testutil.Must(filepath.Glob(filepath.Join(returned.DataDirectory, "storage", "quarantine", "zz.registry-copy*")))) > 0
 	})
 	other := cluster.Nodes[(slices.Index(cluster.Nodes, returned)+1)%len(cluster.Nodes)]
 	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", other.Name)

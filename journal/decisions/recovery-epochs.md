@@ -27,6 +27,8 @@ that. The entry has no signature of its own: the head that covers it is the resu
   Requiring the copy's open set was the first idea. It fails whenever the abandoned records moved the registry. So a retired set loses this power with `node remove`, not with the move.
 - **No epoch in the head.** A reader that meets a contradicting head reads that registry from its genesis. This needs no new field, and happens once for each conflict.
 - **A node restarts in its process** to change its registry. Replicas, peers, certificates and served pages all assume that the registry only grows.
+- **Abandoned records are moved, not deleted.** They may be the last copy of receipts. The storage cannot truncate, so the whole replica moves and is copied again. A data replica
+  waits until a majority holds the later epoch's whole history. A former replica stays, because erasures reach it in place.
 - **Hash comparisons stay in `status`.** Epochs select the current history. A fork without an epoch, as from old disk images, must still count as no copy.
 - **A fence for open moves.** A recovered shard may sign with the older of two open sets, whose end a command has already planned. The end now names the registry position
   that it was planned from, and a recovery invalidates it. A recovery with a node's key appends no fence, since it presumes that nobody has a `configure` key.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -119,7 +120,8 @@ func (s *adminService) CreateCheckpoint(ctx context.Context, request *connect.Re
 func (s *adminService) Compact(ctx context.Context, request *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error) {
 	position, err := s.compactReplica(ctx, request.Msg.Shard, request.Msg.MinPosition)
 	if err == nil {
-		err = (*Node)(s).checkDiscardedLog()
+		name, _ := entry.ParseShardName(request.Msg.Shard) // compactReplica has accepted it.
+		err = cmp.Or((*Node)(s).checkQuarantine(name), (*Node)(s).checkDiscardedLog())
 	}
 	return newResponse(&api.CompactResponse{CompactedPosition: position}, err)
 }

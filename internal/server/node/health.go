@@ -40,6 +40,7 @@ const (
 	problemNodeRemoved         = "node_removed"
 	problemObjectUnknown       = "object_unknown"
 	problemLogErasureOverdue   = "log_erasure_overdue"
+	problemRecordsQuarantined  = "records_quarantined"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
 	problemRegistryFork        = "registry_fork"
 	problemReplicaNotOpen      = "replica_not_open"
@@ -57,6 +58,7 @@ var remedies = map[string]string{
 	problemNodeRemoved:         "stop this node and delete its data_directory",
 	problemObjectUnknown:       "no erasure reaches them; if a restore lost that shard, move or delete them",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
+	problemRecordsQuarantined:  "it may be the last copy of the receipts that a recovery gave up; the node may keep running while you move it",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
 	problemRegistryFork:        "no epoch decides between the two histories; find the valid one with a recent head, then save and replace the disks of the nodes with the other",
 	problemReplicaNotOpen:      "free space in data_directory, repair the object store, or remove the files of another shard ID; the node retries by itself",

@@ -244,7 +244,7 @@ func (n *Node) openFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.addCleanup(n.replaceSupersededRegistry)
+	n.addCleanup(func() error { return n.registry.InstallSuccessor(n.env.Store) })
 	if n.registry.GetVersion().Size == 0 {
 		if err := n.copyStoredRegistry(ctx); err != nil {
 			n.logger.Warn("the node's own replica cannot supply the registry", "error", err)
@@ -347,7 +347,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runRevocationPolling, n.runEpochRenewal, n.runRegistryCopying, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runRevocationPolling, n.runEpochRenewal, n.runRegistryCopying, n.runAbandonmentChecks, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {

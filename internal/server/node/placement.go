@@ -55,7 +55,7 @@ func (f *registryFollower) run(ctx context.Context) error {
 		var err error
 		var recheck <-chan time.Time
 		retired := f.listRetiredShards()
-		if f.isIncomplete || f.isSalvageDeferred || len(retired) > 0 || f.findOutdatedRegistryReplica() != nil {
+		if f.isIncomplete || f.isSalvageDeferred || len(retired) > 0 {
 			recheck = time.After(recheckInterval)
 		}
 		select {
@@ -65,9 +65,9 @@ func (f *registryFollower) run(ctx context.Context) error {
 		case <-f.restrictionChanges:
 			f.hasRestrictionChange = true
 		case <-f.salvageRequests:
-			err = f.salvageShards(ctx)
+			err = errors.Join(f.quarantineShards(), f.salvageShards(ctx))
 		case <-recheck:
-			err = errors.Join(f.removeReplacedShards(ctx, retired), f.salvageShards(ctx), f.emptyAbandonedRegistryReplica(ctx))
+			err = errors.Join(f.removeReplacedShards(ctx, retired), f.salvageShards(ctx))
 		}
 		if err == nil {
 			err = f.applyVersion()

@@ -98,10 +98,10 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, up
 		return nil, err
 	}
 	return r, r.backup.ReadShard(initial.GetName(), definition.ID, func(records *storage.ShardStore, head proof.Head) error {
-		if err := registryCopy.ExtendFrom(ctx, storage.Copy{Records: records}, head.Encode()); err != nil || !registryCopy.IsSuperseded() {
+		if err := registryCopy.ExtendFrom(ctx, storage.Copy{Records: records}, head.Encode()); err != nil {
 			return err
 		}
-		return entry.Errorf(entry.CodeAlreadyExists, "the node has a history of the registry that a recovery abandoned before the backup; move its data_directory aside and restore again")
+		return registryCopy.InstallSuccessor(r.store)
 	})
 }
 

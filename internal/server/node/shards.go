@@ -32,11 +32,12 @@ type hostedShard struct {
 	snapshotCopyAt     time.Time
 	hasCopiedSnapshots atomic.Bool
 	// archive is nil without an object store.
-	archive       *history.Archive
-	cancelArchive context.CancelFunc
-	archiveTask   sync.WaitGroup
-	ownership     atomic.Pointer[ownershipCheck]
-	abandoned     abandonedErasure
+	archive         *history.Archive
+	cancelArchive   context.CancelFunc
+	archiveTask     sync.WaitGroup
+	ownership       atomic.Pointer[ownershipCheck]
+	needsQuarantine atomic.Bool
+	abandoned       abandonedErasure
 }
 
 // GetStatus adds the state of the snapshots and the archive to the replica's status.

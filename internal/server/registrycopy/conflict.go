@@ -68,14 +68,15 @@ func (c *Copy) GetSupersession() <-chan struct{} { return c.superseded }
 // IsSuperseded reports whether the channel of GetSupersession is closed.
 func (c *Copy) IsSuperseded() bool { return c.successor.Load() != nil }
 
-// InstallSuccessor replaces the stored records of a superseded copy, whose store it closes, and does nothing
+// InstallSuccessor quarantines and replaces the records of a superseded copy, whose store it closes, and does nothing
 // for any other. A crash leaves the old copy, the new one, or an empty one.
 func (c *Copy) InstallSuccessor(store *storage.Store) error {
 	successor := c.successor.Load()
 	if successor == nil {
 		return nil
 	}
-	if err := store.RemoveShard(getStorageName(c.name)); err != nil {
+	c.logger.Warn("a recovery abandoned records of the copy of the registry, which moves to the quarantine", "size", c.GetVersion().Size)
+	if err := store.QuarantineShard(getStorageName(c.name)); err != nil {
 		return err
 	}
 	records, err := store.OpenShard(getStorageName(c.name), c.id)

@@ -19,3 +19,11 @@ func (s *Runner) GetGroupEpochNumber() (number uint64, isKnown bool) {
 	current := s.status.Load()
 	return max(current.EpochNumber, s.GetEpochNumber()), len(current.Voters) > 0
 }
+
+// Quarantine moves the records of a stopped replica to the store's quarantine. As in Remove, the log goes first.
+func (s *Runner) Quarantine() error {
+	if err := s.log.Remove(); err != nil {
+		return err
+	}
+	return s.env.Store.QuarantineShard(s.name)
+}

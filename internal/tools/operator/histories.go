@@ -102,7 +102,7 @@ func (s *ShardStatus) listDivergenceProblems() (problems []Problem) {
 		}
 		remedy := "if it does not rejoin by itself, save its disk and replace it once the other replicas hold every position"
 		if replica.report.Epoch < s.Epoch {
-			remedy = fmt.Sprintf("the recovery of epoch %d abandoned that history; save its disk and replace it once the other replicas hold every position", s.Epoch)
+			remedy = fmt.Sprintf("the recovery of epoch %d abandoned that history; the node quarantines it and rejoins once a majority runs without it", s.Epoch)
 		} else if s.Leader == "" || replica.isVoting() || replica.report.Epoch > s.Epoch {
 			remedy = "either history may hold the valid receipts; copy those disks before you run 'chainlog recover' or replace one"
 		}

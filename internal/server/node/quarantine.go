@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+// abandonmentCheckInterval separates the searches for replicas with abandoned records.
+const abandonmentCheckInterval = time.Second
+
+// runAbandonmentChecks requests the quarantine of each replica whose records a later epoch has abandoned, and reports
+// the quarantined ones. A former replica stays where it is, since eraseAbandoned reaches it there.
+func (n *Node) runAbandonmentChecks(ctx context.Context) error {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, abandonmentCheckInterval) {
+		n.health.recordProblem(n.logger, problemRecordsQuarantined, n.checkQuarantine(""))
+		for _, hosted := range n.listShards() {
+			isAbandoned := n.isDataReplicaAbandoned
+			if hosted.GetName().IsRegistry() {
+				isAbandoned = n.isRegistryReplicaAbandoned
+			}
+			if !n.health.hasProblem(problemDiskFull) && hosted.GetApplied().Position > 0 && isAbandoned(ctx, hosted) {
+				hosted.needsQuarantine.Store(true)
+				n.salvageRequests.Notify()
+			}
+		}
+	}
+	return nil
+}
+
+// isRegistryReplicaAbandoned compares hosted with the node's verified copy.
+func (n *Node) isRegistryReplicaAbandoned(_ context.Context, hosted *hostedShard) bool {
+	// In this order, the replica's epoch covers applied.
+	version, applied := n.registry.GetVersion(), hosted.GetApplied()
+	if hosted.GetEpochNumber() >= version.GetEpochNumber() {
+		return false
+	}
+	chainHash, err := n.registry.GetStore().GetChainHash(min(applied.Position, version.Size))
+	(*registryReplica)(n).ReportError(err)
+	return err == nil && chainHash != applied.ChainHash
+}
+
+// isDataReplicaAbandoned reports whether hosted waits to join its shard, while a majority of the replicas
+// holds the whole history of a later epoch that lacks its last record.
+func (n *Node) isDataReplicaAbandoned(ctx context.Context, hosted *hostedShard) bool {
+	if _, isInGroup := hosted.GetGroupEpochNumber(); isInGroup {
+		return false
+	}
+	name, applied, version := hosted.GetName(), hosted.GetApplied(), n.registry.GetVersion()
+	if definition, _ := version.GetShard(name); !definition.HasReplicaOn(n.env.Self) {
+		return false
+	}
+	replicas, contradictionCount := version.ListReplicaNodes(name), 0
+	for _, peer := range slices.DeleteFunc(hosted.ListLivePeers(), func(peer entry.Node) bool { return !slices.Contains(replicas, peer) }) {
+		status := findShardStatus(n.fetchStatusWithin(ctx, peer, &api.GetStatusRequest{Shards: []string{string(name)}}, chainHashTimeout), name)
+		if status.GetEpoch() <= hosted.GetEpochNumber() || status.Leader == "" || !hasIntactHistory(status) {
+			continue
+		}
+		if status.Position < applied.Position {
+			contradictionCount++ // hosted would have applied that epoch's record
+		} else if _, divergence := n.countMatchingReplicas(ctx, name, applied, []entry.Node{peer}); divergence != nil {
+			contradictionCount++
+		}
+	}
+	return contradictionCount > len(replicas)/2
+}
+
+// quarantineShards sets aside the replicas that runAbandonmentChecks has found. applyVersion opens them again, empty.
+func (f *registryFollower) quarantineShards() error {
+	for _, hosted := range f.listShards() {
+		if !hosted.needsQuarantine.Load() {
+			continue
+		}
+		f.logger.Warn("a recovery abandoned records of the replica, which moves to the quarantine", "shard", hosted.GetName(), "position", hosted.GetApplied().Position)
+		// The empty replica must not found its shard again.
+		if identity := f.env.Log.GetIdentity(); identity.HasFoundingFloor() {
+			definition, _ := f.version.GetShard(hosted.GetName())
+			f.env.Log.RaiseFoundingFloor(identity.DiskEpoch, definition.CreatedAt)
+		}
+		f.updateShards(nil, []*hostedShard{hosted})
+		f.isIncomplete = true
+		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Quarantine()); err != nil {
+			return err
+		}
+		f.health.recordProblem(f.logger, problemRecordsQuarantined, f.checkQuarantine(""))
+	}
+	return nil
+}
+
+// checkQuarantine fails while the quarantine has records of the named shard, or of any if name is empty. Those
+// of the registry have nothing to erase, and do not count.
+func (n *Node) checkQuarantine(name entry.ShardName) error {
+	shards, err := n.env.Store.ListQuarantinedShards()
+	for _, directory := range slices.Sorted(maps.Keys(shards)) {
+		if found := shards[directory]; (name == "" || found == name) && !found.IsRegistry() && !registrycopy.IsStorageName(found, n.registry.GetVersion().GetName()) {
+			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps an abandoned history of %s in %s, which no erasure reaches; save it elsewhere or delete it",
+				n.config.Name, found, filepath.Join(n.config.DataDirectory, storageDirectory, storage.QuarantineDirectory, directory))
+		}
+	}
+	return err
+}

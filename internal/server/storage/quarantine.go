@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// QuarantineDirectory, in a Store's directory, holds the histories that a recovery abandoned. Only an operator deletes them.
+const QuarantineDirectory = "quarantine"
+
+// QuarantineShard closes a shard, if it is open, and moves its files to QuarantineDirectory.
+func (s *Store) QuarantineShard(name entry.ShardName) error {
+	if err := s.closeShard(name); err != nil {
+		return err
+	}
+	_, err := s.withReservedName(name, func() (*ShardStore, error) {
+		directory := getShardDirectory(name)
+		ids, err := listLogIDs(s.files, directory)
+		// After a crash before the rename, the shard rebuilds its indexes.
+		for i := 0; i < len(ids) && err == nil; i++ {
+			err = s.indexes.RemoveIndex(ids[i])
+		}
+		if err == nil {
+			err = createDirectory(s.files, QuarantineDirectory)
+		}
+		if err != nil {
+			return nil, err
+		}
+		target := fmt.Sprintf("%s/%s+%016x", QuarantineDirectory, path.Base(directory), rand.Uint64())
+		return nil, errors.Join(s.files.Rename(directory, target), syncParent(s.files, target), syncParent(s.files, directory))
+	})
+	return err
+}
+
+// ListQuarantinedShards maps each subdirectory of QuarantineDirectory to the name of its shard.
+func (s *Store) ListQuarantinedShards() (map[string]entry.ShardName, error) {
+	directories, err := s.files.List(QuarantineDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	shards := map[string]entry.ShardName{}
+	for _, directory := range directories {
+		name, _, _ := strings.Cut(directory, "+")
+		shards[directory] = entry.ShardName(strings.ReplaceAll(name, ".", "/"))
+	}
+	return shards, nil
+}

@@ -1,0 +1,48 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestLostReplicaQuarantinesItsRecordsAndRejoins(t *testing.T) {
+	t.Parallel()
+	for _, newEventCount := range []int{1, 20} {
+		t.Run(fmt.Sprint(newEventCount, " events since the recovery"), func(t *testing.T) {
+			t.Parallel()
+			cluster, backupDirectory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+			lost := cluster.Nodes[0]
+			cluster.MustRun("", "backup", "nl/*", backupDirectory)
+			cluster.MustRun(`{"key":"key","type":"gate_in","payload":"`+abandonedPayload+`"}`, "append", "nl/rtm")
+			waitForPositionOnFirstNode(t, cluster, "nl/rtm", harness.AppendAndGetPosition(t, cluster, 10))
+			recoverWithoutNode(t, cluster, backupDirectory, cluster.Nodes[1:], lost, lost.Stop)
+			receipts := appendForReceipts(t, cluster, newEventCount)
+
+			cluster.MustStart(lost)
+			harness.WaitUntil(t, "the lost node holds the recovered history", func() bool {
+				status, err := operator.GetShardStatus(harness.NewContext(t), cluster.Client, "nl/rtm")
+				return err == nil && status.IsFullyReplicated() && len(status.UnderReplicated) == 0
+			})
+			requireReceiptsInLog(t, cluster, receipts)
+			waitForProblem(t, cluster, "records_quarantined")
+			quarantine := filepath.Join(lost.DataDirectory, "storage", "quarantine")
+			if result := cluster.Run("", "compact", "nl/rtm").RequireExitCode(t, 3); !strings.Contains(result.Stdout, quarantine) || !hasFileWithText(t, quarantine, abandonedPayload) {
+				t.Fatalf("expected the abandoned event in %s, and compact to name that directory: %s", quarantine, result)
+			}
+			testutil.RequireNoError(t, os.RemoveAll(quarantine))
+			cluster.MustRun("", "compact", "nl/rtm")
+			cluster.MustRun("", "status", "--wait")
+			if hasFileWithText(t, lost.DataDirectory, abandonedPayload) {
+				t.Errorf("node %s holds the abandoned event outside the quarantine", lost.Name)
+			}
+		})
+	}
+}
