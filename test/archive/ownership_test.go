@@ -34,6 +34,8 @@ func requireReadOnlyStore(t *testing.T, cluster *harness.Cluster, store string, 
 	}
 	requireOutput(t, compaction.RequireExitCode(t, 3), "store take-over")
 	waitForProblem(t, cluster, "store_not_owned")
+	cluster.MustRun("", "status", "--wait")
+	cluster.Run("", "status", "--check").RequireExitCode(t, 1)
 	if output := compaction.Stdout + cluster.Run("", "status").Stdout; strings.Contains(output, "delete") {
 		t.Fatalf("a cluster that does not own the store advises a deletion: %s", output)
 	}
@@ -91,10 +93,11 @@ func TestSecondClusterOnlyReadsTheStore(t *testing.T) {
 	for _, process := range first.Nodes {
 		process.Stop()
 	}
+	second := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
+	second.MustRun("", "compact", shard) // The store has nothing to erase yet.
 	createPartialUpload(t, store, "nl.rtm-0123456789abcdef", 1)
 	createPartialUpload(t, store, "nl.ams-0123456789abcdef", 1)
 	expected := listStoreFiles(t, store)
-	second := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
 	second.MustRun(oldEvents, "append", shard)
 	requireReadOnlyStore(t, second, store, expected)
 }

@@ -210,6 +210,9 @@ func (p RemotePeer) ListReferences(ctx context.Context, from uint64) ([]storage.
 func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
 	switch err := a.checkOwnership(ctx, 0); {
 	case errors.Is(err, objectstore.ErrNotOwner):
+		if hasObjects, err := a.config.Store.HasObjectsWithItsName(ctx); err == nil && !hasObjects {
+			return nil
+		}
 		return entry.Errorf(entry.CodeAlreadyExists, "the object store may still hold erased content: %v; %s", err, a.getHandoverRemedy())
 	case err != nil:
 		return entry.Errorf(entry.CodeUnavailable, "the object store may still hold erased content: %v", err)

@@ -29,6 +29,11 @@ func (s *Store) HasObjectsWithPrefix(ctx context.Context, prefix string) (bool, 
 	return len(names) > 0, err
 }
 
+// HasObjectsWithItsName is Store.HasObjectsWithPrefix for this shard, and for any lost one with its name.
+func (s *ShardStore) HasObjectsWithItsName(ctx context.Context) (bool, error) {
+	return s.store.HasObjectsWithPrefix(ctx, s.directory+"-")
+}
+
 func (s *Store) listObjectsAndUploads(ctx context.Context, prefix string) ([]string, error) {
 	names, err := s.options.Objects.ListUploads(ctx, prefix)
 	if err != nil {
