@@ -26,8 +26,8 @@ func PeerHasObjects(ctx context.Context, peer ArchivedCopy) (bool, error) {
 	return err == nil && (len(references) > 0 || evictedPosition > 0), err
 }
 
-func (s *ShardStore) checkStoreOwner(ctx context.Context) error {
-	if err := objectstore.CheckOwner(ctx, s.store.options.Objects, s.name.GetCountry()); err != nil {
+func (s *ShardStore) checkStoreCountry(ctx context.Context) error {
+	if err := objectstore.CheckCountry(ctx, s.store.options.Objects, s.name.GetCountry()); err != nil {
 		return fmt.Errorf("%w: %w", ErrObjectStore, err)
 	}
 	return nil
@@ -39,5 +39,5 @@ func (s *ShardStore) checkStore(ctx context.Context) error {
 	if err := s.store.options.Objects.CheckDeletion(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrObjectStore, err)
 	}
-	return s.checkStoreOwner(ctx)
+	return s.checkStoreCountry(ctx)
 }

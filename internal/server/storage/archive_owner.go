@@ -75,7 +75,7 @@ func (c Claimant) requireOwner(ctx context.Context, bucket objectstore.Bucket, o
 		return nil
 	}
 	// An empty mount point has no record either.
-	err := objectstore.CheckOwner(ctx, bucket, c.Registry.GetCountry())
+	err := objectstore.CheckCountry(ctx, bucket, c.Registry.GetCountry())
 	if err == nil && mayTransfer {
 		ownership, err = ownership.TransferTo(ctx, bucket, expected)
 	}

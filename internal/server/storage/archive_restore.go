@@ -45,7 +45,7 @@ func (s *ShardStore) provideRestoredObject(ctx context.Context, l *recordLog, so
 	latest := sealed.Name{First: source.first}
 	var err error
 	if latest.LastChainHash, err = l.getChainHash(source.last); err == nil {
-		err = s.checkStoreOwner(ctx)
+		err = s.checkStoreCountry(ctx)
 	}
 	scan := func(visit recordVisitor) error { return l.scanLocalSegment(ctx, source, anyTombstone, visit) }
 	isStub := map[entry.Target]bool{}

@@ -115,7 +115,7 @@ func (a *Archiver) provideObject(ctx context.Context, source segment, objects []
 // before the call. A replica that lacked one could put erased content back into the store.
 func (a *Archiver) uploadSuccessor(ctx context.Context, latest *Reference, scan func(position uint64, visit recordVisitor) error) (Object, error) {
 	// The store may have been unmounted since the last listing.
-	if err := a.shard.checkStoreOwner(ctx); err != nil {
+	if err := a.shard.checkStoreCountry(ctx); err != nil {
 		return Object{}, err
 	}
 	if !a.config.HasCaughtUp(ctx) {

@@ -16,7 +16,7 @@ func (l *StoredLog) ListObjects(ctx context.Context) ([]Object, error) {
 	if !l.shard.HasObjectStore() {
 		return nil, nil
 	}
-	if err := objectstore.CheckOwner(ctx, l.shard.store.options.Objects, l.shard.name.GetCountry()); err != nil {
+	if err := objectstore.CheckCountry(ctx, l.shard.store.options.Objects, l.shard.name.GetCountry()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrObjectStore, err)
 	}
 	listing, err := l.log.listObjects(ctx, "")

@@ -74,8 +74,8 @@ const countryPrefix = "country/"
 // ErrUnclaimed means that a bucket has no marker of a country.
 var ErrUnclaimed = errors.New("it has no marker of a country")
 
-// CheckOwner fails unless Claim has marked bucket for country, and for no other.
-func CheckOwner(ctx context.Context, bucket Bucket, country string) error {
+// CheckCountry fails unless Claim has marked bucket for country, and for no other.
+func CheckCountry(ctx context.Context, bucket Bucket, country string) error {
 	markers, err := bucket.List(ctx, countryPrefix)
 	for _, marker := range markers {
 		if marker.Name != countryPrefix+country {
@@ -90,12 +90,12 @@ func CheckOwner(ctx context.Context, bucket Bucket, country string) error {
 
 // Claim marks a bucket as country's. It fails if another country has.
 func Claim(ctx context.Context, bucket Bucket, country string) error {
-	if err := CheckOwner(ctx, bucket, country); !errors.Is(err, ErrUnclaimed) {
+	if err := CheckCountry(ctx, bucket, country); !errors.Is(err, ErrUnclaimed) {
 		return err
 	}
 	if err := bucket.Put(ctx, countryPrefix+country, func(io.Writer) error { return nil }); err != nil {
 		return err
 	}
 	// This listing sees a country that claims the bucket at the same time.
-	return CheckOwner(ctx, bucket, country)
+	return CheckCountry(ctx, bucket, country)
 }
