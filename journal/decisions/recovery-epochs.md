@@ -42,7 +42,8 @@ that. The entry has no signature of its own: the head that covers it is the resu
 
 ## Tests
 
-`TestCopyEndsOnTheLastRecoveryInAnyOrder` is the model test.
+`TestCopyEndsOnTheLastRecoveryInAnyOrder` is the model test. Two suspected faults were reproduced at c66c6c6, by
+`TestRecoveryFencesTheDelayedEndOfARollbackAndOfARegistrysMove` and `TestShardWhoseOnlyReplicaWasLostServesReadersAndBackups`.
 
 | Removed or changed | Replacement |
 |---|---|

@@ -11,7 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// QuarantineDirectory, in a Store's directory, holds the histories that a recovery abandoned. Only an operator deletes them.
+// QuarantineDirectory is the subdirectory of a Store for the histories that a recovery abandoned. Only an operator deletes them.
 const QuarantineDirectory = "quarantine"
 
 // QuarantineShard closes a shard, if it is open, and moves its files to QuarantineDirectory.
