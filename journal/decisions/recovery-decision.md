@@ -25,7 +25,7 @@ the span reaches that hash. The plan keeps only ranges and their sources, so its
 - **An unapplied entry** needs a stored hash that confirms it wherever salvaged records have its position. On a peer, the frame at their last common position must be that entry.
 - **Salvaged records are abandoned** if an applied record, a given head or a later epoch contradicts them. If damage hides their epoch, the refusal names both positions.
 - **Objects** continue the chain by hash. Heads and then epochs select among forks. A store that cannot be read needs an exact `--accept-loss-after`.
-- **A start repairs** from the write-ahead log before the replica can release it.
+- **A start repairs** from the write-ahead log before the replica can release it. No proposal has the bytes of a checkpoint, an epoch or an inherited grant, so it derives those by a replay.
 
 ## Options
 

@@ -91,47 +91,6 @@ func addObjects(ctx context.Context, plan *Plan, state *verifier.Verifier, store
 	return store.IndexAdoptedObjects(ctx)
 }
 
-// RepairFromProposals repairs the damaged ones among the last recordCount records of each log of store, as far as
-// the entries of a write-ahead log give their stored chain hashes. It must precede the release of those entries.
-// proposed yields them in order, each with a lower bound for its timestamp.
-func RepairFromProposals(ctx context.Context, store *storage.ShardStore, recordCount uint64, proposed iter.Seq2[int64, []byte]) (err error) {
-	for _, log := range []*storage.StoredLog{store.GetCurrentLog(), store.GetSalvagedLog()} {
-		if log != nil {
-			err = errors.Join(err, repairLogFromProposals(ctx, log, recordCount, proposed))
-		}
-	}
-	return err
-}
-
-func repairLogFromProposals(ctx context.Context, log *storage.StoredLog, recordCount uint64, proposed iter.Seq2[int64, []byte]) (failures error) {
-	var proposals *source
-	positions := log.GetLocalRange()
-	for from := positions.To - min(positions.To, recordCount) + 1; ; {
-		damagedPosition, err := log.FindDamage(ctx, from)
-		if damagedPosition == 0 {
-			return errors.Join(failures, err)
-		}
-		if proposals == nil {
-			proposals = newProposalSource(log, proposed)
-		}
-		local := newChain(log, batch.Anchor{Position: positions.To}, []*source{proposals})
-		start, err := local.findAnchorBefore(damagedPosition)
-		if err != nil {
-			return errors.Join(failures, err)
-		}
-		end, repairs, err := local.walk(ctx, start, true)
-		if err == nil {
-			from, err = local.findNextAnchor(max(end.Position+1, damagedPosition))
-		}
-		if err != nil {
-			return errors.Join(failures, err)
-		}
-		// Damaged rows alone need no entry, so they do not delay the start.
-		repairs = slices.DeleteFunc(repairs, func(repair Repair) bool { return len(repair.Runs) == 0 })
-		failures, from = errors.Join(failures, applyRepairs(ctx, log, repairs, proof.MaxSize)), from+1
-	}
-}
-
 func applyRepairs(ctx context.Context, log *storage.StoredLog, repairs []Repair, lastTombstone uint64) error {
 	for i, repair := range repairs {
 		if err := log.ReplaceRecords(ctx, repair.Start, repair.End, lastTombstone, newRepairedSource(log, repairs[i:i+1])); err != nil {

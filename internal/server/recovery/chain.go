@@ -10,12 +10,20 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
+type signatureBytes [ed25519.SignatureSize]byte
+
+// getLastSignature returns the end of an encoded entry, which erasure does not change.
+func getLastSignature(data []byte) (signature signatureBytes) {
+	copy(signature[:], data[max(0, len(data)-len(signature)):])
+	return signature
+}
+
 // cursor is the end of a sequence of hashed records.
 type cursor struct {
 	batch.Anchor
 	// timestamp and signature are those of the last record, or zero if its frame is damaged.
 	timestamp int64
-	signature [ed25519.SignatureSize]byte
+	signature signatureBytes
 	// citedPosition is the last tombstone that a stub cites. selfContained is the last record up to which none cites a later one.
 	citedPosition uint64
 	selfContained batch.Anchor
@@ -23,7 +31,7 @@ type cursor struct {
 
 func (c *cursor) addRecord(record *entry.Record, chainHash entry.Hash) {
 	c.Position, c.ChainHash, c.timestamp = record.Position, chainHash, record.Timestamp
-	copy(c.signature[:], record.Data[max(0, len(record.Data)-len(c.signature)):])
+	c.signature = getLastSignature(record.Data)
 	if c.citedPosition = max(c.citedPosition, storage.FindCitedPosition(record.Data)); c.citedPosition <= c.Position {
 		c.selfContained = c.Anchor
 	}
@@ -37,6 +45,8 @@ type chain struct {
 	last batch.Anchor
 	// orders are the orders in which the sources are tried. nil stands for the log's own frames.
 	orders [][]*source
+	// repairs are those that the walk in progress has found.
+	repairs []Repair
 }
 
 func newChain(log *storage.StoredLog, last batch.Anchor, sources []*source) *chain {
@@ -162,6 +172,7 @@ func (c *chain) linkSpan(ctx context.Context, start cursor) (span, error) {
 // walk returns the end of the longest chain after start, and the repairs after which the log serves it. It
 // returns at most one for each segment. With needsLink, the chain ends at a stored chain hash.
 func (c *chain) walk(ctx context.Context, start batch.Anchor, needsLink bool) (end cursor, repairs []Repair, _ error) {
+	defer func() { c.repairs = nil }()
 	for end = c.newCursor(start); end.Position < c.last.Position; {
 		next, err := c.linkSpan(ctx, end)
 		if err != nil || next.link == LinkDifferent || next.link == LinkUnknown && needsLink {
@@ -172,7 +183,7 @@ func (c *chain) walk(ctx context.Context, start batch.Anchor, needsLink bool) (e
 				repairs = append(repairs, Repair{Start: end.Anchor})
 			}
 			repair := &repairs[len(repairs)-1]
-			repair.End = next.end.Anchor
+			repair.End, c.repairs = next.end.Anchor, repairs
 			for _, run := range next.runs {
 				repair.Runs = appendRun(repair.Runs, run)
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -31,8 +30,8 @@ type Input struct {
 	Peers   []batch.Copy
 	// SalvagedPeers are those, not named as lost, that have set aside positions which they have not applied.
 	SalvagedPeers []SalvagedPeer
-	// Proposed, unless nil, is the argument of a RepairFromProposals that failed.
-	Proposed iter.Seq2[int64, []byte]
+	// ListProposed, unless nil, is the argument of a RepairFromProposals that failed.
+	ListProposed ProposalLister
 	// RegistryCopy is nil unless the shard is a registry.
 	RegistryCopy *RegistryCopy
 	// Begun, unless nil, is the plan that Apply has begun with. That may have deleted the evidence which ruled out other objects.
@@ -226,8 +225,8 @@ func (c *collector) newChain(log, otherLog *storage.StoredLog, last batch.Anchor
 	}
 	objects, _ := c.getObjects() // addExtensions reports a failure.
 	sources = slices.Concat(sources, listObjectSources(log, objects), listGenesisSources(log, c.Genesis))
-	if c.Proposed != nil {
-		sources = append(sources, newProposalSource(log, c.Proposed))
+	if c.ListProposed != nil {
+		return newChainWithProposals(c.Store, log, last, sources, c.ListProposed)
 	}
 	return newChain(log, last, sources)
 }

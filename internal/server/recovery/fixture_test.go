@@ -68,6 +68,8 @@ type testNode struct {
 	objects       objectstore.Bucket
 	peers         []batch.Copy
 	salvagedPeers []SalvagedPeer
+	// inheritance has the proposed form of each inherit entry.
+	inheritance [][]byte
 	// raftLog, unless nil, is the applied records followed by those of the unapplied entries.
 	raftLog *logtest.Log
 	begun   *Plan
@@ -110,12 +112,21 @@ func (n *testNode) stop() { testutil.RequireNoError(n.t, n.store.Close()) }
 
 // repairFromProposals is the start's repair, with a write-ahead log of the records from position from on.
 func (n *testNode) repairFromProposals(from uint64) {
-	records := n.history.ListRecords(from, n.history.GetPosition())
-	testutil.RequireNoError(n.t, RepairFromProposals(n.t.Context(), n.shard, uint64(len(records)), func(yield func(int64, []byte) bool) {
-		for _, record := range records {
-			yield(record.Timestamp, record.Data)
+	var proposed []replica.ProposedEntry
+	for _, record := range n.history.ListRecords(from, n.history.GetPosition()) {
+		next := replica.ProposedEntry{Timestamp: record.Timestamp}
+		switch decoded := testutil.Must(entry.Decode(record.Data)); decoded.Kind {
+		case entry.KindCheckpoint:
+		case entry.KindEpoch:
+			next.Epoch = &replica.Epoch{Number: decoded.Epoch.Number}
+		case entry.KindInherit:
+			next.Data = n.inheritance[decoded.Inherit.Index]
+		default:
+			next.Data = record.Data
 		}
-	}))
+		proposed = append(proposed, next)
+	}
+	testutil.RequireNoError(n.t, RepairFromProposals(n.t.Context(), n.shard, n.history.GetPosition(), func() []replica.ProposedEntry { return proposed }))
 }
 
 func (n *testNode) getApplied() *verifier.Verifier {

@@ -1,23 +1,16 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"iter"
-	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
-const (
-	// maxFetchedRecordCount bounds one request for the copy of a damaged record and its successors.
-	maxFetchedRecordCount = 1024
-	// maxProposalMissCount bounds the damaged records for which all proposed entries are hashed without a match.
-	maxProposalMissCount = 16
-)
+// maxFetchedRecordCount bounds one request for the copy of a damaged record and its successors.
+const maxFetchedRecordCount = 1024
 
 // source offers unverified replacements for damaged frames.
 type source struct {
@@ -96,34 +89,4 @@ func listGenesisSources(log *storage.StoredLog, genesis []byte) (sources []*sour
 		}})
 	}
 	return sources
-}
-
-// newProposalSource returns the entries of a write-ahead log, which have no positions and need not be committed.
-// proposed yields them in order, each with a lower bound for its timestamp.
-func newProposalSource(log *storage.StoredLog, proposed iter.Seq2[int64, []byte]) *source {
-	var entries []entry.Record
-	for timestamp, data := range proposed {
-		entries = append(entries, entry.Record{Timestamp: timestamp, Data: data})
-	}
-	hasher, nextIndex, missCount := log.NewFrameReader(), 0, 0
-	return &source{name: "the write-ahead log", findRecord: func(_ context.Context, previous *cursor, frame storage.Frame) (entry.Record, bool) {
-		if frame.HasForeignStub {
-			return entry.Record{}, false // No tombstone of this log would erase the body again.
-		}
-		hasRow := frame.RowHash != entry.Hash{}
-		if !hasRow {
-			// The entry after that of the previous record is the only candidate, and a later row decides.
-			nextIndex = slices.IndexFunc(entries, func(record entry.Record) bool { return bytes.HasSuffix(record.Data, previous.signature[:]) }) + 1
-		}
-		for i := 0; i < len(entries) && missCount < maxProposalMissCount; i++ {
-			index := (nextIndex + i) % len(entries)
-			record := entry.Record{Position: frame.Position, Timestamp: max(entries[index].Timestamp, previous.timestamp), Data: entries[index].Data}
-			if !hasRow || hasher.ComputeChainHash(previous.ChainHash, &record) == frame.RowHash {
-				nextIndex = index + 1
-				return record, true
-			}
-		}
-		missCount++
-		return entry.Record{}, false
-	}}
 }

@@ -33,26 +33,65 @@ func CountProposedRecords(walRecords [][]byte) (count uint64) {
 	return count
 }
 
-// ListProposedEntries yields the encoded entries of walRecords, and the fallbacks of the conditional ones,
-// each with the timestamp of its proposal. They need not have been committed or accepted.
-func ListProposedEntries(walRecords [][]byte) iter.Seq2[int64, []byte] {
-	return func(yield func(int64, []byte) bool) {
-		for proposal := range listRecordProposals(walRecords) {
-			d := newDecoder(proposal)
-			var previous []byte
-			for _, timestamp, count := d.readProposalHeader(); count > 0; count-- {
-				encoded := d.ReadBytes()
-				if !yield(timestamp, encoded) {
-					return
-				}
-				if condition, isCondition := decodeCondition(&verifier.Prepared{Data: previous, Err: errPrefixElement}); isCondition {
-					decoded, err := entry.Decode(encoded)
-					if err == nil && len(decoded.Events) > 0 && len(decoded.Signatures) > 0 && !yield(timestamp, condition.encodeFallback(decoded)) {
-						return
-					}
-				}
-				previous = encoded
-			}
-		}
+// ProposedEntry is what a proposal gives for one record. It need not have been committed or accepted.
+type ProposedEntry struct {
+	// Timestamp is a lower bound for that of the record.
+	Timestamp int64
+	// Data is the encoded entry. If it is nil, the record is Epoch, or without that a checkpoint.
+	Data  []byte
+	Epoch *Epoch
+}
+
+// IsCheckpoint reports whether the record is a checkpoint, whose data is the same for every proposal.
+func (p ProposedEntry) IsCheckpoint() bool { return p.Data == nil && p.Epoch == nil }
+
+// IsDerived reports whether the record's data is that of DeriveData, and not Data.
+func (p ProposedEntry) IsDerived() bool {
+	if p.Data == nil {
+		return true
 	}
+	header, _ := entry.DecodeHeader(p.Data)
+	return header.Kind == entry.KindInherit
+}
+
+// DeriveData returns the entry that an Applier would append after state, or nil.
+func (p ProposedEntry) DeriveData(state *verifier.Verifier) []byte {
+	var derived *verifier.Prepared
+	switch {
+	case state.GetPosition() == 0:
+	case p.IsCheckpoint():
+		derived = state.BuildCheckpoint()
+	case p.Epoch != nil:
+		derived = state.BuildEpoch(p.Epoch.Number, p.Epoch.LostNodes)
+	default:
+		derived, _ = state.ResolveInherit(&verifier.Prepare(state.GetShardID(), [][]byte{p.Data})[0], max(p.Timestamp, state.GetTimestamp()))
+	}
+	if derived == nil {
+		return nil
+	}
+	return derived.Data
+}
+
+// ListProposedEntries returns, in order, all that the proposals of walRecords can append, including the fallbacks of conditional entries.
+func ListProposedEntries(walRecords [][]byte) (proposed []ProposedEntry) {
+	for proposal := range listRecordProposals(walRecords) {
+		d := newDecoder(proposal)
+		derived, timestamp, count := d.readProposalHeader()
+		if derived.epoch != nil {
+			proposed = append(proposed, ProposedEntry{Timestamp: timestamp, Epoch: derived.epoch})
+		}
+		var previous []byte
+		for range count {
+			encoded := d.ReadBytes()
+			proposed = append(proposed, ProposedEntry{Timestamp: timestamp, Data: encoded})
+			if condition, isCondition := decodeCondition(&verifier.Prepared{Data: previous, Err: errPrefixElement}); isCondition {
+				if decoded, err := entry.Decode(encoded); err == nil && len(decoded.Events) > 0 && len(decoded.Signatures) > 0 {
+					proposed = append(proposed, ProposedEntry{Timestamp: timestamp, Data: condition.encodeFallback(decoded)})
+				}
+			}
+			previous = encoded
+		}
+		proposed = append(proposed, ProposedEntry{Timestamp: timestamp})
+	}
+	return proposed
 }

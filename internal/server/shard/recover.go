@@ -76,7 +76,7 @@ func (s *Runner) decideRecovery(ctx context.Context, request *replica.RecoveryRe
 	definition, _ := state.GetShard(s.name)
 	input := recovery.Input{
 		NodeName: s.getNodeName(s.env.Self), Request: *request, Review: review, Applied: applied, Store: s.store,
-		Genesis: definition.Genesis, Proposed: s.unusedProposals, RegistryCopy: registryCopy, Begun: begun,
+		Genesis: definition.Genesis, ListProposed: s.listUnusedProposals, RegistryCopy: registryCopy, Begun: begun,
 		IsSoleReplica: len(state.ListReplicaNodes(s.name)) == 1, MaxReplayedRecords: s.env.MaxReplayedRecords,
 	}
 	nodes := s.ListLivePeers()
@@ -140,11 +140,11 @@ func (s *Runner) discardAcceptedLoss(plan *recovery.Plan) {
 
 // repairFromLog must precede the start of the replica, which releases walRecords.
 func (s *Runner) repairFromLog(walRecords [][]byte) {
-	proposed := replica.ListProposedEntries(walRecords)
-	if err := recovery.RepairFromProposals(s.ctx, s.store, replica.CountProposedRecords(walRecords), proposed); err != nil {
+	listProposed := func() []replica.ProposedEntry { return replica.ListProposedEntries(walRecords) }
+	if err := recovery.RepairFromProposals(s.ctx, s.store, replica.CountProposedRecords(walRecords), listProposed); err != nil {
 		s.failIfFatal(err)
 		s.logger.Warn("cannot repair the stored records from the write-ahead log; a recovery can use its entries until the node stops", "error", err)
-		s.unusedProposals = proposed
+		s.listUnusedProposals = listProposed
 	}
 }
 

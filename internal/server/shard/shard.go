@@ -16,7 +16,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -145,8 +144,8 @@ type Runner struct {
 	recoveryMutex sync.Mutex
 	// salvagingRecovery is the context of the last Recover that returned recovery.ErrNeedsSalvage, or nil.
 	salvagingRecovery atomic.Pointer[context.Context]
-	// unusedProposals holds the entries of the replayed write-ahead log if repairFromLog failed, and is otherwise nil.
-	unusedProposals iter.Seq2[int64, []byte]
+	// listUnusedProposals returns the entries of the replayed write-ahead log if repairFromLog failed, and is otherwise nil.
+	listUnusedProposals func() []replica.ProposedEntry
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
 	// revocations is guarded by verifierMutex. authorityChanges wakes runRevocationExchange.
