@@ -16,6 +16,9 @@ type grantTable struct {
 	rootKeys      []spec.PublicKey
 
 	isTrackingKeys bool
+	// isPending is true for a port until its import ends.
+	isPending bool
+	imported  *grantImport
 }
 
 type grant struct {
@@ -24,11 +27,13 @@ type grant struct {
 	isRevoked bool
 	sequences map[byte]uint64
 
-	formerKeys []spec.PublicKey
+	formerKeys         []spec.PublicKey
+	isRevokedAtOpening bool
 }
 
 var requiredPermissions = map[byte]byte{
 	spec.KindGrant: spec.PermissionGrant, spec.KindTombstone: spec.PermissionErase, spec.KindAttest: spec.PermissionAttest,
+	spec.KindSplit: spec.PermissionConfigure,
 }
 
 func newGrantTable() *grantTable {
@@ -41,6 +46,11 @@ func (t *grantTable) addGrant(position uint64, fields spec.Grant, parent *grant)
 	t.grants[position] = &grant{Grant: fields, parent: parent, sequences: map[byte]uint64{}}
 }
 
+func (t *grantTable) applyGenesis(e *spec.Entry, position uint64) {
+	t.rootThreshold, t.rootKeys, t.isPending = e.RootThreshold, e.RootKeys, e.HasPredecessor
+	t.addGrant(position, e.NewGrant, t.grants[0])
+}
+
 // applyEntry returns the reason for which the entry is not authorized, if any. It assumes that the
 // signatures are valid.
 func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64) error {
@@ -48,11 +58,14 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 	case (e.Kind == spec.KindGenesis) != (position == 1):
 		return errors.New("the genesis must be at position 1 and nowhere else")
 	case e.Kind == spec.KindGenesis:
-		t.rootThreshold, t.rootKeys = e.RootThreshold, e.RootKeys
-		t.addGrant(position, e.NewGrant, t.grants[0])
+		t.applyGenesis(e, position)
 		return nil
 	case e.Kind == spec.KindCheckpoint, e.Kind == spec.KindEpoch:
 		return nil
+	case e.Kind == spec.KindInherit:
+		return t.applyInherit(e.Inherit, position)
+	case t.isPending:
+		return errors.New("the port has not finished its import")
 	case e.Kind == spec.KindRevokeKey:
 		return t.revokeKey(e)
 	case e.Kind == spec.KindTrackKeys:

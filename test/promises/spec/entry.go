@@ -27,6 +27,8 @@ const (
 	KindTombstone
 	KindAttest
 	KindCheckpoint
+	KindSplit
+	KindInherit
 	KindRevokeKey = 12
 	KindReinstate = 13
 	KindEpoch     = 14
@@ -35,10 +37,11 @@ const (
 
 // The permission bits that entries need.
 const (
-	PermissionAppend = 1
-	PermissionGrant  = 4
-	PermissionErase  = 8
-	PermissionAttest = 16
+	PermissionAppend    = 1
+	PermissionGrant     = 4
+	PermissionErase     = 8
+	PermissionAttest    = 16
+	PermissionConfigure = 32
 )
 
 // Event is a body, or a stub if ErasedBy is not 0.
@@ -87,6 +90,9 @@ type Entry struct {
 	// RootThreshold and RootKeys belong to a genesis, or to a rotation of grant 0.
 	RootThreshold int
 	RootKeys      []PublicKey
+	// HasPredecessor belongs to a genesis.
+	HasPredecessor bool
+	Inherit        *Inherit
 
 	Digest        Hash
 	Signatures    []Signature
@@ -172,7 +178,12 @@ func (e *Entry) readFields(r *reader) {
 		r.readFixed(16) // nonce
 		e.readRoots(r)
 		e.readGrant(r)
-		r.isMalformed = r.readCount() != 0 || r.isMalformed // Only a registry's genesis has changes.
+		e.readPredecessor(r)
+	case KindSplit:
+		r.readBytes()   // port name
+		r.readFixed(32) // port ID
+	case KindInherit:
+		e.Inherit = readInherit(r)
 	case KindGrant:
 		e.readGrant(r)
 	case KindRevoke:
