@@ -203,7 +203,7 @@ func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, gra
 	for i := range grants {
 		lookups.Go(func() error {
 			held, err := c.listGrants(lookupCtx, shard, newHeldGrantsQuery(grants[i].PublicKey))
-			for _, grant := range held {
+			for _, grant := range slices.Backward(held) {
 				if err == nil && results[i].Outcome == "" && isIssuer[grant.Parent] && isSameGrant(&grant.Grant, &grants[i]) {
 					results[i], err = c.getGrantReceipt(lookupCtx, shard, grant)
 				}

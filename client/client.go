@@ -36,6 +36,8 @@ type Options struct {
 	// Signer signs entries and authenticates connections. By default it is a new key without
 	// grants, which can read only public data: registries, heads and status.
 	Signer *entry.Signer
+	// Pins limit the grants under which their keys sign.
+	Pins []Pin
 	// Certificate replaces the self-signed TLS certificate of Signer. Nodes set it.
 	Certificate *tls.Certificate
 	// Timeout bounds one append, and one call whose context has no deadline, unless its records are still arriving.
@@ -61,6 +63,7 @@ type cluster struct {
 	timeout   time.Duration
 	logger    *slog.Logger
 	countries map[string]*country
+	pins      []Pin
 	// trustedSets is Trust.ReplicaSets.
 	trustedSets []entry.Hash
 	// leaderLookupTimeout bounds the call that lets a new Consumer prefer followers.
@@ -88,7 +91,7 @@ type sharedShard struct {
 
 // LoadOptions reads the trust file and the key file that config names.
 func LoadOptions(config *Config) (Options, error) {
-	options := Options{Seeds: map[string][]string{}}
+	options := Options{Seeds: map[string][]string{}, Pins: config.Pins}
 	for code, country := range config.Countries {
 		options.Seeds[code] = country.Seeds
 	}
@@ -113,7 +116,11 @@ func New(options Options) (*Client, error) {
 	if options.Trust == nil || options.Timeout < 0 {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "Options.Trust is required, and Options.Timeout (%s) must not be negative", options.Timeout)
 	}
+	if err := checkPins(options.Pins); err != nil {
+		return nil, err
+	}
 	shared := &cluster{
+		pins:    slices.Clone(options.Pins),
 		timeout: cmp.Or(options.Timeout, DefaultTimeout), logger: cmp.Or(options.Logger, slog.Default()), trustedSets: slices.Clone(options.Trust.ReplicaSets),
 		countries: map[string]*country{}, shards: map[entry.ShardName]*sharedShard{}, leaderLookupTimeout: defaultLeaderLookupTimeout,
 	}

@@ -22,6 +22,8 @@ type Config struct {
 	// MaxStaleness is how long the commands view and relay serve content that no majority has
 	// confirmed; 0 selects one minute. They reload it while they run.
 	MaxStaleness Duration `json:"max_staleness,omitempty"`
+	// Pins are the grants that the holders of keys have consented to.
+	Pins []Pin `json:"pins,omitempty"`
 
 	// originalPaths maps each path that LoadConfig resolved to its text in the file.
 	originalPaths map[string]string

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -44,6 +45,21 @@ func TestWriterFindsAGrantThatWasRenewedJustAfterItsSessionOpened(t *testing.T) 
 	renewed := f.Log.AddWriter("scanner", entry.PermissionAppend)
 	f.Log.Admin.Revoke(f.scanner)
 	requireEqual(t, "grant", f.appendType(writer, "scan").Grant, renewed.Grant)
+}
+
+func TestWriterChangesToALaterRenewalBeforeItsGrantExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.UnixMicro(logtest.NewLog(t).GetClock())))
+		f, expiry := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1)), time.Now().Add(2*time.Minute)
+		expiring := f.Log.Admin.Delegate(entry.Grant{Subject: "gate", Permissions: entry.PermissionAppend, ExpiresAt: expiry.UnixMicro()})
+		writer := f.NewClient(expiring.Signers[0]).NewWriter(shard, client.WriterOptions{})
+		defer writer.Close()
+		requireEqual(t, "grant", f.appendType(writer, "scan").Grant, expiring.Grant)
+		renewal := f.Log.AddWriter("gate", entry.PermissionAppend)
+		requireEqual(t, "grant", f.appendType(writer, "scan").Grant, expiring.Grant)
+		time.Sleep(90 * time.Second)
+		requireEqual(t, "grant", f.appendType(writer, "scan").Grant, renewal.Grant)
+	})
 }
 
 func TestWriterWaitsForItsIssuerAfterItsGrantIsPruned(t *testing.T) {

@@ -242,7 +242,7 @@ func (s *sender) isStateSufficient(content *entry.Entry) bool {
 	}
 	grant, refusal := s.state.selectGrant(content, s.options.Grant, s.endedGrants)
 	if refusal == nil {
-		return s.idleSessions[grant.Position].session != nil || s.hasYielded && grant.Position == s.previousGrant
+		return !grant.isRenewalDue() && (s.idleSessions[grant.Position].session != nil || s.hasYielded && grant.Position == s.previousGrant)
 	}
 	_, hasTarget := getTarget(content)
 	return !hasTarget && !s.state.isPartial && time.Since(s.state.fetchTime) < writerStateMaxAge

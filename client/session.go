@@ -24,13 +24,24 @@ type HeldGrant struct {
 	entry.Grant
 	// Parent is the position of the issuer's grant.
 	Parent uint64
-	// IsUnaccepted marks a grant from an issuer that is unrelated to the grants that the key has used or, before
-	// its first entry, received. A Writer signs under it only if WriterOptions.Grant selects it, which accepts it.
+	// IsUnaccepted marks a grant that matches none of the key's pins or, without any, of the grants that it has used.
+	// A Writer signs under it only if WriterOptions.Grant selects it.
 	IsUnaccepted bool
 
 	streams []*api.StreamState
 	// targets are those of stateQuery.targets that the key revokes or rotates under this grant.
-	targets []uint64
+	targets   []uint64
+	issuerKey []byte
+	// isExpiring reports that the grant was within renewalMargin of its expiry when it was fetched.
+	isExpiring bool
+}
+
+// renewalMargin is how long before a grant's expiry a renewal takes over. Replicas whose clocks disagree on an expiry take no entry under the grant.
+const renewalMargin = time.Minute
+
+// isRenewalDue reports whether the grant has come within renewalMargin of its expiry since it was fetched.
+func (g *HeldGrant) isRenewalDue() bool {
+	return g.ExpiresAt != 0 && !g.isExpiring && g.IsExpired(time.Now().Add(renewalMargin).UnixMicro())
 }
 
 // stateQuery selects a writerState. api.GetWriterStateRequest describes the fields.
@@ -38,6 +49,7 @@ type stateQuery struct {
 	publicKey         entry.PublicKey
 	includeUnaccepted bool
 	ignoreAcceptance  bool
+	includeIssuers    bool
 	includeFormer     bool
 	includeSuccessors bool
 	targets           []uint64
@@ -120,7 +132,7 @@ func (s *session) allows(pending *pendingEntry) bool { return s.allowsContent(&p
 
 // allowsContent reports whether the session's grant is the first that allows content.
 func (s *session) allowsContent(content *entry.Entry) bool {
-	return s != nil && s.grant.checkContent(content) == nil &&
+	return s != nil && !s.grant.isRenewalDue() && s.grant.checkContent(content) == nil &&
 		!slices.ContainsFunc(s.preferredGrants, func(grant HeldGrant) bool { return grant.checkContent(content) == nil })
 }
 
@@ -199,15 +211,20 @@ func (e *endedGrants) add(position uint64, verdict *entry.Error) {
 }
 
 // listCandidates returns the grants that have not ended, in the order in which the key received them.
-// A root key is last. onlyGrant, if not 0, excludes all others and counts as accepted.
+// A root key follows, and then those that are about to expire. onlyGrant, if not 0, excludes all others and counts as accepted.
 func (s *writerState) listCandidates(onlyGrant uint64, ended endedGrants) (candidates []HeldGrant) {
+	var expiring []HeldGrant
 	for _, grant := range s.grants {
 		if grant.Position == cmp.Or(onlyGrant, grant.Position) && !slices.Contains(ended.positions, grant.Position) {
 			grant.IsUnaccepted = grant.IsUnaccepted && onlyGrant == 0
-			candidates = append(candidates, grant)
+			if grant.isExpiring {
+				expiring = append(expiring, grant)
+			} else {
+				candidates = append(candidates, grant)
+			}
 		}
 	}
-	return candidates
+	return append(candidates, expiring...)
 }
 
 // listPreferredGrants returns the candidates before grant, which selectGrant has returned.
@@ -217,7 +234,7 @@ func (s *writerState) listPreferredGrants(grant HeldGrant, onlyGrant uint64, end
 }
 
 // selectGrant returns the first candidate that allows content. A renewed grant therefore takes over
-// when its predecessor ends.
+// shortly before its predecessor expires.
 func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended endedGrants) (HeldGrant, *entry.Error) {
 	var refusal *entry.Error
 	for _, grant := range s.listCandidates(onlyGrant, ended) {
@@ -255,7 +272,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 	request := &api.GetWriterStateRequest{
 		Shard: string(shard), ForPort: string(query.forPort), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
-		RevokedKey: query.revokedKey,
+		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, Pins: c.listPins(route.state, shard, query.publicKey),
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
 	for pageIndex := range maxPageCount {
@@ -290,11 +307,14 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 	for _, grant := range response.GetGrants() {
 		s.grants = append(s.grants, HeldGrant{
 			Position: grant.GetPosition(), Parent: grant.GetParent(), IsUnaccepted: grant.GetIsUnaccepted(), streams: grant.GetStreams(), targets: grant.GetTargets(),
+			issuerKey: grant.GetIssuerKey(),
 			Grant: entry.Grant{
 				PublicKey: s.publicKey, Subject: grant.GetSubject(), Permissions: entry.Permissions(grant.GetPermissions()),
 				TypePrefixes: grant.GetTypePrefixes(), ExpiresAt: grant.GetExpiry(), Depth: uint8(grant.GetDepth()),
 			},
 		})
+		added := &s.grants[len(s.grants)-1]
+		added.isExpiring = added.isRenewalDue()
 	}
 }
 

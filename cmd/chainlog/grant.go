@@ -82,9 +82,15 @@ give the values that a line omits.`,
 				change.checkResult = func(ctx context.Context) error { return app.checkNoShardWasCreated(ctx, arguments[0], shards) }
 			}
 			if shouldReinstate {
-				return app.reinstateAndGrant(command.Context(), change, grants)
+				err = app.reinstateAndGrant(command.Context(), change, grants)
+			} else {
+				err = app.runShardChange(command.Context(), change)
 			}
-			return app.runShardChange(command.Context(), change)
+			if err == nil && !app.isJSON && preparePath == "" && inputPath == "" && grants[0].Permissions != entry.PermissionRead {
+				app.printNotice("The holder pins this grant with: chainlog accept '%s' --issuer %s --subject '%s'",
+					arguments[0], app.logClient.GetSigner().GetPublicKey(), strings.ReplaceAll(grants[0].Subject, "'", `'\''`))
+			}
+			return err
 		},
 	}
 	flags := command.Flags()

@@ -1,141 +1,82 @@
 package writerstate
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// maxSearchedTenures bounds the ended tenures of a key that are searched for its entries. Each takes at least
-// 256 lookups, and anyone who may delegate can add any number.
-const maxSearchedTenures = 128
+const (
+	// maxSearchedTenures bounds the ended tenures below one broker that are searched for the key's entries. Each takes
+	// at least 256 lookups, and a broker can add any number.
+	maxSearchedTenures = 128
+	// maxPins bounds the pins of one request or response.
+	maxPins = 1000
+)
 
-// trustedAssigners are those who already control a grant that the key has used, and so gain nothing
-// by assigning it another.
-type trustedAssigners struct {
-	grants map[uint64]bool
-	keys   map[entry.PublicKey]bool
+// checkPins returns entry.CodeInvalidArgument unless pins are well-formed.
+func checkPins(pins []*api.Pin) error {
+	if len(pins) > maxPins || slices.ContainsFunc(pins, func(pin *api.Pin) bool { return len(pin.GetIssuer()) != len(entry.PublicKey{}) }) {
+		return entry.Errorf(entry.CodeInvalidArgument, "pins has %d elements, expected at most %d, each with an issuer of 32 bytes", len(pins), maxPins)
+	}
+	return nil
 }
 
-func (q *Query) newTrustedAssigners() *trustedAssigners {
-	return &trustedAssigners{grants: map[uint64]bool{entry.RootGrant: true}, keys: map[entry.PublicKey]bool{q.key: true}}
-}
-
-func (t *trustedAssigners) containsSigner(assigned assignment) bool {
-	return t.grants[assigned.signerGrant] || t.keys[assigned.signerKey]
-}
-
-// assignedTenure describes a tenure by the log alone, so that no checkpoint changes it.
-type assignedTenure struct {
-	tenure
-	usage
-	// assigned gave the grant to the key, and issued created it.
-	assigned, issued assignment
-	trusted          *trustedAssigners
-	// endPosition is that of the rotation or revocation that ended the tenure, or math.MaxUint64.
-	endPosition uint64
-	// held is nil if the state has no such grant of the key.
-	held *verifier.Grant
-}
-
-// hasEndedBefore reports whether t had ended when other began.
-func (t *assignedTenure) hasEndedBefore(other *assignedTenure) bool {
-	return t.endPosition < other.assignedAt || (t.issued.expiresAt != 0 && t.issued.expiresAt <= other.assigned.timestamp)
-}
-
-// findAccepted reports for each held grant whether the key has accepted it. Anyone with a grant can
-// issue or rotate one to any key, so only the key's signature under a grant shows its consent.
+// findAccepted reports for each held grant whether the key has accepted it.
 func (q *Query) findAccepted(history History) ([]bool, error) {
-	if q.request.IgnoreAcceptance {
+	if q.request.IgnoreAcceptance || len(q.request.Pins) == 0 && q.holdsOnlyUsedGrants(history) {
 		return slices.Repeat([]bool{true}, len(q.held)), nil
 	}
-	if isAccepted, isComplete, err := q.findAcceptedByState(history); err != nil || isComplete {
-		return isAccepted, err
-	}
-	tenures, err := q.describeTenures(history)
+	evidence, err := q.collectConsent(history)
 	if err != nil {
 		return nil, err
 	}
-	used, err := q.findUsedTenures(history, tenures)
-	if err != nil {
-		return nil, err
+	isAccepted := evidence.findAccepted()
+	isFirstUse := !evidence.isPinned && !slices.ContainsFunc(evidence.candidates, func(c *candidate) bool { return c.firstUse != 0 })
+	isUndecided := func(c *candidate) bool {
+		return c.isLive && c.allowsEntries() && (!isAccepted[c] || isFirstUse && c.isInherited)
 	}
-	held := slices.DeleteFunc(slices.Clone(tenures), func(t *assignedTenure) bool { return t.held == nil })
-	if len(held) != len(q.held) {
-		return nil, fmt.Errorf("the index has %d of the %d grants of key %s", len(held), len(q.held), q.key)
-	}
-	if used.latest == nil {
-		return q.findUnambiguous(held, tenures), nil
-	}
-	isAccepted, mayContinueSubject := make([]bool, len(held)), used.isLatestKnown
-	for i, candidate := range held {
-		hasKnownAssigner := slices.ContainsFunc(used.tenures, candidate.isTrustedBy)
-		if q.allowsEntries(q.held[i]) {
-			isAccepted[i] = used.acceptsTenure(candidate)
-			mayContinueSubject = mayContinueSubject && !hasKnownAssigner
-		} else {
-			isAccepted[i] = hasKnownAssigner
+	// A port does not wait for its country's shard: without an answer, its own history decides.
+	if history.FetchCountryPins != nil && slices.ContainsFunc(evidence.candidates, isUndecided) {
+		if pins, err := history.FetchCountryPins(); err == nil && checkPins(pins) == nil {
+			evidence.pins, evidence.hasCountryPins = slices.Concat(evidence.pins, pins), true
+			isAccepted = evidence.findAccepted()
 		}
 	}
-	// Another issuer may continue a subject whose grants have ended without a renewal, as when a scanner changes brokers.
-	for i := range held {
-		isAccepted[i] = isAccepted[i] || (mayContinueSubject && q.held[i].Subject == used.latest.issued.subject)
+	hasLiveGrant, result := slices.ContainsFunc(q.held, q.allowsEntries), make([]bool, len(q.held))
+	for i := range q.held {
+		index, found := slices.BinarySearchFunc(evidence.candidates, q.held[i].GetAssignedAt(), func(c *candidate, position uint64) int { return cmp.Compare(c.assignedAt, position) })
+		if !found {
+			return nil, fmt.Errorf("the index lacks grant %d of key %s", q.held[i].Position, q.key)
+		}
+		result[i] = isAccepted[evidence.candidates[index]] || isFirstUse && !hasLiveGrant
 	}
-	return isAccepted, nil
+	return result, nil
 }
 
-// findAcceptedByState accepts the used grants and those that renewed them before they ended. No past tenure can
-// change that, so a replica without history can answer. isComplete reports that no other grant allows entries.
-func (q *Query) findAcceptedByState(history History) (isAccepted []bool, isComplete bool, err error) {
-	isUsed := make([]bool, len(q.held))
-	for i := 0; i < len(q.held) && err == nil; i++ {
-		isUsed[i], err = history.isUsed(&q.held[i])
+// ListPins returns the pins that the request's key has in this shard, with the present keys of their issuers.
+func (q *Query) ListPins(history History) (pins []*api.Pin, _ error) {
+	evidence, err := q.collectConsent(history)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || !slices.Contains(isUsed, false) {
-		return isUsed, true, err
-	}
-	if !slices.Contains(isUsed, true) {
-		return slices.Repeat([]bool{true}, len(q.held)), !slices.ContainsFunc(q.held, q.allowsEntries), nil
-	}
-	assignments := make([]assignment, len(q.held))
-	for i := range q.held {
-		if assignments[i], err = q.findAssignment(history, &q.held[i]); err != nil {
-			return nil, false, err
+	pinned := pinSet{}
+	for accepted, isAccepted := range evidence.findAccepted() {
+		if isAccepted && accepted.allowsEntries() {
+			pinned.addCandidate(accepted)
 		}
 	}
-	isAccepted = slices.Clone(isUsed)
-	for usedIndex := range q.held {
-		if !isUsed[usedIndex] {
-			continue
-		}
-		used, trusted := &q.held[usedIndex], q.newTrustedAssigners()
-		trusted.grants[used.Position], trusted.keys[assignments[usedIndex].signerKey] = true, true
-		for _, issuer := range used.Issuers {
-			trusted.grants[issuer.Grant], trusted.keys[q.ancestors[issuer.Grant].PublicKey] = true, true
-		}
-		for i := range q.held {
-			switch grant := &q.held[i]; {
-			case isAccepted[i] || !trusted.containsSigner(assignments[i]):
-			case !q.allowsEntries(*grant) || (grant.Subject == used.Subject && used.IsLive(q.timestamp)):
-				isAccepted[i] = true
-			case grant.Subject == used.Subject && (used.RevokedAt == 0 || used.RevokedAt > grant.GetAssignedAt()):
-				assigned, err := history.readAssignment(grant.GetAssignedAt())
-				if err != nil {
-					return nil, false, err
-				}
-				isAccepted[i] = !used.IsExpired(assigned.timestamp)
-			}
+	for _, subject := range slices.Sorted(maps.Keys(pinned)) {
+		for _, key := range slices.SortedFunc(maps.Keys(pinned[subject].keys), entry.PublicKey.Compare) {
+			pins = append(pins, &api.Pin{Issuer: key[:], Subject: subject})
 		}
 	}
-	for i := range q.held {
-		if !isAccepted[i] && q.allowsEntries(q.held[i]) {
-			return nil, false, nil
-		}
-	}
-	return isAccepted, true, nil
+	return pins[:min(len(pins), maxPins)], nil
 }
 
 // allowsEntries reports whether grant is live and has another permission than read.
@@ -143,104 +84,81 @@ func (q *Query) allowsEntries(grant verifier.Grant) bool {
 	return grant.IsLive(q.timestamp) && grant.Permissions != entry.PermissionRead
 }
 
-// describeTenures returns the key's present and past tenures without their usage, in the order of their assignment.
-func (q *Query) describeTenures(history History) ([]*assignedTenure, error) {
+// holdsOnlyUsedGrants reports whether each held grant is used, or has the subject of a used one and one of its ancestors
+// as its parent, or whether none is used or allows entries. A replica without history can then answer.
+func (q *Query) holdsOnlyUsedGrants(history History) bool {
+	isPinned := map[entry.Issuer]bool{}
+	for i := range q.held {
+		if isUsed, _ := history.isUsed(&q.held[i]); isUsed { // collectConsent reports an error.
+			for _, issuer := range q.held[i].Issuers {
+				isPinned[entry.Issuer{Grant: issuer.Grant, Subject: q.held[i].Subject}] = true
+			}
+		}
+	}
+	return !slices.ContainsFunc(q.held, func(grant verifier.Grant) bool {
+		return !isPinned[entry.Issuer{Grant: grant.Parent, Subject: grant.Subject}] && (len(isPinned) > 0 || q.allowsEntries(grant))
+	})
+}
+
+func (q *Query) collectConsent(history History) (*consent, error) {
 	tenures, err := history.listTenures(q.key, q.position)
+	if err != nil {
+		return nil, err
+	}
+	evidence := &consent{
+		pins: q.request.Pins, isPinned: len(q.request.Pins) > 0, allowsNewIssuer: q.AllowsNewIssuer, creatorGrant: max(q.inheritedCreator, entry.GenesisPosition),
+	}
+	held := map[uint64]*verifier.Grant{}
+	for i := range q.held {
+		held[q.held[i].GetAssignedAt()] = &q.held[i]
+	}
+	var searched []*candidate
+	endedByBroker := map[uint64][]*candidate{}
+	for _, source := range tenures {
+		described, broker, err := q.describeTenure(history, source)
+		if err != nil {
+			return nil, err
+		}
+		grant := held[source.assignedAt]
+		described.isLive, evidence.candidates = grant != nil && grant.IsLive(q.timestamp), append(evidence.candidates, described)
+		if grant != nil || source.grant == q.request.PreviousGrant {
+			searched = append(searched, described)
+		} else {
+			endedByBroker[broker] = append(endedByBroker[broker], described)
+		}
+	}
+	for _, ended := range endedByBroker {
+		if len(ended) > maxSearchedTenures {
+			ended = slices.Delete(ended, maxSearchedTenures/2, len(ended)-maxSearchedTenures/2)
+		}
+		searched = append(searched, ended...)
+	}
+	for i := 0; i < len(searched) && err == nil && !evidence.isPinned; i++ {
+		searched[i].firstUse, err = history.findFirstUse(searched[i].tenure, held[searched[i].assignedAt])
+	}
+	return evidence, err
+}
+
+// describeTenure also returns the grant's ancestor two levels below the root keys, or else its parent.
+func (q *Query) describeTenure(history History, source tenure) (_ *candidate, broker uint64, err error) {
 	readAssignment := func(position uint64) (assigned assignment) {
 		if err == nil {
 			assigned, err = history.readAssignment(position)
 		}
 		return assigned
 	}
-	heldByAssignment := map[uint64]*verifier.Grant{}
-	for i := range q.held {
-		heldByAssignment[q.held[i].GetAssignedAt()] = &q.held[i]
+	c := &candidate{
+		tenure: source, assigned: readAssignment(source.assignedAt), issued: readAssignment(source.grant), issuers: newIssuerSet(), isInherited: source.assignedAt < q.openedAt,
 	}
-	described := make([]*assignedTenure, len(tenures))
-	for i, source := range tenures {
-		t := &assignedTenure{
-			tenure: source, assigned: readAssignment(source.assignedAt), issued: readAssignment(source.grant), trusted: q.newTrustedAssigners(),
-			endPosition: min(source.getEnd(), history.Index.getRevocation(source.grant)), held: heldByAssignment[source.assignedAt],
+	c.issuers.keys[c.issued.signerKey] = true
+	ancestors := []uint64{c.issued.signerGrant}
+	for issuer := ancestors[0]; issuer != entry.RootGrant; issuer = ancestors[len(ancestors)-1] {
+		assignedAt := issuer
+		if rotations := history.Index.listRotations(issuer, 0, q.position); len(rotations) > 0 {
+			assignedAt = rotations[len(rotations)-1]
 		}
-		described[i], t.trusted.grants[t.grant], t.trusted.keys[t.assigned.signerKey] = t, true, true
-		for issuer := t.issued.signerGrant; issuer != entry.RootGrant; issuer = readAssignment(issuer).signerGrant {
-			assignedAt := issuer
-			if rotations := history.Index.listRotations(issuer, 0, q.position); len(rotations) > 0 {
-				assignedAt = rotations[len(rotations)-1]
-			}
-			t.trusted.grants[issuer], t.trusted.keys[readAssignment(assignedAt).key] = true, true
-			t.endPosition = min(t.endPosition, history.Index.getRevocation(issuer))
-		}
+		c.issuers.grants[issuer], c.issuers.keys[readAssignment(assignedAt).key] = true, true
+		ancestors = append(ancestors, readAssignment(issuer).signerGrant)
 	}
-	return described, err
-}
-
-// findUsedTenures sets the usage of the held tenures, of the request's previous grant, and of the first and last
-// maxSearchedTenures/2 of the others.
-func (q *Query) findUsedTenures(history History, tenures []*assignedTenure) (_ *usedTenures, err error) {
-	var omitted []*assignedTenure
-	isOmitted := map[*assignedTenure]bool{}
-	past := slices.DeleteFunc(slices.Clone(tenures), func(t *assignedTenure) bool { return t.held != nil || t.grant == q.request.PreviousGrant })
-	if len(past) > maxSearchedTenures {
-		omitted = past[maxSearchedTenures/2 : len(past)-maxSearchedTenures/2]
-	}
-	for _, t := range omitted {
-		isOmitted[t] = true
-	}
-	for _, t := range tenures {
-		if !isOmitted[t] {
-			if t.usage, err = history.findUsage(t.tenure, t.held); err != nil {
-				return nil, err
-			}
-		}
-	}
-	used := newUsedTenures(tenures)
-	used.isLatestKnown = used.latest != nil && (len(omitted) == 0 || omitted[len(omitted)-1].assignedAt < used.latest.lastPosition)
-	return used, nil
-}
-
-// findUnambiguous reports for each held grant whether the key would accept it whichever of its present and
-// past grants its holder had asked for. At least one held grant must allow entries.
-func (q *Query) findUnambiguous(held, tenures []*assignedTenure) []bool {
-	firstIndex := slices.IndexFunc(q.held, q.allowsEntries)
-	first, needsSameSubject := &q.held[firstIndex], false
-	common := &trustedAssigners{grants: maps.Clone(held[firstIndex].trusted.grants), keys: maps.Clone(held[firstIndex].trusted.keys)}
-	// One grant may trust first's signer by key and another by grant, and then common contains neither.
-	isFirstTrusted := true
-	// Nothing depends on the choice between first and an equivalent grant: one with its subject that has ended, or has its parent.
-	intersectAssigners := func(trusted *trustedAssigners, isEquivalent bool) {
-		if isEquivalent && !trusted.containsSigner(held[firstIndex].assigned) {
-			needsSameSubject = true
-			return
-		}
-		isFirstTrusted = isFirstTrusted && trusted.containsSigner(held[firstIndex].assigned)
-		maps.DeleteFunc(common.grants, func(grant uint64, _ bool) bool { return !trusted.grants[grant] })
-		maps.DeleteFunc(common.keys, func(key entry.PublicKey, _ bool) bool { return !trusted.keys[key] })
-	}
-	hasOneSubject := true
-	for _, t := range tenures {
-		if t.issued.permissions != entry.PermissionRead {
-			hasOneSubject = hasOneSubject && t.issued.subject == first.Subject
-			intersectAssigners(t.trusted, t.issued.subject == first.Subject && (t.held == nil || t.held.Parent == first.Parent || !t.held.IsLive(q.timestamp)))
-		}
-	}
-	// If the holder asked for first, a later grant with another subject would misattribute its entries.
-	needsSameSubject = needsSameSubject || !common.containsSigner(held[firstIndex].assigned)
-	isAccepted := make([]bool, len(q.held))
-	for i := range q.held {
-		isAccepted[i] = common.containsSigner(held[i].assigned) && (!needsSameSubject || q.held[i].Subject == first.Subject)
-		// The signer of a rotation chooses neither the subject nor the issuer.
-		isAccepted[i] = isAccepted[i] || (hasOneSubject && q.held[i].Subject == first.Subject && common.grants[q.held[i].Parent])
-	}
-	isAccepted[firstIndex] = isAccepted[firstIndex] || (hasOneSubject && isFirstTrusted)
-	return isAccepted
-}
-
-// findAssignment returns the signer of the entry that gave grant its present key.
-func (q *Query) findAssignment(history History, grant *verifier.Grant) (assignment, error) {
-	// The present key of a rotated parent proves nothing: its holder can rotate it to any key.
-	if parent := q.ancestors[grant.Parent]; len(grant.Rotations) == 0 && len(parent.Rotations) == 0 {
-		return assignment{signerKey: parent.PublicKey, signerGrant: grant.Parent}, nil
-	}
-	return history.readAssignment(grant.GetAssignedAt())
+	return c, ancestors[max(len(ancestors)-3, 0)], err
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -23,6 +24,8 @@ type Store interface {
 type History struct {
 	Store Store
 	Index *Index
+	// FetchCountryPins returns Query.ListPins of the country's shard. It is nil unless the shard is a port.
+	FetchCountryPins func() ([]*api.Pin, error)
 }
 
 // assignment is an entry that gave a grant to a key: a genesis, a grant or a rotation. It is zero for other kinds.
@@ -36,6 +39,11 @@ type assignment struct {
 	subject     string
 	permissions entry.Permissions
 	expiresAt   int64
+}
+
+// getOrigin returns a with only its signer and subject.
+func (a assignment) getOrigin() assignment {
+	return assignment{signerKey: a.signerKey, signerGrant: a.signerGrant, subject: a.subject}
 }
 
 func newAssignment(position uint64, timestamp int64, decoded *entry.Entry) assignment {
@@ -112,64 +120,54 @@ func (h History) isUsed(grant *verifier.Grant) (bool, error) {
 	return false, nil
 }
 
-// usage has the positions of the first and last entry that make a tenure used. It is zero for an unused one.
-type usage struct{ firstPosition, lastPosition uint64 }
-
-func (u *usage) addPosition(position uint64) {
-	u.firstPosition, u.lastPosition = min(cmp.Or(u.firstPosition, position), position), max(u.lastPosition, position)
-}
-
-// findUsage counts the entries that isUsed counts. held is nil if a rotation or a checkpoint has ended searched.
-func (h History) findUsage(searched tenure, held *verifier.Grant) (result usage, err error) {
-	if searched.assignedAt == entry.GenesisPosition {
-		result.addPosition(entry.GenesisPosition)
-	}
-	if held != nil {
-		for i := 0; i < len(held.Streams) && err == nil; i++ {
-			err = h.addStreamUsage(&result, searched, held.Streams[i].Number, int(held.Streams[i].LastSequence))
-		}
-		return result, err
-	}
+// findFirstUse returns the position of the first entry of searched that isUsed counts, or 0. held is nil if a
+// rotation or a checkpoint has ended searched.
+func (h History) findFirstUse(searched tenure, held *verifier.Grant) (first uint64, err error) {
 	positionRange := [2]uint64{searched.assignedAt, searched.getEnd()}
-	if cached, found := h.Index.usage.Load(positionRange); found {
-		return cached.(usage), nil
+	if cached, found := h.Index.firstUses.Load(positionRange); found {
+		return cached.(uint64), nil
+	}
+	if searched.assignedAt == entry.GenesisPosition {
+		return entry.GenesisPosition, nil
 	}
 	for stream := range math.MaxUint8 + 1 {
-		lastSequence, err := h.countEntries(searched.grant, uint8(stream), searched.getEnd())
+		var position uint64
+		var lastSequence int
+		if held != nil {
+			lastSequence = int(held.GetStream(uint8(stream)).LastSequence)
+		} else {
+			lastSequence, err = h.countEntries(searched.grant, uint8(stream), searched.getEnd())
+		}
 		if err == nil && lastSequence > 0 {
-			err = h.addStreamUsage(&result, searched, uint8(stream), lastSequence)
+			position, err = h.findFirstUseOfStream(searched, uint8(stream), lastSequence)
 		}
 		if err != nil {
-			return usage{}, err
+			return 0, err
 		}
+		first = min(cmp.Or(first, position), cmp.Or(position, first))
 	}
-	h.Index.usage.Store(positionRange, result)
-	return result, nil
+	if held == nil || first != 0 {
+		h.Index.firstUses.Store(positionRange, first)
+	}
+	return first, nil
 }
 
-// addStreamUsage adds to result the first and last entry of searched in stream, up to lastSequence.
-func (h History) addStreamUsage(result *usage, searched tenure, stream uint8, lastSequence int) error {
+// findFirstUseOfStream is findFirstUse for one stream, up to lastSequence.
+func (h History) findFirstUseOfStream(searched tenure, stream uint8, lastSequence int) (uint64, error) {
 	earlierCount, err := h.countEntries(searched.grant, stream, searched.assignedAt)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	for _, scan := range []struct{ start, step int }{{earlierCount + 1, 1}, {lastSequence, -1}} {
-		for sequence := scan.start; sequence > earlierCount && sequence <= lastSequence; sequence += scan.step {
-			position, err := h.Store.FindSequence(searched.grant, stream, uint64(sequence))
-			if err != nil {
-				return err
-			}
-			hasTarget, err := h.hasTargetGrant(position)
-			if err != nil {
-				return err
-			}
-			if !hasTarget {
-				result.addPosition(position)
-				break
-			}
+	for sequence := earlierCount + 1; sequence <= lastSequence; sequence++ {
+		position, err := h.Store.FindSequence(searched.grant, stream, uint64(sequence))
+		if err != nil {
+			return 0, err
+		}
+		if hasTarget, err := h.hasTargetGrant(position); err != nil || !hasTarget {
+			return position, err
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 // countEntries returns the number of entries in a stream of grant up to lastPosition.

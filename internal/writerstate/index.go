@@ -1,7 +1,6 @@
 package writerstate
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -20,8 +19,8 @@ const (
 type Index struct {
 	// assignments caches the assignment at each position that a query has read.
 	assignments sync.Map
-	// usage caches the usage of each ended tenure by its range of positions.
-	usage sync.Map
+	// firstUses caches the first use of each ended tenure by its range of positions.
+	firstUses sync.Map
 
 	mutex sync.Mutex
 	// indexedPositions has, for each kind, the position up to which its entries are in the maps below.
@@ -30,8 +29,6 @@ type Index struct {
 	assignmentsByKey map[entry.PublicKey][]uint64
 	// rotationsByGrant has the positions of each grant's rotations, in ascending order.
 	rotationsByGrant map[uint64][]uint64
-	// revocationsByGrant has the position of the first revocation that names each grant.
-	revocationsByGrant map[uint64]uint64
 }
 
 // tenure is a range of positions in which one key held a grant.
@@ -55,9 +52,8 @@ func (x *Index) listAssignments(store Store, key entry.PublicKey, lastPosition u
 	defer x.mutex.Unlock()
 	if x.indexedPositions == nil {
 		x.indexedPositions, x.assignmentsByKey, x.rotationsByGrant = map[entry.Kind]uint64{}, map[entry.PublicKey][]uint64{}, map[uint64][]uint64{}
-		x.revocationsByGrant = map[uint64]uint64{}
 	}
-	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
+	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate} {
 		for x.indexedPositions[kind] < lastPosition {
 			if err := x.addPage(store, kind, lastPosition); err != nil {
 				return nil, err
@@ -86,9 +82,6 @@ func (x *Index) addPage(store Store, kind entry.Kind, lastPosition uint64) error
 		if err != nil {
 			return err
 		}
-		if decoded.Kind == entry.KindRevoke && x.revocationsByGrant[decoded.Revoke.Grant] == 0 {
-			x.revocationsByGrant[decoded.Revoke.Grant] = positions[i]
-		}
 		assigned := newAssignment(positions[i], record.Timestamp, decoded)
 		if x.indexedPositions[kind] = positions[i]; assigned.grant == entry.RootGrant {
 			continue
@@ -107,13 +100,6 @@ func (x *Index) listRotations(grant, afterPosition, lastPosition uint64) []uint6
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return selectRange(x.rotationsByGrant[grant], afterPosition, lastPosition)
-}
-
-// getRevocation returns the position of grant's own revocation, or math.MaxUint64. It follows a listAssignments.
-func (x *Index) getRevocation(grant uint64) uint64 {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return cmp.Or(x.revocationsByGrant[grant], math.MaxUint64)
 }
 
 // selectRange returns the part of positions, which ascend, in (afterPosition, lastPosition].

@@ -48,65 +48,49 @@ type modelGrant struct {
 	writer          *logtest.Writer
 	issuer, subject string
 	// signer is issuer, or the key that rotated the grant to the model's key.
-	signer                     string
-	isUsed, isEnded, hasExpiry bool
-	// isInitial reports that the key had not used subject at the assignment, and liveGrants are those that it then held.
-	isInitial  bool
-	liveGrants []*modelGrant
-}
-
-func (g *modelGrant) trustsSigner(other *modelGrant) bool {
-	return other.signer == "admin" || other.signer == g.issuer || other.signer == g.signer
+	signer             string
+	isEnded, hasExpiry bool
 }
 
 // acceptanceModel is the rule of docs/client.md for one key that has signed. It knows neither positions nor checkpoints.
 type acceptanceModel struct {
 	grants []*modelGrant
-	latest *modelGrant
-	// uses has the grant of each entry.
-	uses []*modelGrant
+	// used is in the order of the first entries.
+	used []*modelGrant
 }
 
-func (m *acceptanceModel) hasChosenSigner(grant *modelGrant, subject string, endIndex int) bool {
-	for index, other := range m.grants[:endIndex] {
-		if other.isUsed && other.subject == subject && other.trustsSigner(grant) && m.hasChosenSigner(other, subject, index) {
-			return true
-		}
-	}
-	return !slices.ContainsFunc(m.grants, func(other *modelGrant) bool {
-		return other.isInitial && other.subject == subject && !other.trustsSigner(grant)
-	})
+func (g *modelGrant) matchesPin(issuer, subject string) bool {
+	return g.subject == subject && (g.issuer == issuer || g.issuer == "admin")
 }
 
-func (m *acceptanceModel) isTrusted(grant *modelGrant) bool {
-	isSubjectCurrent, isSubjectIssuer := false, false
-	for _, used := range m.grants {
-		if !used.isUsed {
-			continue
-		}
-		isCurrent := used == m.latest || slices.Contains(grant.liveGrants, used) || slices.Index(m.grants, used) >= slices.Index(m.grants, grant)
-		if used.subject == grant.subject {
-			isCurrent = isCurrent || slices.Contains(m.uses[slices.Index(m.uses, m.latest):], used)
-			isSubjectCurrent, isSubjectIssuer = isSubjectCurrent || isCurrent, isSubjectIssuer || used.trustsSigner(grant)
-		} else if isCurrent && used.trustsSigner(grant) && m.hasChosenSigner(grant, used.subject, len(m.grants)) {
+func (m *acceptanceModel) isAccepted(grant *modelGrant) bool {
+	isFromEveryIssuer := true
+	for _, used := range slices.Backward(m.used) {
+		if grant.matchesPin(used.issuer, used.subject) {
 			return true
 		}
+		isFromEveryIssuer = isFromEveryIssuer && (grant.signer == used.issuer || grant.signer == "admin")
 	}
-	return isSubjectCurrent && isSubjectIssuer
+	return isFromEveryIssuer
 }
 
 func (m *acceptanceModel) listLiveGrants() []*modelGrant {
 	return slices.DeleteFunc(slices.Clone(m.grants), func(grant *modelGrant) bool { return grant.isEnded })
 }
 
-func (m *acceptanceModel) listAcceptedGrants() (positions []uint64) {
-	hasTrustedGrant := slices.ContainsFunc(m.listLiveGrants(), func(grant *modelGrant) bool {
-		return slices.ContainsFunc(m.uses, func(used *modelGrant) bool { return used.trustsSigner(grant) })
-	})
+func (m *acceptanceModel) listPositions(isSelected func(*modelGrant) bool) (positions []uint64) {
 	for _, grant := range m.listLiveGrants() {
-		if m.isTrusted(grant) || (!hasTrustedGrant && grant.subject == m.latest.subject) {
+		if isSelected(grant) {
 			positions = append(positions, grant.writer.Grant)
 		}
+	}
+	return positions
+}
+
+func listAccepted(log *logtest.Log, history writerstate.History, key entry.PublicKey, pins ...*api.Pin) (positions []uint64) {
+	query := testutil.Must(writerstate.NewQuery(log.CopyVerifier(), key, &api.GetWriterStateRequest{Pins: pins}))
+	for _, accepted := range testutil.Must(query.BuildResponse(history)).Grants {
+		positions = append(positions, accepted.Position)
 	}
 	return positions
 }
@@ -120,9 +104,12 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 			issuers[name] = log.Admin.Delegate(entry.Grant{Subject: name, Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
 		}
 		var operations []string
-		var previous []uint64
+		var pin *api.Pin
 		for step := range 50 {
 			operation := []string{"issue", "issue", "issue", "rotate in", "append", "append", "revoke", "revoke", "rotate out", "rotate issuer", "expire", "checkpoint"}[random.IntN(12)]
+			if step < 2 {
+				operation = []string{"issue", "append"}[step]
+			}
 			issuer, liveGrants, otherKey := issuerNames[random.IntN(4)], model.listLiveGrants(), fmt.Sprint("key-", step)
 			grant := &modelGrant{}
 			if len(liveGrants) > 0 {
@@ -132,8 +119,7 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 			case operation == "checkpoint":
 				log.AppendCheckpoint()
 			case operation == "issue" || operation == "rotate in":
-				grant = &modelGrant{issuer: issuer, signer: issuer, subject: fmt.Sprint("company-", random.IntN(3)), hasExpiry: random.IntN(2) == 0, liveGrants: liveGrants}
-				grant.isInitial = !slices.ContainsFunc(model.grants, func(other *modelGrant) bool { return other.isUsed && other.subject == grant.subject })
+				grant = &modelGrant{issuer: issuer, signer: issuer, subject: fmt.Sprint("company-", random.IntN(3)), hasExpiry: random.IntN(2) == 0}
 				holder := key
 				if operation == "rotate in" {
 					holder, grant.signer = logtest.NewSigner(otherKey), otherKey
@@ -149,8 +135,9 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 			case len(liveGrants) == 0:
 				continue
 			case operation == "append":
-				grant.writer.Stream, grant.isUsed, model.latest = uint8(random.IntN(3)), true, grant
-				model.uses = append(model.uses, grant)
+				if grant.writer.Stream = uint8(random.IntN(3)); !slices.Contains(model.used, grant) {
+					model.used = append(model.used, grant)
+				}
 				grant.writer.AppendEvent("scan", "box", "")
 			case operation == "revoke":
 				grant.isEnded = true
@@ -169,16 +156,15 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 				}
 			}
 			operations = append(operations, fmt.Sprintf("\n%d: %s %s %s", log.GetPosition(), operation, grant.issuer, grant.subject))
-			query := testutil.Must(writerstate.NewQuery(log.CopyVerifier(), key.GetPublicKey(), &api.GetWriterStateRequest{}))
-			var actual []uint64
-			for _, accepted := range testutil.Must(query.BuildResponse(history)).Grants {
-				actual = append(actual, accepted.Position)
+			if issuerKey := issuers[issuer].GetPublicKey(); step == 0 {
+				pin = &api.Pin{Issuer: issuerKey[:], Subject: grant.subject}
 			}
-			if operation == "checkpoint" && !slices.Equal(actual, previous) {
-				t.Fatalf("seed %d: a checkpoint changed the accepted grants from %v to %v: %s", seed, previous, actual, operations)
+			if actual, expected := listAccepted(log, history, key.GetPublicKey()), model.listPositions(model.isAccepted); !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d: without pins, the accepted grants are %v, expected %v: %s", seed, actual, expected, operations)
 			}
-			if previous = actual; model.latest != nil && !slices.Equal(actual, model.listAcceptedGrants()) {
-				t.Fatalf("seed %d: the accepted grants are %v, expected %v: %s", seed, actual, model.listAcceptedGrants(), operations)
+			expected := model.listPositions(func(other *modelGrant) bool { return other.matchesPin(model.grants[0].issuer, pin.Subject) })
+			if actual := listAccepted(log, history, key.GetPublicKey(), pin); !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d: with the first grant's pin, the accepted grants are %v, expected %v: %s", seed, actual, expected, operations)
 			}
 		}
 	}

@@ -26,6 +26,9 @@ const (
 
 // Query is a request with copies of the grants that its answer needs, so that no I/O holds the state.
 type Query struct {
+	// AllowsNewIssuer lets a key without pins change issuers without consent, which writers below feature level 2 expect.
+	AllowsNewIssuer bool
+
 	request  *api.GetWriterStateRequest
 	key      entry.PublicKey
 	shardID  entry.Hash
@@ -39,6 +42,7 @@ type Query struct {
 	// targetIssuers has the issuers of each target that exists.
 	targetIssuers    map[uint64][]entry.Issuer
 	rotated          []entry.GrantState
+	openedAt         uint64
 	inheritedCreator uint64
 	revokedKey       *api.RevokedKey
 }
@@ -48,13 +52,16 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 	if len(request.Targets) > MaxTargets {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "targets has %d positions, expected at most %d", len(request.Targets), MaxTargets)
 	}
+	if err := checkPins(request.Pins); err != nil {
+		return nil, err
+	}
 	q := &Query{
 		request: request, key: key, shardID: state.GetShardID(), position: state.GetPosition(), timestamp: state.GetTimestamp(),
 		held: state.ListGrantsOf(key), ancestors: map[uint64]verifier.Grant{}, targetIssuers: map[uint64][]entry.Issuer{},
 	}
 	slices.SortFunc(q.held, func(a, b verifier.Grant) int { return cmp.Compare(a.GetAssignedAt(), b.GetAssignedAt()) })
 	q.ancestors[entry.RootGrant], _ = state.GetGrant(entry.RootGrant)
-	if state.GetInheritance().OpenedAt != 0 {
+	if q.openedAt = state.GetInheritance().OpenedAt; q.openedAt != 0 {
 		q.inheritedCreator = q.ancestors[entry.RootGrant].Rotations[0]
 	}
 	for i := range q.held {
@@ -123,6 +130,13 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 				Position: grant.Position, Permissions: uint32(grant.Permissions), TypePrefixes: grant.TypePrefixes,
 				Expiry: grant.ExpiresAt, Depth: uint32(grant.Depth), Streams: encodeStreams(grant.Streams), Subject: grant.Subject,
 				Parent: grant.Parent, IsUnaccepted: !isAccepted[i], Targets: targets,
+			}
+			if q.request.IncludeIssuers {
+				issued, err := history.readAssignment(grant.Position)
+				if err != nil {
+					return nil, err
+				}
+				encoded.IssuerKey = issued.signerKey[:]
 			}
 			response.Grants, pageBytes = append(response.Grants, encoded), pageBytes+proto.Size(encoded)
 		}

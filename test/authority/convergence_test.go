@@ -20,11 +20,16 @@ func (f *fixture) waitUntilRevoked(name string, shard entry.ShardName) {
 	})
 }
 
-func TestRevocationReachesAShardWhoseOnlyNodeWasDown(t *testing.T) {
+// startFixtureWithSpareNode returns a country with the shard nl, and a node that holds neither it nor the registry.
+func startFixtureWithSpareNode(t *testing.T) (*fixture, *devcluster.Process) {
 	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 3, ReplicaCount: 1})
 	registry := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl"))
 	hosts := slices.Concat(registry.ListReplicaNodes("nl"), registry.ListReplicaNodes("nl/_registry"))
-	spare := f.GetNode(slices.DeleteFunc(slices.Clone(registry.ListNodes()), func(node entry.Node) bool { return slices.Contains(hosts, node) })[0].Name)
+	return f, f.GetNode(slices.DeleteFunc(slices.Clone(registry.ListNodes()), func(node entry.Node) bool { return slices.Contains(hosts, node) })[0].Name)
+}
+
+func TestRevocationReachesAShardWhoseOnlyNodeWasDown(t *testing.T) {
+	f, spare := startFixtureWithSpareNode(t)
 	f.issueGrant("admin", "nl", "rotated", "append")
 	f.MustRun("", "shard", "create", "nl/ams", "--nodes", spare.Name)
 	f.runAs("rotated", "rotate", "nl/ams", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)

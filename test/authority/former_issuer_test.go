@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -21,7 +20,7 @@ func (f *fixture) useAndPruneGrant(issuer, subject string) {
 }
 
 func TestFormerIssuerCannotChangeTheSubject(t *testing.T) {
-	f := startFixture(t)
+	f := startInitialLevelFixture(t)
 	for _, issuer := range []string{"former", "present"} {
 		f.issueGrant("admin", "nl", issuer, "append,grant")
 		f.useAndPruneGrant(issuer, "scanner")
@@ -31,7 +30,7 @@ func TestFormerIssuerCannotChangeTheSubject(t *testing.T) {
 }
 
 func TestStrangerCannotRestoreAnEarlierSubject(t *testing.T) {
-	f := startFixture(t)
+	f := startInitialLevelFixture(t)
 	f.issueGrant("admin", "nl", "stranger", "append,grant")
 	f.useAndPruneGrant("admin", "company-a")
 	f.useAndPruneGrant("admin", "company-b")
@@ -70,17 +69,14 @@ func TestLateRenewalOfOneSubjectPrecedesAStrangersGrantWithTheOther(t *testing.T
 		for _, position := range grants {
 			f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
 		}
-		if renewal := f.issueGrant("terminal", "nl", name, "append", "--subject", "terminal"); name == "alternating" {
-			f.requireGrantUsed(name, renewal)
-		} else {
-			f.requireRefusal(fmt.Sprintf("grant %d (subject", renewal), name, "append", "nl")
-		}
+		f.requireGrantUsed(name, f.issueGrant("terminal", "nl", name, "append", "--subject", "terminal"))
 	}
 }
 
 func TestStrangersPrunedGrantsBlockNoChangeOfSubject(t *testing.T) {
 	f := startFixture(t)
-	stranger, first := f.issueGrant("admin", "nl", "stranger", "append,grant"), f.issueGrant("admin", "nl", "scanner", "append")
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	stranger, first := f.issueGrant("admin", "nl", "stranger", "append,grant"), f.issueGrant("broker", "nl", "scanner", "append")
 	f.requireGrantUsed("scanner", first)
 	var lines strings.Builder
 	for index := range 140 {
@@ -91,16 +87,11 @@ func TestStrangersPrunedGrantsBlockNoChangeOfSubject(t *testing.T) {
 		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
 	}
 	f.MustRun("", "checkpoint", "nl")
-	renamed := f.issueGrant("admin", "nl", "scanner", "append", "--subject", "renamed")
-	var err error
-	if result := f.runAs("scanner", "append", "nl"); result.ExitCode != 0 {
-		err = errors.New(result.String())
-	}
-	testutil.ExpectFailure(t, fmt.Sprintf("grant %d (subject", renamed), err)
+	f.requireGrantUsed("scanner", f.issueGrant("broker", "nl", "scanner", "append", "--subject", "renamed"))
 }
 
 func TestBrokersChangeOfSubjectExcludesAStrangersGrant(t *testing.T) {
-	f := startFixture(t)
+	f := startInitialLevelFixture(t)
 	for _, issuer := range []string{"former", "present", "stranger"} {
 		f.issueGrant("admin", "nl", issuer, "append,grant")
 	}
@@ -142,20 +133,17 @@ func checkTwoRenewals(t *testing.T, isFirstTimely bool) {
 		}
 	}
 	appendEvents(issuers...)
-	var renewal uint64
 	for index, issuer := range issuers {
 		isTimely := isFirstTimely && index == 0
 		if !isTimely {
 			f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(grants[index]))
 		}
-		renewal = f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer, "--expires", "1d")
+		f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer, "--expires", "1d")
 		if isTimely {
 			f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(grants[index]))
 		}
 	}
-	appendEvents("terminal")
-	testutil.ExpectFailure(t, "type_not_allowed", appendEvent("customs"))
-	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renewal)).RequireExitCode(t, 0)
+	appendEvents("terminal", "customs")
 	appendEvents(issuers...)
 }
 
@@ -177,7 +165,7 @@ func TestFormerIssuersGrantDoesNotPrecedeAnAcceptedRenewal(t *testing.T) {
 	issueGrant("former", "3d")
 	renewal := issueGrant("present", "2d")
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(present))
-	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renewal)).RequireExitCode(t, 0)
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renewal), "--replace").RequireExitCode(t, 0)
 	f.requireGrantUsed("scanner", renewal)
 }
 
@@ -200,9 +188,5 @@ func TestLateRenewalIsAcceptedAfterTheUseOfAnother(t *testing.T) {
 	f.issueGrant("terminal", "nl", "scanner", "append", "--subject", "terminal", "--types", "terminal")
 	appendEvent("terminal").RequireExitCode(t, 0)
 	f.issueGrant("customs", "nl", "scanner", "append", "--subject", "customs", "--types", "customs")
-	var err error
-	if result := appendEvent("customs"); result.ExitCode != 0 {
-		err = errors.New(result.Stdout)
-	}
-	testutil.ExpectFailure(t, "type_not_allowed", err)
+	appendEvent("customs").RequireExitCode(t, 0)
 }

@@ -22,6 +22,8 @@ func TestOnlyAGrantOfTheSameIssuerIsARepeat(t *testing.T) {
 		t.Fatalf("the receipts have positions %d, %d and %d, expected only the last two to be equal", first, second, repeated)
 	}
 	f.MustRun("", "revoke", "nl", "--public-key", f.getKey("old-broker"))
+	f.requireRefusal("has not accepted", "scanner", "append", "nl")
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(second)).RequireExitCode(t, 0)
 	f.requireGrantUsed("scanner", second)
 }
 
@@ -157,18 +159,19 @@ func TestRenewalPrecedesAnUnrelatedGrantWithTheSameSubject(t *testing.T) {
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(own))
 	f.requireGrantUsed("inspector", renewed)
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(renewed))
+	f.requireRefusal("has not accepted", "inspector", "append", "nl")
+	f.runAs("inspector", "accept", "nl", "--grant", fmt.Sprint(unrelated)).RequireExitCode(t, 0)
 	f.requireGrantUsed("inspector", unrelated)
 }
 
-func TestNewKeyIgnoresAnUnsolicitedGrantThatIsItsOnlyOne(t *testing.T) {
+func TestPinnedKeyIgnoresAnUnsolicitedGrantThatIsItsOnlyOne(t *testing.T) {
 	f := startFixture(t)
 	f.issueGrant("admin", "nl", "stranger", "append,grant")
 	f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "forged")
-	var err error
-	if result := f.runAs("scanner", "append", "nl"); result.ExitCode != exitRefused {
-		err = fmt.Errorf("append exited with %d", result.ExitCode)
-	}
-	testutil.ExpectFailure(t, "append exited with 0", err)
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	f.runAs("scanner", "accept", "nl/*", "--issuer", f.getKey("broker"), "--subject", "scanner").RequireExitCode(t, 0)
+	f.requireRefusal("forged", "scanner", "append", "nl")
+	f.requireGrantUsed("scanner", f.issueGrant("broker", "nl", "scanner", "append"))
 }
 
 func TestNewKeyIsNotSentTheGrantsOfAnUnrelatedIssuer(t *testing.T) {
@@ -281,7 +284,7 @@ func TestSignerOfAnUnsolicitedRotationCannotAssignAnotherSubjectBeforehand(t *te
 }
 
 func TestIssuerThatContinuesASubjectCannotChangeIt(t *testing.T) {
-	f := startFixture(t)
+	f := startInitialLevelFixture(t)
 	f.issueGrant("admin", "nl", "stranger", "append,grant")
 	for _, issuer := range []string{"admin", "stranger", "stranger"} {
 		position := f.issueGrant(issuer, "nl", "scanner", "append")

@@ -24,7 +24,7 @@ func TestPortInheritsAKeysAcceptanceOfItsGrant(t *testing.T) {
 	holder, _ := f.addKeyWithUnsolicitedGrant()
 	f.MustRun("", "shard", "create", "NLAMS")
 	_, err := f.openWriter(holder).Append(harness.NewContext(t), newEvent("box"))
-	testutil.ExpectFailure(t, "has not accepted", err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestPortInheritsAKeysRefusalOfAnUnsolicitedGrant(t *testing.T) {
@@ -33,9 +33,6 @@ func TestPortInheritsAKeysRefusalOfAnUnsolicitedGrant(t *testing.T) {
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(ownGrant))
 	f.MustRun("", "checkpoint", "nl")
 	f.MustRun("", "shard", "create", "NLAMS")
-	var failure error
-	if _, err := f.openWriter(holder).Append(harness.NewContext(t), newEvent("box")); client.GetOutcome(err) != client.Refused {
-		failure = fmt.Errorf("the outcome is %s, expected refused", client.GetOutcome(err))
-	}
-	testutil.ExpectFailure(t, "the outcome is saved", failure)
+	_, err := f.openWriter(holder).Append(harness.NewContext(t), newEvent("box"))
+	testutil.RequireCode(t, err, entry.CodeUnknownGrant)
 }

@@ -49,6 +49,7 @@ export const responseSchemas = {
       z.object({
         position: uint64,
         permissions: uint32,
+        expiry: uint64,
         typePrefixes: listOf(z.string()),
         streams: listOf(z.object({ stream: uint32, nextSequence: uint64 })),
       }),

@@ -9,6 +9,7 @@ import { type DecodedRecord, decodePage, type HashedRecord } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Replay } from "./replay.js";
 import { type Query, Search } from "./search.js";
+import { checkPin, type Pin } from "./pins.js";
 import { createInitialState } from "./state.js";
 import { getRegistryId, type Trust } from "./trust.js";
 import type { JudgedRecord } from "./verifier.js";
@@ -23,6 +24,8 @@ export interface ClientOptions {
   seeds: Record<string, string[]>;
   /** Signs entries and authenticates reads. */
   key: SigningKey;
+  /** The grants that the key's holder has consented to. Without any for a shard, the key's first grant there is trusted. */
+  pins?: readonly Pin[];
   /** The deadline of one append, or of one page of a read, with all its retries. The default is 10,000. */
   timeoutMs?: number;
 }
@@ -34,6 +37,7 @@ export class Client {
 
   constructor(private readonly options: ClientOptions) {
     this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+    options.pins?.forEach(checkPin);
   }
 
   /** Returns the verified registry of `shard`'s country. */
@@ -43,7 +47,7 @@ export class Client {
 
   /** Returns a writer. Concurrent writers with one key should have different streams, from 0 to 255. */
   createWriter(shard: string, stream = 0): Writer {
-    return new Writer(this.getCountry(shard), this.options.key, shard, stream, this.timeoutMs);
+    return new Writer(this.getCountry(shard), this.options.key, shard, stream, this.timeoutMs, this.options.pins);
   }
 
   /** Sends the entry of an `unknown` result again. If it was saved, the result is its original receipt. */

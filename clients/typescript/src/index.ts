@@ -16,3 +16,4 @@ export type { Grant } from "./state.js";
 export { loadTrust, type Trust } from "./trust.js";
 export type { JudgedRecord } from "./verifier.js";
 export type { AppendOptions, AppendResult, NewEvent, Writer } from "./writer.js";
+export type { Pin } from "./pins.js";

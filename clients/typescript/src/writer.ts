@@ -8,6 +8,7 @@ import { hasUnpairedSurrogate } from "./encoding.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { normalizeKey } from "./identifier.js";
 import type { SigningKey } from "./keys.js";
+import { type Pin, selectPins } from "./pins.js";
 import { type Receipt, verifySavedResponse } from "./receipt.js";
 import { signEvents } from "./record.js";
 import { findRoute, packRoute, type Route, unpackRoute } from "./routing.js";
@@ -183,7 +184,15 @@ async function fenceMovedEntry(country: Country, route: Route, moved: Buffer, si
 // Limits what a faulty node can make the client hold.
 const MAX_GRANT_PAGES = 512;
 
-type WriterGrant = Response<"AppendService/GetWriterState">["grants"][number] & { nextSequence: bigint };
+type WriterGrant = Response<"AppendService/GetWriterState">["grants"][number] & {
+  nextSequence: bigint;
+  wasExpiring: boolean;
+};
+
+// Replicas whose clocks disagree on an expiry take no entry under the grant, so a renewal takes over before it.
+const RENEWAL_MARGIN_MS = 60_000;
+const isExpiring = ({ expiry }: { expiry: bigint }) =>
+  expiry !== 0n && Number(expiry) / 1000 <= Date.now() + RENEWAL_MARGIN_MS;
 
 interface Header {
   grant: bigint;
@@ -213,6 +222,7 @@ export class Writer {
     private readonly shard: string,
     private readonly stream: number,
     private readonly timeoutMs: number,
+    private readonly pins: readonly Pin[] = [],
   ) {
     const isValid = Number.isInteger(stream) && stream >= 0 && stream <= 255;
     ensure(isValid, "invalid_argument", `stream is ${stream}, expected 0 to 255`);
@@ -323,6 +333,7 @@ export class Writer {
   }
 
   private async selectGrant(route: Route, events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {
+    if (this.grants?.some((grant) => !grant.wasExpiring && isExpiring(grant))) this.grants = undefined;
     this.grants ??= await this.fetchGrants(route, signal);
     const grant = this.grants.find((candidate) => events.every(({ type }) => allowsType(candidate, type)));
     ensure(grant, "type_not_allowed", `no grant of the key in ${this.shard} allows every event type of the entry`);
@@ -331,12 +342,13 @@ export class Writer {
 
   private async fetchGrants(route: Route, signal: AbortSignal): Promise<WriterGrant[]> {
     const { shard } = route;
+    const pins = selectPins(this.pins, await this.country.getRegistry(shard, signal), shard);
     const responses = await this.country.callReplicas(shard, signal, async (endpoint) => {
       const pages = [];
       let fromGrant = 0n;
       do {
         ensure(pages.length < MAX_GRANT_PAGES, "limit_exceeded", `more than ${MAX_GRANT_PAGES} pages of grants`);
-        const request = { ...route, fromGrant: String(fromGrant), previousGrant: String(this.previousGrant) };
+        const request = { ...route, pins, fromGrant: String(fromGrant), previousGrant: String(this.previousGrant) };
         const page = await endpoint.callMethod("AppendService/GetWriterState", request, signal);
         pages.push(page);
         fromGrant = page.nextGrant;
@@ -355,9 +367,12 @@ export class Writer {
     ensure(grants.length > 0, "unknown_grant", `${holder} has no usable grant in ${shard}${advice}`);
     const appendGrants = grants.filter(({ permissions }) => permissions & Permission.append);
     ensure(appendGrants.length > 0, "permission_denied", `${holder} lacks the append permission in ${shard}${advice}`);
-    return appendGrants.map((grant) => ({
-      ...grant,
-      nextSequence: grant.streams.find(({ stream }) => stream === this.stream)?.nextSequence ?? 1n,
-    }));
+    return appendGrants
+      .map((grant) => ({
+        ...grant,
+        nextSequence: grant.streams.find(({ stream }) => stream === this.stream)?.nextSequence ?? 1n,
+        wasExpiring: isExpiring(grant),
+      }))
+      .sort((first, second) => Number(first.wasExpiring) - Number(second.wasExpiring));
   }
 }

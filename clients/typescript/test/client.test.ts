@@ -88,6 +88,28 @@ test("a writer signs under the first grant that allows the entry, and under none
   );
 });
 
+test("a pinned key ignores its only grant until its issuer grants it, and prefers a renewal near the expiry", async () => {
+  const { key: broker } = await cluster.createGrantedKey("pinned-broker", "append,grant");
+  const { key } = await cluster.createGrantedKey("unsolicited", "append");
+  const pins = [{ shard: "nl/*", issuer: broker.publicKey.toString("hex"), subject: "gate" }];
+  const writer = cluster.createClient({ key, pins }).createWriter(SHARD);
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("pinned")])), "refused unknown_grant");
+  const flags = [
+    "--public-key",
+    key.publicKey.toString("hex"),
+    "--subject",
+    "gate",
+    "--allow",
+    "append",
+    "--key-file",
+    "pinned-broker.key",
+  ];
+  await cluster.appendByCommand("grant", ...flags, "--expires", "55s");
+  const renewal = await cluster.appendByCommand("grant", ...flags);
+  getReceipt(await writer.appendEvents([createEvent("pinned")]));
+  assert.equal(findRecords(await readAll(admin), "pinned")[0]?.entry?.grant, BigInt(renewal));
+});
+
 test("erased events become stubs that their tombstone covers", async () => {
   const receipt = getReceipt(
     await admin.createWriter(SHARD).appendEvents([createEvent("kept"), createEvent("erased")]),

@@ -759,9 +759,13 @@ type GetWriterStateRequest struct {
 	// Fail with the code "moved" if this port has been split from shard.
 	ForPort string `protobuf:"bytes,70,opt,name=for_port,json=forPort,proto3" json:"for_port,omitempty"`
 	// A key that public_key is about to revoke or reinstate. A public_key of 32 zero bytes stands for the root keys.
-	RevokedKey    []byte `protobuf:"bytes,80,opt,name=revoked_key,json=revokedKey,proto3" json:"revoked_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedKey []byte `protobuf:"bytes,80,opt,name=revoked_key,json=revokedKey,proto3" json:"revoked_key,omitempty"`
+	// Up to 1,000. With any, only they decide which grants the key has accepted.
+	Pins []*Pin `protobuf:"bytes,81,rep,name=pins,proto3" json:"pins,omitempty"`
+	// Fill each grant's issuer_key.
+	IncludeIssuers bool `protobuf:"varint,82,opt,name=include_issuers,json=includeIssuers,proto3" json:"include_issuers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetWriterStateRequest) Reset() {
@@ -871,6 +875,73 @@ func (x *GetWriterStateRequest) GetRevokedKey() []byte {
 	return nil
 }
 
+func (x *GetWriterStateRequest) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+func (x *GetWriterStateRequest) GetIncludeIssuers() bool {
+	if x != nil {
+		return x.IncludeIssuers
+	}
+	return false
+}
+
+type Pin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A public key.
+	Issuer        []byte `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Subject       string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Pin) GetIssuer() []byte {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
+func (x *Pin) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 type GetWriterStateResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId []byte                 `protobuf:"bytes,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -905,7 +976,7 @@ type GetWriterStateResponse struct {
 
 func (x *GetWriterStateResponse) Reset() {
 	*x = GetWriterStateResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[10]
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +988,7 @@ func (x *GetWriterStateResponse) String() string {
 func (*GetWriterStateResponse) ProtoMessage() {}
 
 func (x *GetWriterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[10]
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1001,7 @@ func (x *GetWriterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriterStateResponse.ProtoReflect.Descriptor instead.
 func (*GetWriterStateResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetWriterStateResponse) GetShardId() []byte {
@@ -1042,7 +1113,7 @@ type RevokedKey struct {
 
 func (x *RevokedKey) Reset() {
 	*x = RevokedKey{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1125,7 @@ func (x *RevokedKey) String() string {
 func (*RevokedKey) ProtoMessage() {}
 
 func (x *RevokedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1138,7 @@ func (x *RevokedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedKey.ProtoReflect.Descriptor instead.
 func (*RevokedKey) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokedKey) GetCanSign() bool {
@@ -1117,7 +1188,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1200,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1213,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyRevocation) GetEntry() []byte {
@@ -1171,7 +1242,7 @@ type UnacceptedGrant struct {
 
 func (x *UnacceptedGrant) Reset() {
 	*x = UnacceptedGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1254,7 @@ func (x *UnacceptedGrant) String() string {
 func (*UnacceptedGrant) ProtoMessage() {}
 
 func (x *UnacceptedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1267,7 @@ func (x *UnacceptedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnacceptedGrant.ProtoReflect.Descriptor instead.
 func (*UnacceptedGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnacceptedGrant) GetPosition() uint64 {
@@ -1230,7 +1301,7 @@ type Successors struct {
 
 func (x *Successors) Reset() {
 	*x = Successors{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1313,7 @@ func (x *Successors) String() string {
 func (*Successors) ProtoMessage() {}
 
 func (x *Successors) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1326,7 @@ func (x *Successors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successors.ProtoReflect.Descriptor instead.
 func (*Successors) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Successors) GetPublicKeys() [][]byte {
@@ -1278,7 +1349,7 @@ type FormerGrant struct {
 
 func (x *FormerGrant) Reset() {
 	*x = FormerGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1361,7 @@ func (x *FormerGrant) String() string {
 func (*FormerGrant) ProtoMessage() {}
 
 func (x *FormerGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1374,7 @@ func (x *FormerGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGrant.ProtoReflect.Descriptor instead.
 func (*FormerGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FormerGrant) GetPosition() uint64 {
@@ -1344,14 +1415,16 @@ type WriterGrant struct {
 	// Such a grant is listed only with include_unaccepted, or for its targets.
 	IsUnaccepted bool `protobuf:"varint,9,opt,name=is_unaccepted,json=isUnaccepted,proto3" json:"is_unaccepted,omitempty"`
 	// The request's targets that are this grant or descend from it, and those that do not exist.
-	Targets       []uint64 `protobuf:"varint,10,rep,packed,name=targets,proto3" json:"targets,omitempty"`
+	Targets []uint64 `protobuf:"varint,10,rep,packed,name=targets,proto3" json:"targets,omitempty"`
+	// The key that signed the grant.
+	IssuerKey     []byte `protobuf:"bytes,80,opt,name=issuer_key,json=issuerKey,proto3" json:"issuer_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriterGrant) Reset() {
 	*x = WriterGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1436,7 @@ func (x *WriterGrant) String() string {
 func (*WriterGrant) ProtoMessage() {}
 
 func (x *WriterGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1449,7 @@ func (x *WriterGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterGrant.ProtoReflect.Descriptor instead.
 func (*WriterGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriterGrant) GetPosition() uint64 {
@@ -1449,6 +1522,13 @@ func (x *WriterGrant) GetTargets() []uint64 {
 	return nil
 }
 
+func (x *WriterGrant) GetIssuerKey() []byte {
+	if x != nil {
+		return x.IssuerKey
+	}
+	return nil
+}
+
 type StreamState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1459,7 +1539,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1551,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1564,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamState) GetStream() uint32 {
@@ -1519,7 +1599,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1611,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1624,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHeadRequest) GetShard() string {
@@ -1597,7 +1677,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1689,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1702,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetHeadResponse) GetHead() []byte {
@@ -1658,7 +1738,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1750,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1763,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetPositionsRequest) GetNonce() []byte {
@@ -1717,7 +1797,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1809,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1822,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetPositionsResponse) GetNonce() []byte {
@@ -1791,7 +1871,7 @@ type GetConsistencyProofRequest struct {
 
 func (x *GetConsistencyProofRequest) Reset() {
 	*x = GetConsistencyProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1883,7 @@ func (x *GetConsistencyProofRequest) String() string {
 func (*GetConsistencyProofRequest) ProtoMessage() {}
 
 func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1896,7 @@ func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetConsistencyProofRequest) GetShard() string {
@@ -1849,7 +1929,7 @@ type GetConsistencyProofResponse struct {
 
 func (x *GetConsistencyProofResponse) Reset() {
 	*x = GetConsistencyProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1941,7 @@ func (x *GetConsistencyProofResponse) String() string {
 func (*GetConsistencyProofResponse) ProtoMessage() {}
 
 func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1954,7 @@ func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetConsistencyProofResponse) GetHashes() [][]byte {
@@ -1896,7 +1976,7 @@ type GetLeafProofRequest struct {
 
 func (x *GetLeafProofRequest) Reset() {
 	*x = GetLeafProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1988,7 @@ func (x *GetLeafProofRequest) String() string {
 func (*GetLeafProofRequest) ProtoMessage() {}
 
 func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2001,7 @@ func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofRequest.ProtoReflect.Descriptor instead.
 func (*GetLeafProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetLeafProofRequest) GetShard() string {
@@ -1955,7 +2035,7 @@ type GetLeafProofResponse struct {
 
 func (x *GetLeafProofResponse) Reset() {
 	*x = GetLeafProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2047,7 @@ func (x *GetLeafProofResponse) String() string {
 func (*GetLeafProofResponse) ProtoMessage() {}
 
 func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2060,7 @@ func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofResponse.ProtoReflect.Descriptor instead.
 func (*GetLeafProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetLeafProofResponse) GetLeafHash() []byte {
@@ -2014,7 +2094,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2106,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2119,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Page) GetFirstPosition() uint64 {
@@ -2101,7 +2181,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2193,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2206,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2173,7 +2253,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2265,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2278,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadResponse) GetPage() *Page {
@@ -2224,7 +2304,7 @@ type ProvedRecord struct {
 
 func (x *ProvedRecord) Reset() {
 	*x = ProvedRecord{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2316,7 @@ func (x *ProvedRecord) String() string {
 func (*ProvedRecord) ProtoMessage() {}
 
 func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2329,7 @@ func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedRecord.ProtoReflect.Descriptor instead.
 func (*ProvedRecord) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProvedRecord) GetPosition() uint64 {
@@ -2303,7 +2383,7 @@ type GetRecordsRequest struct {
 
 func (x *GetRecordsRequest) Reset() {
 	*x = GetRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2395,7 @@ func (x *GetRecordsRequest) String() string {
 func (*GetRecordsRequest) ProtoMessage() {}
 
 func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2408,7 @@ func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRecordsRequest) GetShard() string {
@@ -2371,7 +2451,7 @@ type GetRecordsResponse struct {
 
 func (x *GetRecordsResponse) Reset() {
 	*x = GetRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2463,7 @@ func (x *GetRecordsResponse) String() string {
 func (*GetRecordsResponse) ProtoMessage() {}
 
 func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2476,7 @@ func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRecordsResponse) GetHead() []byte {
@@ -2444,7 +2524,7 @@ type FindRecordsRequest struct {
 
 func (x *FindRecordsRequest) Reset() {
 	*x = FindRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2536,7 @@ func (x *FindRecordsRequest) String() string {
 func (*FindRecordsRequest) ProtoMessage() {}
 
 func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2549,7 @@ func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsRequest.ProtoReflect.Descriptor instead.
 func (*FindRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindRecordsRequest) GetShard() string {
@@ -2570,7 +2650,7 @@ type FindRecordsResponse struct {
 
 func (x *FindRecordsResponse) Reset() {
 	*x = FindRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2662,7 @@ func (x *FindRecordsResponse) String() string {
 func (*FindRecordsResponse) ProtoMessage() {}
 
 func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2675,7 @@ func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsResponse.ProtoReflect.Descriptor instead.
 func (*FindRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindRecordsResponse) GetHead() []byte {
@@ -2648,7 +2728,7 @@ type FindPositionsRequest struct {
 
 func (x *FindPositionsRequest) Reset() {
 	*x = FindPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2740,7 @@ func (x *FindPositionsRequest) String() string {
 func (*FindPositionsRequest) ProtoMessage() {}
 
 func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2753,7 @@ func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindPositionsRequest) GetShard() string {
@@ -2779,7 +2859,7 @@ type FindPositionsResponse struct {
 
 func (x *FindPositionsResponse) Reset() {
 	*x = FindPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2871,7 @@ func (x *FindPositionsResponse) String() string {
 func (*FindPositionsResponse) ProtoMessage() {}
 
 func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2884,7 @@ func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindPositionsResponse) GetPositions() []uint64 {
@@ -2857,7 +2937,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2949,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2962,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetCheckpointRequest) GetShard() string {
@@ -2922,7 +3002,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3014,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3027,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetCheckpointResponse) GetHead() []byte {
@@ -2999,7 +3079,7 @@ type CheckReadPermissionRequest struct {
 
 func (x *CheckReadPermissionRequest) Reset() {
 	*x = CheckReadPermissionRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3091,7 @@ func (x *CheckReadPermissionRequest) String() string {
 func (*CheckReadPermissionRequest) ProtoMessage() {}
 
 func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3104,7 @@ func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionRequest.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckReadPermissionRequest) GetShard() string {
@@ -3063,7 +3143,7 @@ type CheckReadPermissionResponse struct {
 
 func (x *CheckReadPermissionResponse) Reset() {
 	*x = CheckReadPermissionResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3155,7 @@ func (x *CheckReadPermissionResponse) String() string {
 func (*CheckReadPermissionResponse) ProtoMessage() {}
 
 func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3168,7 @@ func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionResponse.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
 }
 
 // RelayOffer tells a source that the caller will serve what it receives to others.
@@ -3106,7 +3186,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3198,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3211,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RelayOffer) GetPort() uint32 {
@@ -3167,7 +3247,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3259,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3272,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Relay) GetAddress() string {
@@ -3266,7 +3346,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12!\n" +
 	"\frequire_open\x18F \x01(\bR\vrequireOpen\"D\n" +
 	"\x11GetLeaderResponse\x12/\n" +
-	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\x9a\x03\n" +
+	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\xe9\x03\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3281,7 +3361,12 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x12include_successors\x18\t \x01(\bR\x11includeSuccessors\x12\x19\n" +
 	"\bfor_port\x18F \x01(\tR\aforPort\x12\x1f\n" +
 	"\vrevoked_key\x18P \x01(\fR\n" +
-	"revokedKey\"\x86\x05\n" +
+	"revokedKey\x12$\n" +
+	"\x04pins\x18Q \x03(\v2\x10.chainlog.v1.PinR\x04pins\x12'\n" +
+	"\x0finclude_issuers\x18R \x01(\bR\x0eincludeIssuers\"7\n" +
+	"\x03Pin\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\fR\x06issuer\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\x86\x05\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -3326,7 +3411,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
-	"rotated_at\x18\x03 \x01(\x04R\trotatedAt\"\xc3\x02\n" +
+	"rotated_at\x18\x03 \x01(\x04R\trotatedAt\"\xe2\x02\n" +
 	"\vWriterGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12 \n" +
 	"\vpermissions\x18\x02 \x01(\rR\vpermissions\x12#\n" +
@@ -3338,7 +3423,9 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x06parent\x18\b \x01(\x04R\x06parent\x12#\n" +
 	"\ris_unaccepted\x18\t \x01(\bR\fisUnaccepted\x12\x18\n" +
 	"\atargets\x18\n" +
-	" \x03(\x04R\atargets\"J\n" +
+	" \x03(\x04R\atargets\x12\x1d\n" +
+	"\n" +
+	"issuer_key\x18P \x01(\fR\tissuerKey\"J\n" +
 	"\vStreamState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"\x9e\x01\n" +
@@ -3505,7 +3592,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -3518,38 +3605,39 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),            // 8: chainlog.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),           // 9: chainlog.v1.GetLeaderResponse
 	(*GetWriterStateRequest)(nil),       // 10: chainlog.v1.GetWriterStateRequest
-	(*GetWriterStateResponse)(nil),      // 11: chainlog.v1.GetWriterStateResponse
-	(*RevokedKey)(nil),                  // 12: chainlog.v1.RevokedKey
-	(*KeyRevocation)(nil),               // 13: chainlog.v1.KeyRevocation
-	(*UnacceptedGrant)(nil),             // 14: chainlog.v1.UnacceptedGrant
-	(*Successors)(nil),                  // 15: chainlog.v1.Successors
-	(*FormerGrant)(nil),                 // 16: chainlog.v1.FormerGrant
-	(*WriterGrant)(nil),                 // 17: chainlog.v1.WriterGrant
-	(*StreamState)(nil),                 // 18: chainlog.v1.StreamState
-	(*GetHeadRequest)(nil),              // 19: chainlog.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),             // 20: chainlog.v1.GetHeadResponse
-	(*GetPositionsRequest)(nil),         // 21: chainlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),        // 22: chainlog.v1.GetPositionsResponse
-	(*GetConsistencyProofRequest)(nil),  // 23: chainlog.v1.GetConsistencyProofRequest
-	(*GetConsistencyProofResponse)(nil), // 24: chainlog.v1.GetConsistencyProofResponse
-	(*GetLeafProofRequest)(nil),         // 25: chainlog.v1.GetLeafProofRequest
-	(*GetLeafProofResponse)(nil),        // 26: chainlog.v1.GetLeafProofResponse
-	(*Page)(nil),                        // 27: chainlog.v1.Page
-	(*ReadRequest)(nil),                 // 28: chainlog.v1.ReadRequest
-	(*ReadResponse)(nil),                // 29: chainlog.v1.ReadResponse
-	(*ProvedRecord)(nil),                // 30: chainlog.v1.ProvedRecord
-	(*GetRecordsRequest)(nil),           // 31: chainlog.v1.GetRecordsRequest
-	(*GetRecordsResponse)(nil),          // 32: chainlog.v1.GetRecordsResponse
-	(*FindRecordsRequest)(nil),          // 33: chainlog.v1.FindRecordsRequest
-	(*FindRecordsResponse)(nil),         // 34: chainlog.v1.FindRecordsResponse
-	(*FindPositionsRequest)(nil),        // 35: chainlog.v1.FindPositionsRequest
-	(*FindPositionsResponse)(nil),       // 36: chainlog.v1.FindPositionsResponse
-	(*GetCheckpointRequest)(nil),        // 37: chainlog.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 38: chainlog.v1.GetCheckpointResponse
-	(*CheckReadPermissionRequest)(nil),  // 39: chainlog.v1.CheckReadPermissionRequest
-	(*CheckReadPermissionResponse)(nil), // 40: chainlog.v1.CheckReadPermissionResponse
-	(*RelayOffer)(nil),                  // 41: chainlog.v1.RelayOffer
-	(*Relay)(nil),                       // 42: chainlog.v1.Relay
+	(*Pin)(nil),                         // 11: chainlog.v1.Pin
+	(*GetWriterStateResponse)(nil),      // 12: chainlog.v1.GetWriterStateResponse
+	(*RevokedKey)(nil),                  // 13: chainlog.v1.RevokedKey
+	(*KeyRevocation)(nil),               // 14: chainlog.v1.KeyRevocation
+	(*UnacceptedGrant)(nil),             // 15: chainlog.v1.UnacceptedGrant
+	(*Successors)(nil),                  // 16: chainlog.v1.Successors
+	(*FormerGrant)(nil),                 // 17: chainlog.v1.FormerGrant
+	(*WriterGrant)(nil),                 // 18: chainlog.v1.WriterGrant
+	(*StreamState)(nil),                 // 19: chainlog.v1.StreamState
+	(*GetHeadRequest)(nil),              // 20: chainlog.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),             // 21: chainlog.v1.GetHeadResponse
+	(*GetPositionsRequest)(nil),         // 22: chainlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),        // 23: chainlog.v1.GetPositionsResponse
+	(*GetConsistencyProofRequest)(nil),  // 24: chainlog.v1.GetConsistencyProofRequest
+	(*GetConsistencyProofResponse)(nil), // 25: chainlog.v1.GetConsistencyProofResponse
+	(*GetLeafProofRequest)(nil),         // 26: chainlog.v1.GetLeafProofRequest
+	(*GetLeafProofResponse)(nil),        // 27: chainlog.v1.GetLeafProofResponse
+	(*Page)(nil),                        // 28: chainlog.v1.Page
+	(*ReadRequest)(nil),                 // 29: chainlog.v1.ReadRequest
+	(*ReadResponse)(nil),                // 30: chainlog.v1.ReadResponse
+	(*ProvedRecord)(nil),                // 31: chainlog.v1.ProvedRecord
+	(*GetRecordsRequest)(nil),           // 32: chainlog.v1.GetRecordsRequest
+	(*GetRecordsResponse)(nil),          // 33: chainlog.v1.GetRecordsResponse
+	(*FindRecordsRequest)(nil),          // 34: chainlog.v1.FindRecordsRequest
+	(*FindRecordsResponse)(nil),         // 35: chainlog.v1.FindRecordsResponse
+	(*FindPositionsRequest)(nil),        // 36: chainlog.v1.FindPositionsRequest
+	(*FindPositionsResponse)(nil),       // 37: chainlog.v1.FindPositionsResponse
+	(*GetCheckpointRequest)(nil),        // 38: chainlog.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 39: chainlog.v1.GetCheckpointResponse
+	(*CheckReadPermissionRequest)(nil),  // 40: chainlog.v1.CheckReadPermissionRequest
+	(*CheckReadPermissionResponse)(nil), // 41: chainlog.v1.CheckReadPermissionResponse
+	(*RelayOffer)(nil),                  // 42: chainlog.v1.RelayOffer
+	(*Relay)(nil),                       // 43: chainlog.v1.Relay
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3559,50 +3647,51 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	1,  // 4: chainlog.v1.AppendResult.error:type_name -> chainlog.v1.Error
 	2,  // 5: chainlog.v1.AppendResult.leader:type_name -> chainlog.v1.LeaderHint
 	2,  // 6: chainlog.v1.GetLeaderResponse.leader:type_name -> chainlog.v1.LeaderHint
-	17, // 7: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
-	18, // 8: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
-	1,  // 9: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
-	16, // 10: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
-	14, // 11: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
-	15, // 12: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
-	12, // 13: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
-	13, // 14: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
-	18, // 15: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	27, // 16: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	30, // 17: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	30, // 18: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	30, // 19: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 20: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 21: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 22: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	19, // 23: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	21, // 24: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	23, // 25: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	25, // 26: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	28, // 27: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	31, // 28: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	33, // 29: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	35, // 30: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	37, // 31: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	39, // 32: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 33: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 34: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	11, // 35: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	20, // 36: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	22, // 37: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	24, // 38: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	26, // 39: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	29, // 40: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	32, // 41: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	34, // 42: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	36, // 43: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	38, // 44: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	40, // 45: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	33, // [33:46] is the sub-list for method output_type
-	20, // [20:33] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 7: chainlog.v1.GetWriterStateRequest.pins:type_name -> chainlog.v1.Pin
+	18, // 8: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
+	19, // 9: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
+	1,  // 10: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
+	17, // 11: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
+	15, // 12: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
+	16, // 13: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
+	13, // 14: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
+	14, // 15: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
+	19, // 16: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	28, // 17: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	31, // 18: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 19: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 20: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 21: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 22: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 23: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	20, // 24: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	22, // 25: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	24, // 26: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	26, // 27: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	29, // 28: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	32, // 29: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	34, // 30: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	36, // 31: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	38, // 32: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	40, // 33: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 34: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 35: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	12, // 36: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	21, // 37: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	23, // 38: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	25, // 39: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	27, // 40: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	30, // 41: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	33, // 42: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	35, // 43: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	37, // 44: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	39, // 45: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	41, // 46: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }
@@ -3612,23 +3701,23 @@ func file_chainlog_v1_log_proto_init() {
 	}
 	file_chainlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_chainlog_v1_log_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_log_proto_msgTypes[32].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[33].OneofWrappers = []any{
 		(*FindRecordsRequest_KeyHash)(nil),
 		(*FindRecordsRequest_Kind)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[34].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[35].OneofWrappers = []any{
 		(*FindPositionsRequest_KeyHash)(nil),
 		(*FindPositionsRequest_Kind)(nil),
 		(*FindPositionsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[36].OneofWrappers = []any{}
+	file_chainlog_v1_log_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -768,6 +768,119 @@ func (x *ListReferencesResponse) GetEvictedPosition() uint64 {
 	return 0
 }
 
+type ListPinsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Those of the key's GetWriterStateRequest.
+	Pins          []*Pin `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`
+	MinPosition   uint64 `protobuf:"varint,4,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPinsRequest) Reset() {
+	*x = ListPinsRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPinsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPinsRequest) ProtoMessage() {}
+
+func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPinsRequest.ProtoReflect.Descriptor instead.
+func (*ListPinsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListPinsRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *ListPinsRequest) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *ListPinsRequest) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+func (x *ListPinsRequest) GetMinPosition() uint64 {
+	if x != nil {
+		return x.MinPosition
+	}
+	return 0
+}
+
+type ListPinsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pins          []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPinsResponse) Reset() {
+	*x = ListPinsResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPinsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPinsResponse) ProtoMessage() {}
+
+func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPinsResponse.ProtoReflect.Descriptor instead.
+func (*ListPinsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListPinsResponse) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
 type ListRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both are 0, or from the previous response.
@@ -779,7 +892,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +904,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +917,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRevocationsRequest) GetPoolId() uint64 {
@@ -833,7 +946,7 @@ type ListRevocationsResponse struct {
 
 func (x *ListRevocationsResponse) Reset() {
 	*x = ListRevocationsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +958,7 @@ func (x *ListRevocationsResponse) String() string {
 func (*ListRevocationsResponse) ProtoMessage() {}
 
 func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +971,7 @@ func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRevocationsResponse) GetEntries() [][]byte {
@@ -884,7 +997,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1009,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1022,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSnapshotsRequest) GetShard() string {
@@ -929,7 +1042,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1054,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1067,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSnapshotsResponse) GetManifestHashes() [][]byte {
@@ -976,7 +1089,7 @@ type FetchSnapshotFileRequest struct {
 
 func (x *FetchSnapshotFileRequest) Reset() {
 	*x = FetchSnapshotFileRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1101,7 @@ func (x *FetchSnapshotFileRequest) String() string {
 func (*FetchSnapshotFileRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1114,7 @@ func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchSnapshotFileRequest) GetShard() string {
@@ -1034,7 +1147,7 @@ type FetchSnapshotFileResponse struct {
 
 func (x *FetchSnapshotFileResponse) Reset() {
 	*x = FetchSnapshotFileResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1159,7 @@ func (x *FetchSnapshotFileResponse) String() string {
 func (*FetchSnapshotFileResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1172,7 @@ func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchSnapshotFileResponse) GetData() []byte {
@@ -1122,7 +1235,15 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x01 \x03(\fR\n" +
 	"references\x12)\n" +
-	"\x10evicted_position\x18\x02 \x01(\x04R\x0fevictedPosition\"I\n" +
+	"\x10evicted_position\x18\x02 \x01(\x04R\x0fevictedPosition\"\x8f\x01\n" +
+	"\x0fListPinsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12$\n" +
+	"\x04pins\x18\x03 \x03(\v2\x10.chainlog.v1.PinR\x04pins\x12!\n" +
+	"\fmin_position\x18\x04 \x01(\x04R\vminPosition\"8\n" +
+	"\x10ListPinsResponse\x12$\n" +
+	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"I\n" +
 	"\x16ListRevocationsRequest\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x06R\x06poolId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"l\n" +
@@ -1139,7 +1260,7 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\vis_manifest\x18\x03 \x01(\bR\n" +
 	"isManifest\"/\n" +
 	"\x19FetchSnapshotFileResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x8f\a\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xd8\a\n" +
 	"\vPeerService\x12S\n" +
 	"\fFetchRecords\x12 .chainlog.v1.FetchRecordsRequest\x1a!.chainlog.v1.FetchRecordsResponse\x12S\n" +
 	"\fProveRecords\x12 .chainlog.v1.ProveRecordsRequest\x1a!.chainlog.v1.ProveRecordsResponse\x12S\n" +
@@ -1147,7 +1268,8 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x0fFetchCheckpoint\x12#.chainlog.v1.FetchCheckpointRequest\x1a$.chainlog.v1.FetchCheckpointResponse\x12V\n" +
 	"\rConfirmObject\x12!.chainlog.v1.ConfirmObjectRequest\x1a\".chainlog.v1.ConfirmObjectResponse\x12V\n" +
 	"\rRecheckObject\x12!.chainlog.v1.RecheckObjectRequest\x1a\".chainlog.v1.RecheckObjectResponse\x12Y\n" +
-	"\x0eListReferences\x12\".chainlog.v1.ListReferencesRequest\x1a#.chainlog.v1.ListReferencesResponse\x12\\\n" +
+	"\x0eListReferences\x12\".chainlog.v1.ListReferencesRequest\x1a#.chainlog.v1.ListReferencesResponse\x12G\n" +
+	"\bListPins\x12\x1c.chainlog.v1.ListPinsRequest\x1a\x1d.chainlog.v1.ListPinsResponse\x12\\\n" +
 	"\x0fListRevocations\x12#.chainlog.v1.ListRevocationsRequest\x1a$.chainlog.v1.ListRevocationsResponse\x12V\n" +
 	"\rListSnapshots\x12!.chainlog.v1.ListSnapshotsRequest\x1a\".chainlog.v1.ListSnapshotsResponse\x12b\n" +
 	"\x11FetchSnapshotFile\x12%.chainlog.v1.FetchSnapshotFileRequest\x1a&.chainlog.v1.FetchSnapshotFileResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
@@ -1164,7 +1286,7 @@ func file_chainlog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_peer_proto_rawDescData
 }
 
-var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*FetchRecordsRequest)(nil),       // 0: chainlog.v1.FetchRecordsRequest
 	(*FetchRecordsResponse)(nil),      // 1: chainlog.v1.FetchRecordsResponse
@@ -1180,42 +1302,49 @@ var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*RecheckObjectResponse)(nil),     // 11: chainlog.v1.RecheckObjectResponse
 	(*ListReferencesRequest)(nil),     // 12: chainlog.v1.ListReferencesRequest
 	(*ListReferencesResponse)(nil),    // 13: chainlog.v1.ListReferencesResponse
-	(*ListRevocationsRequest)(nil),    // 14: chainlog.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),   // 15: chainlog.v1.ListRevocationsResponse
-	(*ListSnapshotsRequest)(nil),      // 16: chainlog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 17: chainlog.v1.ListSnapshotsResponse
-	(*FetchSnapshotFileRequest)(nil),  // 18: chainlog.v1.FetchSnapshotFileRequest
-	(*FetchSnapshotFileResponse)(nil), // 19: chainlog.v1.FetchSnapshotFileResponse
-	(*ProvedRecord)(nil),              // 20: chainlog.v1.ProvedRecord
+	(*ListPinsRequest)(nil),           // 14: chainlog.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),          // 15: chainlog.v1.ListPinsResponse
+	(*ListRevocationsRequest)(nil),    // 16: chainlog.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),   // 17: chainlog.v1.ListRevocationsResponse
+	(*ListSnapshotsRequest)(nil),      // 18: chainlog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 19: chainlog.v1.ListSnapshotsResponse
+	(*FetchSnapshotFileRequest)(nil),  // 20: chainlog.v1.FetchSnapshotFileRequest
+	(*FetchSnapshotFileResponse)(nil), // 21: chainlog.v1.FetchSnapshotFileResponse
+	(*ProvedRecord)(nil),              // 22: chainlog.v1.ProvedRecord
+	(*Pin)(nil),                       // 23: chainlog.v1.Pin
 }
 var file_chainlog_v1_peer_proto_depIdxs = []int32{
-	20, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	14, // 1: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
-	0,  // 2: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
-	2,  // 3: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
-	4,  // 4: chainlog.v1.PeerService.GetChainHash:input_type -> chainlog.v1.GetChainHashRequest
-	6,  // 5: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
-	8,  // 6: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
-	10, // 7: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
-	12, // 8: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
-	14, // 9: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
-	16, // 10: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
-	18, // 11: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
-	1,  // 12: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
-	3,  // 13: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
-	5,  // 14: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
-	7,  // 15: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
-	9,  // 16: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
-	11, // 17: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
-	13, // 18: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
-	15, // 19: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
-	17, // 20: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
-	19, // 21: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
-	12, // [12:22] is the sub-list for method output_type
-	2,  // [2:12] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	22, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	23, // 1: chainlog.v1.ListPinsRequest.pins:type_name -> chainlog.v1.Pin
+	23, // 2: chainlog.v1.ListPinsResponse.pins:type_name -> chainlog.v1.Pin
+	16, // 3: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
+	0,  // 4: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
+	2,  // 5: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
+	4,  // 6: chainlog.v1.PeerService.GetChainHash:input_type -> chainlog.v1.GetChainHashRequest
+	6,  // 7: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
+	8,  // 8: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
+	10, // 9: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
+	12, // 10: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
+	14, // 11: chainlog.v1.PeerService.ListPins:input_type -> chainlog.v1.ListPinsRequest
+	16, // 12: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
+	18, // 13: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
+	20, // 14: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
+	1,  // 15: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
+	3,  // 16: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
+	5,  // 17: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
+	7,  // 18: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
+	9,  // 19: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
+	11, // 20: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
+	13, // 21: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
+	15, // 22: chainlog.v1.PeerService.ListPins:output_type -> chainlog.v1.ListPinsResponse
+	17, // 23: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
+	19, // 24: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
+	21, // 25: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
+	15, // [15:26] is the sub-list for method output_type
+	4,  // [4:15] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_peer_proto_init() }
@@ -1230,7 +1359,7 @@ func file_chainlog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_peer_proto_rawDesc), len(file_chainlog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,7 +31,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = outcomeRejected, append(failed, pending)
 			} else if pending.condition != nil && len(result.Prepared.Entry.Events) == 0 {
 				pending.outcome, result.Err, failed = api.Outcome_OUTCOME_REFUSED, errConditionWithoutEvents, append(failed, pending)
-			} else if result.Err = checkAdmission(state, result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
+			} else if result.Err = state.CheckAuthority(result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 				if result.Err.Code == entry.CodeSequenceUsed {
 					pending.outcome = outcomeRejected
@@ -56,46 +56,6 @@ func (q *Queue) checkAuthorityFields(e *entry.Entry, level entry.FeatureLevel) *
 		return entry.Errorf(entry.CodeInvalidTarget, "the revocation is for registry %s, and that of shard %s is %s", e.RevokeKey.ScopeID, q.name, q.shard.GetRegistryID())
 	}
 	return nil
-}
-
-// checkAdmission is CheckAuthority at latestTime. If the signer holds a renewal, it leaves the expiry of events
-// to the log's time: the signer may append them by either time, and its Writer changes grants only after a verdict.
-func checkAdmission(state *verifier.Verifier, prepared *verifier.Prepared, latestTime int64) *entry.Error {
-	err := state.CheckAuthority(prepared, latestTime)
-	if err != nil && err.Code == entry.CodeGrantExpired && prepared.Entry.Kind == entry.KindEvents && hasRenewal(state, &prepared.Entry, latestTime) {
-		return state.CheckAuthority(prepared, state.GetTimestamp())
-	}
-	return err
-}
-
-// hasRenewal reports whether a grant with the key and subject of e's grant, from one of its issuers, allows its events at timestamp.
-func hasRenewal(state *verifier.Verifier, e *entry.Entry, timestamp int64) bool {
-	used, found := state.GetGrant(e.Grant)
-	return found && slices.ContainsFunc(state.ListGrantsOf(used.PublicKey), func(grant verifier.Grant) bool {
-		return grant.IsLive(timestamp) && grant.Subject == used.Subject && grant.Permissions.Contains(entry.PermissionAppend) &&
-			!slices.ContainsFunc(e.Events, func(event entry.Event) bool { return !grant.AllowsType(event.Type) }) && isFromIssuerOf(state, &grant, &used)
-	})
-}
-
-// hasEqualChain reports whether a and b, and their issuers up to a common one, have the same subjects and keys.
-func hasEqualChain(state *verifier.Verifier, a, b verifier.Grant) bool {
-	for a.Position != b.Position && a.Subject == b.Subject && a.PublicKey == b.PublicKey {
-		a, _ = state.GetGrant(a.Parent)
-		b, _ = state.GetGrant(b.Parent)
-	}
-	return a.Position == b.Position
-}
-
-// isFromIssuerOf reports whether grant was issued under an ancestor of used, or by the key that holds one.
-func isFromIssuerOf(state *verifier.Verifier, grant, used *verifier.Grant) bool {
-	renewer, _ := state.GetGrant(grant.Parent)
-	// A later rotation of renewer needs no consent of its new key.
-	hasPresentKeySigned := renewer.GetAssignedAt() < grant.Position
-	return grant.Parent == entry.RootGrant || slices.ContainsFunc(used.Issuers, func(issuer entry.Issuer) bool {
-		ancestor, _ := state.GetGrant(issuer.Grant)
-		renewsAncestor := hasEqualChain(state, renewer, ancestor)
-		return issuer.Grant == grant.Parent || (hasPresentKeySigned || renewsAncestor) && ancestor.PublicKey == renewer.PublicKey
-	})
 }
 
 // confirmRejections judges the attempts with outcomeUnconfirmed again, by a state and a time that a

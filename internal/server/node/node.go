@@ -389,6 +389,7 @@ func (n *Node) completeEnvironment() {
 	env.TrustDisk, env.MaxReplayedRecords = n.config.TrustDiskAfterReboot, n.config.MaxReplayedRecords
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }
+	env.FindRunner = n.findRunner
 	env.GetPeerClient = func(node entry.Node) apiconnect.PeerServiceClient {
 		target := getTarget(node)
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())

@@ -152,7 +152,8 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 		}
 		query.AdvanceTime(timestamp)
 	}
-	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Index: &s.assignments})
+	query.AllowsNewIssuer = s.env.GetRegistry().GetFeatureLevel() < entry.FeatureLevelRecordedFacts
+	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Index: &s.assignments, FetchCountryPins: s.newCountryPinFetcher(ctx, key, request.GetPins())})
 	if err == nil {
 		return response, nil
 	}

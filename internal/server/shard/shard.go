@@ -79,6 +79,8 @@ type Environment struct {
 	GetRegistry func() *registry.State
 	// AuthenticateNode fails unless the caller is a node of the registry.
 	AuthenticateNode func(transport.Peer) error
+	// FindRunner returns the node's replica of another shard, or nil.
+	FindRunner func(entry.ShardName) *Runner
 	// GetPeerClient returns the PeerService of another node.
 	GetPeerClient func(entry.Node) apiconnect.PeerServiceClient
 	// FetchInheritance submits a port's planned split if necessary, and returns what the port inherits.

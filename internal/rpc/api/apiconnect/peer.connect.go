@@ -54,6 +54,8 @@ const (
 	// PeerServiceListReferencesProcedure is the fully-qualified name of the PeerService's
 	// ListReferences RPC.
 	PeerServiceListReferencesProcedure = "/chainlog.v1.PeerService/ListReferences"
+	// PeerServiceListPinsProcedure is the fully-qualified name of the PeerService's ListPins RPC.
+	PeerServiceListPinsProcedure = "/chainlog.v1.PeerService/ListPins"
 	// PeerServiceListRevocationsProcedure is the fully-qualified name of the PeerService's
 	// ListRevocations RPC.
 	PeerServiceListRevocationsProcedure = "/chainlog.v1.PeerService/ListRevocations"
@@ -81,6 +83,8 @@ type PeerServiceClient interface {
 	RecheckObject(context.Context, *connect.Request[api.RecheckObjectRequest]) (*connect.Response[api.RecheckObjectResponse], error)
 	// ListReferences returns a page of the objects that hold the replica's sealed segments.
 	ListReferences(context.Context, *connect.Request[api.ListReferencesRequest]) (*connect.Response[api.ListReferencesResponse], error)
+	// ListPins tells a port from which issuers a key takes grants in the country's shard.
+	ListPins(context.Context, *connect.Request[api.ListPinsRequest]) (*connect.Response[api.ListPinsResponse], error)
 	// ListRevocations returns country-wide revocations that the node knows. It waits up to 5 s for one.
 	ListRevocations(context.Context, *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error)
 	// ListSnapshots returns the view snapshots that the replica stores.
@@ -142,6 +146,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListReferences")),
 			connect.WithClientOptions(opts...),
 		),
+		listPins: connect.NewClient[api.ListPinsRequest, api.ListPinsResponse](
+			httpClient,
+			baseURL+PeerServiceListPinsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListPins")),
+			connect.WithClientOptions(opts...),
+		),
 		listRevocations: connect.NewClient[api.ListRevocationsRequest, api.ListRevocationsResponse](
 			httpClient,
 			baseURL+PeerServiceListRevocationsProcedure,
@@ -172,6 +182,7 @@ type peerServiceClient struct {
 	confirmObject     *connect.Client[api.ConfirmObjectRequest, api.ConfirmObjectResponse]
 	recheckObject     *connect.Client[api.RecheckObjectRequest, api.RecheckObjectResponse]
 	listReferences    *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
+	listPins          *connect.Client[api.ListPinsRequest, api.ListPinsResponse]
 	listRevocations   *connect.Client[api.ListRevocationsRequest, api.ListRevocationsResponse]
 	listSnapshots     *connect.Client[api.ListSnapshotsRequest, api.ListSnapshotsResponse]
 	fetchSnapshotFile *connect.Client[api.FetchSnapshotFileRequest, api.FetchSnapshotFileResponse]
@@ -212,6 +223,11 @@ func (c *peerServiceClient) ListReferences(ctx context.Context, req *connect.Req
 	return c.listReferences.CallUnary(ctx, req)
 }
 
+// ListPins calls chainlog.v1.PeerService.ListPins.
+func (c *peerServiceClient) ListPins(ctx context.Context, req *connect.Request[api.ListPinsRequest]) (*connect.Response[api.ListPinsResponse], error) {
+	return c.listPins.CallUnary(ctx, req)
+}
+
 // ListRevocations calls chainlog.v1.PeerService.ListRevocations.
 func (c *peerServiceClient) ListRevocations(ctx context.Context, req *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error) {
 	return c.listRevocations.CallUnary(ctx, req)
@@ -243,6 +259,8 @@ type PeerServiceHandler interface {
 	RecheckObject(context.Context, *connect.Request[api.RecheckObjectRequest]) (*connect.Response[api.RecheckObjectResponse], error)
 	// ListReferences returns a page of the objects that hold the replica's sealed segments.
 	ListReferences(context.Context, *connect.Request[api.ListReferencesRequest]) (*connect.Response[api.ListReferencesResponse], error)
+	// ListPins tells a port from which issuers a key takes grants in the country's shard.
+	ListPins(context.Context, *connect.Request[api.ListPinsRequest]) (*connect.Response[api.ListPinsResponse], error)
 	// ListRevocations returns country-wide revocations that the node knows. It waits up to 5 s for one.
 	ListRevocations(context.Context, *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error)
 	// ListSnapshots returns the view snapshots that the replica stores.
@@ -300,6 +318,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListReferences")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListPinsHandler := connect.NewUnaryHandler(
+		PeerServiceListPinsProcedure,
+		svc.ListPins,
+		connect.WithSchema(peerServiceMethods.ByName("ListPins")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceListRevocationsHandler := connect.NewUnaryHandler(
 		PeerServiceListRevocationsProcedure,
 		svc.ListRevocations,
@@ -334,6 +358,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRecheckObjectHandler.ServeHTTP(w, r)
 		case PeerServiceListReferencesProcedure:
 			peerServiceListReferencesHandler.ServeHTTP(w, r)
+		case PeerServiceListPinsProcedure:
+			peerServiceListPinsHandler.ServeHTTP(w, r)
 		case PeerServiceListRevocationsProcedure:
 			peerServiceListRevocationsHandler.ServeHTTP(w, r)
 		case PeerServiceListSnapshotsProcedure:
@@ -375,6 +401,10 @@ func (UnimplementedPeerServiceHandler) RecheckObject(context.Context, *connect.R
 
 func (UnimplementedPeerServiceHandler) ListReferences(context.Context, *connect.Request[api.ListReferencesRequest]) (*connect.Response[api.ListReferencesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.ListReferences is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListPins(context.Context, *connect.Request[api.ListPinsRequest]) (*connect.Response[api.ListPinsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.ListPins is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListRevocations(context.Context, *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error) {

@@ -1,0 +1,29 @@
+import { ensure } from "./errors.js";
+import { getCountry } from "./names.js";
+import type { Registry } from "./registry.js";
+
+/** Consent to the grants with `subject` that `issuer`, its successor by rotation, or one of its ancestors signs. */
+export interface Pin {
+  /** A name, or a pattern such as `nl/*`. A port without pins has those of the shard that it was split from. */
+  shard: string;
+  /** A public key in hex. */
+  issuer: string;
+  subject: string;
+}
+
+/** Throws for a pin that could match nothing, since its key would then count as unpinned. */
+export function checkPin({ shard, issuer, subject }: Pin): void {
+  const isValid = /^[a-z]{2}(\/(\*|[a-z0-9_-]+))?$/.test(shard) && /^[0-9a-f]{64}$/i.test(issuer) && subject !== "";
+  ensure(
+    isValid,
+    "invalid_argument",
+    "a pin needs a shard such as nl/rtm or nl/*, an issuer of 64 hex digits, and a subject",
+  );
+}
+
+/** Returns the pins for `shard`, as members of a `GetWriterState` request. */
+export function selectPins(pins: readonly Pin[], registry: Registry, shard: string): Omit<Pin, "shard">[] {
+  const selected = pins.filter((pin) => [shard, `${getCountry(shard)}/*`].includes(pin.shard));
+  if (selected.length === 0 && registry.getShard(shard).inherits) return selectPins(pins, registry, getCountry(shard));
+  return selected.map(({ issuer, subject }) => ({ issuer: Buffer.from(issuer, "hex").toString("base64"), subject }));
+}

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
+)
+
+// countryPinsTimeout bounds what a silent country's shard adds to a port's GetWriterState, for which a client waits 1 s.
+const countryPinsTimeout = 500 * time.Millisecond
+
+// ListPins answers a port's request from the applied state.
+func (s *Runner) ListPins(request *api.ListPinsRequest) ([]*api.Pin, error) {
+	if len(request.GetPublicKey()) != len(entry.PublicKey{}) {
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "public_key has %d bytes, expected 32", len(request.GetPublicKey()))
+	}
+	if position := s.GetApplied().Position; position < max(request.GetMinPosition(), entry.GenesisPosition) {
+		return nil, entry.Errorf(entry.CodeNotReady, "this replica of shard %s is at position %d, before %d", s.name, position, request.GetMinPosition())
+	}
+	s.verifierMutex.Lock()
+	query, err := writerstate.NewQuery(s.applier.GetVerifier(), entry.PublicKey(request.GetPublicKey()), &api.GetWriterStateRequest{Pins: request.GetPins()})
+	s.verifierMutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	return query.ListPins(writerstate.History{Store: &appliedStore{runner: s}, Index: &s.assignments})
+}
+
+// newCountryPinFetcher returns writerstate.History.FetchCountryPins for key and its requested pins.
+func (s *Runner) newCountryPinFetcher(ctx context.Context, key entry.PublicKey, pins []*api.Pin) func() ([]*api.Pin, error) {
+	country := entry.ShardName(s.name.GetCountry())
+	if s.name == country || s.name.IsRegistry() {
+		return nil
+	}
+	return func() ([]*api.Pin, error) {
+		s.verifierMutex.Lock()
+		request := &api.ListPinsRequest{Shard: string(country), PublicKey: key[:], Pins: pins, MinPosition: s.applier.GetVerifier().GetInheritance().CheckpointPosition}
+		s.verifierMutex.Unlock()
+		if local := s.env.FindRunner(country); local != nil {
+			if listed, err := local.ListPins(request); err == nil {
+				return listed, nil
+			}
+		}
+		return s.fetchRemotePins(ctx, request)
+	}
+}
+
+// fetchRemotePins returns the first answer of any replica.
+func (s *Runner) fetchRemotePins(ctx context.Context, request *api.ListPinsRequest) ([]*api.Pin, error) {
+	ctx, cancel := context.WithTimeout(ctx, countryPinsTimeout)
+	defer cancel()
+	nodes := s.env.GetRegistry().ListReplicaNodes(entry.ShardName(request.GetShard()))
+	responses := make(chan *api.ListPinsResponse, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			response, _ := transport.Call(ctx, s.env.GetPeerClient(node).ListPins, request)
+			responses <- response
+		}()
+	}
+	for range nodes {
+		if response := <-responses; response != nil {
+			return response.GetPins(), nil
+		}
+	}
+	return nil, entry.Errorf(entry.CodeUnavailable, "no replica of shard %s lists the pins", request.GetShard())
+}

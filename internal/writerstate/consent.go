@@ -1,0 +1,154 @@
+package writerstate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
+
+// issuerSet identifies signers by their grant or their key. It always contains the root keys.
+type issuerSet struct {
+	grants map[uint64]bool
+	keys   map[entry.PublicKey]bool
+}
+
+func newIssuerSet() issuerSet {
+	return issuerSet{grants: map[uint64]bool{entry.RootGrant: true}, keys: map[entry.PublicKey]bool{}}
+}
+
+// containsSigner uses the key that signed. The present key of its grant proves nothing, since a holder can rotate to any key.
+func (s issuerSet) containsSigner(signed assignment) bool {
+	return s.grants[signed.signerGrant] || s.keys[signed.signerKey]
+}
+
+// candidate is a tenure as the log alone describes it, so that no checkpoint changes a decision.
+type candidate struct {
+	tenure
+	// assigned gave the grant to the key, and issued created it.
+	assigned, issued assignment
+	// issuers has the signer of issued, and the grant's ancestors with their present keys.
+	issuers issuerSet
+	// firstUse is the position of the key's first entry under the grant, or 0.
+	firstUse            uint64
+	isLive, isInherited bool
+}
+
+func (c *candidate) allowsEntries() bool { return c.issued.permissions != entry.PermissionRead }
+
+// pinSet has the issuers from which a key takes grants, by subject.
+type pinSet map[string]issuerSet
+
+func (p pinSet) getIssuers(subject string) issuerSet {
+	if _, found := p[subject]; !found {
+		p[subject] = newIssuerSet()
+	}
+	return p[subject]
+}
+
+func (p pinSet) addCandidate(accepted *candidate) {
+	issuers := p.getIssuers(accepted.issued.subject)
+	maps.Copy(issuers.grants, accepted.issuers.grants)
+	maps.Copy(issuers.keys, accepted.issuers.keys)
+}
+
+// consent is everything that decides under which of its grants a key signs. Anyone with a grant can issue or rotate
+// one to any key, so only a pin or the key's own signature shows that its holder asked for it.
+type consent struct {
+	// candidates are all the key's tenures, in the order of their assignment.
+	candidates []*candidate
+	// pins are those of the request, and those that the country's shard reports.
+	pins []*api.Pin
+	// isPinned reports that the request has pins. Nothing else then counts.
+	isPinned bool
+	// hasCountryPins reports that pins decide on the inherited candidates.
+	hasCountryPins bool
+	// allowsNewIssuer lets any issuer continue a subject whose grants have ended.
+	allowsNewIssuer bool
+	creatorGrant    uint64
+}
+
+// findAccepted returns the candidates that the key accepts.
+func (c *consent) findAccepted() map[*candidate]bool {
+	isAccepted := c.findPinned()
+	if c.isPinned {
+		return isAccepted
+	}
+	used := slices.DeleteFunc(slices.Clone(c.candidates), func(other *candidate) bool { return other.firstUse == 0 })
+	slices.SortFunc(used, func(a, b *candidate) int { return cmp.Compare(a.firstUse, b.firstUse) })
+	c.acceptUnambiguous(used, isAccepted)
+	for _, current := range c.candidates {
+		if len(used) > 0 {
+			isAccepted[current] = isAccepted[current] || isIssuerOfAll(current.assigned, used)
+		} else if !current.allowsEntries() {
+			isAccepted[current] = isAccepted[current] || c.candidates[0].issuers.containsSigner(current.issued)
+		}
+	}
+	isUsable := func(current *candidate) bool {
+		return current.isLive && current.allowsEntries() && slices.ContainsFunc(used, func(other *candidate) bool { return other.issuers.containsSigner(current.issued) })
+	}
+	if c.allowsNewIssuer && len(used) > 0 && !slices.ContainsFunc(c.candidates, isUsable) {
+		for _, current := range c.candidates {
+			isAccepted[current] = isAccepted[current] || current.issued.subject == used[len(used)-1].issued.subject
+		}
+	}
+	return isAccepted
+}
+
+// isIssuerOfAll reports whether the signer of assigned is an issuer of each of used, or of a later one that renewed it.
+// A key that has had only one line of issuers takes any subject from them.
+func isIssuerOfAll(assigned assignment, used []*candidate) bool {
+	signers := []assignment{assigned}
+	for _, other := range slices.Backward(used) {
+		if !slices.ContainsFunc(signers, other.issuers.containsSigner) {
+			return false
+		}
+		signers = append(signers, other.issued)
+	}
+	return true
+}
+
+// findPinned returns the candidates that match a pin, and their renewals. Unless c.isPinned, each used one is a pin.
+func (c *consent) findPinned() map[*candidate]bool {
+	pinned, isAccepted := pinSet{}, map[*candidate]bool{}
+	for _, pin := range c.pins {
+		issuers := pinned.getIssuers(pin.GetSubject())
+		issuers.keys[entry.PublicKey(pin.GetIssuer())], issuers.grants[c.creatorGrant] = true, true
+	}
+	for previousCount := -1; previousCount != len(isAccepted); {
+		previousCount = len(isAccepted)
+		for _, current := range c.candidates {
+			issuers, isOwn := pinned[current.issued.subject], current.issued.signerKey == current.assigned.key
+			if !isAccepted[current] && (isOwn || current.firstUse != 0 && !c.isPinned || issuers.containsSigner(current.issued) || issuers.containsSigner(current.assigned)) {
+				isAccepted[current] = true
+				pinned.addCandidate(current)
+			}
+		}
+	}
+	return isAccepted
+}
+
+// acceptUnambiguous is trust on first use. The holder asked for one of the grants that preceded its first entry, so
+// it accepts those that it would whichever one that was.
+func (c *consent) acceptUnambiguous(used []*candidate, isAccepted map[*candidate]bool) {
+	initial := slices.DeleteFunc(slices.Clone(c.candidates), func(other *candidate) bool {
+		return !other.allowsEntries() || len(used) > 0 && other.assignedAt > used[0].firstUse
+	})
+	// A stranger can add any number of equal candidates.
+	hasRival := map[[2]assignment]bool{}
+	for _, current := range initial {
+		if first := initial[0]; !isAccepted[first] && (current.issued.subject != first.issued.subject || first.isInherited && c.hasCountryPins) {
+			continue
+		}
+		origin := [2]assignment{current.assigned.getOrigin(), current.issued.getOrigin()}
+		if _, isKnown := hasRival[origin]; !isKnown {
+			hasRival[origin] = slices.ContainsFunc(initial, func(other *candidate) bool {
+				isRenewed := other.issued.subject == current.issued.subject && (other.issuers.containsSigner(current.issued) || len(used) == 0 && !other.isLive)
+				return !isRenewed && !other.issuers.containsSigner(current.assigned) && other.assigned.signerKey != current.assigned.signerKey
+			})
+		}
+		isAccepted[current] = isAccepted[current] || !hasRival[origin]
+	}
+}
