@@ -6,9 +6,9 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -73,7 +73,11 @@ func Apply(ctx context.Context, plan *Plan, store *storage.ShardStore, target Re
 func addObjects(ctx context.Context, plan *Plan, state *verifier.Verifier, store *storage.ShardStore, target Replica) error {
 	log, objects := plan.Local.chain.log, plan.Extension.objects
 	earlier, providingErr := log.ProvideObjects(ctx, objects[0].First)
-	if errors.Is(providingErr, objectstore.ErrNotOwner) {
+	if errors.Is(providingErr, storage.ErrNotUploaded) && ctx.Err() == nil {
+		if index := slices.IndexFunc(plan.Extension.citedPositions, func(cited uint64) bool { return cited > plan.Position }); index >= 0 {
+			return entry.Errorf(entry.CodeUnsafeChange, "%v; a later object has a stub whose tombstone at position %d is lost, so the node cannot copy it; "+
+				"put the missing object back, or move the objects from position %d on away", providingErr, plan.Extension.citedPositions[index], objects[index].First)
+		}
 		start, err := cloneVerifier(plan.Local.state)
 		if err == nil {
 			err = target.AppendRecords(ctx, state, newObjectReader(log, state.GetShardID(), objects).Advance(ctx, start, plan.Position))

@@ -122,7 +122,9 @@ type Extension struct {
 	HasSignedHead bool
 
 	objects []storage.Object
-	batches []batch.Verified
+	// citedPositions has, for each of objects, the last tombstone that a stub among its added records cites.
+	citedPositions []uint64
+	batches        []batch.Verified
 }
 
 // SalvagedRecords describes what a store that did not open has set aside.

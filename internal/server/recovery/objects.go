@@ -94,13 +94,14 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 		return stored != nil && record.Position == min(stored.last.Position, lastPosition) &&
 			stored.compareAt(ctx, batch.Anchor{Position: record.Position, ChainHash: record.ChainHash}) == LinkDifferent
 	}
+	var citedPosition uint64
 	err = local.log.ScanObject(ctx, &object, func(previousChainHash entry.Hash, scanned []sealed.Record) error {
 		var records []entry.Record
 		for _, record := range scanned {
 			if record.Position <= base.Position {
 				previousChainHash = record.ChainHash
 			} else {
-				records = append(records, record.Record)
+				records, citedPosition = append(records, record.Record), max(citedPosition, storage.FindCitedPosition(record.Data))
 			}
 			if contradictsRecord(local, &record) || contradictsRecord(c.salvagedChain, &record) {
 				return errAnotherHistory
@@ -122,7 +123,10 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 	if err != nil {
 		return base, err
 	}
-	return Extension{History: newHistory(state, roots), Source: base.Source, objects: append(slices.Clip(base.objects), object)}, nil
+	return Extension{
+		History: newHistory(state, roots), Source: base.Source,
+		objects: append(slices.Clip(base.objects), object), citedPositions: append(slices.Clip(base.citedPositions), citedPosition),
+	}, nil
 }
 
 func readObjectPage(ctx context.Context, log *storage.StoredLog, object storage.Object, from, to uint64) (batch.Page, error) {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
@@ -122,26 +124,43 @@ func TestHeadDoesNotAcceptTheLossOfUnusableObjects(t *testing.T) {
 	}
 }
 
-// foreignBucket is a store that another cluster owns.
-type foreignBucket struct{ objectstore.Bucket }
-
-func (foreignBucket) Put(context.Context, string, func(io.Writer) error) error {
-	return objectstore.ErrNotOwner
+// readOnlyBucket fails each upload with uploadErr.
+type readOnlyBucket struct {
+	objectstore.Bucket
+	uploadErr error
 }
+
+func (b readOnlyBucket) Put(context.Context, string, func(io.Writer) error) error { return b.uploadErr }
 
 func TestLocalSegmentWithoutAnObjectSurvivesTheAdditionOfLaterObjects(t *testing.T) {
 	t.Parallel()
 	history := newArchivedHistory(t)
-	for _, isOwner := range []bool{true, false} {
+	// A node refuses the uploads of a restored replica with CodeNotReady.
+	for _, uploadErr := range []error{nil, objectstore.ErrNotOwner, entry.Errorf(entry.CodeNotReady, "not joined"), fs.ErrPermission} {
 		bucket := uploadHistories(t, history)
 		testutil.RequireNoError(t, bucket.Delete(t.Context(), findObjectName(t, bucket, 1)))
-		if !isOwner {
-			bucket = foreignBucket{bucket}
+		if uploadErr != nil {
+			bucket = readOnlyBucket{bucket, uploadErr}
 		}
 		n := startRestoredNode(t, history, erasedPosition-1, bucket)
 		n.requireRecovery(giveHead(history, 5), history, archivedPosition)
 		n.requireRecords(archivedPosition)
 	}
+}
+
+func TestRecoveryAddsAnObjectWhoseTombstoneIsLostAfterALostObject(t *testing.T) {
+	t.Parallel()
+	history := appendEventsThrough(logtest.NewLog(t), archivedPosition)
+	history.Admin.EraseEvent("key", archivedPosition, 0)
+	bucket := uploadHistories(t, history)
+	testutil.RequireNoError(t, bucket.Delete(t.Context(), findObjectName(t, bucket, 1)))
+	n := startRestoredNode(t, history, segmentLength+1, readOnlyBucket{bucket, objectstore.ErrNotOwner})
+	err := Apply(t.Context(), testutil.Must(n.planRecovery(giveHead(history, 5))), n.shard, n)
+	testutil.ExpectFailure(t, fmt.Sprintf("move the objects from position %d on away", 2*segmentLength+1), err)
+
+	testutil.RequireNoError(t, bucket.Delete(t.Context(), findObjectName(t, bucket, 2*segmentLength+1)))
+	n.requireRecovery(giveHead(history, 5), history, 2*segmentLength)
+	n.requireRecords(2 * segmentLength)
 }
 
 func TestObjectsOfAnotherHistoryAreToldApartByHashes(t *testing.T) {

@@ -3,11 +3,15 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
+
+// ErrNotUploaded means that the object store lacks a local segment, and that its upload failed.
+var ErrNotUploaded = errors.New("cannot upload a segment that the object store lacks")
 
 // evictRestoredSegments implements Options.EvictsRestored for the prefix's segments up to position, which
 // is synced. The backup is their other copy, so no peer confirms them. The Archiver verifies them after the start.
@@ -80,8 +84,9 @@ func (s *ShardStore) provideRestoredObject(ctx context.Context, l *recordLog, so
 	if !isObjectDamage(err) {
 		return object, err
 	}
-	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(), l.getPosition(), scan); err == nil {
-		err = checkObject(&object)
+	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(), l.getPosition(), scan); err != nil {
+		return object, fmt.Errorf("%w: %w", ErrNotUploaded, err)
 	}
+	err = checkObject(&object)
 	return object, err
 }
