@@ -33,12 +33,20 @@ func (w *Writer) AppendIfAsync(ctx context.Context, lastPosition uint64, events 
 func (w *Writer) prepareConditionalEntry(ctx context.Context, lastPosition uint64, events []entry.Event) *pendingEntry {
 	pending := newConditionalEntry(lastPosition, events)
 	target := w.getTarget()
-	if pending.isUnresolved = target.name != w.shard; pending.hasResult() || pending.isUnresolved || target.hasNoPredecessor.Load() {
+	if pending.isUnresolved = target.name != w.shard; pending.hasResult() || !pending.isUnresolved && target.hasNoPredecessor.Load() {
 		return pending
 	}
 	startTime := time.Now()
 	ctx, cancel := joinContexts(ctx, w.ctx, startTime.Add(w.options.Timeout))
 	defer cancel()
+	defer func() { pending.preparationTime = time.Since(startTime) }()
+	if pending.isUnresolved {
+		var err error
+		if pending.requiresPort, err = w.client.isOpenWithoutSplit(ctx, w.shard); err != nil {
+			pending.result = newFailedResult(entry.AsError(err), false)
+		}
+		return pending
+	}
 	writeShard, resolution := w.shard, conditionResolution{lastPosition: lastPosition}
 	if w.mayUseCountry() {
 		writeShard, resolution.err = w.client.ResolveWriteShard(ctx, w.shard)
@@ -49,7 +57,6 @@ func (w *Writer) prepareConditionalEntry(ctx context.Context, lastPosition uint6
 		}
 		pending.applyResolution(resolution)
 	}
-	pending.preparationTime = time.Since(startTime)
 	return pending
 }
 
@@ -62,7 +69,7 @@ func (e *pendingEntry) applyResolution(resolution conditionResolution) {
 }
 
 func (p *pipeline) needsResolution(pending *pendingEntry) bool {
-	return pending.isUnresolved && !p.isInCountry && !pending.hasResult()
+	return pending.isUnresolved && (!p.isInCountry || pending.requiresPort) && !pending.hasResult()
 }
 
 // resolveWaitingConditions resolves the first conditions that were queued before the port opened.
@@ -70,6 +77,9 @@ func (s *sender) resolveWaitingConditions() {
 	var unresolved []*pendingEntry
 	var requests []*api.ResolveConditionRequest
 	s.mutex.Lock()
+	if s.pipeline.isInCountry { // The first waiting entry has requiresPort, and none is numbered.
+		s.moveToPort()
+	}
 	for _, pending := range s.pipeline.waiting {
 		if len(requests) == maxResolutionsPerSubmission {
 			break

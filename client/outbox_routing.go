@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"go.etcd.io/bbolt"
 
@@ -41,6 +42,17 @@ func (u *upload) selectWriteShard(ctx context.Context) error {
 		u.shardMismatch.Store(nil)
 	}
 	return err
+}
+
+// followUnsplitPort leaves the country's shard before a condition of batch, if the port has opened without a split.
+func (u *upload) followUnsplitPort(ctx context.Context, batch []queuedEntry) error {
+	if u.writeShard == u.shard || !slices.ContainsFunc(batch, hasCondition) {
+		return nil
+	}
+	if isOpen, err := u.client.isOpenWithoutSplit(ctx, u.shard); err != nil || !isOpen {
+		return err
+	}
+	return u.selectWriteShard(ctx)
 }
 
 // getForPort returns the outbox's port if shard is its country's, and otherwise an empty name.

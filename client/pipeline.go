@@ -24,6 +24,8 @@ type pendingEntry struct {
 	countryPosition uint64
 	// isUnresolved reports that ifLastPosition has not passed ResolveCondition, because the port was not open.
 	isUnresolved bool
+	// requiresPort reports that the port has opened without a split, so ifLastPosition must not be judged in the country's shard.
+	requiresPort bool
 	sizeBytes    int
 	// preparationTime is the part of the timeout that passed before queueTime.
 	preparationTime time.Duration
@@ -126,6 +128,8 @@ func (p *pipeline) getNextAction() action {
 	case len(p.waiting) == 0 || len(p.numbered) > 0 && p.isTurnOver():
 		return actionWait
 	case p.inFlightCount > 0 && len(p.waiting) < congestedBatchEntries && p.window.isCongested():
+		return actionWait
+	case p.needsResolution(p.waiting[0]) && p.isInCountry && len(p.numbered) > 0:
 		return actionWait
 	case p.needsResolution(p.waiting[0]) && p.session.allows(p.waiting[0]):
 		return actionResolveConditions

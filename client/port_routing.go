@@ -11,7 +11,7 @@ import (
 )
 
 // No outcome depends on a route being current: a country's shard refuses a port's entries after the
-// port's split, and the port refuses all entries until it has inherited the grants.
+// port's split, and the port refuses all entries until it has inherited the grants. isOpenWithoutSplit covers the exception.
 
 var errPortHasNoShard = entry.Errorf(entry.CodeUnknownShard, "the port has no open shard, and only events go to its country's")
 
@@ -74,6 +74,20 @@ func (c *Client) checkOpen(ctx context.Context, route route) error {
 		shared.isOpen.Store(true)
 	}
 	return err
+}
+
+// isOpenWithoutSplit reports whether port has a shard that inherited nothing, so that its country's may still take its entries.
+// Only the previous release opens such a port, so the registry needs confirming only below entry.FeatureLevelRecordedFacts.
+func (c *Client) isOpenWithoutSplit(ctx context.Context, port entry.ShardName) (bool, error) {
+	snapshot, err := c.cluster.confirmRegistry(ctx, port.GetCountry(), func(state *Registry) bool {
+		_, isRegistered := state.GetShard(port)
+		return isRegistered || state.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts
+	})
+	if err != nil {
+		return false, err
+	}
+	definition, isRegistered := snapshot.state.GetShard(port)
+	return isRegistered && !definition.Inherits, nil
 }
 
 func (w *Writer) getTarget() *sharedShard { return w.target.Load() }

@@ -98,6 +98,9 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 		if err := u.checkOrderGroups(batch); err != nil {
 			return err
 		}
+		if err := u.followUnsplitPort(ctx, batch); err != nil {
+			return err
+		}
 		if !batch[0].isSigned() {
 			batch, err = u.signBatch(ctx, batch)
 		}

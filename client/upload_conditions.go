@@ -53,11 +53,13 @@ type resolvedBatch struct {
 	err error
 }
 
+func hasCondition(queued queuedEntry) bool { return queued.record.condition != nil }
+
 // resolveConditions runs before each submission, because a signed entry can stay queued for any time.
 func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, batch []queuedEntry) resolvedBatch {
 	resolved := resolvedBatch{failures: map[int]error{}}
 	var resolutions []conditionResolution
-	if shard == u.shard && slices.ContainsFunc(batch, func(queued queuedEntry) bool { return queued.record.condition != nil }) {
+	if shard == u.shard && slices.ContainsFunc(batch, hasCondition) {
 		predecessor, err := u.client.findPredecessor(ctx, shard)
 		if err != nil {
 			return resolvedBatch{err: err}
