@@ -56,9 +56,10 @@ func findPortCutoffs(ctx context.Context, logClient *client.Client, bounds map[e
 
 // countrySplits describes a prefix of a country's log.
 type countrySplits struct {
-	byPortID map[entry.Hash]entry.Record
-	// originalSize is the number of leading records that precede every recovery.
-	originalSize uint64
+	size uint64
+	// positions has that of each split, by the port's shard ID.
+	positions map[entry.Hash]uint64
+	epochs    []*entry.Epoch
 }
 
 func fetchSplits(ctx context.Context, logClient *client.Client, shard entry.ShardName, bound client.Query) (countrySplits, error) {
@@ -69,61 +70,65 @@ func fetchSplits(ctx context.Context, logClient *client.Client, shard entry.Shar
 		}
 		bound.To = head.Size
 	}
-	splits := countrySplits{byPortID: map[entry.Hash]entry.Record{}, originalSize: bound.To}
+	splits := countrySplits{size: bound.To, positions: map[entry.Hash]uint64{}}
 	for _, kind := range []entry.Kind{entry.KindSplit, entry.KindEpoch} {
 		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: bound.To, AllowIncomplete: bound.AllowIncomplete}) {
 			if err != nil {
 				return splits, err
 			}
 			if kind == entry.KindSplit {
-				splits.byPortID[record.Entry.Split.PortID] = record.Record
+				splits.positions[record.Entry.Split.PortID] = record.Position
 			} else {
-				splits.originalSize = min(splits.originalSize, record.Entry.Epoch.BaseSize)
+				splits.epochs = append(splits.epochs, record.Entry.Epoch)
 			}
 		}
 	}
 	return splits, nil
 }
 
-// findCutoffPosition returns the position of the split from which port inherited. If that is not among the
-// splits, it lies after the prefix or a recovery has lost it, so only the original records are known to precede it.
-func (s countrySplits) findCutoffPosition(ctx context.Context, logClient *client.Client, port entry.ShardName, portID entry.Hash) (uint64, error) {
-	split, found := s.byPortID[portID]
-	if !found {
-		return s.originalSize, nil
+// findKeptSize returns the number of leading records that precede every recovery after the epoch with epochNumber.
+func (s countrySplits) findKeptSize(epochNumber uint64) uint64 {
+	for _, epoch := range s.epochs {
+		if epoch.Number > epochNumber {
+			return epoch.BaseSize
+		}
 	}
-	if split.Position <= s.originalSize {
-		return split.Position, nil
-	}
-	// A split after a recovery may repeat a lost one.
-	inherited, err := fetchInheritedSplit(ctx, logClient, port)
-	if inherited.Position != split.Position || inherited.Timestamp != split.Timestamp {
-		return s.originalSize, err
-	}
-	return split.Position, nil
+	return s.size
 }
 
-// fetchInheritedSplit returns the split that the first entry of port's completed import embeds.
-func fetchInheritedSplit(ctx context.Context, logClient *client.Client, port entry.ShardName) (entry.IncludedRecord, error) {
-	var positions []uint64
+// findCutoffPosition returns the position of the split from which port inherited, or the size that a later recovery kept, if that is less.
+func (s countrySplits) findCutoffPosition(ctx context.Context, logClient *client.Client, port entry.ShardName, portID entry.Hash) (uint64, error) {
+	position, found := s.positions[portID]
+	if !found {
+		position = s.size // The split follows the prefix, unless a recovery has lost it.
+	}
+	if position <= s.findKeptSize(0) {
+		return position, nil
+	}
+	// A split after a recovery may repeat a lost one.
+	end, err := fetchImportEnd(ctx, logClient, port)
+	if err != nil {
+		return 0, err
+	}
+	return min(end.SplitPosition, s.findKeptSize(end.EpochNumber)), nil
+}
+
+// fetchImportEnd returns the last inherit entry of port, which is open.
+func fetchImportEnd(ctx context.Context, logClient *client.Client, port entry.ShardName) (*entry.InheritEnd, error) {
+	var lastPosition uint64 = entry.GenesisPosition
 	for list, err := range logClient.FindPositions(ctx, port, client.Query{Kind: entry.KindInherit}) {
 		if err != nil {
-			return entry.IncludedRecord{}, err
+			return nil, err
+		} else if len(list.Positions) > 0 {
+			lastPosition = list.Positions[len(list.Positions)-1]
 		}
-		positions = append(positions, list.Positions...)
 	}
-	for index := len(positions) - 1; index >= 0; {
-		record, err := logClient.GetRecord(ctx, port, positions[index])
-		if err != nil {
-			return entry.IncludedRecord{}, err
-		}
-		inherit := record.Entry.Inherit
-		if inherit != nil && inherit.Start != nil {
-			return inherit.Start.Split, nil
-		} else if inherit == nil || inherit.Index == 0 || inherit.Index > uint64(index) {
-			break
-		}
-		index -= int(inherit.Index)
+	record, err := logClient.GetRecord(ctx, port, lastPosition)
+	if err != nil {
+		return nil, err
 	}
-	return entry.IncludedRecord{}, entry.Errorf(entry.CodeInvalidInheritance, "the inherit entries of port %s have no start", port)
+	if inherit := record.Entry.Inherit; inherit != nil && inherit.End != nil {
+		return inherit.End, nil
+	}
+	return nil, entry.Errorf(entry.CodeInvalidInheritance, "the inherit entries of port %s have no end", port)
 }

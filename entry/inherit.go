@@ -69,6 +69,8 @@ type InheritedRecord struct {
 type InheritEnd struct {
 	// SplitPosition is the position of the port's split in the predecessor.
 	SplitPosition uint64 `json:"split_position"`
+	// EpochNumber is that of the predecessor's imported state. No verdict depends on it.
+	EpochNumber uint64 `json:"epoch_number"`
 }
 
 // GetAuthorityEntry returns the genesis, grant or rotation that an inherit entry repeats, with the port's
@@ -106,7 +108,7 @@ func (i *Inherit) appendEncoding(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, i.Record.RevokedAt)
 		return binary.AppendUvarint(binary.AppendUvarint(buffer, i.Record.SignerGrant), i.Record.TargetGrant)
 	case i.End != nil:
-		return binary.AppendUvarint(append(buffer, inheritEnd), i.End.SplitPosition)
+		return binary.AppendUvarint(binary.AppendUvarint(append(buffer, inheritEnd), i.End.SplitPosition), i.End.EpochNumber)
 	}
 	return codec.AppendBytes(append(buffer, inheritFact), i.Fact)
 }
@@ -124,7 +126,7 @@ func readInherit(reader *codec.Reader) *Inherit {
 	case inheritFact:
 		inherit.Fact = bytes.Clone(reader.ReadBytes())
 	case inheritEnd:
-		inherit.End = &InheritEnd{SplitPosition: reader.ReadUvarint()}
+		inherit.End = &InheritEnd{SplitPosition: reader.ReadUvarint(), EpochNumber: reader.ReadUvarint()}
 	default:
 		reader.Fail("unknown part %d of an inherit entry", part)
 	}

@@ -82,5 +82,5 @@ func (s *InheritanceSource) listParts(predecessor *Verifier) []entry.Inherit {
 	for _, fact := range predecessor.authority.ListFacts() {
 		parts = append(parts, entry.Inherit{Fact: fact})
 	}
-	return append(parts, entry.Inherit{End: &entry.InheritEnd{SplitPosition: s.Split.Position}})
+	return append(parts, entry.Inherit{End: &entry.InheritEnd{SplitPosition: s.Split.Position, EpochNumber: predecessor.GetEpochNumber()}})
 }

@@ -33,8 +33,8 @@ The planned split is signed for one sequence number. If another entry takes that
 
 A port's release lifts the country's holds up to the split's position. `ResolveHold` no longer depends on the order of two logs' timestamps.
 
-A recovery can lose the split, and later entries then reuse positions below it. `recover` repeats the split, but a release in the port may precede that one. The cutoff is then the size that the shard's first
-recovery kept, which errs towards an open hold. The port does not record which epoch it inherited from; that would make it exact for a shard that was also recovered before the split.
+A recovery can lose the split, and later entries then reuse positions below it. `recover` repeats the split, but a release in the port may precede that one. The port's import therefore records
+the country's epoch, and the cutoff is at most the size that the next recovery kept. A first version used the shard's first recovery, which reopened released holds if that one preceded the split.
 
 Two limits have no fix:
 

@@ -81,3 +81,26 @@ func TestSplitAfterARecoveryLiftsTheHoldsBeforeIt(t *testing.T) {
 		f.requireHold(key, expected)
 	}
 }
+
+func TestRecoveryBeforeTheSplitReopensNoHoldThatFollowsAnEarlierRecovery(t *testing.T) {
+	f, firstBackup, secondBackup := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1}), t.TempDir(), t.TempDir()
+	f.MustRun("", "backup", "nl", firstBackup)
+	f.restoreCountry(firstBackup, "nl/_registry")
+	f.appendType("NLAMS", "earlier", "customs_hold")
+	f.MustRun("", "backup", "nl", secondBackup)
+	f.MustRun(harness.FormatEvents("lost", 50), "append", "nl")
+	f.MustRun("", "shard", "create", "NLAMS")
+	for _, key := range []string{"earlier", "later"} {
+		f.appendType("NLAMS", key, "customs_release")
+	}
+
+	f.restoreCountry(secondBackup, "nl/_registry", "nl/ams")
+	f.appendType("nl", "later", "customs_hold")
+	f.requireHold("earlier", false)
+	f.requireHold("later", true)
+
+	// This recovery also loses the epoch from which the port inherited.
+	f.restoreCountry(firstBackup, "nl/_registry", "nl/ams")
+	f.appendType("nl", "later", "customs_hold")
+	f.requireHold("later", true)
+}

@@ -34,7 +34,7 @@ export type Inherit = { kind: "inherit"; stateHash: Buffer; index: bigint } & (
   | { part: "start"; head: Buffer; split: IncludedRecord; checkpoint: IncludedRecord }
   | { part: "record"; record: InheritedRecord }
   | { part: "fact"; fact: Buffer }
-  | { part: "end"; splitPosition: bigint }
+  | { part: "end"; splitPosition: bigint; epochNumber: bigint }
 );
 
 /** Decodes the fields of a `split`. */
@@ -107,6 +107,6 @@ export function decodeInherit(decoder: Decoder, decodeEntry: (data: Buffer) => E
     case 3:
       return { ...common, part: "fact", fact: decoder.readBytes(1) };
     default:
-      return { ...common, part: "end", splitPosition: decoder.readVarint() };
+      return { ...common, part: "end", splitPosition: decoder.readVarint(), epochNumber: decoder.readVarint() };
   }
 }

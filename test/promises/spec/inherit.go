@@ -64,6 +64,7 @@ func readInherit(r *reader) *Inherit {
 		inherit.readFact(&reader{data: r.readBytes()})
 	case PartEnd:
 		r.readVarint() // split position
+		r.readVarint() // epoch number
 	default:
 		r.isMalformed = true
 	}
