@@ -127,10 +127,20 @@ func (p *appendProcess) requireReceipts(t *testing.T, records []harness.Record) 
 	}
 }
 
+// startReader returns after the first output of a command that follows the log.
+func startReader(t *testing.T, executable string, cluster *harness.Cluster, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(harness.NewContext(t), executable, append(arguments, "--config", cluster.ConfigPath, "--timeout", harness.Timeout.String())...)
+	var output appendProcess
+	command.Stdout, command.Stderr = &output, &output.stderr
+	testutil.RequireNoError(t, command.Start())
+	harness.WaitUntil(t, arguments[0]+" has printed a line", func() bool { return output.resultCount.Load() > 0 })
+	return command
+}
+
 func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	t.Parallel()
 	previous := buildPreviousRelease(t)
-	cluster := startPreviousCluster(t, previous)
+	cluster, outboxDirectory := startPreviousCluster(t, previous), t.TempDir()
 	writers := []*appendProcess{
 		startAppendProcess(t, previous, cluster, "country", "nl"),
 		startAppendProcess(t, previous, cluster, "port", "nl/rtm"),
@@ -167,6 +177,13 @@ func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", writer.name, err, &writer.stderr)
 		}
 	}
+	// These programs run across the change of the level.
+	lateWriter := startAppendProcess(t, previous, cluster, "late", "nl/rtm", "--outbox-directory", outboxDirectory)
+	readers := []*exec.Cmd{
+		startReader(t, previous, cluster, "read", "nl/rtm", "--follow"),
+		startReader(t, previous, cluster, "view", "nl/*", "--listen", "127.0.0.1:0"),
+	}
+	waitForResults(t, []*appendProcess{lateWriter})
 
 	for range 2 {
 		if status := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", "upgrade", "finalize", "nl")); status.FeatureLevel != entry.LatestFeatureLevel || len(status.PendingFixes) > 0 {
@@ -179,6 +196,20 @@ func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 		if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte(`"code":"unsupported_version"`)) {
 			t.Errorf("%v of the previous release ended with %v, expected unsupported_version: %s", arguments, err, output)
 		}
+	}
+	for _, reader := range readers {
+		if err := reader.Wait(); reader.ProcessState.ExitCode() <= 0 || !strings.Contains(fmt.Sprint(reader.Stderr), "unsupported_version") {
+			t.Errorf("%s ended with %v, expected unsupported_version: %s", reader, err, reader.Stderr)
+		}
+	}
+	waitForResults(t, []*appendProcess{lateWriter})
+	lateWriter.endInput()
+	if err := lateWriter.command.Wait(); err == nil || !strings.Contains(lateWriter.stderr.String(), "unsupported_version") {
+		t.Errorf("%s ended with %v, expected unsupported_version: %s", lateWriter.name, err, &lateWriter.stderr)
+	}
+	cluster.MustRun("", "append", "nl/rtm", "--outbox-directory", outboxDirectory)
+	if count := strings.Count(cluster.MustRun("", "read", "nl/rtm").Stdout, `"key":"late-`); count != int(lateWriter.lineCount.Load()) {
+		t.Errorf("the log has %d events of %s, expected %d", count, lateWriter.name, lateWriter.lineCount.Load())
 	}
 	load.WaitForReceipts(50)
 	load.StopAndCheck()

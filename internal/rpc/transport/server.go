@@ -187,6 +187,9 @@ func serveStream(ctx context.Context, tlsConn *tls.Conn, from *caller, handler S
 	if err = from.server.LevelGate.admitPeer(from.peer); err == nil {
 		defer from.server.LevelGate.releaseStream(from.peer)
 		err = handler(ctx, conn)
+	} else if Protocol(tlsConn.ConnectionState().NegotiatedProtocol) == ProtocolTail {
+		// A subscriber and its view stop only for this code. After any other they reconnect without a message.
+		err = entry.Errorf(entry.CodePermissionDenied, "%v", err)
 	}
 	var coded *entry.Error
 	if errors.As(err, &coded) && conn.SetWriteDeadline(time.Now().Add(errorWriteTimeout)) == nil {
