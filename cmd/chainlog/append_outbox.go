@@ -36,11 +36,7 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 	}
 	report.isInputUnfinished = run.StopReason != 0
 	err = report.finishOutput(err)
-	if err = errors.Join(err, run.Close(err == nil)); err == nil {
-		report.app.closeClient()
-		run.ConfirmSuccess()
-	}
-	return err
+	return errors.Join(err, run.Close(err == nil))
 }
 
 // getStoppedNumber returns the first number of the last entry that has a result.

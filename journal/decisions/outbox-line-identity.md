@@ -13,15 +13,13 @@ An `id` is the only complete answer. For lines without one, the outbox records e
 | Option for lines without an `id` | Result |
 |---|---|
 | Always a repeat | Loses events. |
-| Always ambiguous | A retry after a crash or an outage would need a flag, which a script would then always pass. |
+| Always ambiguous | A job that uploads a growing file would always pass the flag, also after that file was rotated. |
 | A repeat of the latest input only | Still loses the second of two equal scans. |
 | A repeat if the payload has a time | Infers identity from content again. |
-| A repeat of the same file, or of the previous run if that failed | Chosen. |
+| A repeat of the same file, or of the previous run if that failed | The first choice, which [a review](../reviews/clients.md) rejected: every run of an offline scanner fails, so it lost the second of two equal scans. |
+| A repeat only of the same file | Chosen. |
 
-It has two costs. A growing input from a pipe now needs IDs or `--assume-repeat`. And an equal input directly after a failed run counts as its retry: the outbox sees
-the same bytes and states in both cases, so only an `id` or `--assume-new` can tell them apart. An input of an earlier release has no record, and counts as a repeat once more.
-
-A kill between recording a success and exiting would make the caller's retry ambiguous. That interval has two syncs, so a marker file covers it, and its removal is the process's last step.
+Its cost is that a retried or growing input from a pipe, and a corrected file, now need IDs or `--assume-repeat`.
 
 For 200,000 lines, in two runs on a busy 32-core machine, the first upload took 7.2 and 7.7 s of user CPU time against 7.9 and 8.7 s before. A repeat took 2.7 and 2.6 s against 1.8 and 2.1 s.
 

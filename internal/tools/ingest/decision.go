@@ -16,8 +16,6 @@ type relation uint8
 const (
 	// relationNone means that only their content links them.
 	relationNone relation = iota
-	// relationRetry means that the previous run had that input, and did not succeed.
-	relationRetry
 	// relationSameFile means that the run reads that input's file, which is untouched or has only grown.
 	relationSameFile
 	// relationCurrent means that the run has already been found to continue that input.

@@ -66,8 +66,7 @@ func (*runResult) NormalizeKeys([]entry.Event) {}
 
 func (r *runResult) isAmbiguous() bool { return r.run.StopReason == StoppedAtAmbiguousEntry }
 
-// runUntilExit is appendLines for a process that is killed just before it exits.
-func (f *fixture) runUntilExit(logClient *client.Client, assumption Assumption, lines string) *runResult {
+func (f *fixture) appendLines(logClient *client.Client, assumption Assumption, lines string) *runResult {
 	options, result := f.options, &runResult{}
 	options.Assumption = assumption
 	result.run = testutil.Must(OpenRun(f.t.Context(), logClient, options, result))
@@ -80,14 +79,6 @@ func (f *fixture) runUntilExit(logClient *client.Client, assumption Assumption, 
 	if source, isFile := options.Source.(io.Closer); isFile {
 		f.options.Source = nil
 		testutil.RequireNoError(f.t, source.Close())
-	}
-	return result
-}
-
-func (f *fixture) appendLines(logClient *client.Client, assumption Assumption, lines string) *runResult {
-	result := f.runUntilExit(logClient, assumption, lines)
-	if !result.hasFailure {
-		result.run.ConfirmSuccess()
 	}
 	return result
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -17,12 +16,10 @@ import (
 type runState string
 
 const (
-	// runOpen means that it has not succeeded, so the next run may be its retry.
+	// runOpen means that it has not succeeded.
 	runOpen runState = "open"
 	// runStopped is runOpen for a run that stopped at an ambiguous line.
-	runStopped runState = "stopped"
-	// runAbandoned means that it has not succeeded, and that no retry is expected.
-	runAbandoned runState = "abandoned"
+	runStopped   runState = "stopped"
 	runSucceeded runState = "succeeded"
 )
 
@@ -62,16 +59,14 @@ type inputTable struct {
 	latest *inputRecord
 	// annotations also has those of c66c6c6, which map an input's first entry to the IDs of related inputs.
 	annotations map[string][]byte
-	// markerPath names a file that exists from the recording of a success until just before the process exits.
-	markerPath string
 }
 
-func loadInputs(outbox *client.Outbox, markerPath string) (*inputTable, error) {
+func loadInputs(outbox *client.Outbox) (*inputTable, error) {
 	annotations, err := outbox.ListAnnotations()
 	if err != nil {
 		return nil, err
 	}
-	table := &inputTable{outbox: outbox, records: map[inputID]*inputRecord{}, latest: &inputRecord{}, annotations: annotations, markerPath: markerPath}
+	table := &inputTable{outbox: outbox, records: map[inputID]*inputRecord{}, latest: &inputRecord{}, annotations: annotations}
 	for name, annotation := range annotations {
 		if len(name) != inputIDBytes {
 			continue
@@ -79,14 +74,11 @@ func loadInputs(outbox *client.Outbox, markerPath string) (*inputTable, error) {
 		record := &inputRecord{id: inputID(binary.BigEndian.Uint32([]byte(name)))}
 		if json.Unmarshal(annotation, record) != nil {
 			// The entries of a damaged record make equal lines ambiguous.
-			*record = inputRecord{id: record.id, State: runAbandoned}
+			*record = inputRecord{id: record.id, State: runOpen}
 		}
 		if table.records[record.id] = record; record.RunNumber > table.latest.RunNumber {
 			table.latest = record
 		}
-	}
-	if marker, err := os.ReadFile(markerPath); err == nil && bytes.Equal(marker, table.encodeMarker()) {
-		table.latest.State = runOpen
 	}
 	return table, nil
 }
@@ -102,7 +94,7 @@ func (t *inputTable) migrateQueue() error {
 			return
 		}
 		if t.records[id] == nil {
-			t.records[id] = &inputRecord{id: id, State: runAbandoned}
+			t.records[id] = &inputRecord{id: id, State: runOpen}
 			annotations[string(id.encodePrefix())] = t.records[id].encodeAnnotation()
 		}
 		if stored.Fingerprint == nil {
@@ -120,12 +112,6 @@ func (t *inputTable) migrateQueue() error {
 		entries[index].Fingerprint = computeFingerprints(stored.Events, stored.IfLastPosition)
 	}
 	return errors.Join(t.outbox.SetAnnotations(annotations), t.outbox.Enqueue(entries...))
-}
-
-// encodeMarker names the latest run and the present boot, since a power failure can undo the marker's removal.
-func (t *inputTable) encodeMarker() []byte {
-	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has it.
-	return binary.BigEndian.AppendUint64(bootID, t.latest.RunNumber)
 }
 
 // summarizeEntries sets the unexported fields of all records. It removes the inputs whose entries are all pruned.
@@ -210,12 +196,11 @@ func (t *inputTable) mapAdoptedInputs() map[inputID]inputID {
 
 // recordSuccess ends the latest input, which belongs to the successful run if isOwnInput is set.
 func (t *inputTable) recordSuccess(isOwnInput bool) error {
-	if t.latest.State != runOpen && t.latest.State != runStopped {
+	if !isOwnInput && t.latest.State != runStopped {
 		return nil
 	}
-	if t.latest.State = runAbandoned; isOwnInput {
+	if t.latest.State = runOpen; isOwnInput {
 		t.latest.State = runSucceeded
-		_ = os.WriteFile(t.markerPath, t.encodeMarker(), 0o600) // Without it, a retry stops as ambiguous.
 	}
 	return t.storeRecord(t.latest)
 }

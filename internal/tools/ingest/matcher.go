@@ -52,19 +52,18 @@ func (m *matcher) findEarlierInput(first Entry) (_ *inputRecord, _ relation, new
 	earlier := m.inputs.findLatest(func(record *inputRecord) bool { return record.FirstLineHash == firstLineHash })
 	ofFile := m.inputs.findLatest(func(record *inputRecord) bool { return record.File.Path == m.source.Path })
 	switch {
-	case earlier == m.inputs.latest && earlier.State == runStopped:
+	case earlier == m.inputs.latest && earlier.State == runStopped && m.assumption != AssumeNothing:
+		// The assumption is about the line at which that run stopped.
 		return earlier, relationCurrent, newID
 	case ofFile != nil && ofFile.FirstLineHash == firstLineHash && m.source.continuesVersion(ofFile.File):
 		return ofFile, relationSameFile, newID
-	case earlier == m.inputs.latest && earlier.State == runOpen:
-		return earlier, relationRetry, newID
 	case earlier == nil && m.hasRecord(chain.encodeID(newID)):
-		// Releases up to c66c6c6 recorded no runs, and promised that this input is a repeat.
+		// Releases up to c66c6c6 recorded no runs.
 		m.inputs.records[newID] = cmp.Or(m.inputs.records[newID], &inputRecord{id: newID})
 		for related := m.inputs.annotations[string(chain.encodeID(newID))]; len(related) >= inputIDBytes; related = related[inputIDBytes:] {
 			m.suspects = append(m.suspects, inputID(binary.BigEndian.Uint32(related)))
 		}
-		return m.inputs.records[newID], relationRetry, newID
+		return m.inputs.records[newID], relationNone, newID
 	}
 	return earlier, relationNone, newID
 }
@@ -93,13 +92,20 @@ func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
 		case verdictNew:
 		}
 	}
+	// A retry continues its own input, which the user may have declared distinct from the others with its first line.
+	isRetry := m.input != nil && m.input.State == runOpen && !m.differsFromInput(entries, m.input)
 	if m.input == nil {
 		m.input = m.inputs.createRecord(newID)
 	}
 	m.input.RunNumber, m.input.State, m.input.FirstLineHash, m.input.File = m.inputs.latest.RunNumber+1, runOpen, hashFirstLine(entries[0]), m.source.fileVersion
 	m.inputs.latest, m.isChanged = m.input, true
 	for _, id := range slices.Sorted(maps.Keys(m.inputs.records)) {
-		if other := m.inputs.records[id]; other.isUnfinished() || m.assumption == AssumeRepeat && other.FirstLineHash == m.input.FirstLineHash {
+		other := m.inputs.records[id]
+		isSuspect := other.isUnfinished()
+		if m.assumption == AssumeRepeat && other.FirstLineHash == m.input.FirstLineHash {
+			isSuspect = !isRetry
+		}
+		if isSuspect {
 			m.suspects = append(m.suspects, id)
 		}
 	}

@@ -59,7 +59,7 @@ func TestLogHasEachIntendedEventOnce(t *testing.T) {
 				result = f.appendLines(logClient, truth, strings.Join(input, " "))
 			}
 			if result.hasFailure {
-				f.requireAmbiguity(false, []string{"", strings.Join(input, " ")}[random.IntN(2)])
+				f.appendLines(f.writer, AssumeRepeat, []string{"", strings.Join(input, " ")}[random.IntN(2)])
 			}
 			if actual := f.readLog(); !slices.Equal(actual, expected) {
 				t.Fatalf("seed %d: after input %q the log has %q, expected %q", seed, input, actual, expected)
@@ -68,18 +68,44 @@ func TestLogHasEachIntendedEventOnce(t *testing.T) {
 	}
 }
 
-func TestEqualInputIsAmbiguousUnlessItRetriesThePreviousRun(t *testing.T) {
+func TestEqualInputIsAmbiguousHoweverThePreviousRunEnded(t *testing.T) {
+	t.Parallel()
+	for name, appendEarlierInputs := range map[string]func(*fixture){
+		"saved":        func(f *fixture) { f.appendLines(f.writer, AssumeNothing, "scan_in") },
+		"queued":       func(f *fixture) { f.appendLines(f.reader, AssumeNothing, "scan_in") },
+		"refused line": func(f *fixture) { f.appendLines(f.writer, AssumeNothing, "scan_in refused") },
+		"not the latest": func(f *fixture) {
+			f.appendLines(f.reader, AssumeNothing, "scan_in scan2")
+			f.appendLines(f.reader, AssumeNothing, "scan3")
+		},
+		"stopped": func(f *fixture) {
+			f.appendLines(f.reader, AssumeNothing, "scan2")
+			f.requireAmbiguity(true, "scan_in scan2")
+		},
+		"earlier release": func(f *fixture) { f.enqueueAsFirstRelease("scan_in") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			appendEarlierInputs(f)
+			f.requireAmbiguity(true, "scan_in")
+			f.requireAmbiguity(true, "scan_in scan_out")
+			earlierLog := strings.Join(f.readLog(), " ")
+			f.appendLines(f.writer, AssumeRepeat, "scan_in")
+			f.requireLog(earlierLog)
+			f.appendLines(f.writer, AssumeNew, "scan_in")
+			f.requireLog(earlierLog + " scan_in")
+		})
+	}
+}
+
+func TestRetryOfANewInputDoesNotRepeatTheEarlierEqualOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.runUntilExit(f.writer, AssumeNothing, "scan_in")
-	f.requireAmbiguity(false, "scan_in")
-	f.requireAmbiguity(true, "scan_in")
-	f.requireAmbiguity(true, "scan_in scan_out")
-	f.appendLines(f.reader, AssumeNothing, "scan1 scan2")
-	f.requireAmbiguity(true, "scan1 scan3")
-	f.appendLines(f.reader, AssumeNothing, "scan4")
-	f.requireAmbiguity(true, "scan1 scan2")
-	f.requireLog("scan_in scan1 scan2 scan4")
+	f.appendLines(f.writer, AssumeNothing, "scan1 scan2")
+	f.appendLines(f.reader, AssumeNew, "scan1") // This run ends before its second line.
+	f.appendLines(f.writer, AssumeRepeat, "scan1 scan2")
+	f.requireLog("scan1 scan2 scan1 scan2")
 }
 
 func TestFileIsARepeatOnlyIfItIsUntouchedOrHasGrown(t *testing.T) {
@@ -117,26 +143,30 @@ func TestNewGrantSavesNoRefusedLineAfterALaterEventOfItsKey(t *testing.T) {
 	for _, lines := range []string{"release release/other scan_hold", "1=release 2=release/other 3=scan_hold"} {
 		f := newFixture(t)
 		f.appendLines(f.writer, AssumeNothing, lines)
-		results := f.appendLines(f.cluster.NewClient(f.cluster.Country.AdminSigner), AssumeNothing, lines).results
+		results := f.appendLines(f.cluster.NewClient(f.cluster.Country.AdminSigner), AssumeRepeat, lines).results
 		testutil.RequireCode(t, results[0].Err, entry.CodeTypeNotAllowed)
 		f.requireLog("scan_hold release/other")
 	}
 }
 
-// Commit 85b67b10b040 stored neither runs nor fingerprints.
-func TestLinesAfterACorrectedOneOfTheFirstReleaseAreRecognized(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
+// enqueueAsFirstRelease stores neither a run nor fingerprints, like commit 85b67b10b040.
+func (f *fixture) enqueueAsFirstRelease(lines string) {
 	outbox := testutil.Must(client.OpenOutbox(f.options.OutboxDirectory, f.options.Shard))
 	var chain lineChain
 	var id inputID
-	for _, input := range f.parseLines("mistyped scan_later") {
+	for _, input := range f.parseLines(lines) {
 		if chain.addEntry(input); chain.count == 1 {
 			id = chain.deriveInputID()
 		}
-		testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: chain.encodeID(id), Events: input.Events}))
+		testutil.RequireNoError(f.t, outbox.Enqueue(client.OutboxEntry{ID: chain.encodeID(id), Events: input.Events}))
 	}
-	testutil.RequireNoError(t, outbox.Close())
+	testutil.RequireNoError(f.t, outbox.Close())
+}
+
+func TestLinesAfterACorrectedOneOfTheFirstReleaseAreRecognized(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.enqueueAsFirstRelease("mistyped scan_later")
 	f.requireAmbiguity(true, "scan_corrected scan_later")
 	f.appendLines(f.writer, AssumeRepeat, "scan_corrected scan_later")
 	f.requireLog("scan_later scan_corrected")

@@ -71,10 +71,10 @@ func TestOutboxAcceptsAnInputWithADeletedRefusedLineAfterARestore(t *testing.T) 
 	t.Parallel()
 	f := newFixture(t)
 	f.requireAmbiguity(false, "scan1 refused scan2")
-	f.requireAmbiguity(false, "scan1 scan2")
+	f.appendLines(f.writer, AssumeRepeat, "scan1 scan2")
 	f.appendLines(f.reader, AssumeRepeat, "scan1 scan2 scan3")
 	f.restoreShard()
-	f.requireAmbiguity(false, "scan1")
+	f.appendLines(f.writer, AssumeRepeat, "scan1")
 	f.appendLines(f.writer, AssumeRepeat, "scan1 scan2 scan3 scan4")
 	f.requireLog("scan1 scan2 scan3 scan4")
 }
@@ -85,9 +85,9 @@ func TestOutboxKeepsOrderIfTheFirstBatchAfterARestoreIsRefused(t *testing.T) {
 	f, refused := newFixture(t), strings.Repeat("refused ", maxOutboxBatchBytes/largePayloadBytes)
 	f.payloadBytes = largePayloadBytes
 	f.appendLines(f.writer, AssumeNothing, refused+"scan/kept scan/lost")
-	f.appendLines(f.reader, AssumeNothing, refused+"scan/kept scan/lost scan/queued")
+	f.appendLines(f.reader, AssumeRepeat, refused+"scan/kept scan/lost scan/queued")
 	f.restoreShard()
-	f.appendLines(f.writer, AssumeNothing, refused+"scan/kept scan/lost scan/queued")
+	f.appendLines(f.writer, AssumeRepeat, refused+"scan/kept scan/lost scan/queued")
 	f.requireLog("scan/kept scan/lost scan/queued")
 }
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"iter"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -100,7 +99,7 @@ func OpenRun(ctx context.Context, logClient *client.Client, options Options, rep
 	run.outbox.KeepsKeyOrder, run.outbox.DropsRefusedPayloads, run.outbox.GetOrderGroup = true, true, run.getOrderGroup
 	run.outbox.MayRefuse = func(id []byte) bool { return run.isNew[string(id)] || options.RefusesUnauthorized }
 	queuedCount, countErr := run.outbox.CountQueued()
-	inputs, err := loadInputs(run.outbox, client.GetOutboxPath(options.OutboxDirectory, options.Shard)+".exiting")
+	inputs, err := loadInputs(run.outbox)
 	if err := cmp.Or(countErr, err); err != nil {
 		return nil, errors.Join(err, run.outbox.Close())
 	}
@@ -118,15 +117,10 @@ func OpenRun(ctx context.Context, logClient *client.Client, options Options, rep
 func (r *Run) Close(hasSucceeded bool) error {
 	if hasSucceeded {
 		if err := r.matcher.inputs.recordSuccess(r.matcher.input != nil); err != nil {
-			r.report.PrintNotice("warning: the end of this run was not recorded, so an equal input would count as its retry: %v", err)
+			r.report.PrintNotice("warning: the end of this run was not recorded, so any of its lines will be ambiguous in a later input: %v", err)
 		}
 	}
 	return r.outbox.Close()
-}
-
-// ConfirmSuccess must be the last step before the exit with 0. If the process is killed before it, the next run may be a retry.
-func (r *Run) ConfirmSuccess() {
-	_ = os.Remove(r.matcher.inputs.markerPath) // Only a run with lines without an ID has one.
 }
 
 // AppendInput queues inputs durably, and uploads them after whatever earlier runs queued.

@@ -184,8 +184,12 @@ func (r *Run) uploadQueue(ctx context.Context) error {
 }
 
 func (r *Run) getRetryAdvice() string {
-	if r.options.Assumption == AssumeNew {
-		return "run the command again without --assume-new"
+	switch {
+	case r.matcher.input == nil:
+	case r.options.Assumption == AssumeNew:
+		return "run the command again (with --assume-repeat in place of --assume-new)"
+	case r.matcher.source.Path == "":
+		return "run the command again (with --assume-repeat)"
 	}
 	return "run the command again"
 }
