@@ -118,6 +118,26 @@ type signedCondition struct {
 	fallbackDigest    entry.Hash
 	// countryPosition is what ResolveCondition subtracted from the caller's condition. No outbox stores it.
 	countryPosition uint64
+	// erasure replaces lastPosition for a tombstone. One that other keys have signed has no fallback.
+	erasure *entry.ErasureCondition
+}
+
+func (c *signedCondition) hasFallback() bool {
+	return c.erasure == nil || c.fallbackDigest != entry.Hash{}
+}
+
+func (c *signedCondition) encodeInto(message *api.ConditionalEntry) {
+	if c.hasFallback() {
+		message.FallbackSignature = c.fallbackSignature.Value[:]
+	}
+	if c.erasure == nil {
+		message.IfLastPosition = &c.lastPosition
+		return
+	}
+	message.IfUnchangedSince = max(c.erasure.Position, entry.GenesisPosition)
+	for _, keyHash := range c.erasure.WatchedKeyHashes {
+		message.WatchedKeyHashes = append(message.WatchedKeyHashes, keyHash[:]...)
+	}
 }
 
 // signCondition returns the condition for conditional, which has its header.
@@ -150,7 +170,7 @@ func setRequestEntries(request *api.AppendRequest, entries []signedEntry) {
 	request.Entries, request.ConditionalEntries = request.Entries[:0], make([]*api.ConditionalEntry, len(entries))
 	for i, signed := range entries {
 		if request.ConditionalEntries[i], messages[i].Entry = &messages[i], signed.data; signed.condition != nil {
-			messages[i].IfLastPosition, messages[i].FallbackSignature = &signed.condition.lastPosition, signed.condition.fallbackSignature.Value[:]
+			signed.condition.encodeInto(&messages[i])
 		}
 	}
 }

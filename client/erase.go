@@ -59,10 +59,16 @@ func (r RemovableHolds) CheckHolds(holds []ErasedHold, searchErr error) error {
 	return entry.Errorf(entry.CodeUnsafeChange, "the erasure would remove %s", strings.Join(descriptions, ", "))
 }
 
-// Erase appends the entries of PlanErasure for the results of epcis.ListSpellings. The error is that of the planning.
+// Erase appends the entries of PlanErasure for the results of epcis.ListSpellings. The error is that of the first planning.
+// It plans a tombstone again if its condition fails, and refuses it with entry.CodeUnsafeChange if a hold was opened meanwhile.
 func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]Result, error) {
 	entries, err := c.PlanErasure(ctx, shard, listSpellings(keys...)...)
-	return c.AppendEntries(ctx, shard, entries...), err
+	if err != nil {
+		return nil, err
+	}
+	return c.AppendTombstones(ctx, shard, entries, func(targets []entry.Target) ([]entry.Entry, error) {
+		return c.planTombstones(ctx, shard, nil, targets)
+	}), nil
 }
 
 // PlanErasure returns the tombstones that erase every earlier event of keys, for AppendEntries or
@@ -70,6 +76,7 @@ func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byt
 // Each key is taken as it is spelled, so pass the results of epcis.ListSpellings.
 //
 // It fails with entry.CodeUnsafeChange if a key or its container has an open customs hold. That check needs the read permission.
+// A tombstone is refused with entry.CodeConditionFailed if one of those gets an event after the check. A proposal's file omits that condition.
 func (c *Client) PlanErasure(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]entry.Entry, error) {
 	return c.PlanErasureWithHolds(ctx, shard, nil, keys...)
 }
@@ -112,12 +119,15 @@ func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, po
 }
 
 func (c *Client) planTombstones(ctx context.Context, shard entry.ShardName, removable RemovableHolds, targets []entry.Target) ([]entry.Entry, error) {
-	err := removable.ValidateTypes()
-	if err == nil && !slices.Contains(removable, AllHolds) {
-		err = removable.CheckHolds(c.FindErasedHolds(ctx, shard, targets, Query{}))
-	}
-	if err != nil {
+	if err := removable.ValidateTypes(); err != nil {
 		return nil, err
 	}
-	return entry.NewTombstones(targets), nil
+	if slices.Contains(removable, AllHolds) {
+		return entry.NewTombstones(targets), nil
+	}
+	report, searchErr := c.FindErasedHolds(ctx, shard, targets, 0)
+	if err := removable.CheckHolds(report.Holds, searchErr); err != nil {
+		return nil, err
+	}
+	return report.NewTombstones(targets)
 }

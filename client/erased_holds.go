@@ -49,8 +49,8 @@ type holdHistory struct {
 	packings []packingEvent
 	// erasurePosition is that of the latest tombstone for the whole key.
 	erasurePosition uint64
-	// hasDeclaration reports an error declaration, which may withdraw any of packings.
-	hasDeclaration bool
+	// declarations are the error declarations, each of which may withdraw any of packings.
+	declarations []packingEvent
 }
 
 type holdChange struct {
@@ -65,54 +65,71 @@ type packingEvent struct {
 	index    int
 }
 
-// holdSearch reads histories within bounds, each once.
+// holdSearch reads each history once, and those of shard up to position.
 type holdSearch struct {
-	client    *Client
-	shardIDs  map[entry.ShardName]entry.Hash
-	bounds    map[entry.ShardName]Query
-	histories map[entry.KeyHash]*holdHistory
+	client      *Client
+	shardIDs    map[entry.ShardName]entry.Hash
+	shard       entry.ShardName
+	position    uint64
+	watchedKeys map[entry.Target][]entry.KeyHash
+	histories   map[entry.KeyHash]*holdHistory
 }
 
 // FindErasedHolds returns the open holds that erasing targets in shard takes from their keys: a whole key's own, and those
 // of the containers that an erased packing links it to. It searches for the latter in shard, in containerShards
-// and in their predecessors. From and To of bounds apply to shard.
+// and in their predecessors. It reads shard up to position, or with 0 up to a confirmed head.
 //
 // It reads the log and needs no view. It may include a hold that was released under another noncanonical spelling or in another shard,
 // and that of a former container if the unpacking is in another shard, may be withdrawn, or states an amount.
-func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, targets []entry.Target, bounds Query, containerShards ...entry.ShardName) (holds []ErasedHold, _ error) {
+func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, targets []entry.Target, position uint64, containerShards ...entry.ShardName) (report HoldReport, _ error) {
 	shards, err := c.AddPredecessors(ctx, append([]entry.ShardName{shard}, containerShards...))
 	if err != nil {
-		return nil, err
+		return report, err
 	}
-	search := holdSearch{client: c, shardIDs: map[entry.ShardName]entry.Hash{}, bounds: map[entry.ShardName]Query{shard: bounds}, histories: map[entry.KeyHash]*holdHistory{}}
+	if position == 0 {
+		head, err := c.GetConfirmedHead(ctx, shard, 0)
+		if err != nil {
+			return report, err
+		}
+		position = head.Size
+	}
+	if report.isConditional, err = c.supportsErasureConditions(ctx, shard); err != nil {
+		return report, err
+	}
+	search := holdSearch{client: c, shard: shard, position: position, shardIDs: map[entry.ShardName]entry.Hash{}, histories: map[entry.KeyHash]*holdHistory{}}
 	for _, name := range shards {
 		if search.shardIDs[name], err = c.GetShardID(ctx, name); err != nil {
-			return nil, err
+			return report, err
 		}
 	}
 	keyHashes := make([]entry.KeyHash, len(targets))
 	for index, target := range targets {
 		keyHashes[index] = target.KeyHash
 	}
-	if err := search.readHistories(ctx, shard, keyHashes); err != nil {
-		return nil, err
-	}
 	// Each round reads one more level of containers.
-	for {
-		unread := map[entry.ShardName][]entry.KeyHash{}
-		holds = nil
-		for _, target := range targets {
-			holds = append(holds, search.listHolds(target, shards, unread)...)
-		}
-		if len(unread) == 0 {
-			return holds, nil
-		}
+	for unread := map[entry.ShardName][]entry.KeyHash{shard: keyHashes}; len(unread) > 0; {
 		for name, keyHashes := range unread {
 			if err := search.readHistories(ctx, name, keyHashes); err != nil {
-				return nil, err
+				return HoldReport{}, err
 			}
 		}
+		clear(unread)
+		report.Holds, search.watchedKeys = nil, map[entry.Target][]entry.KeyHash{}
+		for _, target := range targets {
+			report.Holds = append(report.Holds, search.listHolds(target, shards, unread)...)
+		}
 	}
+	report.position, report.watchedKeys = position, search.watchedKeys
+	return report, nil
+}
+
+// MayAffectHolds reports whether event opens a hold, packs or unpacks. FindErasedHolds finds nothing for a target that covers no such event.
+func MayAffectHolds(event *entry.Event) bool {
+	if _, change := holdtype.ParseType(event.Type); change == holdtype.Opened {
+		return true
+	}
+	facts, _ := epcis.ParseFacts(event.Key, event.Payload)
+	return facts.Packing != 0 || facts.UnpacksAll
 }
 
 // listHolds returns the holds that target removes. It adds to unread the histories that it still needs.
@@ -131,12 +148,26 @@ func (s *holdSearch) listHolds(target entry.Target, shards []entry.ShardName, un
 	if target.Position == 0 {
 		addHolds(own, own.key, false)
 	} else {
-		links = slices.DeleteFunc(links, func(link packingEvent) bool { return link.position != target.Position || link.index != target.Index })
+		isTarget := func(event packingEvent) bool { return event.position == target.Position && event.index == target.Index }
+		declarationIndex := slices.IndexFunc(own.declarations, isTarget)
+		if declarationIndex >= 0 || slices.ContainsFunc(own.packings, isTarget) {
+			s.watchedKeys[target] = append(s.watchedKeys[target], target.KeyHash)
+		}
+		// Without its declaration, a withdrawn event counts again. It may end any link of the key, or those of its children.
+		if declarationIndex < 0 {
+			links = slices.DeleteFunc(links, func(link packingEvent) bool { return !isTarget(link) })
+		} else if own.declarations[declarationIndex].UnpacksAll {
+			addHolds(own, own.key, true)
+		}
 	}
 	for isVisited := map[entry.KeyHash]bool{target.KeyHash: true}; len(links) > 0; links = links[1:] {
 		for _, shard := range shards {
 			for _, spelling := range epcis.ListSpellings(links[0].Container) {
 				keyHash := entry.HashKey(s.shardIDs[shard], []byte(spelling))
+				// Where conditions apply, only the canonical spelling gets new events.
+				if shard == s.shard && spelling == links[0].Container {
+					s.watchedKeys[target] = append(s.watchedKeys[target], keyHash)
+				}
 				if parent := s.histories[keyHash]; parent == nil {
 					unread[shard] = append(unread[shard], keyHash)
 				} else if !isVisited[keyHash] && (shard != links[0].shard || !parent.hasEndedLink(links[0])) {
@@ -191,7 +222,7 @@ func (h *holdHistory) hasEndedLink(link packingEvent) bool {
 
 // supersedesLink reports whether event, of this key, follows link by both position and event time.
 func (h *holdHistory) supersedesLink(event, link packingEvent) bool {
-	return !h.hasDeclaration && event.IsAssociation == link.IsAssociation && event.position > link.position && event.Time.After(link.Time)
+	return len(h.declarations) == 0 && event.IsAssociation == link.IsAssociation && event.position > link.position && event.Time.After(link.Time)
 }
 
 func (s *holdSearch) readHistories(ctx context.Context, shard entry.ShardName, keyHashes []entry.KeyHash) error {
@@ -207,7 +238,10 @@ func (s *holdSearch) readHistories(ctx context.Context, shard entry.ShardName, k
 		if maps.Copy(s.histories, histories); len(histories) == 0 {
 			continue
 		}
-		query := Query{keyHashes: slices.Collect(maps.Keys(histories)), From: s.bounds[shard].From, To: s.bounds[shard].To}
+		query := Query{keyHashes: slices.Collect(maps.Keys(histories))}
+		if shard == s.shard {
+			query.To = s.position
+		}
 		searches.Go(func() error {
 			for record, err := range s.client.FindRecords(ctx, shard, query) {
 				if err != nil {
@@ -242,27 +276,20 @@ func (h *holdHistory) applyEvent(shard entry.ShardName, record *Record, index in
 		h.key = string(event.Key)
 	}
 	// The type of an erased event still opens or releases its hold.
-	name, change := holdtype.ParseType(event.Type)
-	hasName := func(hold ErasedHold) bool { return hold.Name == name }
-	if change == holdtype.Opened && len(h.holds) >= holdtype.MaxOpenCount && !slices.ContainsFunc(h.holds, hasName) {
-		name = holdtype.OverflowName
-	}
-	if change != 0 {
+	if name, change := holdtype.ParseType(event.Type); change != 0 {
+		h.holds, name = holdtype.ApplyChange(h.holds, name, change, func(hold ErasedHold) string { return hold.Name }, func(name string) ErasedHold {
+			return ErasedHold{Name: name, Shard: shard, Position: record.Position, Time: logTime}
+		})
 		if h.lastChanges == nil {
 			h.lastChanges = map[holdChange]uint64{}
 		}
 		h.lastChanges[holdChange{name, change == holdtype.Released}] = record.Position*entry.MaxEvents + uint64(index)
 	}
-	if change == holdtype.Released {
-		h.holds = slices.DeleteFunc(h.holds, hasName)
-	} else if change == holdtype.Opened && !slices.ContainsFunc(h.holds, hasName) {
-		h.holds = append(h.holds, ErasedHold{Name: name, Shard: shard, Position: record.Position, Time: logTime})
-	}
 	facts, _ := epcis.ParseFacts(event.Key, event.Payload)
 	switch {
 	case facts.Packing == 0 && !facts.UnpacksAll:
 	case facts.IsErrorDeclaration:
-		h.hasDeclaration = true
+		h.declarations = append(h.declarations, packingEvent{facts, shard, record.Position, index})
 	default:
 		if facts.Time.IsZero() || facts.Time.After(logTime) {
 			facts.Time = logTime

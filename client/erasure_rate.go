@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,19 +61,25 @@ func (p *erasurePacer) waitToSend(ctx context.Context, content *entry.Entry) {
 	}
 }
 
-// submitPaced is submitEncoded at the rate of an erasurePacer.
+// submitPaced is submitEncoded at the rate of an erasurePacer, with the conditions of tombstones.
 func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries []*entry.Entry, mayHaveCopies bool) (results []Result) {
-	encoded := make([][]byte, len(entries))
+	signed := make([]signedEntry, len(entries))
 	for index, content := range entries {
-		encoded[index] = content.Encode()
+		signed[index].data = content.Encode()
+		if erasure := getErasureCondition(content); erasure != nil {
+			signed[index].condition = &signedCondition{erasure: erasure}
+		}
+	}
+	submitPart := func(part []signedEntry) []Result {
+		return c.submitEntries(ctx, shard, part, slices.Repeat([]bool{mayHaveCopies}, len(part)), false)
 	}
 	var pacer erasurePacer
 	for index := 0; index < len(entries)-1 && entries[index].Tombstone != nil; index++ {
 		pacer.waitToSend(ctx, entries[index])
-		if results = append(results, c.submitEncoded(ctx, shard, encoded[index:index+1], mayHaveCopies)...); results[index].Outcome != Saved {
+		if results = append(results, submitPart(signed[index:index+1])...); results[index].Outcome != Saved {
 			break
 		}
 		pacer.addResult(results[index])
 	}
-	return append(results, c.submitEncoded(ctx, shard, encoded[len(results):], mayHaveCopies)...)
+	return append(results, submitPart(signed[len(results):])...)
 }

@@ -47,6 +47,11 @@ func (c *Client) verifyResponse(ctx context.Context, shard *sharedShard, respons
 			if condition == nil {
 				return nil, entry.Errorf(entry.CodeInvalidProof, "the result for id %d is a failed condition, and the entry has none", message.GetId())
 			}
+			if !condition.hasFallback() {
+				// Unlike after entry.CodeConditionFailed, the sequence number is still unused.
+				results[i].Err = entry.Errorf(entry.CodeUnsafeChange, "%s", entry.AsError(results[i].Err).Message)
+				continue
+			}
 			if condition.countryPosition != 0 {
 				failure := *entry.AsError(results[i].Err)
 				failure.LastPosition += condition.countryPosition

@@ -398,6 +398,9 @@ func signEntries(shardID entry.Hash, signer *entry.Signer, entries []outgoingEnt
 			if lastPosition := entries[i].ifLastPosition; lastPosition != nil {
 				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, *lastPosition)
 				signed[i].condition.countryPosition = entries[i].countryPosition
+			} else if erasure := getErasureCondition(&entries[i].Entry); erasure != nil {
+				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, 0)
+				signed[i].condition.erasure = erasure
 			}
 		}
 	}

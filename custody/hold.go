@@ -2,7 +2,6 @@ package custody
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -52,20 +51,10 @@ func applyHoldEvent(encoded []byte, event *view.Event) []byte {
 	if change == 0 {
 		return encoded
 	}
-	holds := decodeHolds(encoded, "")
-	hasName := func(hold Hold) bool { return hold.Name == name }
-	if change == HoldReleased {
-		return encodeHolds(slices.DeleteFunc(holds, hasName))
-	}
-	if len(holds) >= MaxHoldCount && !slices.ContainsFunc(holds, hasName) {
-		name = OverflowHoldName
-	}
-	if slices.ContainsFunc(holds, hasName) {
-		return encoded
-	}
-	return encodeHolds(append(holds, Hold{
-		Name: name, Position: event.Position, Time: event.Timestamp, Grant: event.Grant, Subject: event.Subject, Issuers: event.Issuers,
-	}))
+	holds, _ := holdtype.ApplyChange(decodeHolds(encoded, ""), name, change, func(hold Hold) string { return hold.Name }, func(name string) Hold {
+		return Hold{Name: name, Position: event.Position, Time: event.Timestamp, Grant: event.Grant, Subject: event.Subject, Issuers: event.Issuers}
+	})
+	return encodeHolds(holds)
 }
 
 func encodeHolds(holds []Hold) (buffer []byte) {

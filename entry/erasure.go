@@ -10,6 +10,18 @@ import (
 // Tombstone authorizes the erasure of earlier events. A target that matches nothing has no effect.
 type Tombstone struct {
 	Targets []Target `json:"targets"`
+	// Condition, if not nil, is sent beside the entry. It is neither encoded, signed nor stored.
+	Condition *ErasureCondition `json:"-"`
+}
+
+// MaxWatchedKeys limits ErasureCondition.WatchedKeyHashes.
+const MaxWatchedKeys = 16384
+
+// ErasureCondition lets a tombstone be saved only if no event after Position has the key hash
+// of one of its whole-key targets, or one of WatchedKeyHashes.
+type ErasureCondition struct {
+	Position         uint64
+	WatchedKeyHashes []KeyHash
 }
 
 // Target selects the events with KeyHash: all earlier ones if Position is 0, or else only the one

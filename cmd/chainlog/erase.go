@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -120,14 +119,14 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 	if len(keys) > 0 && len(unmatchedKeys) == len(keys) {
 		return cmp.Or[error](searchErr, entry.Errorf(entry.CodeNotFound, "0 events matched in %s; nothing was erased", pattern))
 	}
-	if err := app.applyErasure(ctx, pattern, request.Shards, plans, options); err != nil || searchErr == nil {
+	if err := app.applyErasure(ctx, pattern, &request, plans, options); err != nil || searchErr == nil {
 		return err
 	}
 	return fmt.Errorf("the erasure may be incomplete, so repeat it once this is fixed: %w", searchErr)
 }
 
-// applyErasure reports plans, which is parallel to shards, and appends or prepares their tombstones.
-func (app *application) applyErasure(ctx context.Context, pattern string, shards []entry.ShardName, plans []erasure.Plan, options eraseOptions) error {
+// applyErasure reports plans, which is parallel to request.Shards, and appends or prepares their tombstones.
+func (app *application) applyErasure(ctx context.Context, pattern string, request *erasure.Request, plans []erasure.Plan, options eraseOptions) error {
 	for _, plan := range plans {
 		if options.isDryRun {
 			if plan.SearchErr != nil {
@@ -137,9 +136,8 @@ func (app *application) applyErasure(ctx context.Context, pattern string, shards
 		}
 		app.printErasurePlan(plan)
 	}
-	getTombstones := func(shard entry.ShardName) []entry.Entry {
-		return entry.NewTombstones(plans[slices.Index(shards, shard)].Targets)
-	}
+	shards := request.Shards
+	getPlan := func(shard entry.ShardName) *erasure.Plan { return &plans[slices.Index(shards, shard)] }
 	switch {
 	case options.isDryRun:
 		app.printText("dry run: nothing was erased")
@@ -147,19 +145,23 @@ func (app *application) applyErasure(ctx context.Context, pattern string, shards
 	case options.preparePath != "":
 		return app.runShardChange(ctx, shardChange{shards: shards, scope: client.ProposalScope{Pattern: pattern}, preparePath: options.preparePath,
 			planEntries: func(_ context.Context, _ *client.Client, shard entry.ShardName) ([]entry.Entry, error) {
-				return getTombstones(shard), nil
+				return getPlan(shard).Tombstones, nil
 			}})
 	}
 	resultsByShard := client.MapShards(shards, func(shard entry.ShardName) []client.Result {
-		return app.logClient.AppendEntries(ctx, shard, getTombstones(shard)...)
+		return request.AppendTombstones(ctx, app.logClient, getPlan(shard))
 	})
 	var tally resultTally
-	var holdErr error
 	for index, results := range resultsByShard {
 		app.printErasureResults(plans[index], results, &tally)
-		holdErr = errors.Join(holdErr, plans[index].CheckConcurrentHolds(ctx, app.logClient, options.removableHolds, results))
 	}
-	return errors.Join(tally.getError("Once the cause is fixed, run the command again."), holdErr)
+	switch entry.GetCode(tally.cause) {
+	case entry.CodeUnsafeChange:
+		return tally.getError("Have each hold released or name it with --remove-hold TYPE, and run the command again.")
+	case entry.CodeConditionFailed:
+		return tally.getError("A key received an event after every check. Stop its writer, or skip the check with --remove-hold all.")
+	}
+	return tally.getError("Once the cause is fixed, run the command again.")
 }
 
 // readErasureRequest returns the request without its shards, and the "shard" members of the file's keys.

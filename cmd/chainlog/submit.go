@@ -32,12 +32,15 @@ of 'chainlog erase' again.`,
 			if err != nil {
 				return err
 			}
-			if err := erasure.CheckProposal(command.Context(), logClient, proposal, removableHolds); err != nil {
-				return err
-			}
+			results, checkErr := erasure.SubmitProposal(command.Context(), logClient, proposal, removableHolds, func() []client.Result {
+				return logClient.SubmitProposalFile(command.Context(), arguments[0], proposal)
+			})
 			var tally resultTally
-			for index, result := range logClient.SubmitProposalFile(command.Context(), arguments[0], proposal) {
+			for index, result := range results {
 				app.printResultLine(proposal.Entries[index].Shard, result, &tally)
+			}
+			if checkErr != nil {
+				return checkErr
 			}
 			if entry.GetCode(tally.cause) == entry.CodeSequenceConflict {
 				return tally.getError("Another proposal has taken the stream; prepare the refused entries again.")

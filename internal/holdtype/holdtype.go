@@ -3,6 +3,7 @@ package holdtype
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 )
 
@@ -37,6 +38,21 @@ func ParseType(eventType string) (name string, change Change) {
 		return cmp.Or(name, "."), Released
 	}
 	return "", 0
+}
+
+// ApplyChange returns a key's open holds, in the order in which they were opened, after a result of ParseType.
+// It also returns the name of the hold that is affected, which may be OverflowName. It modifies holds.
+func ApplyChange[Hold any](holds []Hold, name string, change Change, getName func(Hold) string, newHold func(name string) Hold) ([]Hold, string) {
+	hasName := func(hold Hold) bool { return getName(hold) == name }
+	if change == Opened && len(holds) >= MaxOpenCount && !slices.ContainsFunc(holds, hasName) {
+		name = OverflowName
+	}
+	if change == Released {
+		holds = slices.DeleteFunc(holds, hasName)
+	} else if change == Opened && !slices.ContainsFunc(holds, hasName) {
+		holds = append(holds, newHold(name))
+	}
+	return holds, name
 }
 
 // FormatType returns an event type that opens the hold with name.

@@ -19,10 +19,10 @@ A verdict cannot depend on holds without a table of held keys in the verifier's 
 each key's history, possibly from the object store, and an erasure must work during that store's outage. So the check is `Client.FindErasedHolds`,
 which the command, `submit` and the library share. It stops a mistake, but not a key holder who signs a tombstone directly.
 
-A hold that commits between the check and the tombstone is removed. Tombstones take no condition, so the command searches that interval afterwards, and fails with the hold's name.
+A [condition on the tombstone](tombstone-condition.md) keeps that check current until the commit.
 
 A packed key inherits its containers' holds. Asking a view would make erasure depend on one, so the client follows packings in the log. It ends a link only
-where position and event time agree and no error declaration is near, and otherwise errs toward a refusal. The check reads the matched keys' records a second time. For 200,000 keys, the command's user CPU time rose from 4.1 and 4.3 s to 8.4 and 8.1 s, in two runs on a busy 32-core machine.
+where position and event time agree and no error declaration is near, and otherwise errs toward a refusal.
 
 ## Copies
 

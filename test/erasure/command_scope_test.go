@@ -1,12 +1,9 @@
 package erasure
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -33,18 +30,4 @@ func TestCompactOfAPortCoversItsEventsInTheCountrysShard(t *testing.T) {
 	cluster.MustRun("", "erase", "NLAMS,nl", "--key", "early")
 	cluster.MustRun("", "compact", "NLAMS")
 	requireNoMarkers(t, cluster.Directory, "MARKER-early-payload")
-}
-
-func TestTombstoneIsRefusedForAHoldThatFollowsItsPlan(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
-	tombstones := testutil.Must(cluster.Client.PlanErasure(t.Context(), "nl/rtm", []byte("box")))
-	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl/rtm")
-	err := cluster.Client.AppendEntries(t.Context(), "nl/rtm", tombstones...)[0].Err
-	if err == nil {
-		err = errors.New("the tombstone removed the hold")
-	} else if entry.GetCode(err) == entry.CodeUnsafeChange {
-		err = nil
-	}
-	testutil.ExpectFailure(t, "the tombstone removed the hold", err)
 }

@@ -305,8 +305,13 @@ type ConditionalEntry struct {
 	// Empty, or the signer's 64-byte signature of the fallback: the entry with the same header and no
 	// events. If the condition fails, the fallback takes the sequence number.
 	FallbackSignature []byte `protobuf:"bytes,3,opt,name=fallback_signature,json=fallbackSignature,proto3" json:"fallback_signature,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, the entry is a tombstone that is saved only if no event after this position has the key hash of one of
+	// its whole-key targets, or one of watched_key_hashes. It excludes if_last_position, and needs feature level 2.
+	IfUnchangedSince uint64 `protobuf:"varint,95,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3" json:"if_unchanged_since,omitempty"`
+	// Up to 16,384 key hashes, concatenated.
+	WatchedKeyHashes []byte `protobuf:"bytes,96,opt,name=watched_key_hashes,json=watchedKeyHashes,proto3" json:"watched_key_hashes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConditionalEntry) Reset() {
@@ -356,6 +361,20 @@ func (x *ConditionalEntry) GetIfLastPosition() uint64 {
 func (x *ConditionalEntry) GetFallbackSignature() []byte {
 	if x != nil {
 		return x.FallbackSignature
+	}
+	return nil
+}
+
+func (x *ConditionalEntry) GetIfUnchangedSince() uint64 {
+	if x != nil {
+		return x.IfUnchangedSince
+	}
+	return 0
+}
+
+func (x *ConditionalEntry) GetWatchedKeyHashes() []byte {
+	if x != nil {
+		return x.WatchedKeyHashes
 	}
 	return nil
 }
@@ -3310,11 +3329,13 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12N\n" +
 	"\x13conditional_entries\x18\x05 \x03(\v2\x1d.chainlog.v1.ConditionalEntryR\x12conditionalEntries\x12\x19\n" +
-	"\bfor_port\x18F \x01(\tR\aforPortJ\x04\b\x04\x10\x05\"\x9b\x01\n" +
+	"\bfor_port\x18F \x01(\tR\aforPortJ\x04\b\x04\x10\x05\"\xf7\x01\n" +
 	"\x10ConditionalEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12-\n" +
 	"\x10if_last_position\x18\x02 \x01(\x04H\x00R\x0eifLastPosition\x88\x01\x01\x12-\n" +
-	"\x12fallback_signature\x18\x03 \x01(\fR\x11fallbackSignatureB\x13\n" +
+	"\x12fallback_signature\x18\x03 \x01(\fR\x11fallbackSignature\x12,\n" +
+	"\x12if_unchanged_since\x18_ \x01(\x04R\x10ifUnchangedSince\x12,\n" +
+	"\x12watched_key_hashes\x18` \x01(\fR\x10watchedKeyHashesB\x13\n" +
 	"\x11_if_last_position\"\x8f\x01\n" +
 	"\x0eAppendResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x17\n" +

@@ -29,8 +29,8 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if result.Err = q.checkAuthorityFields(&result.Prepared.Entry, featureLevel); result.Err != nil {
 				pending.outcome, failed = outcomeRejected, append(failed, pending)
-			} else if pending.condition != nil && len(result.Prepared.Entry.Events) == 0 {
-				pending.outcome, result.Err, failed = api.Outcome_OUTCOME_REFUSED, errConditionWithoutEvents, append(failed, pending)
+			} else if result.Err = checkCondition(pending.condition, &result.Prepared.Entry, featureLevel); result.Err != nil {
+				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if result.Err = state.CheckAuthority(result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 				if result.Err.Code == entry.CodeSequenceUsed {
@@ -44,7 +44,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 		}
 	})
 	finishAttempts(failed)
-	return q.observeConditions(valid)
+	return q.observeConditions(q.observeErasureConditions(valid))
 }
 
 // checkAuthorityFields refuses a grant whose types restrict too little, and a revocation for another cluster's country.

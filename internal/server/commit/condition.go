@@ -1,6 +1,9 @@
 package commit
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -30,19 +33,75 @@ func newRequestEntries(encodings [][]byte, conditional []*api.ConditionalEntry, 
 	}
 	entries := requestEntries{make([][]byte, len(conditional)), make([]*replica.Condition, len(conditional)), forPort}
 	for i, message := range conditional {
-		signature := message.GetFallbackSignature()
-		if len(signature) > 0 && (len(signature) != len(entry.Signature{}.Value) || message.IfLastPosition == nil) {
-			return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument,
-				"fallback_signature of entry %d has %d bytes, expected none, or 64 together with if_last_position", i, len(signature))
+		condition, err := decodeCondition(message)
+		if err != nil {
+			return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "entry %d: %v", i, err)
 		}
-		if entries.encodings[i] = message.GetEntry(); message.IfLastPosition != nil {
-			entries.conditions[i] = &replica.Condition{LastPosition: message.GetIfLastPosition(), FallbackSignature: signature}
-		}
+		entries.encodings[i], entries.conditions[i] = message.GetEntry(), condition
 	}
 	return entries, nil
 }
 
-var errConditionWithoutEvents = entry.Errorf(entry.CodeInvalidArgument, "if_last_position applies to the key of the entry's first event, and the entry has no event")
+const keyHashBytes = len(entry.KeyHash{})
+
+// decodeCondition returns nil for an unconditional entry.
+func decodeCondition(message *api.ConditionalEntry) (*replica.Condition, error) {
+	signature, watched, isErasure := message.GetFallbackSignature(), message.GetWatchedKeyHashes(), message.GetIfUnchangedSince() != 0
+	isConditional := isErasure || message.IfLastPosition != nil
+	switch {
+	case isErasure && message.IfLastPosition != nil:
+		return nil, errors.New("if_last_position and if_unchanged_since are both set, expected at most one")
+	case len(signature) > 0 && (len(signature) != len(entry.Signature{}.Value) || !isConditional):
+		return nil, fmt.Errorf("fallback_signature has %d bytes, expected none, or 64 together with if_last_position or if_unchanged_since", len(signature))
+	case len(watched) > 0 && (len(watched)%keyHashBytes != 0 || len(watched) > entry.MaxWatchedKeys*keyHashBytes || !isErasure):
+		return nil, fmt.Errorf("watched_key_hashes has %d bytes, expected none, or up to %d hashes of %d bytes together with if_unchanged_since", len(watched), entry.MaxWatchedKeys, keyHashBytes)
+	case !isConditional:
+		return nil, nil
+	}
+	condition := &replica.Condition{LastPosition: max(message.GetIfLastPosition(), message.GetIfUnchangedSince()), FallbackSignature: signature, IsErasure: isErasure}
+	for keyHash := range slices.Chunk(watched, keyHashBytes) {
+		condition.SpellingHashes = append(condition.SpellingHashes, entry.KeyHash(keyHash))
+	}
+	return condition, nil
+}
+
+// checkCondition refuses a condition that does not apply to e at level. condition may be nil.
+func checkCondition(condition *replica.Condition, e *entry.Entry, level entry.FeatureLevel) *entry.Error {
+	switch {
+	case condition == nil:
+	case !condition.IsErasure && len(e.Events) == 0:
+		return entry.Errorf(entry.CodeInvalidArgument, "if_last_position applies to the key of the entry's first event, and the entry has no event")
+	case condition.IsErasure && e.Tombstone == nil:
+		return entry.Errorf(entry.CodeInvalidArgument, "if_unchanged_since applies to a tombstone, and the entry has kind %s", e.Kind)
+	case condition.IsErasure && level < entry.FeatureLevelRecordedFacts:
+		// A replica of the previous release would ignore the condition, and so fork the chain.
+		return entry.Errorf(entry.CodeNotReady, "if_unchanged_since needs feature level %d, and this node's registry has level %d; see 'chainlog upgrade status'", entry.FeatureLevelRecordedFacts, level)
+	}
+	return nil
+}
+
+// observeErasureConditions is observeConditions for tombstones. It needs no history before their checks.
+func (q *Queue) observeErasureConditions(attempts []*attempt) []*attempt {
+	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
+		condition := pending.condition
+		if condition == nil || !condition.IsErasure {
+			return false
+		}
+		positions, size, err := q.shard.FindLastEvents(condition.ListKeyHashes(&pending.result.Prepared.Entry), min(condition.LastPosition, math.MaxUint64-1)+1)
+		if err != nil {
+			refuseAll([]*attempt{pending}, q.newLookupError(err))
+			return true
+		}
+		condition.ObservedPosition, condition.ObservedSize = slices.Max(append(positions, condition.LastPosition)), size
+		return false
+	})
+}
+
+func (q *Queue) newLookupError(cause error) *entry.Error {
+	return entry.Errorf(entry.CodeNotReady, "this replica of shard %s cannot look up the key's latest event: %v; use another replica", q.name, cause)
+}
+
+func (a *attempt) hasAppendCondition() bool { return a.condition != nil && !a.condition.IsErasure }
 
 // observeConditions looks up the key of each conditional attempt, so that no replica has to search the
 // whole history when it applies the entry. It finishes the attempts for which it cannot, and returns the others.
@@ -52,7 +111,7 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	// The hashes of conditional[i] are keyHashes[offsets[i]:offsets[i+1]].
 	offsets := []int{0}
 	for _, pending := range attempts {
-		if pending.condition != nil {
+		if pending.hasAppendCondition() {
 			event := &pending.result.Prepared.Entry.Events[0]
 			pending.condition.SpellingHashes = replica.HashOtherSpellings(q.shardID, event.Key)
 			keyHashes = append(keyHashes, replica.ListLookupHashes(q.shardID, event, pending.condition.SpellingHashes)...)
@@ -62,10 +121,10 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	if len(conditional) == 0 {
 		return attempts
 	}
-	positions, size, err := q.shard.FindLastEvents(keyHashes)
+	positions, size, err := q.shard.FindLastEvents(keyHashes, entry.GenesisPosition)
 	if err != nil {
-		attempts = slices.DeleteFunc(attempts, func(pending *attempt) bool { return pending.condition != nil })
-		refuseAll(conditional, entry.Errorf(entry.CodeNotReady, "this replica of shard %s cannot look up the key's latest event: %v; use another replica", q.name, err))
+		attempts = slices.DeleteFunc(attempts, (*attempt).hasAppendCondition)
+		refuseAll(conditional, q.newLookupError(err))
 		return attempts
 	}
 	for i, pending := range conditional {

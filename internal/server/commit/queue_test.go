@@ -83,7 +83,7 @@ func (s *fakeShard) Submit(submissions []replica.Submission) {
 }
 
 // ResolveDuplicate takes the rejection's code as its instruction.
-func (*fakeShard) FindLastEvents(keyHashes []entry.KeyHash) ([]uint64, uint64, error) {
+func (*fakeShard) FindLastEvents(keyHashes []entry.KeyHash, _ uint64) ([]uint64, uint64, error) {
 	return make([]uint64, len(keyHashes)), 0, nil
 }
 

@@ -38,8 +38,8 @@ type Target interface {
 	// Submit hands entries to the replica without blocking. Each tag must come back exactly once
 	// through Queue.CompleteBatch or Queue.Complete.
 	Submit(submissions []replica.Submission)
-	// FindLastEvents returns the position of each key's latest event, or 0, among the size applied records.
-	FindLastEvents(keyHashes []entry.KeyHash) (positions []uint64, size uint64, err error)
+	// FindLastEvents returns the position of each key's latest event, or 0, in positions from to size, which is the last applied one.
+	FindLastEvents(keyHashes []entry.KeyHash, from uint64) (positions []uint64, size uint64, err error)
 	// ResolveDuplicate turns a rejection into the original receipt if the same entry was saved
 	// before. It fails if it cannot tell.
 	ResolveDuplicate(result replica.Result, condition *replica.Condition) (replica.Result, error)

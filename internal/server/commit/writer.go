@@ -108,6 +108,7 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 		if attempts[i] = &slab[i]; request.conditions != nil && request.conditions[i] != nil {
 			// A condition is a further element of the proposal.
 			slab[i].condition, slab[i].chargedBytes = request.conditions[i], slab[i].chargedBytes+entryOverheadBytes
+			slab[i].chargedBytes += int64(len(slab[i].condition.SpellingHashes) * keyHashBytes)
 		}
 		if request.forPort != "" {
 			slab[i].chargedBytes += entryOverheadBytes

@@ -16,6 +16,9 @@ const conditionMarker = 0xC0
 
 // Condition lets an entry be saved only if the latest event with the key of its first event, in any
 // spelling, is at LastPosition. journal/conditional-appends.md has the design.
+//
+// On a tombstone it is an entry.ErasureCondition: LastPosition is its Position, SpellingHashes are its
+// WatchedKeyHashes, and ObservedPosition is at least LastPosition, so that only a later event fails it.
 type Condition struct {
 	LastPosition uint64
 	// FallbackSignature is empty, or signs the result of [entry.Entry.DeriveFallback].
@@ -26,6 +29,8 @@ type Condition struct {
 	// SpellingHashes is the result of HashOtherSpellings. It is part of the proposal, so that no
 	// verdict depends on the spellings that a replica's version knows.
 	SpellingHashes []entry.KeyHash
+	// IsErasure marks the condition of a tombstone. It is not encoded, since the entry shows it.
+	IsErasure bool
 }
 
 // HashOtherSpellings returns the key hashes of the result of epcis.ListSpellings, without that of key.
@@ -44,6 +49,19 @@ func ListLookupHashes(shardID entry.Hash, event *entry.Event, spellingHashes []e
 		keyHashes = append(keyHashes, keyHash)
 	}
 	return keyHashes
+}
+
+// ListKeyHashes returns the key hashes whose events decide the condition of conditional.
+func (c *Condition) ListKeyHashes(conditional *entry.Entry) (keyHashes []entry.KeyHash) {
+	if conditional.Tombstone == nil {
+		return append([]entry.KeyHash{conditional.Events[0].KeyHash}, c.SpellingHashes...)
+	}
+	for _, target := range conditional.Tombstone.Targets {
+		if target.Position == 0 {
+			keyHashes = append(keyHashes, target.KeyHash)
+		}
+	}
+	return append(keyHashes, c.SpellingHashes...)
 }
 
 func (c *Condition) encode() []byte {
@@ -68,6 +86,8 @@ func decodeCondition(element *verifier.Prepared) (_ Condition, isCondition bool)
 	}
 	return c, reader.Finish() == nil
 }
+
+func acceptsCondition(e *entry.Entry) bool { return len(e.Events) > 0 || e.Tombstone != nil }
 
 func (s Submission) isConditional() bool { return s.Condition != nil }
 
@@ -100,8 +120,9 @@ type LastEventFinder func(keyHashes []entry.KeyHash, from, to uint64) ([]uint64,
 type batchCondition struct {
 	Condition
 	// index is that of the entry in the proposal.
-	index   int
-	keyHash entry.KeyHash
+	index int
+	// keyHashes is the result of ListKeyHashes.
+	keyHashes []entry.KeyHash
 	// fallback is set if the condition may fail.
 	fallback *verifier.Prepared
 }
@@ -127,10 +148,10 @@ func (a *Applier) ResolveConditions(batch *Batch, find LastEventFinder) error {
 	var conditions []batchCondition
 	var keyHashes []entry.KeyHash
 	for i := 1; i < len(prepared); i++ {
-		if condition, isCondition := decodeCondition(prepared[i-1]); isCondition && len(prepared[i].Entry.Events) > 0 {
-			keyHash := prepared[i].Entry.Events[0].KeyHash
-			conditions, keyHashes = append(conditions, batchCondition{Condition: condition, index: i, keyHash: keyHash}), append(keyHashes, keyHash)
-			keyHashes = append(keyHashes, condition.SpellingHashes...)
+		if condition, isCondition := decodeCondition(prepared[i-1]); isCondition && acceptsCondition(&prepared[i].Entry) {
+			condition.IsErasure = prepared[i].Entry.Tombstone != nil
+			added := batchCondition{Condition: condition, index: i, keyHashes: condition.ListKeyHashes(&prepared[i].Entry)}
+			conditions, keyHashes = append(conditions, added), append(keyHashes, added.keyHashes...)
 			observedSize = min(observedSize, condition.ObservedSize)
 		}
 	}
@@ -167,8 +188,8 @@ func (b *batchConditions) prepareFallbacks(proposal *Proposal) {
 		for ; nextIndex < condition.index; nextIndex++ {
 			b.visitKeys(&proposal.prepared[nextIndex].Entry, func(keyHash entry.KeyHash) { isWritten[keyHash] = true })
 		}
-		hasWrittenSpelling := slices.ContainsFunc(condition.SpellingHashes, func(keyHash entry.KeyHash) bool { return isWritten[keyHash] })
-		if isWritten[condition.keyHash] || hasWrittenSpelling || b.getActualPosition(condition) != condition.LastPosition {
+		hasWrittenKey := slices.ContainsFunc(condition.keyHashes, func(keyHash entry.KeyHash) bool { return isWritten[keyHash] })
+		if condition.IsErasure || hasWrittenKey || b.getActualPosition(condition) != condition.LastPosition {
 			atRisk, encodings = append(atRisk, condition), append(encodings, condition.encodeFallback(&proposal.prepared[condition.index].Entry))
 		}
 	}
@@ -187,8 +208,8 @@ func (b *batchConditions) visitKeys(e *entry.Entry, visit func(entry.KeyHash)) {
 }
 
 func (b *batchConditions) getActualPosition(condition *batchCondition) uint64 {
-	position := max(condition.ObservedPosition, b.lastEvents[condition.keyHash])
-	for _, keyHash := range condition.SpellingHashes {
+	position := condition.ObservedPosition
+	for _, keyHash := range condition.keyHashes {
 		position = max(position, b.lastEvents[keyHash])
 	}
 	return position
@@ -207,10 +228,18 @@ func (b *batchConditions) evaluate(condition *batchCondition, position uint64) *
 	if condition.ObservedSize > position {
 		return entry.Errorf(entry.CodeNotReady, "the condition was looked up at position %d, after the log's end at %d; send the same entry again", condition.ObservedSize, position)
 	}
-	if actualPosition := b.getActualPosition(condition); actualPosition != condition.LastPosition {
-		return condition.newFailure(actualPosition)
+	if condition.IsErasure && condition.LastPosition > position {
+		return entry.Errorf(entry.CodeConditionFailed, "the erasure was checked at position %d, after the log's end at %d; plan it again", condition.LastPosition, position)
 	}
-	return nil
+	actualPosition := b.getActualPosition(condition)
+	if actualPosition == condition.LastPosition {
+		return nil
+	}
+	failure := condition.newFailure(actualPosition)
+	if condition.IsErasure {
+		failure.Message = fmt.Sprintf("a key of the tombstone, or its container, has an event at position %d, after the check for holds at %d", actualPosition, condition.LastPosition)
+	}
+	return failure
 }
 
 // recordEvents notes that e was saved at position.
@@ -225,6 +254,9 @@ func findConditionFailure(history History, shardID entry.Hash, condition *Condit
 	fallback := submitted.DeriveFallback()
 	if condition == nil || saved.ComputeDigest(shardID) != fallback.ComputeDigest(shardID) {
 		return nil, nil
+	}
+	if len(submitted.Events) == 0 {
+		return entry.Errorf(entry.CodeConditionFailed, "the condition failed in an earlier attempt, whose fallback is at position %d", position), nil
 	}
 	event := &submitted.Events[0]
 	positions, err := history.FindLastEvents(ListLookupHashes(shardID, event, HashOtherSpellings(shardID, event.Key)), entry.GenesisPosition, position)

@@ -85,7 +85,7 @@ func ListProposedEntries(walRecords [][]byte) (proposed []ProposedEntry) {
 			encoded := d.ReadBytes()
 			proposed = append(proposed, ProposedEntry{Timestamp: timestamp, Data: encoded})
 			if condition, isCondition := decodeCondition(&verifier.Prepared{Data: previous, Err: errPrefixElement}); isCondition {
-				if decoded, err := entry.Decode(encoded); err == nil && len(decoded.Events) > 0 && len(decoded.Signatures) > 0 {
+				if decoded, err := entry.Decode(encoded); err == nil && acceptsCondition(decoded) && len(decoded.Signatures) > 0 {
 					proposed = append(proposed, ProposedEntry{Timestamp: timestamp, Data: condition.encodeFallback(decoded)})
 				}
 			}

@@ -20,7 +20,7 @@ const forwardTimeout = 2 * time.Second
 type Submission struct {
 	// The Replica takes ownership of Prepared.
 	Prepared *verifier.Prepared
-	// Condition is nil for an unconditional entry. Otherwise the entry has events.
+	// Condition is nil for an unconditional entry. Otherwise the entry has events or is a tombstone.
 	Condition *Condition
 	// ForPort, if set, is the port after whose split the entry must not be saved.
 	ForPort entry.ShardName

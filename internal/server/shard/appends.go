@@ -88,9 +88,12 @@ func (t *commitTarget) isCaughtUp(node replica.NodeID) bool {
 }
 
 // FindLastEvents implements commit.Target.
-func (t *commitTarget) FindLastEvents(keyHashes []entry.KeyHash) (positions []uint64, size uint64, err error) {
+func (t *commitTarget) FindLastEvents(keyHashes []entry.KeyHash, from uint64) (positions []uint64, size uint64, err error) {
 	size = t.applied.Load().Position
-	if positions, err = t.store.FindLastEvents(keyHashes, entry.GenesisPosition, size); errors.Is(err, storage.ErrNotStored) {
+	if from > size {
+		return make([]uint64, len(keyHashes)), size, nil
+	}
+	if positions, err = t.store.FindLastEvents(keyHashes, from, size); errors.Is(err, storage.ErrNotStored) {
 		t.lacksHistory.Notify()
 	}
 	return positions, size, err

@@ -23,17 +23,3 @@ func TestLibraryErasesAHeldKeyOnlyIfTheHoldIsNamed(t *testing.T) {
 	_, err = admin.PlanErasureWithHolds(t.Context(), shard, client.RemovableHolds{"customs_hold.vet"}, key)
 	testutil.RequireNoError(t, err)
 }
-
-func TestHoldBetweenPlanAndTombstoneIsReported(t *testing.T) {
-	t.Parallel()
-	cluster := fakecluster.Start(t, 1)
-	admin, writer := cluster.NewClient(cluster.Country.AdminSigner), cluster.Log.AddWriter("customs", entry.PermissionAppend)
-	eraseAfter := func(eventType string) error {
-		writer.AppendEvent("gate_in", "box", "")
-		plan := testutil.Must((&Request{Shards: []entry.ShardName{shard}, Keys: []string{"box"}}).PlanErasure(t.Context(), admin))[0]
-		writer.AppendEvent(eventType, "box", "")
-		return plan.CheckConcurrentHolds(t.Context(), admin, nil, admin.AppendEntries(t.Context(), shard, entry.NewTombstones(plan.Targets)...))
-	}
-	testutil.RequireNoError(t, eraseAfter("gate_out"))
-	testutil.RequireCode(t, eraseAfter("customs_hold"), entry.CodeUnsafeChange)
-}

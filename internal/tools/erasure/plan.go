@@ -28,6 +28,8 @@ type Match struct {
 	ChangesPacking bool `json:"changes_packing,omitempty"`
 	target         entry.Target
 	id             spellingID
+	// mayAffectHolds reports that client.MayAffectHolds is true of a covered event.
+	mayAffectHolds bool
 }
 
 // Copy is an event that stays, and that has the content of an erased EPCIS event.
@@ -51,6 +53,10 @@ type Plan struct {
 	SearchErr error
 	// searchedPosition is the last position that the other fields reflect.
 	searchedPosition uint64
+	// Tombstones cover Targets, on the condition that Holds is still complete.
+	Tombstones []entry.Entry
+	// containerShards were searched for the holds of containers.
+	containerShards []entry.ShardName
 }
 
 // ListUnmatchedKeys returns the keys that are known to have no event, in any spelling, in plans.

@@ -114,12 +114,21 @@ func (r *Request) checkPredecessor(ctx context.Context, logClient *client.Client
 		"Name %s%s to erase them too, or add --port-only to keep them. To choose among them, give lines of 'chainlog history --json' to --from-file", finding, &list, predecessor)
 }
 
-// addHolds sets plan.Holds and the OpenHolds of its matches, and fails unless the request may remove them.
+// addHolds sets plan.Holds, plan.Tombstones and the OpenHolds of its matches, and fails unless the request may remove them.
 func (r *Request) addHolds(ctx context.Context, logClient *client.Client, plan *Plan, shards []entry.ShardName) error {
+	var report client.HoldReport
 	searchErr := plan.SearchErr
-	if searchErr == nil {
-		plan.Holds, searchErr = findOpenHolds(ctx, logClient, plan.Shard, shards, plan.Targets, client.Query{To: plan.searchedPosition})
+	if searchErr == nil && len(plan.Targets) > 0 {
+		// The plan has read every covered event, so most keys need no second read.
+		var targets []entry.Target
+		for _, match := range plan.Matches {
+			if match.mayAffectHolds {
+				targets = append(targets, match.target)
+			}
+		}
+		report, searchErr = findOpenHolds(ctx, logClient, plan.Shard, shards, targets, plan.searchedPosition)
 	}
+	plan.Holds, plan.containerShards = report.Holds, shards
 	names := map[entry.Target][]string{}
 	for _, hold := range plan.Holds {
 		names[hold.Target] = append(names[hold.Target], hold.Name)
@@ -127,5 +136,11 @@ func (r *Request) addHolds(ctx context.Context, logClient *client.Client, plan *
 	for index := range plan.Matches {
 		plan.Matches[index].OpenHolds = names[plan.Matches[index].target]
 	}
-	return checkHolds(r.RemovableHolds, plan.Holds, searchErr)
+	err := checkHolds(r.RemovableHolds, plan.Holds, searchErr)
+	if slices.Contains(r.RemovableHolds, client.AllHolds) {
+		plan.Tombstones = entry.NewTombstones(plan.Targets)
+	} else if err == nil {
+		plan.Tombstones, err = report.NewTombstones(plan.Targets)
+	}
+	return err
 }

@@ -110,6 +110,7 @@ func (s *scanner) buildPlan() Plan {
 }
 
 func (s *scanner) countEvent(match *Match, event *entry.Event) {
+	match.mayAffectHolds = match.mayAffectHolds || client.MayAffectHolds(event)
 	if event.IsStub() {
 		match.ErasedCount++
 		return

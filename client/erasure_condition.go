@@ -1,0 +1,93 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
+
+// MaxErasureAttempts limits how often one tombstone is checked and sent while its keys keep receiving events.
+const MaxErasureAttempts = 32
+
+// HoldReport is the result of FindErasedHolds.
+type HoldReport struct {
+	Holds []ErasedHold
+	// position is the last one that Holds reflects.
+	position uint64
+	// watchedKeys has the keys in the erasure's shard that decide a target's holds, except that of a whole-key target.
+	watchedKeys map[entry.Target][]entry.KeyHash
+	// isConditional is false below entry.FeatureLevelRecordedFacts.
+	isConditional bool
+}
+
+// SetCondition lets tombstone be saved only while the report is current for its targets.
+func (r *HoldReport) SetCondition(tombstone *entry.Tombstone) error {
+	var watched []entry.KeyHash
+	hasWholeKey := false
+	for _, target := range tombstone.Targets {
+		watched, hasWholeKey = append(watched, r.watchedKeys[target]...), hasWholeKey || target.Position == 0
+	}
+	if tombstone.Condition = nil; !r.isConditional || !hasWholeKey && len(watched) == 0 {
+		return nil
+	}
+	slices.SortFunc(watched, func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
+	if watched = slices.Compact(watched); len(watched) > entry.MaxWatchedKeys {
+		return entry.Errorf(entry.CodeLimitExceeded, "the %d targets of one tombstone are in %d containers, expected at most %d; erase fewer keys at once",
+			len(tombstone.Targets), len(watched), entry.MaxWatchedKeys)
+	}
+	tombstone.Condition = &entry.ErasureCondition{Position: r.position, WatchedKeyHashes: watched}
+	return nil
+}
+
+// NewTombstones is entry.NewTombstones with SetCondition.
+func (r *HoldReport) NewTombstones(targets []entry.Target) ([]entry.Entry, error) {
+	tombstones := entry.NewTombstones(targets)
+	for index := range tombstones {
+		if err := r.SetCondition(tombstones[index].Tombstone); err != nil {
+			return nil, err
+		}
+	}
+	return tombstones, nil
+}
+
+// supportsErasureConditions uses the cached feature level if the registry is unavailable, which must not prevent an erasure.
+func (c *Client) supportsErasureConditions(ctx context.Context, shard entry.ShardName) (bool, error) {
+	state, err := c.GetCachedRegistry(ctx, shard.GetCountry())
+	if err != nil {
+		return false, err
+	}
+	if state.GetFeatureLevel() < entry.FeatureLevelRecordedFacts {
+		if current, err := c.GetRegistry(ctx, shard.GetCountry()); err == nil {
+			state = current
+		}
+	}
+	return state.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts, nil
+}
+
+func getErasureCondition(content *entry.Entry) *entry.ErasureCondition {
+	if content.Tombstone == nil {
+		return nil
+	}
+	return content.Tombstone.Condition
+}
+
+// AppendTombstones is AppendEntries that replaces a tombstone whose condition fails by the one that planAgain returns
+// for its targets. An error of planAgain becomes that tombstone's refusal.
+func (c *Client) AppendTombstones(ctx context.Context, shard entry.ShardName, tombstones []entry.Entry, planAgain func([]entry.Target) ([]entry.Entry, error)) []Result {
+	results := c.AppendEntries(ctx, shard, tombstones...)
+	// One Writer serves all further attempts, so that no connection setup lies between a check and its tombstone.
+	writer := c.NewWriter(shard, WriterOptions{isDirect: true})
+	defer writer.Close()
+	for index := range results {
+		for attemptCount := 1; attemptCount < MaxErasureAttempts && entry.GetCode(results[index].Err) == entry.CodeConditionFailed; attemptCount++ {
+			if planned, err := planAgain(tombstones[index].Tombstone.Targets); err != nil {
+				results[index] = newFailedResult(entry.AsError(err), false)
+			} else {
+				results[index] = writer.appendAndWait(ctx, newPendingEntry(planned[0]))
+			}
+		}
+	}
+	return results
+}

@@ -1,0 +1,127 @@
+package erasure
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	planning "github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func formatEvent(key, eventType string) string {
+	return fmt.Sprintf(`{"key":%q,"type":%q}`+"\n", key, eventType)
+}
+
+func formatPacking(child, parent string) string {
+	payload := fmt.Sprintf(`{"type":"AggregationEvent","action":"ADD","eventTime":"2026-01-01T00:00:00Z","parentID":%q,"childEPCs":[%q]}`, parent, child)
+	return fmt.Sprintf(`{"key":%[1]q,"type":"loading","payload":%[3]s}`+"\n"+`{"key":%[2]q,"type":"loading","payload":%[3]s}`+"\n", parent, child, payload)
+}
+
+func requireHoldRefusal(t *testing.T, err error) {
+	t.Helper()
+	if entry.GetCode(err) != entry.CodeUnsafeChange || !strings.Contains(err.Error(), "customs_hold.vet") {
+		t.Fatalf("err = %v, expected unsafe_change with customs_hold.vet", err)
+	}
+}
+
+func TestTombstoneIsRefusedForAHoldThatFollowsItsPlan(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	tombstones := testutil.Must(cluster.Client.PlanErasure(t.Context(), "nl/rtm", []byte("box")))
+	cluster.MustRun(formatEvent("box", "customs_hold"), "append", "nl/rtm")
+	testutil.RequireCode(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", tombstones...)[0].Err, entry.CodeConditionFailed)
+
+	eraseAfter := func(key, laterEvents string, removable ...string) error {
+		cluster.MustRun(formatEvent(key, "gate_in"), "append", "nl/rtm")
+		request := planning.Request{Shards: []entry.ShardName{"nl/rtm"}, Keys: []string{key}, RemovableHolds: removable}
+		plan := testutil.Must(request.PlanErasure(t.Context(), cluster.Client))[0]
+		cluster.MustRun(laterEvents, "append", "nl/rtm")
+		return request.AppendTombstones(t.Context(), cluster.Client, &plan)[0].Err
+	}
+	cluster.MustRun(formatPacking("nested", "pallet")+formatPacking("pallet", "container"), "append", "nl/rtm")
+	requireHoldRefusal(t, eraseAfter("held", formatEvent("held", "customs_hold.vet")))
+	requireHoldRefusal(t, eraseAfter("nested", formatEvent("container", "customs_hold.vet")))
+	requireHoldRefusal(t, eraseAfter("packed", formatPacking("packed", "container")))
+	if tombstones := listRecords(t, cluster, client.Query{Kind: entry.KindTombstone}); len(tombstones) != 0 {
+		t.Fatalf("the log has %d tombstones, expected none", len(tombstones))
+	}
+	testutil.RequireNoError(t, eraseAfter("moved", formatEvent("moved", "gate_out")))
+	testutil.RequireNoError(t, eraseAfter("named", formatEvent("named", "customs_hold.vet"), "customs_hold.vet"))
+}
+
+func TestErasureOfAKeyWithAnEventAfterEveryCheckEnds(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, key := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.Context(), []byte("box")
+	scanner, planCount := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{}), 0
+	defer scanner.Close()
+	planAndAppend := func([]entry.Target) ([]entry.Entry, error) {
+		tombstones := testutil.Must(cluster.Client.PlanErasure(ctx, "nl/rtm", key))
+		_, err := scanner.Append(ctx, entry.Event{Type: "scanned", Key: key})
+		planCount++
+		return tombstones, err
+	}
+	result := cluster.Client.AppendTombstones(ctx, "nl/rtm", testutil.Must(planAndAppend(nil)), planAndAppend)[0]
+	if testutil.RequireCode(t, result.Err, entry.CodeConditionFailed); planCount != client.MaxErasureAttempts {
+		t.Errorf("planCount = %d, expected %d", planCount, client.MaxErasureAttempts)
+	}
+}
+
+func listRecords(t *testing.T, cluster *harness.Cluster, query client.Query) (records []client.Record) {
+	t.Helper()
+	for record, err := range cluster.Client.FindRecords(t.Context(), "nl/rtm", query) {
+		testutil.RequireNoError(t, err)
+		records = append(records, record)
+	}
+	return records
+}
+
+func TestBulkErasureRemovesNoConcurrentHoldWhenTheLeaderFails(t *testing.T) {
+	t.Parallel()
+	const tombstoneCount = 8
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), t.Context()
+	keys := make([][]byte, tombstoneCount*entry.MaxTargets)
+	for index := range keys {
+		keys[index] = fmt.Appendf(nil, "item-%d", index)
+	}
+	tombstones := testutil.Must(cluster.Client.PlanErasure(ctx, "nl/rtm", keys...))
+	customs := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
+	defer customs.Close()
+	holdPositions := map[int]uint64{}
+	openHold := func(tombstoneIndex int) {
+		holdPositions[tombstoneIndex] = testutil.Must(customs.Append(ctx, entry.Event{Type: "customs_hold", Key: keys[tombstoneIndex*entry.MaxTargets+7]})).Position
+	}
+	openHold(tombstoneCount - 2)
+	leader := cluster.MustFindLeader("nl/rtm")
+	var results []client.Result
+	var erasure sync.WaitGroup
+	erasure.Go(func() { results = cluster.Client.AppendEntries(ctx, "nl/rtm", tombstones...) })
+	openHold(0)
+	openHold(1)
+	leader.Kill()
+	openHold(2)
+	openHold(3)
+	erasure.Wait()
+
+	var savedPositions []uint64
+	for index, result := range results {
+		holdPosition, hasHold := holdPositions[index]
+		if result.Outcome == client.Saved && (!hasHold || result.Receipt.Position < holdPosition) {
+			savedPositions = append(savedPositions, result.Receipt.Position)
+		} else if !hasHold || entry.GetCode(result.Err) != entry.CodeConditionFailed {
+			t.Errorf("tombstone %d has position %d and error %v, and its key's hold has position %d", index, result.Receipt.Position, result.Err, holdPosition)
+		}
+	}
+	records := listRecords(t, cluster, client.Query{Kind: entry.KindTombstone})
+	if !slices.EqualFunc(records, savedPositions, func(record client.Record, position uint64) bool { return record.Position == position }) {
+		t.Errorf("the log has %d tombstones, expected those at %v", len(records), savedPositions)
+	}
+	cluster.MustStart(leader)
+	testutil.RequireNoError(t, cluster.WaitUntilHealthy(harness.NewContext(t)))
+}
