@@ -225,7 +225,7 @@ func buildRelayRequest(port uint32) *api.TailRequest {
 	return &api.TailRequest{FromPosition: 1, RelayOffer: &api.RelayOffer{Port: port, RetentionBytes: 1 << 30}}
 }
 
-func TestSourceOverBudgetRedirectsANewSubscriberWithinItsMachine(t *testing.T) {
+func TestSourceOverBudgetRedirectsANewSubscriber(t *testing.T) {
 	source := startSource(t, 1000, Options{RetentionBytes: 1 << 20})
 	var subscribers []*testSubscriber
 	for port := range uint32(minFullStreams) {

@@ -1,0 +1,66 @@
+# One queue for all tests and checks
+
+## Problem
+
+`.ci/run` took 28 to 40 minutes on 32 cores. Its 17 steps ran one after another, each package with clusters waited for its slowest
+test, and `set -e` hid every step after a failure. Earlier attempts with `go test -p` [overloaded the machine](../flaky-tests.md),
+because it counts tests, whose costs range from milliseconds to 1,200 CPU seconds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Larger `-p` and `-parallel` | Tried earlier: 8 failures in one round. |
+| Parallel lanes in the shell, with `nice` for pure tests | Not tried. Many tests outside `test/` have real timers, and would starve. |
+| A semaphore of clusters in the harness | Not tried. It cannot order tests, and one that starts two clusters can deadlock. |
+| Admission by the measured load | Not tried. It would start nothing on a busy machine, and no two runs would have the same order. |
+| One process for each test, from one queue with recorded costs | Chosen: `test/runner`. |
+
+A job weighs its CPU time over its wall time, and the longest starts first. A test without a recorded cost gets a default, so
+`costs.txt` needs an update only when a long test is added. Each job is a session of its own, because Linux's autogroups then give a
+light test its share of the processors beside a compiler. That was not measured by itself.
+
+## Numbers
+
+NUMBERS
+
+The floor is `TestPromisesHoldWhileTheObjectStoreFails`, whose faults last eight times as long under the race detector.
+`GOMAXPROCS=4` for the nodes saved nothing: 3.1 CPU seconds in place of 3.2 for one test.
+
+## Commands that waited out their timeout
+
+| Command | Cause | Change |
+|---|---|---|
+| `erase --key-hash`, as `status` recommends it | Replicas called a stub without a tombstone `unavailable`, so the command retried the read. The first guess was that it retried a refusal. | They answer `range_unavailable`. |
+| `recover` with the head of a lost shard | It waited for a majority of the registry that it was about to recover. | It answers once every node has said that its copy is no longer. |
+
+## Tests that failed at random
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestOutboxOnAFullDiskDrains` | 6 of 60 | A bug: bbolt's map freelist splits a random run of pages, which fragmented the reserve. | The array freelist: 0 of 120, half of them with other disk sizes. 120,000 entries take the same CPU time. |
+| `TestFailedRelaysDelayNoOtherView/slow`, `TestSlowPairsDipsAndStarvedMachinesDelayOnlyThemselves` | Both accepted either outcome | Go's scheduler decided the order in which views joined, and a map's order the penalties. The feed's own random numbers were the first suspects, and needed no seed. | A seed delays each dial by under 0.1 ms. Both are strict again. |
+| `TestIdleConsumerHoldsItsPollsAndStillSeesAFork` | 14 of 60 | It counted a head of the registry, which a Client requests at a random time within 30 s. | It allows one of those, and still none of the shard. |
+| Tests of archived countries | 2 in the first run | Their ports are fixed, and they no longer share a process. | `harness.LockFixedPorts` |
+
+The fan-out's simulation is still not exactly repeatable. With slow relays, ten runs of seed 2 gave 8 to 9 ms, of seed 3 gave 11 to 13,
+and of seed 70 gave 93 to 95; the limit is 25. Three of 100 seeds exceed it, and seed 70 is now the known issue's expected failure.
+Delaying each write by the seed as well did not make runs equal, and was dropped.
+
+The client's tests with a short timeout or a sleep run in virtual time, with the same limits.
+
+## Tests that were made stricter
+
+| Test | It now fails if |
+|---|---|
+| `TestRelayDropsPagesBySizeAndAge`, `TestIdleStripeDropsItsFragmentsWithinMaxPageAge` | `Server.Run` does not drop old pages, or old fragments. |
+| `TestSourceOverBudgetRedirectsToItsRelays` | Existing subscribers are not redirected. Its former body is `TestSourceOverBudgetRedirectsANewSubscriber`. |
+| `TestRevocationCommitsWithAFollowerThatHasNoSpaceForItsLag` | The revocation fails in any other way than by its deadline. |
+| `TestRecoverRefusesWhenAnOldImageAndALostDiskFormAMajority` | The checker does not see the receipt's position reused. |
+| Those that need a tmpfs, a file lease or `tcp_diag` | It is missing, and `CI` is set. |
+
+## What still depends on real time
+
+Cluster tests that expect a refusal within a `--timeout` of 1 to 5 s keep that limit, since a longer one would weaken them. The sleeps
+in `TestFormerReplicaKeepsNoContent`, `TestStoreIsSalvagedOnlyOnceAPeerHoldsAnIntactHistory` and the test of the erasure deadline wait
+for a timer of the product, and a slow machine cannot make them fail.
