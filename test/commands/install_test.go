@@ -52,6 +52,7 @@ func useTemporaryModuleCache(t *testing.T) []string {
 }
 
 func TestInstalledBinaryAndASeparateModuleRunTheMainJob(t *testing.T) {
+	testutil.SkipIfShort(t)
 	if !testutil.IsCI() {
 		t.Skip("it compiles every dependency again; set CI=true to run it")
 	}

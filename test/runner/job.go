@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
@@ -11,6 +12,9 @@ import (
 
 // jobTimeout ends a job that hangs. It exceeds -test.timeout, at which a test prints its goroutines.
 const jobTimeout = 16 * time.Minute
+
+// lowPriorityNiceValue gives a session a fifth of the default share of the processors.
+const lowPriorityNiceValue = "7"
 
 type jobKind int
 
@@ -29,6 +33,8 @@ type job struct {
 	argv        []string
 	directory   string
 	environment []string
+	// hasLowPriority makes the job yield processors to the others while all are busy.
+	hasLowPriority bool
 	// listSuccessors, if set, returns the jobs that can start once this one has succeeded with output.
 	listSuccessors func(output string) []job
 }
@@ -59,9 +65,14 @@ func executeJob(ctx context.Context, j job) result {
 	// With autogroups, Linux divides the processors among sessions, so a job with many threads starves no other.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	startTime := time.Now()
-	if err = command.Run(); command.ProcessState == nil {
+	if err := command.Start(); err != nil {
 		return result{job: j, err: err}
 	}
+	if j.hasLowPriority {
+		// Without autogroups, or above the kernel's rate limit for users, the job keeps its full share.
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", command.Process.Pid), []byte(lowPriorityNiceValue), 0)
+	}
+	err = command.Wait()
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // It fails if the process group is empty.
 	measured := cost{time.Since(startTime), command.ProcessState.UserTime() + command.ProcessState.SystemTime()}
 	output, readErr := os.ReadFile(outputFile.Name())

@@ -19,8 +19,9 @@ const (
 
 var (
 	failureStartPattern = regexp.MustCompile(`(?m)^ *--- FAIL|^panic: |^fatal error: |^WARNING: DATA RACE`)
+	logTailPattern      = regexp.MustCompile(`.*end of the log of.*\n( {8}.*\n)*`)
 	// logLinePattern matches the logs of nodes and the steps of fault campaigns.
-	logLinePattern = regexp.MustCompile(` level=[A-Z]+ msg=|end of the log of|\.go:\d+: \d\d:\d\d:[\d.]+ |^\s*$`)
+	logLinePattern = regexp.MustCompile(` level=[A-Z]+ msg=|\.go:\d+: \d\d:\d\d:[\d.]+ |^\s*$`)
 )
 
 // newProgressPrinter returns a function that prints each failure at once, and the number of results now and then.
@@ -39,7 +40,7 @@ func newProgressPrinter(output io.Writer) func(result) {
 
 // summarizeFailure returns the job's name and the first lines of its failure, or else the last lines of its output.
 func summarizeFailure(r result) string {
-	lines := slices.DeleteFunc(strings.Split(r.output, "\n"), logLinePattern.MatchString)
+	lines := slices.DeleteFunc(strings.Split(logTailPattern.ReplaceAllString(r.output, ""), "\n"), logLinePattern.MatchString)
 	startIndex := slices.IndexFunc(lines, failureStartPattern.MatchString)
 	if startIndex < 0 {
 		startIndex = max(0, len(lines)-causeLineCount)
