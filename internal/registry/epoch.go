@@ -22,6 +22,14 @@ func (s *State) GetEpochNumber() uint64 {
 	return s.epochs[len(s.epochs)-1].Number
 }
 
+// GetEpochPosition returns the position of the registry's last epoch, or 0 if it has none.
+func (s *State) GetEpochPosition() uint64 {
+	if len(s.epochs) == 0 {
+		return 0
+	}
+	return s.epochs[len(s.epochs)-1].BaseSize + 1
+}
+
 // IsLostNode reports whether a recovery of the registry named the node as lost. Its disk may then hold
 // a replica of any shard, which only abandoned entries assigned to it.
 func (s *State) IsLostNode(number uint16) bool {

@@ -43,6 +43,7 @@ const (
 	problemRecordsQuarantined  = "records_quarantined"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
 	problemRegistryFork        = "registry_fork"
+	problemRegistryWithheld    = "registry_withheld"
 	problemReplicaNotOpen      = "replica_not_open"
 	problemWitnessConflict     = "witness_conflict"
 	problemWitnessRejected     = "witness_rejected"
@@ -61,6 +62,7 @@ var remedies = map[string]string{
 	problemRecordsQuarantined:  "it may be the last copy of the receipts that a recovery gave up; the node may keep running while you move it",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
 	problemRegistryFork:        "no epoch decides between the two histories; find the valid one with a recent head, then save and replace the disks of the nodes with the other",
+	problemRegistryWithheld:    "a recovery gave up those records; endorse it if the message asks for that, or else save this disk and replace it once the other replicas of its shards are current",
 	problemReplicaNotOpen:      "free space in data_directory, repair the object store, or remove the files of another shard ID; the node retries by itself",
 	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/witnesses.md",
 	problemWitnessRejected:     "configure the witness for this shard (`chainlog witness origin` prints its keys), or correct or remove it with `chainlog witness`",

@@ -267,19 +267,23 @@ func (n *Node) openOwnLog(context.Context) error {
 	return nil
 }
 
-// joinRegistry follows the registry, and waits until it lists this node.
-func (n *Node) joinRegistry(ctx context.Context) error {
-	key := n.credentials.signer.GetPublicKey()
-	n.credentials.locator = transport.NewLocator(n.config.SeedAddresses, func() []entry.Node { return n.registry.GetVersion().ListNodes() })
-	sources := registrycopy.Sources{
-		Self: key, SeedAddresses: n.config.SeedAddresses,
+func (n *Node) getRegistrySources() registrycopy.Sources {
+	return registrycopy.Sources{
+		Self: n.credentials.signer.GetPublicKey(), SeedAddresses: n.config.SeedAddresses,
 		GetClient: func(target transport.Target) apiconnect.ReadServiceClient {
 			return transport.NewReadClient(n.credentials.getHTTPClient(target, false), target.GetURL())
 		},
 	}
+}
+
+// joinRegistry follows the registry, and waits until it lists this node.
+func (n *Node) joinRegistry(ctx context.Context) error {
+	key := n.credentials.signer.GetPublicKey()
+	n.credentials.locator = transport.NewLocator(n.config.SeedAddresses, func() []entry.Node { return n.registry.GetVersion().ListNodes() })
+	sources := n.getRegistrySources()
 	if n.registry.GetVersion().Size > 0 {
 		// A node that is stopped meanwhile still serves briefly.
-		if n.registry.UpdateFromSources(context.WithoutCancel(ctx), sources); n.registry.IsSuperseded() {
+		if n.checkRegistryCopy(context.WithoutCancel(ctx)); n.registry.IsSuperseded() {
 			return errRegistrySuperseded
 		}
 	}
@@ -347,7 +351,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runRevocationPolling, n.runEpochRenewal, n.runRegistryCopying, n.runAbandonmentChecks, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runRevocationPolling, n.runEpochRenewal, n.runRegistryCopying, n.runAbandonmentChecks, n.runRegistryCopyChecks, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {
@@ -390,6 +394,7 @@ func (n *Node) completeEnvironment() {
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }
 	env.FindRunner = n.findRunner
+	env.CheckRegistry = (*registryReplica)(n).CheckServing
 	env.GetPeerClient = func(node entry.Node) apiconnect.PeerServiceClient {
 		target := getTarget(node)
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())

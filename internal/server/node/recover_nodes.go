@@ -48,6 +48,9 @@ func (n *Node) waitForLongestRegistry(ctx context.Context, lostNodes []replica.N
 		}
 		for i, status := range n.fetchStatuses(ctx, nodes) {
 			statuses[nodes[i].Number] = status
+			if isRegistryWithheld(status) {
+				continue // an earlier recovery has accepted the loss of those records
+			}
 			if err := n.waitForRegistryCopy(ctx, nodes[i], status.GetRegistryEpoch(), status.GetRegistryPosition()); err != nil {
 				return nil, nil, err
 			}

@@ -123,7 +123,12 @@ func (n *Node) findRegistryReplica() *hostedShard {
 type readBackend Node
 
 // GetRegistryPosition implements readservice.Backend.
-func (b *readBackend) GetRegistryPosition() uint64 { return b.registry.GetVersion().Size }
+func (b *readBackend) GetRegistryPosition() uint64 {
+	if b.health.hasProblem(problemRegistryWithheld) {
+		return 0 // a client would wait for the withheld records
+	}
+	return b.registry.GetVersion().Size
+}
 
 func (b *readBackend) GetSetIndex(name entry.ShardName) (index, replicaCount int) {
 	version := b.registry.GetVersion()
@@ -159,7 +164,12 @@ func (b *readBackend) ExplainMissingShard(name entry.ShardName) error {
 type registryReplica Node
 
 // CheckServing implements readservice.Replica. Every record of the copy is under a verified head.
-func (*registryReplica) CheckServing() error { return nil }
+func (r *registryReplica) CheckServing() error {
+	if message, isWithheld := r.health.problems.Load(problemRegistryWithheld); isWithheld {
+		return entry.Errorf(entry.CodeUnavailable, "%s", message)
+	}
+	return nil
+}
 
 // Authorize implements readservice.Replica.
 func (r *registryReplica) Authorize(caller transport.Peer, permission entry.Permissions) error {

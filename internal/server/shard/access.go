@@ -58,6 +58,10 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 	if permission != entry.PermissionRead {
 		return nil
 	}
+	// An abandoned registry lacks the current allowlist.
+	if err := s.env.CheckRegistry(); err != nil {
+		return entry.Errorf(entry.CodeNotReady, "this replica of shard %s does not know the allowlist: %s; use another replica", s.name, entry.AsError(err).Message)
+	}
 	if err := s.CheckNetwork(caller); err != nil {
 		return err
 	}

@@ -77,6 +77,8 @@ type Environment struct {
 	MayHaveClockRegressed bool
 	// GetRegistry returns the node's current registry.
 	GetRegistry func() *registry.State
+	// CheckRegistry fails while GetRegistry returns a history that a recovery gave up.
+	CheckRegistry func() error
 	// AuthenticateNode fails unless the caller is a node of the registry.
 	AuthenticateNode func(transport.Peer) error
 	// FindRunner returns the node's replica of another shard, or nil.

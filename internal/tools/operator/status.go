@@ -244,7 +244,13 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 			status.Leader, leaderReport = replica.Name, replica.report
 		}
 	}
+	hasServedHistory := slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool {
+		return replica.report.GetPosition() > 0 && !s.isWithheld(shard, replica)
+	})
 	for _, replica := range status.Replicas {
+		if hasServedHistory && s.isWithheld(shard, replica) {
+			continue
+		}
 		isLater := cmp.Or(cmp.Compare(replica.report.GetEpoch(), status.Epoch), cmp.Compare(replica.report.GetPosition(), status.Position)) > 0
 		if isLater && (status.Leader == "" || replica.isVoting()) {
 			status.Epoch, status.Position = replica.report.Epoch, replica.report.Position
@@ -266,6 +272,11 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		status.Problems = append(status.Problems, copies.describeProblem(shard.Name, expectedCount))
 	}
 	return status
+}
+
+func (s *clusterState) isWithheld(shard registry.ShardDefinition, replica ReplicaStatus) bool {
+	return shard.Name.IsRegistry() &&
+		slices.ContainsFunc(s.reports[replica.node.Number].GetProblems(), func(problem *api.Problem) bool { return problem.Code == "registry_withheld" })
 }
 
 // setLag prefers the leader's figure, which compares positions at one moment.

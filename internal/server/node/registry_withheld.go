@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+// checkRegistryCopy updates the copy of the registry. If a recovery has abandoned it, and no epoch that it accepts
+// replaces it, the node withholds it: its records still verify, so other nodes and clients would adopt them.
+func (n *Node) checkRegistryCopy(ctx context.Context) {
+	switch relation := n.registry.UpdateFromSources(ctx, n.getRegistrySources()); {
+	case relation == registrycopy.RelationExcluded:
+		version := n.registry.GetVersion()
+		err := fmt.Errorf("node %s withholds its copy of %s of size %d, because a confirmed head lacks records of it", n.config.Name, version.GetName(), version.Size)
+		if fork := n.registry.CheckFork(); fork != nil {
+			err = fmt.Errorf("%w: %w", err, fork)
+		}
+		n.health.recordProblem(n.logger, problemRegistryWithheld, err)
+	case relation == registrycopy.RelationIncluded || n.health.hasProblem(problemRegistryWithheld) && n.hasOnlyRegistryHistory(ctx):
+		n.health.recordProblem(n.logger, problemRegistryWithheld, nil)
+	}
+}
+
+func (n *Node) runRegistryCopyChecks(ctx context.Context) error {
+	for wait.Sleep(ctx, abandonmentCheckInterval) {
+		if n.health.hasProblem(problemRegistryWithheld) || n.registry.CheckFork() != nil {
+			n.checkRegistryCopy(ctx)
+		}
+	}
+	return nil
+}
+
+// hasOnlyRegistryHistory reports whether a majority of the registry's replicas answers, and no node serves
+// a copy. A further recovery then needs the withheld one.
+func (n *Node) hasOnlyRegistryHistory(ctx context.Context) bool {
+	version := n.registry.GetVersion()
+	nodes, replicas, answerCount := version.ListNodes(), version.ListReplicaNodes(version.GetName()), 0
+	for i, status := range n.fetchStatuses(ctx, nodes) {
+		if status.GetRegistryPosition() > 0 && !isRegistryWithheld(status) {
+			return false
+		}
+		if (status != nil || nodes[i].Number == n.env.Self) && slices.Contains(replicas, nodes[i]) {
+			answerCount++
+		}
+	}
+	return answerCount > len(replicas)/2
+}
+
+func isRegistryWithheld(status *api.GetStatusResponse) bool {
+	return slices.ContainsFunc(status.GetProblems(), func(problem *api.Problem) bool { return problem.Code == problemRegistryWithheld })
+}
