@@ -255,7 +255,15 @@ func TestLostNodeGivesUpARegistryThatMovedItsReplicas(t *testing.T) {
 				return process == lost || !slices.Contains(replicas, process) && !slices.Contains(dataReplicas, process)
 			})
 			recoverWithoutNode(t, cluster, directory, restored, lost, lost.Stop)
-			startWithRecoveredRegistry(t, cluster, lost)
+			// The abandoned copy has retired the signers of the recovery.
+			startWithWithheldRegistry(t, cluster, lost)
+			cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
+			proposalPath := filepath.Join(t.TempDir(), "proposal.json")
+			cluster.MustRun("", "shard", "endorse", "nl/_registry", "--prepare", proposalPath)
+			for _, rootKeyPath := range cluster.RootKeyPaths[:2] {
+				cluster.MustRun("", "sign", proposalPath, "--key-file", rootKeyPath)
+			}
+			cluster.MustRun("", "submit", proposalPath)
 			requireRecoveredRegistry(t, cluster, lost)
 		})
 	}

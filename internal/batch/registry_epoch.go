@@ -41,28 +41,38 @@ func (h *RegistryHistory) replacesCopy(current *verifier.Registry, roots entry.R
 	case other.GetEpochNumber() == current.GetEpochNumber():
 		return false, entry.Errorf(entry.CodeForkDetected, "a majority of the replicas of %s signed a head of size %d that contradicts this copy, and both histories have epoch %d",
 			current.GetName(), h.Head.Size, current.GetEpochNumber())
-	case !other.IsSignedByNodesOf(current, h.Head) && !h.isEpochEndorsedBy(roots):
-		return false, entry.Errorf(entry.CodeForkDetected, "epoch %[2]d of %[1]s is signed by nodes that this copy does not list; if that recovery is genuine, have this copy's root keys sign `chainlog shard endorse %[1]s`",
+	case !current.IsSignedByOpenSet(h.Head) && !h.isEpochEndorsedBy(current, roots):
+		return false, entry.Errorf(entry.CodeForkDetected, "epoch %[2]d of %[1]s is signed by no majority of this copy's replicas; if that recovery is genuine, have this copy's root keys sign `chainlog shard endorse %[1]s`",
 			current.GetName(), other.GetEpochNumber())
 	}
 	return true, nil
 }
 
-// isEpochEndorsedBy reports whether roots signed an endorsement after the last epoch. Unlike their other
-// entries, an endorsement names the history, so it cannot be replayed on another.
-func (h *RegistryHistory) isEpochEndorsedBy(roots entry.Roots) (isEndorsed bool) {
+// isEpochEndorsedBy reports whether roots, or an open set of current, signed an endorsement after the last epoch. Unlike
+// the root keys' other entries, an endorsement names the history, so it cannot be replayed on another.
+func (h *RegistryHistory) isEpochEndorsedBy(current *verifier.Registry, roots entry.Roots) (isEndorsed bool) {
 	for _, verified := range h.Batches {
 		for _, record := range verified.records {
 			switch e := record.Entry; {
 			case record.Rejected != nil:
 			case e.Kind == entry.KindEpoch:
 				isEndorsed = false
-			case e.Kind == entry.KindConfigure && e.Grant == entry.RootGrant:
-				_, isEndorsement := e.Configure.Changes[0].(entry.EndorseRegistry)
-				signatures := slices.DeleteFunc(slices.Clone(e.Signatures), func(signature entry.Signature) bool { return !slices.Contains(roots.Keys, signature.PublicKey) })
-				isEndorsed = isEndorsed || isEndorsement && len(signatures) >= roots.Threshold
+			case e.Kind == entry.KindConfigure:
+				isEndorsed = isEndorsed || isEndorsementBy(e, current, roots)
 			}
 		}
 	}
 	return isEndorsed
+}
+
+func isEndorsementBy(e *entry.Entry, current *verifier.Registry, roots entry.Roots) bool {
+	endorsement, isEndorsement := e.Configure.Changes[0].(entry.EndorseRegistry)
+	if !isEndorsement {
+		return false
+	}
+	if head, err := proof.ParseHead(endorsement.Head); err == nil && current.IsSignedByOpenSet(head) {
+		return true
+	}
+	signatures := slices.DeleteFunc(slices.Clone(e.Signatures), func(signature entry.Signature) bool { return !slices.Contains(roots.Keys, signature.PublicKey) })
+	return e.Grant == entry.RootGrant && len(signatures) >= roots.Threshold
 }

@@ -36,14 +36,10 @@ func (s *State) IsLostNode(number uint16) bool {
 	return slices.ContainsFunc(s.epochs, func(epoch entry.Epoch) bool { return slices.Contains(epoch.LostNodes, number) })
 }
 
-// IsSignedByNodesOf reports whether the current nodes of other include a majority of one of the
-// registry's own replica sets that signed head.
-func (s *State) IsSignedByNodesOf(other *State, head proof.Head) bool {
-	return slices.ContainsFunc(s.listSignerSets(head), func(set ReplicaSet) bool {
-		validKeys := slices.DeleteFunc(s.ListReplicaKeys(set), func(key entry.PublicKey) bool {
-			_, isListed := other.FindNodeByKey(key)
-			return !isListed || proof.VerifyHead(head, []entry.PublicKey{key}) != nil
-		})
-		return len(validKeys) > len(set.Nodes)/2
+// IsSignedByOpenSet reports whether a majority of one of the registry's own open replica sets signed head, which
+// may be of another history.
+func (s *State) IsSignedByOpenSet(head proof.Head) bool {
+	return slices.ContainsFunc(s.shards[s.name].ListOpenSets(), func(set ReplicaSet) bool {
+		return proof.VerifyHead(head, s.ListReplicaKeys(set)) == nil
 	})
 }

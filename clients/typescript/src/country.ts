@@ -246,7 +246,7 @@ export class Country {
       }
       const known = this.registryLog.records;
       if (this.registry && !isDeepStrictEqual(records.slice(0, known.length), known)) {
-        checkReplacement(this.registry, registry, page.head);
+        checkReplacement({ registry: this.registry, log: this.registryLog }, { registry, log: registryLog });
       }
       this.registry = registry;
       this.registryLog = registryLog;

@@ -68,20 +68,19 @@ export function encodeReplicaHead(shard: Shard, { size, root }: Tree, signatures
   return `${origin}\n${size}\n${root.toString("base64")}\n\n${lines.join("")}`;
 }
 
-/** Returns the shard's replica sets that cover `head` and whose majority signed it with keys that `isCounted` accepts. */
-export function listSignerSets(
-  head: Head,
-  shard: Shard,
-  isCounted: (key: Buffer) => boolean = () => true,
-): ReplicaSet[] {
+/** Reports whether a majority of `set` signed `head`, whatever sizes it covers. */
+export function isSignedByMajority(head: Head, shard: Shard, { nodes }: ReplicaSet): boolean {
   const hasSigned = ({ key }: { key: Buffer }) =>
-    isCounted(key) &&
     findSignatures(head, formatOrigin(shard), Algorithm.replica, key).some((signature) =>
       verifySignature(key, Buffer.from(head.body), signature),
     );
+  return nodes.filter(hasSigned).length * 2 > nodes.length;
+}
+
+/** Returns the shard's replica sets that cover `head` and whose majority signed it. */
+export function listSignerSets(head: Head, shard: Shard): ReplicaSet[] {
   return shard.replicaSets.filter(
-    ({ nodes, start, end }) =>
-      start <= head.size && head.size <= (end ?? head.size) && nodes.filter(hasSigned).length * 2 > nodes.length,
+    (set) => set.start <= head.size && head.size <= (set.end ?? head.size) && isSignedByMajority(head, shard, set),
   );
 }
 

@@ -14,6 +14,8 @@ import (
 type conflict struct {
 	version *Version
 	root    entry.Hash
+	// isSignedByOpenSet can differ between two heads with one root.
+	isSignedByOpenSet bool
 	// err is nil if the version's epoch has abandoned that history.
 	err error
 }
@@ -41,8 +43,9 @@ func (c *Copy) resolveConflict(ctx context.Context, head proof.Head, openSource 
 	c.extendMutex.Lock()
 	version, current := c.GetVersion(), c.verifier.Load()
 	c.extendMutex.Unlock()
+	isSignedByOpenSet := version.IsSignedByOpenSet(head)
 	for _, known := range []*conflict{c.fork.Load(), c.abandoned.Load()} {
-		if known != nil && known.version == version && known.root == head.Root {
+		if known != nil && known.version == version && known.root == head.Root && (known.isSignedByOpenSet || !isSignedByOpenSet) {
 			return known.err
 		}
 	}
@@ -54,9 +57,9 @@ func (c *Copy) resolveConflict(ctx context.Context, head proof.Head, openSource 
 			close(c.superseded)
 		}
 	case err == nil:
-		c.abandoned.Store(&conflict{version, head.Root, nil})
+		c.abandoned.Store(&conflict{version, head.Root, isSignedByOpenSet, nil})
 	case entry.GetCode(err) == entry.CodeForkDetected:
-		c.fork.Store(&conflict{version, head.Root, err})
+		c.fork.Store(&conflict{version, head.Root, isSignedByOpenSet, err})
 	}
 	return err
 }

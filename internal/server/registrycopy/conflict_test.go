@@ -80,16 +80,12 @@ func TestRecoveriesWithOneNumberAreAFork(t *testing.T) {
 func TestEpochOfRemovedNodesNeedsTheCurrentRootKeys(t *testing.T) {
 	t.Parallel()
 	country := logtest.NewCountry(t, "nl")
-	endorse := func(log *logtest.Log, root *logtest.Writer) *logtest.Log {
-		root.Append(entry.Entry{Kind: entry.KindConfigure, Configure: &entry.Configure{Changes: []entry.Change{entry.EndorseRegistry{Root: log.GetHead().Root}}}})
-		return log
-	}
 	moved := country.BranchRegistry("successor.invalid:7400")
 	moved.Configure(entry.EndReplicaSet{Shard: moved.Registry.Name, EndPosition: 2}, entry.RemoveNode{Number: 1}, entry.RemoveNode{Number: 2})
-	current, recovered := endorse(moved.Registry, moved.Registry.Root), country.Registry.Recover(1, 1)
+	current, recovered := endorseWithRoots(moved.Registry), country.Registry.Recover(1, 1)
 	requireFork(t, country, current, recovered)
 
-	if root, err := offerHistories(t, country, current, endorse(recovered, recovered.Root)); err != nil || root != recovered.GetHead().Root {
+	if root, err := offerHistories(t, country, current, endorseWithRoots(recovered)); err != nil || root != recovered.GetHead().Root {
 		t.Fatalf("the copy has root %s and error %v, expected the endorsed recovery", root, err)
 	}
 	requireFork(t, country, current, recovered.Recover(recovered.GetPosition(), 2))
