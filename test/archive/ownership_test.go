@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -100,4 +102,51 @@ func TestSecondClusterOnlyReadsTheStore(t *testing.T) {
 	expected := listStoreFiles(t, store)
 	second.MustRun(oldEvents, "append", shard)
 	requireReadOnlyStore(t, second, store, expected)
+}
+
+func TestRehearsedUpgradeOfAnOldBackupOnlyReadsTheStore(t *testing.T) {
+	t.Parallel()
+	store, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{
+		ObjectStore: "file://" + store, FeatureLevel: entry.FeatureLevelInitial, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+	})
+	appendSegment(t, cluster)
+	waitUntilEvicted(t, cluster.Nodes...)
+	cluster.MustRun("", "backup", "nl/*", backup)
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	harness.WaitUntil(t, "the store records the new feature level", func() bool {
+		cluster.Run("", "compact", shard)
+		return len(testutil.Must(filepath.Glob(filepath.Join(store, "nl", "owners", "registry", "0*2")))) > 0
+	})
+	recoverFromBackup(t, cluster, backup)
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	requireReadOnlyStore(t, cluster, store, listStoreFiles(t, store))
+}
+
+func recoverFromBackup(t *testing.T, cluster *harness.Cluster, backup string) {
+	t.Helper()
+	for _, process := range cluster.Nodes {
+		testutil.RequireNoError(t, process.Wipe())
+	}
+	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0])).RequireExitCode(t, 0)
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(backup, "heads")).ExitCode == 0
+	})
+}
+
+func TestRecoveryFollowsTheEpochThatOnlyTheStoreRecords(t *testing.T) {
+	t.Parallel()
+	const futureEpoch = 1 << 50 // that of a recovery with clocks far ahead
+	store, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
+	cluster.MustRun("", "store", "take-over", "nl/*")
+	cluster.MustRun("", "backup", "nl/*", backup)
+	owners := filepath.Join(store, "nl", "owners", "registry")
+	record := strings.Replace(string(testutil.Must(os.ReadFile(filepath.Join(owners, fmt.Sprintf("%020d", 1))))), `"epoch":0`, fmt.Sprint(`"epoch":`, futureEpoch), 1)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(owners, fmt.Sprintf("%020d", 2)), []byte(record), 0o600))
+	recoverFromBackup(t, cluster, backup)
+	if actual := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetEpochNumber(); actual <= futureEpoch {
+		t.Fatalf("the registry has epoch %d, expected one above %d", actual, futureEpoch)
+	}
 }

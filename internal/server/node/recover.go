@@ -33,7 +33,7 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 	if err := n.checkRegistryCopies(version, statuses, hosted.GetName(), request); err != nil {
 		return nil, err
 	}
-	request.Epoch = n.planEpoch(hosted, statuses, request)
+	request.Epoch = n.planEpoch(ctx, hosted, statuses, request)
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
 		return nil, err
 	}

@@ -1,16 +1,18 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 // planEpoch returns the epoch that records a recovery of hosted, or nil if the operator's request accepts no
 // loss or the country's readers may not know epochs.
-func (n *Node) planEpoch(hosted *hostedShard, statuses nodeStatuses, request replica.RecoveryRequest) *replica.Epoch {
+func (n *Node) planEpoch(ctx context.Context, hosted *hostedShard, statuses nodeStatuses, request replica.RecoveryRequest) *replica.Epoch {
 	version := n.registry.GetVersion()
 	// The epoch is also the registry's entry.FenceReplicaSets.
 	definition, _ := version.GetShard(hosted.GetName())
@@ -25,7 +27,18 @@ func (n *Node) planEpoch(hosted *hostedShard, statuses nodeStatuses, request rep
 	if hosted.GetName().IsRegistry() {
 		knownNumber = max(knownNumber, version.GetEpochNumber())
 	}
-	if knownNumber == 0 && version.GetFeatureLevel() < entry.KindEpoch.GetFeatureLevel() {
+	level := version.GetFeatureLevel()
+	if n.objects != nil {
+		ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
+		defer cancel()
+		// The store may have recorded an epoch or a feature level after the backup.
+		owner, err := storage.ReadShardOwner(ctx, n.objects, version.State, hosted.GetName())
+		if err != nil {
+			n.logger.Warn("the recovery cannot read the owner of the object store", "shard", hosted.GetName(), "error", err)
+		}
+		knownNumber, level = max(knownNumber, owner.Epoch), max(level, owner.FeatureLevel)
+	}
+	if knownNumber == 0 && level < entry.KindEpoch.GetFeatureLevel() {
 		return nil
 	}
 	// The clock orders this epoch after those of which no reachable node has a record.

@@ -35,6 +35,26 @@ func HasOwner(ctx context.Context, bucket objectstore.Bucket) (bool, error) {
 	return ownership.IsRecorded(), err
 }
 
+func getShardScope(name entry.ShardName, shardID entry.Hash) string {
+	return path.Base(formatObjectPrefix(getShardDirectory(name), shardID))
+}
+
+// ReadShardOwner returns the epoch that bucket records for a shard of state, with its registry's feature level. It
+// returns the zero value if bucket belongs to another registry.
+func ReadShardOwner(ctx context.Context, bucket objectstore.Bucket, state *registry.State, name entry.ShardName) (objectstore.Owner, error) {
+	definition, _ := state.GetShard(state.GetName())
+	ownership, err := objectstore.ReadOwnership(ctx, bucket, registryScope)
+	if err != nil || ownership.ShardID != definition.ID {
+		return objectstore.Owner{}, err
+	}
+	if level := ownership.FeatureLevel; !name.IsRegistry() {
+		definition, _ = state.GetShard(name)
+		ownership, err = objectstore.ReadOwnership(ctx, bucket, getShardScope(name, definition.ID))
+		ownership.FeatureLevel = level
+	}
+	return ownership.Owner, err
+}
+
 // CheckOwnership fails with objectstore.ErrNotOwner unless c owns bucket. It records the ownership of a cluster that
 // needs no handover: the first one, and the owner at a higher feature level.
 func (c Claimant) CheckOwnership(ctx context.Context, bucket objectstore.Bucket) error {
@@ -61,7 +81,7 @@ func (c Claimant) acquireOwnership(ctx context.Context, bucket objectstore.Bucke
 		return err
 	}
 	definition, _ = c.Registry.GetShard(c.Shard)
-	if ownership, err = objectstore.ReadOwnership(ctx, bucket, path.Base(formatObjectPrefix(getShardDirectory(c.Shard), definition.ID))); err != nil {
+	if ownership, err = objectstore.ReadOwnership(ctx, bucket, getShardScope(c.Shard, definition.ID)); err != nil {
 		return err
 	}
 	if !ownership.IsRecorded() {
