@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
@@ -41,7 +40,5 @@ func (n *Node) planEpoch(ctx context.Context, hosted *hostedShard, statuses node
 	if knownNumber == 0 && level < entry.KindEpoch.GetFeatureLevel() {
 		return nil
 	}
-	// The clock orders this epoch after those of which no reachable node has a record.
-	number := max(knownNumber+1, uint64(max(time.Now().UnixMilli(), 0)))
-	return &replica.Epoch{Number: number, LostNodes: slices.Compact(slices.Sorted(slices.Values(request.LostNodes)))}
+	return &replica.Epoch{Number: min(knownNumber, entry.MaxEpochNumber) + 1, LostNodes: slices.Compact(slices.Sorted(slices.Values(request.LostNodes)))}
 }

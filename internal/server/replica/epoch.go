@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -64,7 +65,10 @@ func (c *reportCollector) selectEpoch() *Epoch {
 		return latest
 	}
 	requested := c.recovery.request.Epoch
-	return &Epoch{Number: min(max(requested.Number, latest.getNumber()+1), entry.MaxEpochNumber), LostNodes: requested.LostNodes}
+	// The lower median of the live replicas' clocks orders this epoch after those of which no record is reachable.
+	clocks := c.config.Monitor.listClocks(listNodesOnce(c.config.Placement.listNodes(), []NodeID{c.config.Node}), c.now)
+	milliseconds := uint64(max(clocks[(len(clocks)-1)/2]/time.Millisecond.Microseconds(), 0))
+	return &Epoch{Number: min(max(requested.Number, latest.getNumber()+1, milliseconds), entry.MaxEpochNumber), LostNodes: requested.LostNodes}
 }
 
 // getPendingEpoch returns the generation's epoch, or nil if the Applier has reported its record.

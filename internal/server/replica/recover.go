@@ -38,7 +38,7 @@ type RecoveryRequest struct {
 	// AcceptLossAfter, if not nil, does the same for a log that ends at exactly that position.
 	// A log that ends earlier is refused.
 	AcceptLossAfter *uint64
-	// Epoch, if not nil, is recorded after the log, with a higher Number if a peer knows that one.
+	// Epoch, if not nil, is recorded after the log, with a Number of at least its own.
 	Epoch *Epoch
 	// IsSurvey makes Recover change nothing, and answer with a Plan even if it would refuse. The Check
 	// methods of that Plan's review return the refusals.

@@ -9,6 +9,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 )
 
+// futureEpochNumber is above the clocks, which therefore do not raise it.
+const futureEpochNumber = 1 << 50
+
 // recoverWithEpoch restores A, empties the other disks, and recovers. It returns the position of the backup.
 func (s *transcript) recoverWithEpoch(number uint64) uint64 {
 	s.appendEntry()
@@ -41,25 +44,38 @@ func (s *transcript) listEpochs() (positions, numbers []uint64) {
 func TestEpochPrecedesEveryNewEntryDespiteARestartOfTheFounder(t *testing.T) {
 	for _, delay := range []time.Duration{20, 50, 100, 200, 400} {
 		runWithLeader(t, threeLedByB, func(s *transcript) {
-			basePosition := s.recoverWithEpoch(7)
+			basePosition := s.recoverWithEpoch(futureEpochNumber)
 			s.waitUntil("the generation is durable", func() bool { return s.a.getStatus().IsLeader })
 			s.runFor((delay - 20) * time.Millisecond)
 			s.a.kill()
 			s.a.start()
 			s.appendEntry()
 			positions, numbers := s.listEpochs()
-			s.require(slices.Equal(positions, []uint64{basePosition + 1}) && numbers[0] == 7, "epochs %v are at positions %v, expected 7 at %d", numbers, positions, basePosition+1)
+			s.require(slices.Equal(positions, []uint64{basePosition + 1}) && numbers[0] == futureEpochNumber, "epochs %v are at positions %v, expected %d at %d", numbers, positions, futureEpochNumber, basePosition+1)
 		})
 	}
 }
 
 func TestRecoveryThatNoMajorityJoinsLeavesNoEpoch(t *testing.T) {
 	runWithLeader(t, threeLedByB, func(s *transcript) {
-		basePosition := s.recoverWithEpoch(7)
+		basePosition := s.recoverWithEpoch(futureEpochNumber)
 		s.network.isolateNode(s.a)
 		s.requireNever("the founder applied a record alone", func() bool { return s.checker.getSize() > basePosition })
 		s.network.connectPair(s.a, s.b)
 		s.network.connectPair(s.a, s.c)
 		s.waitUntil("the idle shard records its epoch", func() bool { return s.checker.getSize() == basePosition+1 })
 	})
+}
+
+func TestOneWrongClockChangesNoEpochNumber(t *testing.T) {
+	for _, clockError := range []time.Duration{-tenYears, tenYears} {
+		runWithLeader(t, threeLedByB, func(s *transcript) {
+			s.a.clockError = clockError
+			s.recoverWithEpoch(1)
+			s.appendEntry()
+			positions, numbers := s.listEpochs()
+			difference := time.UnixMilli(int64(numbers[0])).Sub(time.UnixMicro(s.checker.chain[positions[0]-1].Timestamp))
+			s.require(difference.Abs() < time.Minute, "epoch number %d is %s from the time of its record", numbers[0], difference)
+		})
+	}
 }
