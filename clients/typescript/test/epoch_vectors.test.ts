@@ -1,10 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { Country } from "../src/country.js";
+import { encodeBytes, encodeInt64 } from "../src/encoding.js";
 import { catchError, ChainlogError } from "../src/errors.js";
+import { SigningKey } from "../src/keys.js";
 import { checkReplacement, includesHead } from "../src/recovery.js";
 import { fileSchema } from "../src/schemas.js";
 import { createInitialState, decodeState, encodeState } from "../src/state.js";
+import { Endpoint } from "../src/transport.js";
 import { verifyRegistry } from "../src/trust.js";
 import { Verifier } from "../src/verifier.js";
 import { readJson } from "./cluster.js";
@@ -54,8 +58,22 @@ const replacements = await readJson<{
 }>(fileURLToPath(new URL("../../../../testdata/replacement_vectors.json", import.meta.url)));
 
 for (const { current, other, result } of replacements.cases) {
-  test(`the history ${other} is ${result} for a reader of ${current}`, () => {
-    const { registry_id: id, registries } = replacements;
-    assert.equal(getReplacementResult(id, registries[current], registries[other]), result);
+  test(`a client with the history ${current} that meets ${other} ends with ${result}`, async (context) => {
+    const parseLog = (name: string) => fileSchema.shape.registry.parse(replacements.registries[name]);
+    let served = parseLog(current);
+    context.mock.method(Endpoint.prototype, "callMethod", (_method: string, request: { fromPosition: bigint }) => {
+      const records = served.records
+        .slice(Number(request.fromPosition) - 1)
+        .flatMap(({ timestamp, data }) => [encodeInt64(timestamp), encodeBytes(data)]);
+      return Promise.resolve({ page: { head: served.head, records: Buffer.concat(records) } });
+    });
+    const trust = new Map([["nl", Buffer.from(replacements.registry_id, "hex")]]);
+    const country = new Country("nl", trust, ["mocked.invalid:7400"], SigningKey.generate());
+    await country.getRegistry("nl/_registry", context.signal);
+    served = parseLog(other);
+    // No history has this position, so the call fetches the registry once and fails.
+    const code = result === "replaced" ? "not_ready" : result;
+    await assert.rejects(country.getRegistry("nl/_registry", context.signal, 100n), { code });
+    assert.deepEqual(country.registryLog, parseLog(result === "replaced" ? other : current));
   });
 }
