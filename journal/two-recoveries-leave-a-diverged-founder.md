@@ -16,4 +16,4 @@ with a lost node can need another `recover`.
 
 **Open.** The earlier founder can still keep a record without a receipt that the later recovery lacks (`TestFounderThatIsNamedAsLostKeepsNoRecordWithoutAReceipt`, expected to fail).
 It cannot delete that record, because it cannot tell it from the last copy of a receipt. Not applying it needs another join protocol, since a peer joins from a snapshot after the inherited entries. That was not attempted.
-The later recovery's [epoch](decisions/recovery-epochs.md) makes its node quarantine the replica and rejoin.
+The later recovery's [epoch](decisions/recovery-epochs.md) makes its node quarantine the replica and rejoin (`TestFounderOfAnOverriddenRecoveryQuarantinesItsRecordsAndRejoins`).

@@ -22,9 +22,10 @@ that. The entry has no signature of its own: the head that covers it is the resu
 ## Decisions
 
 - **Numbers.** Counting from the last known epoch fails after a restore from an old backup: a lost node would return with a higher number. The
-  recovering node therefore takes at least its clock in milliseconds. Readers only compare the recorded numbers.
-- **Who may replace a copy.** A majority of the signing set must be nodes that the reader's copy still lists, or else that copy's root keys must have endorsed the history.
-  Requiring the copy's open set was the first idea. It fails whenever the abandoned records moved the registry. So a retired set loses this power with `node remove`, not with the move.
+  recovery therefore takes at least the lower median of its replicas' clocks in milliseconds, and exceeds the epoch in the object store's owner record. Readers only compare the recorded numbers.
+- **Who may replace a copy.** A majority of an open replica set in the reader's copy, or that copy's root keys. Accepting any nodes that the copy still lists
+  was tried, because it needs no root keys after an abandoned move of the registry. It let a retired majority replace every copy.
+- **A copy that is abandoned and not replaced is withheld.** That happens until such an endorsement, and below feature level 2.
 - **No epoch in the head.** A reader that meets a contradicting head reads that registry from its genesis. This needs no new field, and happens once for each conflict.
 - **A node restarts in its process** to change its registry. Replicas, peers, certificates and served pages all assume that the registry only grows.
 - **Abandoned records are moved, not deleted.** They may be the last copy of receipts. The storage cannot truncate, so the whole replica moves and is copied again. A data replica
@@ -37,8 +38,8 @@ that. The entry has no signature of its own: the head that covers it is the resu
 
 - A node or client that reaches only holders of an abandoned history uses it. Its inputs equal those of a country whose other nodes are down and were never recovered,
   where serving the copy is required: `recover` and the other shards depend on it. It changes over at its first contact with the recovered history.
-- Two recoveries of which neither can see a trace of the other are ordered by their nodes' clocks. No other information exists.
-- Below feature level 2 readers cannot decode the entry, so none is recorded. That includes a restore from a backup of that time.
+- Two recoveries of which neither can see a trace of the other are ordered by their replicas' clocks. No other information exists.
+- Below feature level 2 readers cannot decode the entry, so none is recorded. That includes a restore from a backup of that time, unless the object store records the later level.
 
 ## Tests
 
