@@ -27,8 +27,8 @@ const (
 	KindTombstone
 	KindAttest
 	KindCheckpoint
-	KindSplit
-	KindInherit
+	KindSplit     = 10
+	KindInherit   = 11
 	KindRevokeKey = 12
 	KindReinstate = 13
 	KindEpoch     = 14
