@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -53,9 +52,5 @@ func TestEvictedEventsUnderAnotherHostsLink(t *testing.T) {
 	indexDirectory := filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "index")
 	testutil.RequireNoError(t, os.Rename(indexDirectory, filepath.Join(t.TempDir(), "index")))
 	restartWithConfig(t, cluster, cluster.Nodes[0], func(*node.Config) {})
-	var err error
-	if !hasContent(linkPrefix + "B") {
-		err = errors.New("history omits the event")
-	}
-	testutil.ExpectFailure(t, "history omits the event", err)
+	harness.WaitUntil(t, "the rebuilt index has the evicted event", func() bool { return hasContent(linkPrefix + "B") })
 }

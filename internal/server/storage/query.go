@@ -130,7 +130,11 @@ func (s *ShardStore) FindSequence(grant uint64, stream uint8, sequence uint64) (
 // with an event or a tombstone target that has keyHash.
 func (s *ShardStore) FindKey(keyHash entry.KeyHash, from, to uint64, limit int) ([]uint64, error) {
 	return useLog(s, func(log *recordLog) ([]uint64, error) {
-		return log.findCompletePositions(index.TableKey, makeKeyTerm(keyHash), from, to, limit)
+		positions, err := log.findCompletePositions(index.TableKey, makeKeyTerm(keyHash), from, to, limit)
+		if err != nil {
+			return nil, err
+		}
+		return log.mergeSupplement(positions, []index.Term{makeKeyTerm(keyHash)}, from, to, limit)
 	})
 }
 

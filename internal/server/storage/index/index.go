@@ -27,8 +27,9 @@ type Index struct {
 	id       uint64
 	base     uint64 // the position before the first record
 
-	closed     atomic.Bool
-	background sync.WaitGroup // flushes and merges
+	closed        atomic.Bool
+	hasSupplement atomic.Bool
+	background    sync.WaitGroup // flushes and merges
 
 	flushMutex    sync.Mutex // serializes flushes
 	manifestMutex sync.Mutex // orders manifest writes as their changes to runs are ordered
@@ -43,6 +44,8 @@ type Index struct {
 	storedTreeSize uint64
 	flushing       bool
 	mergingTiers   map[uint8]bool
+	// unscannedPosition is the position up to which the supplement may lack postings.
+	unscannedPosition uint64
 }
 
 type manifestHeader struct {
@@ -73,7 +76,7 @@ func (d *Database) OpenIndex(id, base, position uint64) (*Index, error) {
 func (x *Index) clear() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.position, x.treeSize, x.storedTreeSize = x.base, x.base, x.base
+	x.position, x.treeSize, x.storedTreeSize, x.unscannedPosition = x.base, x.base, x.base, x.base
 	x.runs, x.postings, x.postingCount, x.nodes = nil, [tableCount]postingChunks{}, 0, nil
 }
 
@@ -110,7 +113,7 @@ func (x *Index) loadManifest(position uint64) error {
 	}
 	x.treeSize = min(header.TreeSize, position)
 	x.storedTreeSize = x.treeSize
-	if err := x.deleteOrphanPages(batch); err != nil || !isAhead && batch.Empty() {
+	if err := errors.Join(x.deleteOrphanPages(batch), x.loadSupplement(batch)); err != nil || !isAhead && batch.Empty() {
 		return err
 	}
 	return x.commitManifest(batch, pebble.Sync, func() {})
@@ -128,6 +131,7 @@ func (x *Index) commitManifest(batch *pebble.Batch, options *pebble.WriteOptions
 	err := errors.Join(
 		binary.Write(&manifest, binary.BigEndian, manifestHeader{manifestVersion, x.storedTreeSize}),
 		binary.Write(&manifest, binary.BigEndian, x.runs),
+		batch.Set(makeKey(x.id, keyUnscanned), binary.BigEndian.AppendUint64(nil, x.unscannedPosition), nil),
 	)
 	x.mutex.Unlock()
 	if err := errors.Join(err, batch.Set(makeKey(x.id, keyManifest), manifest.Bytes(), nil)); err != nil {
@@ -171,11 +175,15 @@ func (x *Index) Add(first, last uint64, postings *Postings) {
 
 // Sync makes everything added so far durable.
 func (x *Index) Sync() error {
+	return x.writeDatabase(func() error { return x.flush(pebble.Sync) })
+}
+
+func (x *Index) writeDatabase(write func() error) error {
 	return x.database.runUntilDiskFull(func() error {
 		if err := x.database.reopenForWriting(); err != nil {
 			return err
 		}
-		return x.database.use(func() error { return x.flush(pebble.Sync) })
+		return x.database.use(write)
 	})
 }
 

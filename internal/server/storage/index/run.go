@@ -21,9 +21,11 @@ var errMissingPage = fmt.Errorf("%w: a page of postings is missing", errCorrupt)
 
 // Every Pebble key is an index's ID, one of these bytes, and a suffix.
 const (
-	keyManifest = 'm' // no suffix
-	keyNode     = 'n' // height, offset
-	keyPage     = 'p' // tier, the run's first position, table, the page's last posting
+	keyManifest   = 'm' // no suffix
+	keyNode       = 'n' // height, offset
+	keyPage       = 'p' // tier, the run's first position, table, the page's last posting
+	keySupplement = 's' // term, position
+	keyUnscanned  = 'u' // no suffix
 )
 
 func makeKey(id uint64, keyType byte) []byte {

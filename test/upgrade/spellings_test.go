@@ -1,0 +1,57 @@
+package upgrade
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
+	t.Parallel()
+	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "HTTPS://BRAND.EXAMPLE/00/195212340000000010"
+	previous := buildPreviousRelease(t)
+	cluster := startPreviousCluster(t, previous)
+	holdPosition := appendWithExecutable(t, previous, cluster, fmt.Sprintf(`{"key":%q,"type":"customs_hold"}`, storedKey))
+	for _, node := range cluster.Nodes {
+		node.Stop()
+		node.Command[0] = harness.GetExecutable(t)
+	}
+	cluster.MustStart(cluster.Nodes...)
+	for _, view := range cluster.Views {
+		view.Stop()
+	}
+	for _, node := range cluster.Nodes {
+		harness.WaitUntil(t, node.Name+" has scanned both shards", func() bool {
+			return strings.Count(string(testutil.Must(os.ReadFile(node.LogFile))), "indexed the stored spellings of keys") == 2
+		})
+	}
+	for _, isRestarted := range []bool{false, true} {
+		if isRestarted {
+			for _, node := range cluster.Nodes {
+				node.Stop()
+			}
+			cluster.MustStart(cluster.Nodes...)
+		}
+		for _, key := range []string{storedKey, link} {
+			result := cluster.Run(fmt.Sprintf(`{"key":%q,"type":"customs_release","if_last_position":0}`, key), "append", "nl/rtm").RequireExitCode(t, 3)
+			if !strings.Contains(result.Stdout, fmt.Sprintf(`"last_position":%d`, holdPosition)) {
+				t.Errorf("expected last_position %d: %s", holdPosition, result)
+			}
+			if history := cluster.MustRun("", "history", "nl/rtm", key); strings.Count(history.Stdout, "customs_hold") != 1 {
+				t.Errorf("expected the hold: %s", history)
+			}
+		}
+	}
+}
+
+// appendWithExecutable appends one line to nl/rtm, and returns its position.
+func appendWithExecutable(t *testing.T, executable string, cluster *harness.Cluster, line string) uint64 {
+	command := exec.CommandContext(t.Context(), executable, "--json", "--config", cluster.ConfigPath, "--timeout", harness.Timeout.String(), "append", "nl/rtm")
+	command.Stdin = strings.NewReader(line)
+	return harness.DecodeLine[harness.ResultLine](t, harness.Result{Stdout: string(testutil.Must(command.Output()))}).Position
+}
