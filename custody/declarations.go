@@ -133,22 +133,16 @@ func applyLooseMatches(facts factList) factList {
 	return factList(slices.Concat(parts...))
 }
 
-// appendUncertainFact appends the facts that stand for f if its event may be withdrawn. They keep
-// every container's holds, and make a holder unknown that depends on the event.
+// appendUncertainFact appends the fact that stands for f if its event may be withdrawn. It keeps
+// every container's holds, and makes a holder unknown that depends on the event.
 func appendUncertainFact(buffer []byte, f fact) []byte {
 	kind, uncertain := f.getKind(), f.getStatement()
-	uncertain.identity.isUncertain = true
+	uncertain.identity.isUncertain, uncertain.quantity = true, f.getQuantity()
 	switch {
 	case kind == handOver:
 		return uncertain.appendFact(buffer, handOver, "")
-	case kind.addsQuantity(), kind == repeatedLink:
-		return append(buffer, f...)
-	case kind.hasQuantity():
-		return buffer
-	case kind.startsLink():
-		buffer = uncertain.appendFact(buffer, kind, string(f.getValue()))
+	case kind != repeatedLink && !kind.isPacking():
+		kind |= uncertainEndFlag
 	}
-	// Like an erased event, it may have ended a link.
-	uncertain.identity = identity{}
-	return uncertain.appendFact(buffer, erasedEvent, "")
+	return uncertain.appendFact(buffer, kind, string(f.getValue()))
 }

@@ -91,8 +91,8 @@ func TestUncertainPackingsKeepHoldsAndHideHolders(t *testing.T) {
 		c := newTester(t)
 		c.appendEPCISAt(1, formatPacking("ADD", "urn:tote", "box"))
 		c.appendEPCISAt(2, formatHandOver("box", "urn:shipper"))
-		for gate, suffix := range []string{"", "", errorDeclaration} {
-			c.appendEPCISAt(3, fmt.Sprintf(`%s,"readPoint":{"id":"https://id.gs1.org/414/4012345000016?gate=%d"}%s`, members, gate, suffix))
+		for _, event := range formatAmbiguousEvents(members) {
+			c.appendEPCISAt(3, event)
 		}
 		c.requireHolder("box", "urn:shipper")
 		c.appendEPCISAt(4, formatHandOver("urn:tote", "urn:carrier"))
@@ -103,4 +103,24 @@ func TestUncertainPackingsKeepHoldsAndHideHolders(t *testing.T) {
 		c.appendEPCISAt(5, formatHandOver("box", "urn:importer"))
 		c.requireHoldings("urn:importer", "box")
 	}
+}
+
+func TestLaterUnpackingDoesNotSettleAnAmbiguousOne(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(1, formatPacking("ADD", "urn:tote", "box"))
+	for _, members := range formatAmbiguousEvents(formatPacking("DELETE", "urn:tote", "box")) {
+		c.appendEPCISAt(2, members)
+	}
+	c.appendEPCISAt(3, formatHandOver("urn:tote", "urn:carrier"))
+	c.appendEPCISAt(4, formatPacking("DELETE", "urn:tote", "box"))
+	c.requireHolder("box", "")
+	c.requireHoldings("urn:carrier", "urn:tote")
+}
+
+// formatAmbiguousEvents returns two events with members, and a declaration that matches both only loosely.
+func formatAmbiguousEvents(members string) (events []string) {
+	for gate, suffix := range []string{"", "", errorDeclaration} {
+		events = append(events, fmt.Sprintf(`%s,"readPoint":{"id":"https://id.gs1.org/414/4012345000016?gate=%d"}%s`, members, gate, suffix))
+	}
+	return events
 }

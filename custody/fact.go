@@ -54,6 +54,8 @@ const (
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the
 	// latest of them, and the maximum of their getStatedTime as its value.
 	evictedFlag factKind = 0x80
+	// uncertainEndFlag marks an unpacking or emptying that may be withdrawn. Only applyLooseMatches gives it.
+	uncertainEndFlag factKind = 0x40
 )
 
 // relation has the kinds of fact that start and end one type of link between a child and a parent.

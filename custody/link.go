@@ -19,7 +19,7 @@ type link struct {
 	isUnknown bool
 	// isUnpacked reports that an unpacking names the child at end, which confirms that the link lasted until then.
 	isUnpacked bool
-	// isEndUncertain reports that an erased event may have ended the link at any time between start and end.
+	// isEndUncertain reports that an erased or possibly withdrawn event may have ended the link at any time between start and end.
 	isEndUncertain bool
 	// isUncertain reports that the link's event may be withdrawn, and so ends no earlier link.
 	isUncertain bool
@@ -43,6 +43,7 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 		// Every earlier link has ended by certainStart, whatever was evicted.
 		nextStart, certainStart, eviction := maxOrder, maxOrder, child.facts.findEvictionOrder(kinds.added)
 		deletions := newFactSeries(child.facts, kinds.deleted)
+		uncertainDeletions, nextUncertainStart := newFactSeries(child.facts, kinds.deleted|uncertainEndFlag), maxOrder
 		for added := range child.facts.listFacts(kinds.added) {
 			l := link{parentKey: string(added.getValue()), parent: r.getState(string(added.getValue())), start: added.getOrder(), isUncertain: added.getIdentity().isUncertain}
 			emptyings := r.getSeries(l.parent, kinds.emptied)
@@ -63,6 +64,8 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 			}
 			l.isEndUncertain = !l.isUnpacked && (erasures.hasFactAfter(l.start) || r.getSeries(l.parent, erasedEvent).hasFactAfter(l.start) ||
 				r.isErasedInOtherShard(childKey, l.childShard, l.start) || r.isErasedInOtherShard(l.parentKey, l.parentShard, l.start))
+			uncertainEnd := r.getSeries(l.parent, kinds.emptied|uncertainEndFlag).findNext(l.start, nextUncertainStart, nil, false)
+			l.isEndUncertain = l.isEndUncertain || uncertainDeletions.findNext(l.start, uncertainEnd, added.getValue(), false).isBefore(l.end)
 			// Only the child's history has a delivery that follows the erasure.
 			if l.start.isBefore(deletions.eviction) || isErased && r.mayHaveDeliveryAfterErasure(child, l) {
 				addGap(childKey)
@@ -71,6 +74,7 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 				addGap(l.parentKey)
 			}
 			if links = append(links, l); l.isUncertain {
+				nextUncertainStart = l.start
 				continue
 			}
 			if nextStart = l.start; eviction.isBefore(l.start) {

@@ -45,8 +45,8 @@ type balance struct {
 
 func (b *balance) isEmpty() bool { return len(b.millionths) == 0 && !b.hasUnknownAmount }
 
-// applyFact applies a packing or an unpacking of a quantity.
-func (b *balance) applyFact(f fact) {
+// applyFact applies a packing or an unpacking of a quantity. isBound is that of hasRemainder.
+func (b *balance) applyFact(f fact, isBound bool) {
 	if b.millionths == nil {
 		b.millionths = map[string]float64{}
 	}
@@ -59,7 +59,7 @@ func (b *balance) applyFact(f fact) {
 	case !isPacking:
 		b.millionths[quantity.Unit] -= amount
 	case amount == 0:
-		b.hasUnknownAmount = b.hasUnknownAmount || !quantity.IsObservation || b.isEmpty()
+		b.hasUnknownAmount = b.hasUnknownAmount || !quantity.IsObservation || b.isEmpty() || isBound
 	case quantity.IsObservation:
 		b.millionths[quantity.Unit] = max(current, amount)
 	default:
@@ -67,8 +67,8 @@ func (b *balance) applyFact(f fact) {
 	}
 }
 
-// groupQuantityFacts maps parents to their quantity facts, the earliest first. It omits a parent that has nothing left
-// by these facts alone, since the parent's own facts can only lower a balance.
+// groupQuantityFacts maps parents to their quantity facts, the earliest first. It omits a parent that has nothing left,
+// whatever its own facts are.
 func (l factList) groupQuantityFacts() (groups map[string][]fact) {
 	for f := range l.visitFacts {
 		if f.getKind().hasQuantity() {
@@ -80,18 +80,19 @@ func (l factList) groupQuantityFacts() (groups map[string][]fact) {
 	}
 	maps.DeleteFunc(groups, func(_ string, facts []fact) bool {
 		slices.Reverse(facts)
-		return !slices.ContainsFunc(relations[:], func(kinds relation) bool { return hasRemainder(facts, kinds, factSeries{}, nil) })
+		return !slices.ContainsFunc(relations[:], func(kinds relation) bool { return hasRemainder(facts, kinds, factSeries{}, nil, true) })
 	})
 	return groups
 }
 
 // hasRemainder replays one parent's facts of a relation with its emptyings. isErased, unless nil, selects the packings to omit.
-func hasRemainder(facts []fact, kinds relation, emptyings factSeries, isErased func(fact) bool) bool {
+// With isBound, the result is true if it would be for any lower balance, in which an observation can start an unknown amount.
+func hasRemainder(facts []fact, kinds relation, emptyings factSeries, isErased func(fact) bool, isBound bool) bool {
 	var remainder balance
 	for _, f := range facts {
 		isCounted := f.getKind() == kinds.quantityDeleted || f.getKind() == kinds.quantityAdded && (isErased == nil || !isErased(f))
 		if isCounted && !emptyings.hasFactAfter(f.getOrder()) {
-			remainder.applyFact(f)
+			remainder.applyFact(f, isBound)
 		}
 	}
 	return !remainder.isEmpty()
@@ -124,7 +125,10 @@ func (r *resolver) listQuantityParents(childKey string, child *state) (parentKey
 			if facts[0].getOrder().isBefore(emptyings.eviction) && !emptyings.hasFactAfter(emptyings.eviction) {
 				r.incompleteKeys = append(r.incompleteKeys, parentKey)
 			}
-			return hasRemainder(facts, kinds, emptyings, isErased)
+			isUncertain := slices.ContainsFunc(facts, func(f fact) bool { return f.getIdentity().isUncertain }) ||
+				r.getSeries(parent, kinds.emptied|uncertainEndFlag).hasFactAfter(minOrder) ||
+				r.getSeries(child, kinds.quantityDeleted|uncertainEndFlag).findNext(minOrder, maxOrder, []byte(parentKey), false) != maxOrder
+			return hasRemainder(facts, kinds, emptyings, isErased, isUncertain)
 		}) {
 			parentKeys = append(parentKeys, parentKey)
 		}

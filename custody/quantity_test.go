@@ -66,3 +66,13 @@ func TestLotStaysInAContainerUntilAllOfItIsUnpacked(t *testing.T) {
 		}
 	}
 }
+
+func TestLotThatIsObservedAfterAnEmptyingHasAnUnknownAmount(t *testing.T) {
+	c := newTester(t)
+	c.Append("urn:pallet", "customs_hold", `{}`)
+	c.appendEPCISAt(1, formatQuantityPacking("ADD", "urn:pallet", formatKilograms(5)))
+	c.appendEPCISAt(2, formatPacking("DELETE", "urn:pallet", ""))
+	c.appendEPCISAt(3, formatQuantityPacking("OBSERVE", "urn:pallet", ""))
+	c.appendEPCISAt(4, formatQuantityPacking("DELETE", "urn:pallet", formatKilograms(5)))
+	c.requireHold(lot, true)
+}
