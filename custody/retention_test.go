@@ -88,3 +88,22 @@ func BenchmarkMemoryOfNewShipments(b *testing.B) {
 		}
 	}
 }
+
+func TestLotKeepsItsRowAfterSomeOfItLeavesOrEnds(t *testing.T) {
+	for _, step := range []string{"shipping", "destroying"} {
+		c := newTester(t)
+		c.appendEPCISAt(1, formatHandOver(lot, "urn:warehouse"))
+		c.appendEPCISAt(2, formatQuantityPacking("ADD", "urn:pallet", formatKilograms(800)))
+		c.Append("urn:pallet", "customs_hold", `{}`)
+		formatStep := func(amount string) string {
+			return fmt.Sprintf(`"type":"ObjectEvent","action":"OBSERVE","bizStep":%q,"quantityList":[{"epcClass":%q%s}]`, step, lot, amount)
+		}
+		c.appendEPCISAt(3, formatStep(formatKilograms(1)))
+		c.AdvanceClock(15 * day)
+		c.requireHold(lot, true)
+		c.requireHoldings("urn:warehouse", lot)
+		c.Append(epcis.NormalizeIdentifier(lot), step, `{}`)
+		c.AdvanceClock(15 * day)
+		c.requireNoShipment(lot)
+	}
+}

@@ -169,7 +169,7 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 		addedMembers := append(buildSchemaMembers(document.events[index], fields, members), buildIdentityMembers(document.events[index])...)
 		subjects, sourceKeys := removeRepeatedSubjects(fields.listSubjects())
 		for subjectIndex, subject := range subjects {
-			event := LogEvent{Key: NormalizeIdentifier(subject.identifier), SourceKey: sourceKeys[subjectIndex], Type: eventType, SourceType: sourceType, isSupplement: subject.isSupplement}
+			event := LogEvent{Key: NormalizeIdentifier(subject.identifier), SourceKey: sourceKeys[subjectIndex], Type: subject.getLogType(eventType), SourceType: sourceType, isSupplement: subject.isSupplement}
 			if subjectIndex == 0 {
 				event.Payload = encodeMembers(members)
 				event.SourcePayload = event.Payload

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // holdTypePattern matches the log types that open or release a customs hold, whatever their payload.
@@ -24,4 +25,13 @@ func (fields *eventFields) getLogTypes() (logType, sourceType string) {
 		return sourceType + ".errorDeclaration", sourceType
 	}
 	return sourceType, sourceType
+}
+
+// getLogType returns LogEvent.Type for s, given the first result of getLogTypes. An event that names
+// a class is about some of it, so the rest must keep its row.
+func (s subject) getLogType(logType string) string {
+	if (s.listName == "quantityList" || strings.HasSuffix(s.listName, "QuantityList")) && slices.Contains(finalSteps, logType) {
+		return logType + ".quantity"
+	}
+	return logType
 }
