@@ -234,7 +234,10 @@ func (h *historyIndex) storeBatch(batch *historyBatch, changes map[entry.KeyHash
 		if previous := h.findShipment(key); previous != nil {
 			h.removeShipment(previous)
 		}
-		if slices.ContainsFunc(merged.addresses, func(address RowAddress) bool { return batch.rows.expiredSpellings[address.Key] }) {
+		// The expiry of an alias without a key could not mark its shipment as dirty.
+		if slices.ContainsFunc(merged.addresses, func(address RowAddress) bool {
+			return batch.rows.expiredSpellings[address.Key] || address.Key != key && len(batch.rows.rows[address.Key].Key) == 0
+		}) {
 			h.addShipment(key, merged)
 			if keyHash, isChanged := changedKeys[key]; isChanged {
 				h.markDirty(keyHash)

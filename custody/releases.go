@@ -14,13 +14,26 @@ import (
 // other spellings, and of a port that was split from its shard after the hold. It reads the log, because such a row expires.
 // If the hold was opened again after such a release, the result describes that entry.
 func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (resolved Hold, isOpen bool, err error) {
+	return resolveHold(ctx, logClient, bounds, hold, false)
+}
+
+// hasAllReleases reports whether the loaded rows show that no other spelling has an event in the shard of hold.
+func (m *Merger) hasAllReleases(hold Hold) bool {
+	isOtherSpelling := func(address RowAddress) bool { return address.Shard == hold.Shard && address.Key != hold.Key }
+	return hold.Key == epcis.NormalizeIdentifier(hold.Key) && !epcis.HasUnlistedSpellings(hold.Key) && !slices.ContainsFunc(m.findRow(hold.Key).addresses, isOtherSpelling)
+}
+
+// resolveHold is ResolveHold, given the result of Merger.hasAllReleases.
+func resolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold, hasAllReleases bool) (resolved Hold, isOpen bool, err error) {
 	cutoffs, err := findPortCutoffs(ctx, logClient, bounds, hold)
 	if err != nil {
 		return hold, true, err
 	}
 	holdQuery := bounds[hold.Shard]
 	holdQuery.From = hold.Position
-	if len(cutoffs) == 0 {
+	if len(cutoffs) == 0 && hasAllReleases {
+		return hold, true, nil
+	} else if len(cutoffs) == 0 {
 		if found, err := hasEntriesOfOtherSpellings(ctx, logClient, holdQuery, hold); err != nil || !found {
 			return hold, true, err
 		}

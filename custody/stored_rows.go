@@ -298,18 +298,20 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 	normalized := epcis.NormalizeIdentifier(key)
 	s.spellings[key] = append(listAliases(reader, s.shard, normalized), normalized)
 	keyIndex := reader.GetPartialIndex(s.shard).(*index)
-	if keyIndex.keylessHoldCount != 0 {
-		for _, spelling := range epcis.ListSpellings(key) {
-			if !slices.Contains(s.spellings[key], spelling) && reader.Get(s.shard, []byte(spelling)).Found {
-				s.spellings[key] = append(s.spellings[key], spelling)
-			}
-		}
-	}
 	if s.options.HasAllFacts {
 		s.addSpellings(key, epcis.ListSpellings(key))
 	}
 	for _, spelling := range s.spellings[key] {
 		s.addRow(reader, spelling)
+	}
+	// A row whose events are all erased can have a hold, or the release that Merger.hasAllReleases relies on.
+	if _, hasOpenHold := readRetentionFields(s.rows[normalized].State); keyIndex.keylessHoldCount != 0 || hasOpenHold && !epcis.HasUnlistedSpellings(normalized) {
+		for _, spelling := range epcis.ListSpellings(key) {
+			if !slices.Contains(s.spellings[key], spelling) && reader.Get(s.shard, []byte(spelling)).Found {
+				s.spellings[key] = append(s.spellings[key], spelling)
+				s.addRow(reader, spelling)
+			}
+		}
 	}
 	history := keyIndex.history.Load()
 	defer history.lockForReading()()

@@ -139,3 +139,24 @@ func TestLibraryAPIAndCommandsAgree(t *testing.T) {
 	_, err = callListHoldings()
 	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 }
+
+func TestHoldOfAContainerNumberNeedsNoMajority(t *testing.T) {
+	t.Parallel()
+	const heldKey, releasedKey = "CSQU3054383", "MSKU9070323"
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ViewCount: 1})
+	requireHold := func(key string, expected bool, position uint64) {
+		t.Helper()
+		if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", key, "--min-position", strconv.FormatUint(position, 10))); answer.State.CustomsHold != expected {
+			t.Errorf("customs_hold of %s is %t, expected %t", key, !expected, expected)
+		}
+	}
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(releasedKey), nil))
+	releasePosition := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_release", []byte("urn:epc:id:bic:"+releasedKey), nil))
+	requireHold(releasedKey, false, releasePosition)
+	cluster.MustRun("", "erase", "nl/rtm", "--position", strconv.FormatUint(releasePosition, 10))
+	position := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(heldKey), nil))
+	requireHold(releasedKey, false, position)
+	cluster.Nodes[1].Kill()
+	cluster.Nodes[2].Kill()
+	requireHold(heldKey, true, position)
+}
