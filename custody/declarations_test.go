@@ -124,3 +124,18 @@ func formatAmbiguousEvents(members string) (events []string) {
 	}
 	return events
 }
+
+func TestStoredCorrectionThatEqualsItsEventIsNotWithdrawn(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCIS(formatReceipt(`"epcList":["b"]`, "seller"))
+	for _, members := range []string{formatTransactions("a", "b", "c"), formatTransactions("a", "b", "c") + errorDeclaration, formatTransactions("a", "b")} {
+		for event := range c.mapEPCIS(1, members) {
+			c.Append(event.Key, event.Type, detailsHashPattern.ReplaceAllString(string(event.Payload), "$1"))
+		}
+	}
+	var err error
+	if holder := c.getShipment("b").Holder; holder != "buyer" && holder != "" {
+		err = fmt.Errorf("the holder is %s", holder)
+	}
+	testutil.ExpectFailure(t, "the holder is seller", err)
+}

@@ -107,3 +107,16 @@ func TestLotKeepsItsRowAfterSomeOfItLeavesOrEnds(t *testing.T) {
 		c.requireNoShipment(lot)
 	}
 }
+
+func TestLateUploadOfADepartureKeepsTheRow(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(2, formatHandOver("barrel", "urn:warehouse"))
+	c.appendEPCISAt(1, `"type":"ObjectEvent","action":"OBSERVE","bizStep":"shipping","epcList":["barrel"]`)
+	c.requireHoldings("urn:warehouse", "barrel")
+	c.AdvanceClock(15 * day)
+	var err error
+	if keys := testutil.Must(ListHoldings(t.Context(), c.View, viewtest.Shard, "urn:warehouse", 0, 10)).Keys; len(keys) != 1 {
+		err = fmt.Errorf("the warehouse holds %d keys", len(keys))
+	}
+	testutil.ExpectFailure(t, "the warehouse holds 0 keys", err)
+}

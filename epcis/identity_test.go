@@ -34,7 +34,7 @@ func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
 		{`"sensorElementList":[{"sensorReport":[{"type":%q}]}]`, [][]string{{"Temperature", "gs1:Temperature", "https://gs1.org/voc/Temperature"}, {"Speed"}}},
 		{`"readPoint":{"id":%q}`, [][]string{{"urn:epc:id:sgln:4012345.00001.0", "https://example.com/sites/414/4012345000016?linkType=all"}}},
 	} {
-		groupIndexes := map[Digest]int{}
+		groupIndexes, exactDigests := map[Digest]int{}, map[Digest]bool{}
 		for index, spellings := range test.groups {
 			for _, spelling := range spellings {
 				members := fmt.Sprintf(test.format, spelling)
@@ -43,9 +43,13 @@ func TestFingerprintIgnoresOnlySpelling(t *testing.T) {
 					if otherIndex, found := groupIndexes[facts.Identity.Loose]; found && otherIndex != index {
 						t.Errorf("%s has the fingerprint of %s", members, test.groups[otherIndex][0])
 					}
-					groupIndexes[facts.Identity.Loose] = index
+					groupIndexes[facts.Identity.Loose], exactDigests[facts.Identity.Exact] = index, true
 				}
 			}
+		}
+		// The query of a place's link counts only in Exact.
+		if !strings.Contains(test.format, "readPoint") && len(exactDigests) != len(test.groups) {
+			t.Errorf("%v have %d exact identities, expected %d", test.groups, len(exactDigests), len(test.groups))
 		}
 		if len(groupIndexes) != len(test.groups) {
 			t.Errorf("%v have %d fingerprints, expected %d", test.groups, len(groupIndexes), len(test.groups))
@@ -96,7 +100,7 @@ func TestGeneratedMembersAreStable(t *testing.T) {
 		`"type":"TransformationEvent","inputEPCList":["https://example.com/01/04012345123456/10/A/21/7"],"outputEPCList":["urn:b"],`+
 		`"inputQuantityList":[{"epcClass":"urn:c","quantity":123456789012345678}],"ext:count":123456789012345678,`+
 		`"bizTransactionList":[{"type":"urn:epcglobal:cbv:btt:po","bizTransaction":"https://example.com/401/12345?revision=1"}]`)[1].Payload
-	if expected := `"transformationID":"urn:chainlog:transformation:c885ba67aeecdb3a","urn:chainlog:objectsHash":"98eb24d2280f4819:`; !strings.Contains(string(payload), expected) {
-		t.Errorf("payload %s: expected it to contain %s", payload, expected)
+	if expected := `"transformationID":"urn:chainlog:transformation:c885ba67aeecdb3a","urn:chainlog:objectsHash":"98eb24d2280f4819:fd1415844f393c2251884ecb39dd322f"}`; !strings.HasSuffix(string(payload), expected) {
+		t.Errorf("payload %s: expected the suffix %s", payload, expected)
 	}
 }
