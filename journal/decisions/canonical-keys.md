@@ -27,9 +27,9 @@ TypeScript has its own parser, because its `URL` resolves dot segments and Go's 
 | Case | State |
 |---|---|
 | An expired row beside a second unlisted spelling | Fixed: the view always searches. That [costs a read of those events](../other-hosts-digital-link.md), whose number can no longer grow. |
-| A hold whose events are all erased singly | No design can tell its shipment: the stubs keep only a hash of the spelling. `TestEventsUnderAnotherHostsDigitalLink` is expected to fail. |
-| An index without the spelling's postings | Open. It needs a pass over all history, evicted segments included. `TestEvictedEventsUnderAnotherHostsLink` is expected to fail. |
-| Keys that were stored in capitals | They join that case. A condition, now on the canonical key, misses them, and so does `holdings` once their row has expired. A row with an open hold never expires. |
+| A hold whose events are all erased singly | Open: the stubs keep only a hash of the spelling, though [postings could find most](../reviews/custody.md). `TestEventsUnderAnotherHostsDigitalLink` is expected to fail. |
+| An index without the spelling's postings | Fixed later by [a pass over all history](stored-spellings.md), evicted segments included. |
+| Keys that were stored in capitals | They join that case. Without that pass, a condition missed them, and so did `holdings` once their row had expired. |
 | An erased and evicted event while the store is down | Open; it costs availability. `TestHoldsResolveWhileTheStoreIsDown` is expected to fail. |
 
 ## Tests

@@ -19,7 +19,7 @@ A narrowed copy cannot prove the objects that it omits, so `objectsHash` stays a
 | That field only where it is not empty | A new copy would look like a stored one, and a correction that adds a lot would make the holder unknown. The separator is always written. |
 | Ignore transactions in every loose match | A declaration would withdraw its correction wherever the original is absent. Two known lists must be equal. |
 
-**Limit.** Copies that earlier releases narrowed can be byte for byte equal for an event and its correction. No view can tell those apart, and they stay withdrawn.
+**Limit.** Copies that earlier releases narrowed can be byte for byte equal for an event and its correction. They stay withdrawn. [The review](../reviews/custody.md) found that a design could tell them apart, so it is a known issue.
 
 ## Cost
 

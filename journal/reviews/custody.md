@@ -1,0 +1,44 @@
+# Review of canonical keys and custody version 5
+
+This is a model-run review.
+
+## Wrong answers that it fixed
+
+| Symptom | Cause | Test |
+|---|---|---|
+| After the upgrade, a release with `if_last_position` 0 was saved over a hold that c66c6c6 had stored in capitals. | [No posting under the canonical key](../decisions/stored-spellings.md). | `TestKeysThatThePreviousReleaseStoredInCapitalsAreFound` |
+| Shipping 1 kg of 800 expired the lot, with its holder and its pallet's hold. | The type did not say that the event covers only part of its key. It now has the suffix `.quantity`. Such a lot keeps its row until a writer ends it, and stored events keep their types. | `TestLotKeepsItsRowAfterSomeOfItLeavesOrEnds` |
+| A holder was named although an ambiguous unpacking may have ended the link. | That unpacking counted as an erased event, which a later `DELETE` settles. It now keeps its own time and parent. | `TestLaterUnpackingDoesNotSettleAnAmbiguousOne` |
+| A lot lost a hold. | Two bounds assumed that an unpacking can only lower a later balance. But an `OBSERVE` without a quantity starts an unknown amount in an empty parent. | `TestLotThatIsObservedAfterAnEmptyingHasAnUnknownAmount` |
+
+`TestAmbiguousEventsGiveAnAnswerThatHoldsForEachSubset` is the model that ambiguous packings lacked. It failed on the last row after 387 cases, and now passes 1,500.
+
+A container number on hold needed a majority, although its rows show whether the BIC URN has any event (`TestHoldOfAContainerNumberNeedsNoMajority`).
+The price: a tombstone of only the whole URN now also removes the effect of its release. `erase --key` and `Client.Erase` cover both spellings. A GS1 identifier still reads the log, as `get` of c66c6c6 did.
+
+## Claimed limits
+
+| Claim | Verdict |
+|---|---|
+| No design finds a hold under an unlisted spelling whose events are all erased. | Agreed only where the erasure preceded every replica's indexing. Otherwise the postings lead to the stubs, and their key hash to the row. It stays a known issue. |
+| Equal narrowed copies of an event and its correction must stay withdrawn. | Disagreed. The first event of each entry has the whole list, so a reader of the history could tell them apart, or at least answer unknown. Now a known issue: `TestStoredCorrectionThatEqualsItsEventIsNotWithdrawn`. |
+| `objectsHash` is the writer's claim. | Agreed. It only enters a digest with every fact, so it gives no more than declaring a copy of the event does. |
+| The contents of a container that has left keep their rows. | No wrong answer: they get the holder from its history. It costs memory without bound. |
+| Expiry follows the log's order of types. | That is a wrong answer if a `shipping` is uploaded after the later `receiving`. Event times can be erased, so a fix needs an expiry that the log records. Now a known issue: `TestLateUploadOfADepartureKeepsTheRow`. |
+
+`readCoveredShards` checks the permission before and after each read that covers the country's shard, and had no fault.
+
+## Tests that had become weaker
+
+`TestGeneratedMembersAreStable` no longer froze all of the stored member, and `TestFingerprintIgnoresOnlySpelling` ignored the exact identity. Both are strict again.
+
+## Cost
+
+One `get` of a lot, with three nodes on a heavily loaded machine:
+
+| Pallets | 20 | 500 | 4,000 |
+|---|---|---|---|
+| All emptied | 0.10 s | 0.19 s | 0.42 s |
+| All on hold | 0.15 s | 1.2 s | 7.7 s |
+
+Each hold on a GS1 identifier takes one sequential search.
