@@ -70,7 +70,8 @@ func (c *Client) reinstateIn(ctx context.Context, shard entry.ShardName, known, 
 		if !revocation.isCountryWide || slices.ContainsFunc(known, isSame) || slices.ContainsFunc(unsigned, isSame) {
 			continue
 		}
-		switch err := c.Submit(ctx, shard, revocation.data)[0].Err; {
+		// Submit would hide the verdict's code. A delayed copy does no more than one that the nodes pass on.
+		switch err := c.SubmitNew(ctx, shard, revocation.data)[0].Err; {
 		case err == nil:
 			revocation.isReinstated = false
 			known = append(known, revocation)

@@ -35,7 +35,8 @@ func (c *Client) EnsureSplit(ctx context.Context, port entry.ShardName) error {
 	definition, _ := route.state.GetShard(port)
 	countryShard := entry.ShardName(port.GetCountry())
 	if definition.PlannedSplit != nil {
-		if result := c.Submit(ctx, countryShard, definition.PlannedSplit)[0]; result.Outcome != Refused {
+		// Submit would report a reversible verdict as unknown. A delayed copy is harmless, since a port has only one split.
+		if result := c.SubmitNew(ctx, countryShard, definition.PlannedSplit)[0]; result.Outcome != Refused {
 			return result.Err
 		}
 	}
