@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
@@ -54,12 +55,14 @@ func parseJSONReference(line []byte) (reference Reference, err error) {
 		return reference, err
 	}
 	hasMember := map[string]bool{}
-	for name, member := range value.ForEach {
-		if hasMember[name.Str] {
-			return reference, fmt.Errorf("%.40q appears twice", name.Str)
+	for rawName, member := range value.ForEach {
+		// An ignored "Position" would widen the line to its whole key.
+		name := strings.ToLower(strings.TrimSpace(rawName.Str))
+		if hasMember[name] {
+			return reference, fmt.Errorf("%.40q appears twice", name)
 		}
-		hasMember[name.Str] = true
-		if err := reference.setMember(name.Str, member); err != nil {
+		hasMember[name] = true
+		if err := reference.setMember(name, member); err != nil {
 			return reference, err
 		}
 	}

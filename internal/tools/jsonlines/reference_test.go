@@ -20,3 +20,9 @@ func FuzzLineWithAPositionNeverNamesAWholeKey(f *testing.F) {
 		}
 	})
 }
+
+func TestPositionInAnotherCaseNamesOneEvent(t *testing.T) {
+	if reference, err := ParseReference([]byte(`{"key":"box","Position":3,"INDEX":0}`)); err != nil || reference.Position != 3 {
+		t.Errorf("the result is %+v and %v, expected position 3", reference, err)
+	}
+}
