@@ -88,7 +88,7 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 	recordDelivery := func(client.Cursor) {}
 	if app.proxyCursors != nil {
 		var err error
-		if recordDelivery, err = app.proxyCursors.BeginRead(ctx, shard, max(options.from, 1)-1); err != nil {
+		if recordDelivery, err = app.proxyCursors.BeginRead(ctx, shard, max(options.from, 1)-1, options.isFollowing); err != nil {
 			return err
 		}
 	}

@@ -39,7 +39,7 @@ func NewCursorStore(logClient *client.Client, directory string) *CursorStore {
 
 // BeginRead fails if the caller may have read up to resumedPosition in a history that the shard has given up. That is 0
 // for a read from the genesis or from a cursor. recordDelivery must get the last record of each batch before it is sent.
-func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resumedPosition uint64) (recordDelivery func(client.Cursor), _ error) {
+func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resumedPosition uint64, isSubscription bool) (recordDelivery func(client.Cursor), _ error) {
 	checked, err := s.loadState(shard)
 	if err != nil {
 		return nil, err
@@ -49,7 +49,8 @@ func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resu
 	}
 	isAbandoned := entry.GetCode(err) == entry.CodeChainMismatch
 	if err != nil && !isAbandoned {
-		if resumedPosition != 0 {
+		// A subscription would outlast the failure, and deliver entries beyond Latest.
+		if resumedPosition != 0 || isSubscription {
 			return nil, err
 		}
 		// The read may be of another history, so it must not replace Latest.

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -15,7 +16,7 @@ func TestNoPositionOfAnAbandonedHistoryIsResumed(t *testing.T) {
 	logClient := cluster.NewClient(cluster.Country.AdminSigner)
 	// Each read has a new store, as after a restart.
 	beginRead := func(resumedPosition uint64) (func(client.Cursor), error) {
-		return NewCursorStore(logClient, directory).BeginRead(t.Context(), fakecluster.Shard, resumedPosition)
+		return NewCursorStore(logClient, directory).BeginRead(t.Context(), fakecluster.Shard, resumedPosition, false)
 	}
 	for range 9 {
 		cluster.Log.Admin.AppendEvent("scan", "box", "")
@@ -32,4 +33,15 @@ func TestNoPositionOfAnAbandonedHistoryIsResumed(t *testing.T) {
 		_, err := beginRead(abandonedPosition + 1)
 		testutil.RequireNoError(t, err)
 	}
+}
+
+func TestSubscriptionDoesNotBeginWithoutARecordOfItsDeliveries(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.Start(t, 1)
+	store := NewCursorStore(cluster.NewClient(cluster.Country.AdminSigner), t.TempDir())
+	testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(client.Cursor{Position: 1})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // The latest delivery cannot be checked, as in an outage.
+	_, err := store.BeginRead(ctx, fakecluster.Shard, 0, true)
+	testutil.RequireCode(t, err, entry.CodeUnavailable)
 }
