@@ -52,6 +52,10 @@ These are medians of the command's CPU time, in alternating runs on 3-node clust
 | 1,000 | 9 | 0.108 s | 0.129 s | 0.107 s |
 | 100,000 | 3 | 2.70 s (wall 10.2 s) | 5.20 s (14.7 s) | 2.77 s (9.4 s) |
 
+One writer appended in a closed loop during erasures of 200,000 keys, at load averages of 90 to 250. Its median latency was 3.2 to 6.3 ms in 9 runs with the condition, and 2.2 to 6.9 ms in 12
+with `--remove-hold all`. Its 99th percentile was 16 to 63 ms, and once 151 ms, against 12 to 58 ms. A quiet machine is needed to resolve a difference.
+In three of those runs, 408 of the 1,800 applications of a tombstone needed an index search, with a median of 0.65 ms and, including waits for a core, a 90th percentile of 12 ms.
+
 ## Changed tests
 
 `TestHoldBetweenPlanAndTombstoneIsReported` went with the search after the tombstone. `TestTombstoneIsRefusedForAHoldThatFollowsItsPlan`, no longer expected to fail, has both its cases, and requires that no tombstone is saved.
