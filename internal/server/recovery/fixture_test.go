@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -73,6 +74,8 @@ type testNode struct {
 	// raftLog, unless nil, is the applied records followed by those of the unapplied entries.
 	raftLog *logtest.Log
 	begun   *Plan
+	// onWrite, unless nil, precedes each change of a file.
+	onWrite func(errorfs.Op)
 
 	store *storage.Store
 	shard *storage.ShardStore
@@ -95,8 +98,15 @@ func (n *testNode) cloneDisk(t *testing.T) *testNode {
 }
 
 func (n *testNode) start() {
+	onWrite := n.onWrite
+	fileSystem := errorfs.Wrap(n.fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if onWrite != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+			onWrite(operation)
+		}
+		return nil
+	}))
 	store := testutil.Must(storage.Open(storageDirectory, storage.Options{
-		Logger: slog.New(slog.DiscardHandler), MaintenanceBytesPerSecond: math.MaxInt, FileSystem: n.fileSystem, SegmentHeight: segmentHeight,
+		Logger: slog.New(slog.DiscardHandler), MaintenanceBytesPerSecond: math.MaxInt, FileSystem: fileSystem, SegmentHeight: segmentHeight,
 		Objects: n.objects, LocalHistoryBytes: math.MaxInt64,
 	}))
 	n.t.Cleanup(func() { _ = store.Close() })

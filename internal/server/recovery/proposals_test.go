@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -37,4 +38,28 @@ func TestWriteAheadLogRepairsARecordAfterManyThatItLacks(t *testing.T) {
 	n.start()
 	n.repairFromProposals(firstLoggedPosition)
 	testutil.Must(n.shard.GetRecord(lastPosition - 1))
+}
+
+func TestWriteAheadLogRestoresNoErasedBody(t *testing.T) {
+	t.Parallel()
+	intact := newTestNode(t, newErasedHistory(t), lastPosition)
+	for _, hasIndex := range []bool{true, false} {
+		n := intact.cloneDisk(t)
+		if n.changeFiles(formatSegmentFile(erasedPosition, ".records"), deleteFile); !hasIndex {
+			testutil.RequireNoError(t, n.fileSystem.RemoveAll(storageDirectory+"/index"))
+		}
+		n.start()
+		n.repairFromProposals(firstLoggedPosition)
+		for range 2 {
+			if record := testutil.Must(n.shard.GetRecord(erasedPosition)); bytes.Contains(record.Data, []byte(erasedPayload)) {
+				t.Fatalf("with hasIndex %t, position %d has its erased body", hasIndex, erasedPosition)
+			}
+			n.stop()
+			n.start()
+		}
+		if !hasIndex {
+			testutil.Must(n.shard.Compact(t.Context())) // The damage hid the tombstone during the repair.
+		}
+		n.requireNoErasedPayload()
+	}
 }
