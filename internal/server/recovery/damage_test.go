@@ -233,3 +233,24 @@ func TestWriteAheadLogRestoresNoBodyThatWasErasedInAnAbandonedHistory(t *testing
 	n.repairFromProposals(firstLoggedPosition)
 	n.requireNoErasedPayload()
 }
+
+func TestDamageBetweenTwoFramesWithoutRowsCostsNoRecord(t *testing.T) {
+	t.Parallel()
+	const position = 20
+	intact := newTestNode(t, appendEventsThrough(logtest.NewLog(t), lastPosition), lastPosition)
+	table := indexByBaseName(intact.readFiles(shardDirectory))[formatSegmentFile(position, ".table")]
+	slotEnd := binary.BigEndian.Uint64(table[getRowOffset(position+1)-8:]) >> 24
+	for _, hasTable := range []bool{true, false} {
+		n := intact.cloneDisk(t)
+		n.changeFiles(formatSegmentFile(position, ".records"), func(content []byte) []byte {
+			content[slotEnd-1] ^= 4 // one of the zeros that leave room for a stub
+			return content
+		})
+		if n.damageRow(position); !hasTable {
+			n.changeFiles(".table", deleteFile)
+		}
+		n.start()
+		n.requireRecovery(giveHead(n.history, 5), n.history, lastPosition)
+		n.requireRecords(lastPosition)
+	}
+}

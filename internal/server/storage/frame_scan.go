@@ -73,11 +73,17 @@ func (s *frameScanner) readFrame(position uint64) (*storedRecord, error) {
 	}
 	for ; ; i++ {
 		stored, err := s.readLocatedFrame(i)
+		if stored == nil && err == nil && i > 0 && s.rows[i-1].isDamaged() && s.starts[i] != missingFrame {
+			// The damage may be in the zeros before the frame.
+			if err = s.locateFrameFrom(i, s.starts[i]); err == nil {
+				stored, err = s.readLocatedFrame(i)
+			}
+		}
 		if err == nil && s.starts[i+1] == unknownStart {
 			if stored != nil {
 				s.starts[i+1] = s.frameEnd
 			} else {
-				err = s.locateNextFrame(i)
+				err = s.locateFrameFrom(i+1, s.starts[i])
 			}
 		}
 		if err != nil || i == target {
@@ -121,9 +127,9 @@ func (s *frameScanner) parseFrame(data []byte) *storedRecord {
 	return stored
 }
 
-// locateNextFrame searches the first intact frame after the damaged one at index, whose row is damaged
-// too, and marks those before it as missing. It stops at the next frame that a row locates.
-func (s *frameScanner) locateNextFrame(index int) error {
+// locateFrameFrom searches, from startOffset on, the first intact frame from index on, which no row
+// locates, and marks those before it as missing. It stops at the next frame that a row locates.
+func (s *frameScanner) locateFrameFrom(index int, startOffset int64) error {
 	next, endOffset := index+1, s.fileBytes
 	for next < len(s.starts) && s.starts[next] == unknownStart {
 		next++
@@ -131,18 +137,18 @@ func (s *frameScanner) locateNextFrame(index int) error {
 	if next < len(s.starts) {
 		endOffset = min(endOffset, s.starts[next])
 	}
-	for offset := s.starts[index]; offset < endOffset; offset++ {
+	for offset := startOffset; offset < endOffset; offset++ {
 		window, err := s.readWindow(offset)
 		if err != nil {
 			return err
 		}
-		if found := s.findFrameIndex(window); found > int64(index) && found < int64(min(next, len(s.rows))) {
+		if found := s.findFrameIndex(window); found >= int64(index) && found < int64(min(next, len(s.rows))) {
 			next = int(found)
 			s.starts[next] = offset
 			break
 		}
 	}
-	for i := index + 1; i < next; i++ {
+	for i := index; i < next; i++ {
 		s.starts[i] = missingFrame
 	}
 	return nil
