@@ -95,6 +95,10 @@ func Collect(ctx context.Context, input Input) (*Evidence, error) {
 	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review, Applied: c.buildLoggedHistory(input.Applied)}
 	if input.Store.GetSalvagedPosition() > applied {
 		evidence.Salvaged = c.collectSalvagedRecords(ctx)
+		if end := input.Store.ReadRetainedEnd(); end.Position > applied && end.Position <= logged.GetPosition() {
+			chainHash, _ := input.Review.GetUnappliedChainHash(end.Position)
+			evidence.Salvaged.HasUnlinkedBackfill = chainHash != end.ChainHash
+		}
 	}
 	if err := c.collectCurrentRecords(ctx, evidence); err != nil {
 		return nil, err
@@ -185,7 +189,7 @@ func (c *collector) canPeersStartFromCheckpoint(ctx context.Context, log *storag
 func (c *collector) collectSalvagedRecords(ctx context.Context) *SalvagedRecords {
 	salvaged, log := &SalvagedRecords{LastPosition: c.Store.GetSalvagedPosition()}, c.Store.GetSalvagedLog()
 	if log == nil {
-		// The records of an unfinished backfill do not reach back to the genesis, so the chains share only their start.
+		// The records of an unfinished backfill do not reach back to the genesis, so their prefix is empty.
 		salvaged.Prefix.History = newHistory(verifier.New(c.Store.GetShardID()), map[uint64]entry.Hash{})
 		salvaged.AppliedLink, salvaged.LogLink = LinkEqual, LinkEqual
 		return salvaged
@@ -204,6 +208,12 @@ func (c *collector) collectSalvagedRecords(ctx context.Context) *SalvagedRecords
 		c.salvagedChain = local
 	}
 	salvaged.Prefix, salvaged.Err = c.findPrefix(ctx, local)
+	if size := min(c.Review.GetVerifier().GetPosition(), local.last.Position); salvaged.LogLink == LinkUnknown {
+		// The frames after the last stored chain hash still give a root.
+		if root, err := c.Review.ComputeRoot(size); err == nil {
+			salvaged.LogLink = compareHashes(salvaged.Prefix.Roots[size], root)
+		}
+	}
 	if salvaged.Err == nil && c.Review.CheckRestoredRecency(salvaged.Prefix.Position) == nil {
 		c.addExtensions(ctx, &salvaged.Prefix)
 	}

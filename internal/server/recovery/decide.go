@@ -165,6 +165,8 @@ func (d *decision) checkSalvagedLoss(plan *Plan) error {
 		if d.canKeepLaterEpoch() {
 			alternative = fmt.Sprintf(", or if recovery %d gave up those records keep the log by giving position %d", d.Log.EpochNumber, d.Log.Position)
 		}
+	} else if salvaged.HasUnlinkedBackfill {
+		conflict = " only with unapplied entries that may replace the records of an unfinished backfill"
 	}
 	reachesHeads := d.request.AcceptsLossAfterHeads && !slices.ContainsFunc(d.request.Heads, func(head proof.Head) bool { return head.Size > plan.Position })
 	if plan.Position >= salvaged.LastPosition && conflict == "" && (plan.KeepsLog() || reachesHeads) {

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -96,4 +98,39 @@ func TestUnappliedEntryTakesNoPositionOfARecordThatAPeerHasSalvaged(t *testing.T
 	n.requireRefusal(acceptLossAfter(8), "--lost-node nl-2")
 	n.raftLog = history
 	n.requireRecovery(acceptLossAfter(8), history, 8)
+}
+
+// Only a peer has the record of the last row, so no stored hash links the later frames to the Raft log.
+func TestSalvagedRecordsWithoutRowsAreComparedWithTheRaftLog(t *testing.T) {
+	t.Parallel()
+	const lastRowPosition, storedCount = 3, 8
+	history := appendEventsThrough(logtest.NewLog(t), 10)
+	for _, logSize := range []uint64{5, 10} {
+		t.Run(fmt.Sprint(logSize), func(t *testing.T) {
+			n := newTestNode(t, history, storedCount)
+			n.peers = []batch.Copy{logtest.Copy{Log: forkAfter(history, lastRowPosition, storedCount)}}
+			n.damageFrame(lastRowPosition)
+			n.changeFiles(".table", func(content []byte) []byte { return content[:getRowOffset(lastRowPosition+1)] })
+			n.startSalvaged(history.Fork(logSize), 0)
+			n.requireRecovery(giveHead(history, 5), history, max(storedCount, logSize))
+		})
+	}
+}
+
+func TestUnappliedEntryTakesNoPositionOfAnUnfinishedBackfill(t *testing.T) {
+	t.Parallel()
+	const basePosition, storedPosition = 5, 8
+	history := appendEventsThrough(logtest.NewLog(t), 10)
+	chain := history.Fork(basePosition).CopyVerifier().GetChain()
+	for _, prefixPosition := range []uint64{0, 3} {
+		n := startRestoredNode(t, history, prefixPosition, nil)
+		testutil.RequireNoError(t, n.shard.StartAt(storage.Start{Position: basePosition, ChainHash: history.GetChainHash(basePosition), Frontier: chain.GetFrontier()}, nil))
+		testutil.RequireNoError(t, n.shard.Append(history.GetBatch(basePosition+1, storedPosition)))
+		testutil.RequireNoError(t, n.shard.Sync(storedPosition, nil))
+		n.stop()
+		n.startSalvaged(forkAfter(history, 4, 10), 0)
+		n.requireRefusal(replica.RecoveryRequest{}, "unfinished backfill")
+		n.raftLog = history
+		n.requireRecovery(replica.RecoveryRequest{}, history, 10)
+	}
 }

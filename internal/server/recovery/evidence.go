@@ -136,6 +136,8 @@ type SalvagedRecords struct {
 	Err    error
 	// AppliedLink and LogLink compare the records with Evidence.Applied and Evidence.Log, at their last common position.
 	AppliedLink, LogLink Link
+	// HasUnlinkedBackfill means that an unapplied entry has the last position of an unfinished backfill, but not its stored chain hash.
+	HasUnlinkedBackfill bool
 }
 
 // Link is the result of comparing two chains by their hashes.

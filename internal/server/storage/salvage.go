@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -224,6 +225,24 @@ func (s *ShardStore) FindPrefixCitedPosition(ctx context.Context) (position uint
 
 // GetSalvagedPosition returns the last of the records that SalvageShard has set aside and StartAt has not reused, or 0.
 func (s *ShardStore) GetSalvagedPosition() uint64 { return s.state.Load().getSalvagedPosition() }
+
+// ReadRetainedEnd returns the last record that SalvageShard has set aside outside GetSalvagedLog, or zeros.
+// Its chain hash is zero if its row is damaged.
+func (s *ShardStore) ReadRetainedEnd() batch.Anchor {
+	state := s.state.Load()
+	end := batch.Anchor{Position: state.RetainedPosition}
+	for _, id := range state.RetainedIDs {
+		positions, _, _ := s.findLocalRange(id) // An unreadable log confirms nothing.
+		if end.Position < positions.From || end.Position > positions.To {
+			continue
+		}
+		files := newLogFiles(s.store.files, s.directory, s.id, &logState{ID: id, SegmentHeight: s.store.options.SegmentHeight, Base: positions.From - 1})
+		if rows, err := files.readRows(nil, files.getSegment(end.Position), end.Position, end.Position); err == nil && !rows[0].isDamaged() {
+			end.ChainHash = rows[0].chainHash
+		}
+	}
+	return end
+}
 
 func (s *shardState) getSalvagedPosition() uint64 {
 	if s.Prefix != nil && s.Log.Base == 0 {
