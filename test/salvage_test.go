@@ -70,6 +70,25 @@ func TestRestoreKeepsSalvagedRecordsBeyondTheBackup(t *testing.T) {
 	requireReceiptsInLog(t, cluster, receipts)
 }
 
+func TestRestoreReplacesASalvagedStoreWhoseLastRecordIsDamaged(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.TempDir()
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead log
+	cluster.MustRun("", "backup", "nl/*", directory)
+	shardID := testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
+	cluster.Nodes[0].Stop()
+	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
+	damageStateFiles(t, cluster.Nodes[0])
+	salvageStore(t, cluster.Nodes[0], shardID)
+	runShardRestore(cluster, cluster.Nodes[0], directory).RequireExitCode(t, 0)
+	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun("", "recover", "nl/rtm", "--head", filepath.Join(directory, "heads", "nl.rtm.head"))
+	if result := cluster.MustRun("", "read", "nl/rtm"); !strings.Contains(result.Stdout, damagedKey) {
+		t.Fatalf("the shard lacks the event with key %q: %s", damagedKey, result)
+	}
+}
+
 func TestRestoreKeepsEntriesOfTheWriteAheadLog(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.TempDir()

@@ -30,6 +30,13 @@ func (s *ShardStore) prepareSalvagedLog(state logState) (*logState, error) {
 			return end, err
 		}
 	}
+	if state.ChainHash == (entry.Hash{}) {
+		rows, err := files.readRows(nil, files.getSegment(state.Position), state.Position, state.Position)
+		if err != nil {
+			return nil, err
+		}
+		state.ChainHash = rows[0].chainHash // zero if the row is damaged
+	}
 	state.HasDamagedEnd = true
 	return &state, nil
 }
