@@ -81,3 +81,20 @@ func TestScrubRepairsTheLastRowAndTheStateFile(t *testing.T) {
 		requireNoMarkers(t, directory, "MARKER-"+name+"-key")
 	}
 }
+
+// The cluster may have lost an object of the earlier records, so the scrub must not copy those again.
+func TestScrubOfATruncatedBackupCopiesOnlyItsEnd(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	appendMarker(t, cluster, "kept", "kept")
+	appendMarker(t, cluster, "truncated", "truncated")
+	first := backUp(t, cluster, directory)
+	for suffix, removedBytes := range map[string]int64{".table": 1, ".records": 100} {
+		path := testutil.Must(filepath.Glob(filepath.Join(directory, "storage", "shards", "nl.rtm", "*", "*"+suffix)))[0]
+		testutil.RequireNoError(t, os.Truncate(path, testutil.Must(os.Stat(path)).Size()-removedBytes))
+	}
+	if second := backUp(t, cluster, directory, "--scrub"); second.CopiedCount != second.Position-first.Position+1 {
+		t.Fatalf("the scrub after %+v gave %+v", first, second)
+	}
+	cluster.MustRun("", "fsck", "--backup", directory)
+}

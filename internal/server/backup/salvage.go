@@ -17,7 +17,7 @@ func (b *Backup) salvageShard(ctx context.Context, name entry.ShardName, shardID
 	if err != nil {
 		return nil, err
 	}
-	if state, verifyErr := shard.VerifySalvagedRecords(ctx); verifyErr == nil {
+	if state, verifyErr := shard.VerifySalvagedRecordsBeforeDamagedEnd(ctx); verifyErr == nil {
 		chain := state.GetChain()
 		if err := shard.StartAt(storage.Start{Position: state.GetPosition(), ChainHash: state.GetChainHash(), Frontier: chain.GetFrontier()}, nil); err != nil {
 			return nil, errors.Join(err, shard.Close())

@@ -280,3 +280,15 @@ func (s *ShardStore) VerifySalvagedRecords(ctx context.Context) (*verifier.Verif
 	}
 	return s.replayLog(ctx, prefix, prefix.getPosition(), prefix.getPosition())
 }
+
+// VerifySalvagedRecordsBeforeDamagedEnd is VerifySalvagedRecords through the last readable record. A StartAt there
+// deletes the later frames, so the caller needs another copy of those.
+func (s *ShardStore) VerifySalvagedRecordsBeforeDamagedEnd(ctx context.Context) (*verifier.Verifier, error) {
+	_, prefix := s.getLogs()
+	if state := s.state.Load().Prefix; state != nil && state.HasDamagedEnd {
+		if end, _ := s.findIntactEnd(*state); end != nil { // Otherwise the whole replay reports the damage.
+			return s.replayLog(ctx, prefix, end.Position, end.Position)
+		}
+	}
+	return s.VerifySalvagedRecords(ctx)
+}
