@@ -208,6 +208,16 @@ func (c *chain) compareAt(ctx context.Context, other batch.Anchor) Link {
 	return next.link
 }
 
+// findDamage is StoredLog.FindDamage, without reading a batch again for each record of a damaged range.
+func (c *chain) findDamage(ctx context.Context, from uint64) (uint64, error) {
+	if from <= c.last.Position {
+		if frame, err := c.readFrame(from); err == nil && !frame.IsServed {
+			return from, nil
+		}
+	}
+	return c.log.FindDamage(ctx, from)
+}
+
 // findAnchorBefore returns the last stored chain hash before the local position.
 func (c *chain) findAnchorBefore(position uint64) (anchor batch.Anchor, err error) {
 	for anchor.Position = position - 1; anchor.Position >= c.log.GetLocalRange().From; anchor.Position-- {

@@ -136,7 +136,8 @@ func (n *testNode) repairFromProposals(from uint64) {
 		}
 		proposed = append(proposed, next)
 	}
-	testutil.RequireNoError(n.t, RepairFromProposals(n.t.Context(), n.shard, n.history.GetPosition(), func() []replica.ProposedEntry { return proposed }))
+	bounds := replica.ProposalBounds{MaxRecordCount: n.history.GetPosition(), MinTimestamp: proposed[0].Timestamp}
+	testutil.RequireNoError(n.t, RepairFromProposals(n.t.Context(), n.shard, bounds, func() []replica.ProposedEntry { return proposed }))
 }
 
 func (n *testNode) getApplied() *verifier.Verifier {

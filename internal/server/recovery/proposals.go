@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -24,22 +25,22 @@ const (
 // ProposalLister returns the entries of a write-ahead log. It is called only if a record is damaged.
 type ProposalLister func() []replica.ProposedEntry
 
-// RepairFromProposals repairs the damaged ones among the last recordCount records of each log of store, as far as
+// RepairFromProposals repairs the damaged records within bounds in each log of store, as far as
 // the entries of a write-ahead log give their stored chain hashes. It must precede the release of those entries.
-func RepairFromProposals(ctx context.Context, store *storage.ShardStore, recordCount uint64, listProposed ProposalLister) (err error) {
+func RepairFromProposals(ctx context.Context, store *storage.ShardStore, bounds replica.ProposalBounds, listProposed ProposalLister) (err error) {
 	for _, log := range []*storage.StoredLog{store.GetCurrentLog(), store.GetSalvagedLog()} {
 		if log != nil {
-			err = errors.Join(err, repairLogFromProposals(ctx, store, log, recordCount, listProposed))
+			err = errors.Join(err, repairLogFromProposals(ctx, store, log, bounds, listProposed))
 		}
 	}
 	return err
 }
 
-func repairLogFromProposals(ctx context.Context, store *storage.ShardStore, log *storage.StoredLog, recordCount uint64, listProposed ProposalLister) (failures error) {
+func repairLogFromProposals(ctx context.Context, store *storage.ShardStore, log *storage.StoredLog, bounds replica.ProposalBounds, listProposed ProposalLister) (failures error) {
 	last := batch.Anchor{Position: log.GetLocalRange().To}
 	local := newChainWithProposals(store, log, last, nil, listProposed)
-	for from := last.Position - min(last.Position, recordCount) + 1; ; {
-		damagedPosition, err := log.FindDamage(ctx, from)
+	for from := findFirstProposedPosition(local, bounds); ; {
+		damagedPosition, err := local.findDamage(ctx, from)
 		if damagedPosition == 0 {
 			return errors.Join(failures, err)
 		}
@@ -61,6 +62,17 @@ func repairLogFromProposals(ctx context.Context, store *storage.ShardStore, log 
 			local.frames = log.NewFrameReader() // The repairs have moved the frames.
 		}
 	}
+}
+
+// findFirstProposedPosition returns a position below which no record is within bounds. The count alone
+// would include earlier records, which may be far larger than the write-ahead log.
+func findFirstProposedPosition(local *chain, bounds replica.ProposalBounds) uint64 {
+	last := local.last.Position
+	from := max(last-min(last, bounds.MaxRecordCount)+1, local.log.GetLocalRange().From)
+	return from + uint64(sort.Search(int(last+1-from), func(offset int) bool {
+		frame, _ := local.readFrame(from + uint64(offset))
+		return frame.Data == nil || frame.Timestamp >= bounds.MinTimestamp
+	}))
 }
 
 // proposalFinder is the source of the entries of a write-ahead log, which have no positions.

@@ -3,8 +3,10 @@ package recovery
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -62,4 +64,18 @@ func TestWriteAheadLogRestoresNoErasedBody(t *testing.T) {
 		}
 		n.requireNoErasedPayload()
 	}
+}
+
+func TestStartChecksNoRecordThatPrecedesItsWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	history := appendEventsThrough(logtest.NewLog(t), firstLoggedPosition-1)
+	history.AdvanceClock(time.Second)
+	n := newTestNode(t, appendEventsThrough(history, lastPosition), lastPosition)
+	n.damageFrame(10)
+	n.start()
+	bounds := replica.ProposalBounds{MaxRecordCount: lastPosition, MinTimestamp: history.GetRecord(firstLoggedPosition).Timestamp}
+	testutil.RequireNoError(t, RepairFromProposals(t.Context(), n.shard, bounds, func() []replica.ProposedEntry {
+		t.Error("the scan reached position 10, whose timestamp is below MinTimestamp")
+		return nil
+	}))
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"iter"
+	"math"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -21,16 +22,24 @@ func listRecordProposals(walRecords [][]byte) iter.Seq[[]byte] {
 	}
 }
 
-// CountProposedRecords returns an upper bound for the positions that the proposals of walRecords have filled.
-func CountProposedRecords(walRecords [][]byte) (count uint64) {
+// ProposalBounds limits the records that the proposals of a write-ahead log can have produced.
+type ProposalBounds struct {
+	MaxRecordCount uint64
+	MinTimestamp   int64
+}
+
+// ComputeProposalBounds returns the bounds for the proposals of walRecords.
+func ComputeProposalBounds(walRecords [][]byte) ProposalBounds {
+	bounds := ProposalBounds{MinTimestamp: math.MaxInt64}
 	for proposal := range listRecordProposals(walRecords) {
-		derived, _, entryCount := newDecoder(proposal).readProposalHeader()
-		count += uint64(entryCount) + 1 // a checkpoint may follow
+		derived, timestamp, entryCount := newDecoder(proposal).readProposalHeader()
+		bounds.MinTimestamp = min(bounds.MinTimestamp, timestamp)
+		bounds.MaxRecordCount += uint64(entryCount) + 1 // a checkpoint may follow
 		if derived.epoch != nil {
-			count++
+			bounds.MaxRecordCount++
 		}
 	}
-	return count
+	return bounds
 }
 
 // ProposedEntry is what a proposal gives for one record. It need not have been committed or accepted.

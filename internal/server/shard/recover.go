@@ -141,7 +141,7 @@ func (s *Runner) discardAcceptedLoss(plan *recovery.Plan) {
 // repairFromLog must precede the start of the replica, which releases walRecords.
 func (s *Runner) repairFromLog(walRecords [][]byte) {
 	listProposed := func() []replica.ProposedEntry { return replica.ListProposedEntries(walRecords) }
-	if err := recovery.RepairFromProposals(s.ctx, s.store, replica.CountProposedRecords(walRecords), listProposed); err != nil {
+	if err := recovery.RepairFromProposals(s.ctx, s.store, replica.ComputeProposalBounds(walRecords), listProposed); err != nil {
 		s.failIfFatal(err)
 		s.logger.Warn("cannot repair the stored records from the write-ahead log; a recovery can use its entries until the node stops", "error", err)
 		s.listUnusedProposals = listProposed
