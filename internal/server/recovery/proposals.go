@@ -85,11 +85,19 @@ type proposalFinder struct {
 	nextIndex, missCount int
 	wasDerived           bool
 	replayer             *replayer
+	// hashed has the entries that were tried, by their index.
+	hashed map[int]hashedEntry
+}
+
+// hashedEntry is the part of a chain hash's input that does not depend on the position.
+type hashedEntry struct {
+	digest     entry.Hash
+	signatures []entry.Signature
 }
 
 // newChainWithProposals is newChain with a proposalFinder after sources.
 func newChainWithProposals(store *storage.ShardStore, log *storage.StoredLog, last batch.Anchor, sources []*source, listProposed ProposalLister) *chain {
-	finder := &proposalFinder{store: store, listProposed: sync.OnceValue(listProposed)}
+	finder := &proposalFinder{store: store, listProposed: sync.OnceValue(listProposed), hashed: map[int]hashedEntry{}}
 	finder.getIndexes = sync.OnceValue(func() map[signatureBytes]int {
 		indexes := map[signatureBytes]int{}
 		for index, proposed := range slices.Backward(finder.listProposed()) {
@@ -147,6 +155,9 @@ func (f *proposalFinder) findByRow(ctx context.Context, previous *cursor, frame 
 		case proposed.IsDerived() != isDerived:
 			continue
 		case !isDerived:
+			if f.computeChainHash(index, previous.ChainHash, &record) != frame.RowHash {
+				continue
+			}
 		case getState() == nil:
 			return entry.Record{}, false
 		case proposed.IsCheckpoint():
@@ -160,6 +171,19 @@ func (f *proposalFinder) findByRow(ctx context.Context, previous *cursor, frame 
 		}
 	}
 	return entry.Record{}, false
+}
+
+// computeChainHash returns the chain hash of record, which has the entry at index. It hashes that entry's payload only once.
+func (f *proposalFinder) computeChainHash(index int, previous entry.Hash, record *entry.Record) entry.Hash {
+	hashed, isCached := f.hashed[index]
+	if !isCached {
+		// No replica appends an entry that does not decode.
+		if decoded, err := entry.Decode(record.Data); err == nil {
+			hashed = hashedEntry{decoded.ComputeDigest(f.store.GetShardID()), decoded.Signatures}
+		}
+		f.hashed[index] = hashed
+	}
+	return entry.ComputeChainHash(previous, record.Position, record.Timestamp, hashed.digest, hashed.signatures)
 }
 
 // replayTo returns the verifier at end, or nil if earlier damage prevents that.
