@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"testing"
 
@@ -203,4 +205,24 @@ func TestObjectsOfAnotherHistoryAreToldApartByHashes(t *testing.T) {
 		n.requireRefusal(giveHead(current, 10), "fork after position 10")
 		n.requireRecovery(acceptLossAfter(12), current, 12)
 	})
+}
+
+// The store has exchanged two writers' entries, and recomputed the chain hashes. No replica has signed that order.
+func TestRecoveryTakesNoObjectWhoseEntriesTheStoreHasReordered(t *testing.T) {
+	t.Parallel()
+	history := appendEventsThrough(logtest.NewLog(t), 5)
+	scanner := history.AddWriter("scanner", entry.PermissionAppend)
+	backupPosition := history.GetPosition()
+	first := scanner.AppendEvent("scan", "key", "")
+	appendEventsThrough(history, segmentLength)
+	reordered, records := history.Fork(backupPosition), history.ListRecords(first, segmentLength)
+	for _, record := range slices.Concat(records[1:2], records[:1], records[2:]) {
+		reordered.AppendData(record.Data)
+	}
+	n := startRestoredNode(t, history, backupPosition, uploadHistories(t, reordered))
+	var err error
+	if plan, refusal := n.planRecovery(giveHead(history, backupPosition)); refusal == nil && plan.ChainHash == reordered.GetChainHash(segmentLength) {
+		err = errors.New("the plan takes the reordered object")
+	}
+	testutil.ExpectFailure(t, "the plan takes the reordered object", err)
 }
