@@ -133,7 +133,7 @@ func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName) []R
 	signed := entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: new(r.fields)}
 	signed.RevokeKey.Signer = r.client.getIssuerKey(ctx, shard)
 	signed.Sign(entry.Hash{}, r.client.signer)
-	results := r.client.Submit(ctx, shard, signed.Encode())
+	results := r.client.SubmitNew(ctx, shard, signed.Encode())
 	if !hasFailure(results) {
 		r.isSaved.Store(true)
 	}
