@@ -6,14 +6,17 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{})
+// checkCopiesOfRestoredReplicas recovers a cluster at level, which appends epochCount records, and checks the status
+// with each of three backups on its second node.
+func checkCopiesOfRestoredReplicas(t *testing.T, level entry.FeatureLevel, epochCount uint64) (cluster *harness.Cluster, abandonedBackup, currentBackup string) {
+	t.Helper()
+	cluster = harness.StartCluster(t, devcluster.Options{FeatureLevel: level})
 	shortAbandonedBackup, abandonedBackup, currentBackup := t.TempDir(), t.TempDir(), t.TempDir()
 	appendForReceipts(t, cluster, 3)
 	cluster.MustRun("", "backup", "nl/*", shortAbandonedBackup)
@@ -29,10 +32,11 @@ func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
 	cluster.MustRun(harness.FormatEvents("first", 3), "append", "nl/rtm")
 	cluster.MustRun("", "backup", "nl/*", currentBackup)
 	cluster.MustRun(harness.FormatEvents("second", 3), "append", "nl/rtm")
-	stopLastReplicaAt(t, cluster, 8)
+	stopLastReplicaAt(t, cluster, 7+epochCount)
 	cluster.MustStart(cluster.Nodes[0])
 
-	for directory, expected := range map[string]string{shortAbandonedBackup: "[{1 8 [nl-1]}]", abandonedBackup: "[{1 8 [nl-1]}]", currentBackup: "[{1 5 [nl-1 nl-2]} {6 8 [nl-1]}]"} {
+	oneCopy, twoCopies := fmt.Sprintf("[{1 %d [nl-1]}]", 7+epochCount), fmt.Sprintf("[{1 %d [nl-1 nl-2]} {%d %d [nl-1]}]", 4+epochCount, 5+epochCount, 7+epochCount)
+	for directory, expected := range map[string]string{shortAbandonedBackup: oneCopy, abandonedBackup: oneCopy, currentBackup: twoCopies} {
 		wipeNodes(t, cluster.Nodes[1])
 		restoreOnNode(cluster, cluster.Nodes[1], directory)
 		cluster.MustStart(cluster.Nodes[1])
@@ -42,6 +46,17 @@ func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
 			return err == nil && fmt.Sprint(status.UnderReplicated) == expected && isDiverged == (directory != currentBackup)
 		})
 	}
+	return cluster, abandonedBackup, currentBackup
+}
+
+func TestStatusCountsARestoredReplicaOnlyOnTheSameHistoryWithoutAnEpoch(t *testing.T) {
+	t.Parallel()
+	checkCopiesOfRestoredReplicas(t, entry.FeatureLevelInitial, 0)
+}
+
+func TestStatusCountsARestoredReplicaOnlyOnTheSameHistory(t *testing.T) {
+	t.Parallel()
+	cluster, abandonedBackup, currentBackup := checkCopiesOfRestoredReplicas(t, entry.LatestFeatureLevel, 1)
 
 	// Neither of two restored replicas votes, and the abandoned history is the longer one.
 	wipeNodes(t, cluster.Nodes...)

@@ -46,8 +46,28 @@ func (s *clusterState) getHistoryMatch(status *ShardStatus, replica ReplicaStatu
 	return s.historyMatches[replica.report]
 }
 
-// compareHistories resolves historyUnknown for the replicas of shards, as far as their peers answer within replicationTimeout.
+// compareHistories is fetchHistoryMatches. If a voter's history differs from that of a longer stale replica, it
+// selects the voters' as the shard's, and compares again. That applies only if no epoch orders the two.
 func (s *clusterState) compareHistories(ctx context.Context, logClient *client.Client, shards ...registry.ShardDefinition) {
+	s.fetchHistoryMatches(ctx, logClient, shards...)
+	s.hasDivergedVoter = map[entry.ShardName]bool{}
+	for _, shard := range shards {
+		status := s.getShardStatus(shard)
+		for _, replica := range status.Replicas {
+			if replica.history == historyDiverged && replica.report.GetEpoch() == status.Epoch && !s.isWithheld(shard, replica) &&
+				(replica.isVoting() || replica.State == stateCandidate || replica.State == stateUnconfirmed) {
+				s.hasDivergedVoter[shard.Name] = true
+			}
+		}
+	}
+	if len(s.hasDivergedVoter) > 0 {
+		s.historyMatches = nil
+		s.fetchHistoryMatches(ctx, logClient, shards...)
+	}
+}
+
+// fetchHistoryMatches resolves historyUnknown for the replicas of shards, as far as their peers answer within replicationTimeout.
+func (s *clusterState) fetchHistoryMatches(ctx context.Context, logClient *client.Client, shards ...registry.ShardDefinition) {
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	matches := map[*api.ShardStatus]historyMatch{}

@@ -102,13 +102,15 @@ type clusterState struct {
 	connectionProblems map[uint16][]Problem
 	// historyMatches holds the results of compareHistories for elements of reports.
 	historyMatches map[*api.ShardStatus]historyMatch
+	// hasDivergedVoter has the shards whose position no stale replica may determine.
+	hasDivergedVoter map[entry.ShardName]bool
 }
 
 // fetchNodeStates asks nodes concurrently about shards, or about all their shards if there are none.
 func fetchNodeStates(ctx context.Context, logClient *client.Client, state *registry.State, nodes []entry.Node, shards ...string) *clusterState {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem), nil}
+	result := &clusterState{state, make(map[uint16]*api.GetStatusResponse), make(map[uint16]error), make(map[uint16]*api.GetStatusResponse), make(map[uint16][]Problem), nil, nil}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range nodes {
@@ -248,7 +250,7 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		return replica.report.GetPosition() > 0 && !s.isWithheld(shard, replica)
 	})
 	for _, replica := range status.Replicas {
-		if hasServedHistory && s.isWithheld(shard, replica) {
+		if hasServedHistory && s.isWithheld(shard, replica) || replica.State == stateStale && s.hasDivergedVoter[shard.Name] {
 			continue
 		}
 		isLater := cmp.Or(cmp.Compare(replica.report.GetEpoch(), status.Epoch), cmp.Compare(replica.report.GetPosition(), status.Position)) > 0
