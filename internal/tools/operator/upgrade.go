@@ -16,6 +16,7 @@ var fixesByLevel = map[entry.FeatureLevel][]string{
 		"a new port inherits its country's grants at a recorded position",
 		"a revocation reaches every shard of the country, and a revoked key needs --reinstate",
 		"a recovery records an epoch, so an abandoned history cannot return, and a rehearsed restore cannot change the object store",
+		"nodes refuse a rotation back to a former key, which could reorder a writer's entries",
 		"nodes refuse an event key that is not canonical",
 	},
 }
