@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -122,6 +123,22 @@ func TestFileIsARepeatOnlyIfItIsUntouchedOrHasGrown(t *testing.T) {
 		f.requireAmbiguity(step.isAmbiguous, step.lines)
 	}
 	f.requireLog("scan1 scan1 scan2")
+}
+
+func TestRewrittenFileIsNotTakenForAGrownOne(t *testing.T) {
+	t.Parallel()
+	f, path := newFixture(t), filepath.Join(t.TempDir(), "scans")
+	var result *runResult
+	for _, lines := range []string{"scan1", "scan1 scan2"} {
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(lines), 0o600))
+		f.options.Source = testutil.Must(os.Open(path))
+		result = f.appendLines(f.writer, AssumeNothing, lines)
+	}
+	var err error
+	if !result.hasFailure && slices.Equal(f.readLog(), []string{"scan1", "scan2"}) {
+		err = errors.New("the second batch lost its first line")
+	}
+	testutil.ExpectFailure(t, "lost its first line", err)
 }
 
 func TestIDAloneIdentifiesALine(t *testing.T) {
