@@ -12,6 +12,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -116,7 +117,16 @@ func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testin
 	harness.WaitUntil(t, "the country resumes", func() bool {
 		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(directory, "heads")).ExitCode == 0
 	})
-	cluster.MustRun("", "status", "--wait")
+	// `status --wait` would succeed only until the survivor first wipes its write-ahead log, 10 s after its start.
+	harness.WaitUntil(t, "every shard is healthy, but for the lost shard's entries", func() bool {
+		statuses := harness.DecodeLines[operator.ShardStatus](t, cluster.Run("", "status"))
+		return len(statuses) == 2 && !slices.ContainsFunc(statuses, func(status operator.ShardStatus) bool {
+			status.Problems = slices.DeleteFunc(status.Problems, func(problem operator.Problem) bool { return problem.Code == "log_erasure_overdue" })
+			return status.Leader == "" || len(status.Problems) > 0 || slices.ContainsFunc(status.Replicas, func(replica operator.ReplicaStatus) bool {
+				return replica.State != operator.StateLeader && replica.State != operator.StateFollower
+			})
+		})
+	})
 	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
 	waitForPositionOnFirstNode(t, cluster, "nl/rtm", 3)
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
