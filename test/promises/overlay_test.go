@@ -80,3 +80,10 @@ func applySubstitutions(directory string) (map[string]string, error) {
 	}
 	return replacements, nil
 }
+
+// Unlike the tests of the instrumented build, this one also runs with -short.
+func TestEachSubstitutionMatchesOnce(t *testing.T) {
+	if _, err := applySubstitutions(t.TempDir()); err != nil {
+		t.Fatal(err)
+	}
+}
