@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -46,6 +47,13 @@ func findPortCutoffs(ctx context.Context, logClient *client.Client, bounds map[e
 			if err != nil {
 				return nil, err
 			}
+		} else if cutoff.coversHold(hold) && registry.GetFeatureLevel() >= entry.KindSplit.GetFeatureLevel() {
+			// A split that was appended for an existing port follows its opening, whatever the clocks show.
+			splits, err := getSplits()
+			if err != nil {
+				return nil, err
+			}
+			cutoff.position = cmp.Or(splits.positions[port.ID], splits.size)
 		}
 		if cutoff.coversHold(hold) {
 			cutoffs[shard] = cutoff

@@ -38,7 +38,7 @@ the country's epoch, and the cutoff is at most the size that the next recovery k
 
 Two limits have no fix:
 
-- A port that opened without a split has no recorded order against its country's log, and a later split cannot supply one, since the port's releases precede it. Its cutoff stays the registry's timestamp.
+- A port that opened without a split has no recorded order against its country's log, and a later split cannot supply one, since the port's releases precede it. Its cutoff is the registry's timestamp, and at most that split's position.
 - An event that is addressed to the country's shard names no port, so nothing can order it against a port's condition. It counts if it was acknowledged first, and as a hold it stays open.
 
 ## Measurements

@@ -36,6 +36,14 @@ func TestConditionOfPortWithFastClocksCoversLaterEventInCountryShard(t *testing.
 }
 
 func TestReleaseInPortWithFastClocksLeavesLaterHoldInCountryShard(t *testing.T) {
+	checkReleaseWithFastClocks(t, false)
+}
+
+func TestReleaseInEarlierPortWithFastClocksLeavesHoldAfterItsSplit(t *testing.T) {
+	checkReleaseWithFastClocks(t, true)
+}
+
+func checkReleaseWithFastClocks(t *testing.T, opensBeforeSplit bool) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 3, ReplicaCount: 1, ViewCount: 1})
@@ -48,6 +56,10 @@ func TestReleaseInPortWithFastClocksLeavesLaterHoldInCountryShard(t *testing.T) 
 	portNode.Kill()
 	portNode.Command = slices.Concat([]string{"env", "DEFECT=clocks-ahead", getInstrumentedExecutable(t)}, portNode.Command[1:])
 	cluster.MustStart(portNode)
+	if opensBeforeSplit {
+		cluster.CreatePortWithoutSplit(cluster.Client, "nl/ams")
+		cluster.MustRun("", "shard", "copy-grants", "nl/ams", "--from", "nl")
+	}
 	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", name)
 
 	cluster.MustRun(`{"key":"box","type":"customs_release"}`, "append", "nl/ams")
