@@ -111,12 +111,17 @@ func (f *fixture) getKeyPath(name string) string {
 
 // runAsRoots runs a command whose entries the named keys sign.
 func (f *fixture) runAsRoots(keyNames []string, arguments ...string) harness.Result {
+	return f.Run("", "submit", f.prepareAsRoots(keyNames, arguments...))
+}
+
+// prepareAsRoots returns the path of the command's proposal, which the named keys have signed.
+func (f *fixture) prepareAsRoots(keyNames []string, arguments ...string) string {
 	path := filepath.Join(f.t.TempDir(), "proposal.json")
 	f.MustRun("", append(arguments, "--prepare", path)...)
 	for _, name := range keyNames {
 		f.MustRun("", "sign", path, "--key-file", f.getKeyPath(name))
 	}
-	return f.Run("", "submit", path)
+	return path
 }
 
 func (f *fixture) openWriter(holder *client.Client) *client.Writer {

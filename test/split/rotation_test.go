@@ -35,3 +35,19 @@ func TestRevocationFollowsInheritedRotationsFromBeforeTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestPreparedKeyChangesCoverOrNameAPortThatOpenedMeanwhile(t *testing.T) {
+	f := startFixture(t, singleNode)
+	prepareAsRoots := func(arguments ...string) string { return f.prepareAsRoots([]string{"root-1", "root-2"}, arguments...) }
+	revoked, replaced := f.addKey(f.Client, "revoked", 0), f.addKey(f.Client, "replaced", 0)
+	revocation := prepareAsRoots("revoke", "nl/*", "--public-key", formatKey(revoked))
+	rotation := prepareAsRoots("rotate", "nl/*", "--public-key", formatKey(replaced), "--new-public-key", entry.GenerateSigner().GetPublicKey().String())
+	f.MustRun("", "shard", "create", "NLAMS")
+	f.MustRun("", "submit", revocation)
+	if _, err := f.openWriter(revoked).Append(harness.NewContext(t), newEvent("box")); client.GetOutcome(err) != client.Refused {
+		t.Errorf("the revoked key got %v, expected a refusal", err)
+	}
+	if result := f.Run("", "submit", rotation); result.ExitCode == 0 || !strings.Contains(result.Stderr, string(port)) {
+		t.Errorf("expected a failure that names %s: %s", port, result)
+	}
+}
