@@ -10,4 +10,3 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
-| Grants | If a holder rotates a grant and its copy to different keys during `shard copy-grants`, the correction may overwrite the copy's key. |

@@ -64,26 +64,31 @@ func TestCopyRepeatsTheRevocationsAndRotationsSinceItsSelection(t *testing.T) {
 }
 
 func TestCopyOverridesARotationByAReplacedKey(t *testing.T) {
-	checkRotationsDuringCopy(t, "replacement", copyRotation{"stolen", "second"}, copyRotation{"second", "third"})
+	checkRotationsDuringCopy(t, "admin", "replacement", copyRotation{"stolen", "second"}, copyRotation{"second", "third"})
+}
+
+// One key signs both rotations, so the later one may be a thief's.
+func TestCopyOverridesASecondRotationByAKeyThatReplacedItself(t *testing.T) {
+	checkRotationsDuringCopy(t, "stolen", "replacement", copyRotation{"stolen", "third"})
 }
 
 func TestCopyKeepsARotationByTheOperator(t *testing.T) {
-	checkRotationsDuringCopy(t, "third", copyRotation{"admin", "third"})
+	checkRotationsDuringCopy(t, "admin", "third", copyRotation{"admin", "third"})
 }
 
 func TestCopyKeepsARotationByTheReplacementKey(t *testing.T) {
-	checkRotationsDuringCopy(t, "third", copyRotation{"stolen", "replacement"}, copyRotation{"replacement", "third"})
+	checkRotationsDuringCopy(t, "admin", "third", copyRotation{"stolen", "replacement"}, copyRotation{"replacement", "third"})
 }
 
 type copyRotation struct{ signerName, newKeyName string }
 
-// checkRotationsDuringCopy rotates a grant from "stolen" to "replacement" after its selection, and applies rotations
+// checkRotationsDuringCopy has signerName rotate a grant from "stolen" to "replacement" after its selection, and applies rotations
 // to its copy before CopyGrants checks the source.
-func checkRotationsDuringCopy(t *testing.T, expectedHolder string, rotations ...copyRotation) {
+func checkRotationsDuringCopy(t *testing.T, signerName, expectedHolder string, rotations ...copyRotation) {
 	f, runWhileCountryShardIsDown := startSplitFixture(t)
 	f.issueGrant("admin", "nl", "stolen", "append")
 	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
-	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("stolen"), "--new-public-key", f.getKey("replacement"))
+	f.runAs(signerName, "rotate", "nl/*", "--public-key", f.getKey("stolen"), "--new-public-key", f.getKey("replacement")).RequireExitCode(t, 0)
 	runWhileCountryShardIsDown(func() {
 		results, _ := operator.CopyGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm", selection.Own)
 		for _, result := range results {
