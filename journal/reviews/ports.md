@@ -7,6 +7,7 @@ A model-run review, by a reviewer that wrote none of the code.
 | Fault | Test |
 |---|---|
 | Below feature level 2, the previous release can open a port without a split. A running Go writer or outbox kept having conditions judged in the country's shard, so two claims of one key both won. `append` of c66c6c6 had checked the registry. | `TestWritersConditionCoversAPortThatOpenedWithoutASplit`, `TestOutboxsConditionCoversAPortThatOpenedWithoutASplit` |
+| The TypeScript writer had the same fault. Below level 2 it again refuses a port without a shard, as in c66c6c6. | `routing.test.ts` |
 | With one recovery before a split and another that lost it, released holds reopened. The import now records the country's epoch. | `TestRecoveryBeforeTheSplitReopensNoHoldThatFollowsAnEarlierRecovery` |
 | An earlier port whose registry had a fast clock lifted holds that followed its later split. | `TestReleaseInEarlierPortWithFastClocksLeavesHoldAfterItsSplit` |
 

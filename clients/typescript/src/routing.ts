@@ -1,5 +1,5 @@
 import type { Country } from "./country.js";
-import { ChainlogError } from "./errors.js";
+import { ChainlogError, ensure } from "./errors.js";
 import { getCountry } from "./names.js";
 
 // No entry or packed condition starts with this byte.
@@ -29,7 +29,10 @@ export async function findRoute(country: Country, port: string, signal: AbortSig
     if (!(await country.getRegistry(port, signal)).hasPredecessor(port)) return { shard: port };
   } catch (error) {
     if (!(error instanceof ChainlogError) || error.code !== "unknown_shard") throw error;
-    await country.getRegistry(countryRoute.shard, signal).catch(() => Promise.reject(error));
+    const { featureLevel } = await country.getRegistry(countryRoute.shard, signal).catch(() => Promise.reject(error));
+    // At level 1 the port can open without a split, and conditions in the country's shard would then miss its events.
+    const detail = `${port} has no shard, and its events go to ${countryRoute.shard} only after 'chainlog upgrade finalize'`;
+    ensure(featureLevel >= 2, "unknown_shard", detail);
     return countryRoute;
   }
   return country.callReplicas(port, signal, async (endpoint) => {
