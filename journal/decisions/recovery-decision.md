@@ -48,10 +48,9 @@ None of the rejected options was built or measured.
 
 - At feature level 1, with no applied record after the fork and no head, nothing records which of two histories a recovery abandoned. `recover` offers the stored one, and names the contradiction.
 - Damage that follows a start is not repaired from the write-ahead log, unless the node restarts before it releases those entries. A check at each release would read every record a second time.
-- No head covers records that only the object store holds, so it could reorder valid entries of different writers there.
-- The records of an unfinished backfill are still compared by position, since they do not reach back to the genesis.
-- `backup --scrub` no longer cuts a damaged last record from a backup that does not open, so it keeps those files aside and copies the shard again.
 - A start now waits for its scan of the records that the write-ahead log covers. That used to run in the background.
+
+[The review](../reviews/recovery.md) measures that scan, and rejected three further limits.
 
 ## Tests
 
