@@ -77,7 +77,7 @@ func (c *Client) FindUnlistedPositions(ctx context.Context, shard entry.ShardNam
 // fetchPositionUnion returns scope with the positions that any replica of a majority lists, in the range that all of them cover.
 func (c *Client) fetchPositionUnion(ctx context.Context, shard entry.ShardName, scope proof.PositionList, allowIncomplete bool) (proof.PositionList, error) {
 	fetch := func(ctx context.Context, endpoint Endpoint) (SignedPositionList, error) {
-		return c.fetchPositions(ctx, endpoint, shard, scope, maxRequestPositions)
+		return c.fetchPositions(ctx, endpoint, shard, scope, maxRequestPositions, true)
 	}
 	if allowIncomplete {
 		list, err := CallReplicas(ctx, c, shard, fetch)

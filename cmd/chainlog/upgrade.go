@@ -33,8 +33,8 @@ func newUpgradeCommand(app *application) *cobra.Command {
 	}, &cobra.Command{
 		Use:   "finalize COUNTRY",
 		Short: "Raise the feature level to this program's",
-		Long: `Needs every node to answer and to support the level. It cannot be undone: afterwards, nodes refuse the clients,
-views and nodes that lack the level with unsupported_version. 'chainlog upgrade status' lists them.`,
+		Long: `Needs every node to answer and to support the level, and waits until none has records to scan. It cannot be undone: afterwards,
+nodes refuse the clients, views and nodes that lack the level with unsupported_version. 'chainlog upgrade status' lists them.`,
 		Example: "  chainlog upgrade finalize nl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    newRunner((*operator.Operator).FinalizeUpgrade),
@@ -44,12 +44,12 @@ views and nodes that lack the level with unsupported_version. 'chainlog upgrade 
 
 func (app *application) printUpgradeStatus(status operator.UpgradeStatus) {
 	app.printJSON(status)
-	rows := [][]string{{"NODE", "VERSION", "HIGHEST LEVEL"}}
+	rows := [][]string{{"NODE", "VERSION", "HIGHEST LEVEL", "RECORDS TO SCAN"}}
 	for _, node := range status.Nodes {
 		if node.IsReachable {
-			rows = append(rows, []string{node.Name, cmp.Or(node.Version, "not reported"), fmt.Sprint(node.MaxFeatureLevel)})
+			rows = append(rows, []string{node.Name, cmp.Or(node.Version, "not reported"), fmt.Sprint(node.MaxFeatureLevel), fmt.Sprint(node.UnscannedCount)})
 		} else {
-			rows = append(rows, []string{node.Name, operator.StateUnreachable, "-"})
+			rows = append(rows, []string{node.Name, operator.StateUnreachable, "-", "-"})
 		}
 	}
 	app.printTable(rows)

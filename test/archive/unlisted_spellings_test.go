@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -53,4 +56,51 @@ func TestEvictedEventsUnderAnotherHostsLink(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(indexDirectory, filepath.Join(t.TempDir(), "index")))
 	restartWithConfig(t, cluster, cluster.Nodes[0], func(*node.Config) {})
 	harness.WaitUntil(t, "the rebuilt index has the evicted event", func() bool { return hasContent(linkPrefix + "B") })
+}
+
+func TestUnscannedReplicaDelaysFinalizeAndThenReportsNoAbsence(t *testing.T) {
+	t.Parallel()
+	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "HTTPS://BRAND.EXAMPLE/00/195212340000000010"
+	cluster := harness.StartCluster(t, devcluster.Options{
+		FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + filepath.Join(t.TempDir(), "store"),
+		ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+	})
+	replica := cluster.Nodes[0]
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(storedKey), nil))
+	appendSegment(t, cluster)
+	waitUntilEvicted(t, replica)
+	stallNewScan := func() {
+		replica.Kill()
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "storage", "index")))
+		restartWithConfig(t, cluster, replica, func(config *node.Config) { config.BackgroundBytesPerSecond = 1 })
+	}
+	resumeScan := func() {
+		restartWithConfig(t, cluster, replica, func(config *node.Config) { config.BackgroundBytesPerSecond = 0 })
+	}
+	appendFirstEvent := func(key string, flags ...string) harness.Result {
+		return cluster.Run(`{"key":"`+key+`","type":"customs_release","if_last_position":0}`, append([]string{"append", "nl/rtm"}, flags...)...)
+	}
+
+	stallNewScan()
+	appendFirstEvent("https://id.gs1.org/01/09521234000013/21/A").RequireExitCode(t, 0)
+	ctx, cancel := context.WithCancel(harness.NewContext(t))
+	defer cancel()
+	_, err := (&operator.Operator{Client: cluster.Client, Country: "nl", OnWait: func(string) { cancel() }}).FinalizeUpgrade(ctx)
+	status := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", "upgrade", "status", "nl"))
+	if !errors.Is(err, context.Canceled) || status.FeatureLevel != entry.FeatureLevelInitial || status.Nodes[0].UnscannedCount == 0 {
+		t.Errorf("FinalizeUpgrade = %+v, %v; expected it to wait for the scan", status, err)
+	}
+	resumeScan()
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+
+	stallNewScan()
+	appendFirstEvent("plain").RequireExitCode(t, 0)
+	cluster.MustRun("", "history", "nl/rtm", "plain")
+	for _, result := range []harness.Result{cluster.Run("", "history", "nl/rtm", link, "--timeout", "3s"), appendFirstEvent(link, "--timeout", "3s")} {
+		if result.ExitCode == 0 {
+			t.Errorf("expected a refusal before the scan: %s", result)
+		}
+	}
+	resumeScan()
+	appendFirstEvent(link).RequireExitCode(t, 3)
 }

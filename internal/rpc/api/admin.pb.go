@@ -330,8 +330,10 @@ type ShardStatus struct {
 	// The last record that the store has set aside after damage, or 0. A node that omits this field
 	// ignores its peers' salvaged records in a recovery.
 	SalvagedPosition *uint64 `protobuf:"varint,16,opt,name=salvaged_position,json=salvagedPosition,proto3,oneof" json:"salvaged_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of records that this replica has still to read for unlisted spellings of keys.
+	UnscannedCount uint64 `protobuf:"varint,90,opt,name=unscanned_count,json=unscannedCount,proto3" json:"unscanned_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -479,6 +481,13 @@ func (x *ShardStatus) GetEvictedPosition() uint64 {
 func (x *ShardStatus) GetSalvagedPosition() uint64 {
 	if x != nil && x.SalvagedPosition != nil {
 		return *x.SalvagedPosition
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetUnscannedCount() uint64 {
+	if x != nil {
+		return x.UnscannedCount
 	}
 	return 0
 }
@@ -1566,7 +1575,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\x88\x05\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xb1\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1586,7 +1595,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x06voters\x18\r \x03(\tR\x06voters\x120\n" +
 	"\x14is_copying_snapshots\x18\x0e \x01(\bR\x12isCopyingSnapshots\x12)\n" +
 	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\x120\n" +
-	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01B\x14\n" +
+	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01\x12'\n" +
+	"\x0funscanned_count\x18Z \x01(\x04R\x0eunscannedCountB\x14\n" +
 	"\x12_salvaged_positionJ\x04\b\x11\x10\x12\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

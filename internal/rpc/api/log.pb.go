@@ -2740,7 +2740,9 @@ type FindPositionsRequest struct {
 	// Inclusive and required: the tree size of the list. The call waits for a head that covers it.
 	ToPosition uint64 `protobuf:"varint,5,opt,name=to_position,json=toPosition,proto3" json:"to_position,omitempty"`
 	// 0 selects 1,000; the maximum is 65,536.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The hashes stand for unlisted spellings. From feature level 2, a replica that has not indexed those answers not_ready.
+	IsUnlisted    bool `protobuf:"varint,90,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2835,6 +2837,13 @@ func (x *FindPositionsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *FindPositionsRequest) GetIsUnlisted() bool {
+	if x != nil {
+		return x.IsUnlisted
+	}
+	return false
 }
 
 type isFindPositionsRequest_Selector interface {
@@ -3531,7 +3540,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x123\n" +
 	"\arecords\x18\x03 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\x12#\n" +
-	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\"\xe8\x01\n" +
+	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\"\x89\x02\n" +
 	"\x14FindPositionsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\bkey_hash\x18\x02 \x01(\fH\x00R\akeyHash\x12\x14\n" +
@@ -3541,7 +3550,9 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\rfrom_position\x18\x04 \x01(\x04R\ffromPosition\x12\x1f\n" +
 	"\vto_position\x18\x05 \x01(\x04R\n" +
 	"toPosition\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limitB\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vis_unlisted\x18Z \x01(\bR\n" +
+	"isUnlistedB\n" +
 	"\n" +
 	"\bselector\"\xb9\x01\n" +
 	"\x15FindPositionsResponse\x12\x1c\n" +

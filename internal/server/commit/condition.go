@@ -1,12 +1,14 @@
 package commit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 )
@@ -121,6 +123,7 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	if len(conditional) == 0 {
 		return attempts
 	}
+	spellingErr := q.shard.CheckSpellings(entry.GenesisPosition)
 	positions, size, err := q.shard.FindLastEvents(keyHashes, entry.GenesisPosition)
 	if err != nil {
 		attempts = slices.DeleteFunc(attempts, (*attempt).hasAppendCondition)
@@ -130,5 +133,14 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	for i, pending := range conditional {
 		pending.condition.ObservedPosition, pending.condition.ObservedSize = slices.Max(positions[offsets[i]:offsets[i+1]]), size
 	}
-	return attempts
+	if spellingErr = cmp.Or(spellingErr, q.shard.CheckSpellings(entry.GenesisPosition)); spellingErr == nil {
+		return attempts
+	}
+	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
+		isRefused := pending.hasAppendCondition() && epcis.HasUnlistedSpellings(epcis.NormalizeIdentifier(string(pending.result.Prepared.Entry.Events[0].Key)))
+		if isRefused {
+			refuseAll([]*attempt{pending}, entry.AsError(spellingErr))
+		}
+		return isRefused
+	})
 }

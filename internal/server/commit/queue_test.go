@@ -332,3 +332,5 @@ func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
 		}
 	})
 }
+
+func (*fakeShard) CheckSpellings(uint64) error { return nil }

@@ -40,6 +40,8 @@ type Target interface {
 	Submit(submissions []replica.Submission)
 	// FindLastEvents returns the position of each key's latest event, or 0, in positions from to size, which is the last applied one.
 	FindLastEvents(keyHashes []entry.KeyHash, from uint64) (positions []uint64, size uint64, err error)
+	// CheckSpellings fails with CodeNotReady if a lookup of unlisted spellings, from position from on, may be incomplete.
+	CheckSpellings(from uint64) error
 	// ResolveDuplicate turns a rejection into the original receipt if the same entry was saved
 	// before. It fails if it cannot tell.
 	ResolveDuplicate(result replica.Result, condition *replica.Condition) (replica.Result, error)

@@ -32,6 +32,15 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 	if err != nil {
 		return nil, err
 	}
+	checkSpellings := func() error {
+		if !request.Msg.IsUnlisted {
+			return nil
+		}
+		return shard.replica.CheckSpellings(from)
+	}
+	if err := checkSpellings(); err != nil {
+		return nil, err
+	}
 	limit := int(min(cmp.Or(request.Msg.Limit, defaultFindLimit), proof.MaxListPositions))
 	read := func() (byteCount int, err error) {
 		// One position past the limit tells where the list's range ends.
@@ -45,7 +54,7 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 	} else {
 		_, err = read()
 	}
-	if err != nil {
+	if err := cmp.Or(err, checkSpellings()); err != nil {
 		return nil, shard.convertError(err)
 	}
 	if len(list.Positions) > limit {

@@ -133,7 +133,7 @@ func (s *Runner) GetStatus() *api.ShardStatus {
 		CompactedPosition: s.store.GetCompactedPosition(), FirstPosition: s.store.GetFirstPosition(),
 		Voters: s.listNodeNames(current.Voters), Problems: s.listProblems(current), SalvagedPosition: new(s.store.GetSalvagedPosition()),
 	}
-	result.Epoch = s.GetEpochNumber()
+	result.Epoch, result.UnscannedCount = s.GetEpochNumber(), s.countUnscanned(entry.GenesisPosition)
 	if current.Leader != 0 {
 		result.Leader = s.getNodeName(current.Leader)
 	}

@@ -38,6 +38,17 @@ func (s *ShardStore) ScanSpellings(ctx context.Context) (hasScanned bool, _ erro
 	})
 }
 
+// CountUnscanned returns an upper bound for the stored records in [from, to] whose unlisted spellings the index lacks.
+func (s *ShardStore) CountUnscanned(from, to uint64) uint64 {
+	log, _ := s.getLogs()
+	if to = min(to, log.getPosition()); log.index.GetPosition() < to {
+		log.startIndexRebuild()
+	} else {
+		to = min(to, log.index.GetUnscannedPosition())
+	}
+	return to - min(to, max(from, log.base+1)-1)
+}
+
 // findMissingSpellings returns the results of addUnlistedPostings in [first, last] that index.TableKey lacks.
 func (l *recordLog) findMissingSpellings(ctx context.Context, first, last uint64) ([]index.Posting, error) {
 	var postings index.Postings

@@ -23,14 +23,18 @@ func TestScanAddsUnlistedSpellingsToARebuiltIndex(t *testing.T) {
 	f.restartReplica(0)
 	replica := f.replicas[0]
 	keyHash, _ := epcis.HashUnlisted(h.ID, spelling)
-	var err error
-	if !slices.Equal(testutil.Must(replica.FindKey(keyHash, 1, size, size)), expected) {
-		err = errors.New("a lookup before the scan omits events")
+	// The first count precedes the rebuild of the index.
+	counts := []uint64{replica.CountUnscanned(1, size)}
+	testutil.Must(replica.FindKey(keyHash, 1, size, size))
+	if counts = append(counts, replica.CountUnscanned(1, size)); slices.Contains(counts, 0) {
+		t.Errorf("CountUnscanned = %v before the scan, expected positive counts", counts)
 	}
-	testutil.ExpectFailure(t, "a lookup before the scan omits events", err)
 
 	for hasScanned := true; hasScanned; {
 		hasScanned = testutil.Must(replica.ScanSpellings(t.Context()))
+	}
+	if count := replica.CountUnscanned(1, size); count != 0 {
+		t.Errorf("CountUnscanned = %d after the scan, expected 0", count)
 	}
 	for _, limit := range []int{1, 3, len(expected) - 1} {
 		for _, actual := range [][]uint64{testutil.Must(replica.FindKey(keyHash, expected[1], size, limit)), testutil.Must(replica.FindKeys([]entry.KeyHash{keyHash}, expected[1], size, limit))} {

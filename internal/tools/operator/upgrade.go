@@ -17,7 +17,7 @@ var fixesByLevel = map[entry.FeatureLevel][]string{
 		"a revocation reaches every shard of the country, and a revoked key needs --reinstate",
 		"a recovery records an epoch, so an abandoned history cannot return, and a rehearsed restore cannot change the object store",
 		"nodes refuse a rotation back to a former key, which could reorder a writer's entries",
-		"nodes refuse an event key that is not canonical",
+		"nodes refuse an event key that is not canonical, and a lookup that may miss a stored spelling",
 	},
 }
 
@@ -39,6 +39,8 @@ type NodeVersion struct {
 	// Version is empty if the node does not report it.
 	Version         string             `json:"version,omitempty"`
 	MaxFeatureLevel entry.FeatureLevel `json:"max_feature_level,omitempty"`
+	// UnscannedCount is the number of records that the node has still to read for stored spellings of keys.
+	UnscannedCount uint64 `json:"unscanned_count"`
 }
 
 // OutdatedClient has recently called a node, and supports less than that node's highest feature level.
@@ -68,6 +70,9 @@ func (s *clusterState) getUpgradeStatus() UpgradeStatus {
 		version := NodeVersion{Name: node.Name, IsReachable: report != nil, Version: report.GetVersion()}
 		if version.IsReachable {
 			version.MaxFeatureLevel = getMaxFeatureLevel(report)
+		}
+		for _, shard := range report.GetShards() {
+			version.UnscannedCount += shard.UnscannedCount
 		}
 		status.Nodes = append(status.Nodes, version)
 		for _, reported := range report.GetOutdatedClients() {
@@ -100,13 +105,26 @@ func (s UpgradeStatus) checkNodeSupport() error {
 	return nil
 }
 
-// FinalizeUpgrade raises the country to entry.LatestFeatureLevel, and waits until each node that answers has applied that.
+// FinalizeUpgrade raises the country to entry.LatestFeatureLevel once all replicas have scanned their records,
+// and waits until each node that answers has applied that.
 func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
-	status, err := o.GetUpgradeStatus(ctx)
-	if err == nil && status.FeatureLevel < entry.LatestFeatureLevel {
-		if err = status.checkNodeSupport(); err == nil {
-			_, err = o.Client.Configure(ctx, o.Country, entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
+	var status UpgradeStatus
+	err := o.waitUntil(ctx, func() (_ string, err error) {
+		if status, err = o.GetUpgradeStatus(ctx); err != nil || status.FeatureLevel >= entry.LatestFeatureLevel {
+			return "", err
 		}
+		if err := status.checkNodeSupport(); err != nil {
+			return "", err
+		}
+		for _, node := range status.Nodes {
+			if node.UnscannedCount != 0 {
+				return "node " + node.Name + " to scan its records for stored spellings of keys", nil
+			}
+		}
+		return "", nil
+	})
+	if err == nil && status.FeatureLevel < entry.LatestFeatureLevel {
+		_, err = o.Client.Configure(ctx, o.Country, entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
 	}
 	// The change is invalid only if a concurrent command has made it.
 	if err != nil && entry.GetCode(err) != entry.CodeInvalidConfiguration {
