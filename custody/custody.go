@@ -34,6 +34,7 @@ func NewDefinition() view.Definition {
 		ReduceErased: true,
 		GetRetention: getRetention,
 		MinRetention: EndedRetention,
+		IsPinned:     hasLateFinalEvent,
 		NewIndex:     func() view.Index { return &index{} },
 	}
 }
@@ -62,6 +63,7 @@ func reduceWithLimit(encoded []byte, event *view.Event, maxFactCount int) ([]byt
 // updateHeader applies event to all fields but facts, which may then alias it.
 func (s *state) updateHeader(event *view.Event, parsed *statement) (isFirstParentEvent bool) {
 	s.phase, s.holds = s.phase.applyEventType(event.Type), applyHoldEvent(s.holds, event)
+	s.updatePhaseTimes(event, parsed)
 	isFirstParentEvent = parsed.isParent && !s.mayBeParent
 	s.mayBeParent = s.mayBeParent || parsed.isParent
 	if !event.IsErased {

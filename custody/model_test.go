@@ -52,6 +52,10 @@ type delivery struct {
 	isDeclaration, isErased bool
 	// isExpired reports that the row with this event has left memory.
 	isExpired bool
+	// isPastRetention reports that a checkpoint has followed the end of that row's retention.
+	isPastRetention bool
+	// lateTime is the eventTime of an event without an occurrence, or zero.
+	lateTime time.Time
 	// isParentErased reports that the key of the parent was erased after this delivery.
 	isParentErased bool
 	payload        []byte
@@ -258,8 +262,35 @@ func sortHolds(holds []Hold) {
 	slices.SortFunc(holds, func(a, b Hold) int { return cmp.Compare(a.Position, b.Position) })
 }
 
-// isExpired reports whether a checkpoint at now removes the row of key.
-func (m *model) isExpired(key string, now time.Time) bool {
+// expireRow removes the row of key if it is past its retention, unless keepsLateUpload is set and its last departure or end precedes another event.
+func expireRow(deliveries []*delivery, key string, keepsLateUpload bool) {
+	row := slices.DeleteFunc(slices.Clone(deliveries), func(d *delivery) bool { return d.key != key || d.isExpired || !d.isPastRetention })
+	var finalTime time.Time
+	hasLaterOtherType := false
+	for _, d := range slices.Backward(row) {
+		eventTime := d.logTime
+		if d.occurrence != nil && !d.isErased {
+			eventTime = d.getEffectiveTime()
+		} else if !d.lateTime.IsZero() && !d.isErased {
+			eventTime = d.lateTime
+		}
+		switch {
+		case strings.HasPrefix(d.eventType, "customs_"):
+		case d.eventType != "delivered" && d.eventType != "departing":
+			if hasLaterOtherType = true; keepsLateUpload && !d.isErased && eventTime.After(finalTime) {
+				return
+			}
+		case !hasLaterOtherType && eventTime.After(finalTime):
+			finalTime = eventTime
+		}
+	}
+	for _, d := range row {
+		d.isExpired = true
+	}
+}
+
+// isPastRetention reports whether the retention of the row of key has ended at now.
+func (m *model) isPastRetention(key string, now time.Time) bool {
 	var lastTime time.Time
 	retentions := map[string]time.Duration{"delivered": day, "departing": 14 * day}
 	for _, d := range slices.Backward(m.deliveries) {

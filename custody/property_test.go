@@ -157,6 +157,7 @@ func (m *custodyMachine) appendEntry(t *rapid.T, deliveries []*delivery) {
 	writer := rapid.SampledFrom(m.writers).Draw(t, "writer")
 	var events []entry.Event
 	for _, d := range deliveries {
+		expireRow(m.deliveries, d.key, false)
 		events = append(events, writer.NewEvent(d.eventType, d.key, string(d.payload)))
 	}
 	template.position = writer.AppendEvents(events...)
@@ -239,12 +240,18 @@ func (m *custodyMachine) eraseDelivery(t *rapid.T) {
 	}
 	m.Log.Admin.EraseEvent(erased.key, erased.position, erased.index)
 	erased.isErased = true
+	expireRow(m.deliveries, erased.key, true)
 }
 
 func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 	if m.hasExpiry {
 		for _, key := range rapid.Permutation(modelKeys).Draw(t, "keys")[:rapid.SampledFrom([]int{0, 4, 2}).Draw(t, "departureCount")] {
-			m.appendDeliveries(t, delivery{}, epcis.LogEvent{Key: key, Type: "departing"})
+			template, event := delivery{}, epcis.LogEvent{Key: key, Type: "departing"}
+			if rapid.IntRange(0, 3).Draw(t, "isLateUpload") == 3 {
+				template.lateTime = convertTime(logtest.StartTimestamp).Add(-4 * day)
+				event.Payload = testutil.Must(json.Marshal(map[string]any{"eventTime": template.lateTime}))
+			}
+			m.appendDeliveries(t, template, event)
 		}
 		// The extra minute keeps the comparison clear of the rounding of expiry times to seconds.
 		m.Log.AdvanceClock(time.Duration(rapid.SampledFrom([]int{0, 2, 15, 31}).Draw(t, "dayCount"))*day + time.Minute)
@@ -252,10 +259,11 @@ func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 	m.earlierShipments = nil
 	reference := buildModel(m.deliveries)
 	for _, key := range modelKeys {
-		isExpired := reference.isExpired(key, convertTime(m.Log.GetClock()))
+		isPastRetention := reference.isPastRetention(key, convertTime(m.Log.GetClock()))
 		for _, d := range m.deliveries {
-			d.isExpired = d.isExpired || d.key == key && isExpired
+			d.isPastRetention = d.isPastRetention || d.key == key && isPastRetention
 		}
+		expireRow(m.deliveries, key, true)
 	}
 	m.checkpoint = m.Log.AppendCheckpoint()
 	m.Publish()

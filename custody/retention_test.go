@@ -108,12 +108,35 @@ func TestLotKeepsItsRowAfterSomeOfItLeavesOrEnds(t *testing.T) {
 	}
 }
 
+func formatBarrelStep(step string) string {
+	return fmt.Sprintf(`"type":"ObjectEvent","action":"OBSERVE","bizStep":%q,"epcList":["barrel"]`, step)
+}
+
 func TestLateUploadOfADepartureKeepsTheRow(t *testing.T) {
+	for _, laterEvent := range []string{formatHandOver("barrel", "urn:warehouse"), formatBarrelStep("storing")} {
+		for _, step := range []string{"shipping", "departing", "decommissioning"} {
+			c := newTester(t)
+			c.appendEPCISAt(1, formatHandOver("barrel", "urn:warehouse"))
+			c.appendEPCISAt(3, laterEvent)
+			c.appendEPCISAt(2, formatBarrelStep(step))
+			c.AdvanceClock(3000 * day)
+			c.requireHoldings("urn:warehouse", "barrel")
+			c.requireHolder("barrel", "urn:warehouse")
+			c.appendEPCISAt(4, formatBarrelStep(step))
+			c.AdvanceClock(15 * day)
+			c.requireNoShipment("barrel")
+		}
+	}
+}
+
+func TestSecondLateUploadAfterTheRetentionKeepsTheRow(t *testing.T) {
 	c := newTester(t)
 	c.appendEPCISAt(2, formatHandOver("barrel", "urn:warehouse"))
-	c.appendEPCISAt(1, `"type":"ObjectEvent","action":"OBSERVE","bizStep":"shipping","epcList":["barrel"]`)
-	c.requireHoldings("urn:warehouse", "barrel")
-	c.AdvanceClock(15 * day)
+	for range 2 {
+		c.appendEPCISAt(1, formatBarrelStep("shipping"))
+		c.requireHoldings("urn:warehouse", "barrel")
+		c.AdvanceClock(15 * day)
+	}
 	var err error
 	if keys := testutil.Must(ListHoldings(t.Context(), c.View, viewtest.Shard, "urn:warehouse", 0, 10)).Keys; len(keys) != 1 {
 		err = fmt.Errorf("the warehouse holds %d keys", len(keys))

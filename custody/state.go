@@ -17,6 +17,9 @@ type state struct {
 	// mayBeParent reports an event that names the key as a parent, or an erased event.
 	mayBeParent bool
 
+	// presentTime is the greatest event time of the events with phasePresent that are not erased. finalTime is that of the events since
+	// the last such type with which the shipment has left or ended, or 0. Both are in Unix microseconds.
+	presentTime, finalTime   uint64
 	eventCount, lastPosition uint64
 	// lastTime is in Unix microseconds.
 	lastTime              int64
@@ -36,7 +39,7 @@ type shardFacts struct {
 // appendHeader appends the encoding of all fields but facts, which fill the rest of a state.
 func (s *state) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBytes(append(buffer, byte(s.phase)), s.holds), s.mayBeParent)
-	for _, value := range [...]uint64{s.eventCount, s.lastPosition, uint64(s.lastTime)} {
+	for _, value := range [...]uint64{s.finalTime, s.presentTime, s.eventCount, s.lastPosition, uint64(s.lastTime)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	return codec.AppendBytes(codec.AppendBytes(buffer, s.lastType), s.lastPayload)
@@ -57,6 +60,7 @@ func decodeState(encoded []byte) (s state, err error) {
 	}
 	input := codec.NewReader(encoded)
 	s.phase, s.holds, s.mayBeParent = phase(input.ReadUvarint()), input.ReadBytes(), input.ReadBool()
+	s.finalTime, s.presentTime = input.ReadUvarint(), input.ReadUvarint()
 	s.eventCount, s.lastPosition, s.lastTime = input.ReadUvarint(), input.ReadUvarint(), int64(input.ReadUvarint())
 	s.lastType, s.lastPayload = input.ReadBytes(), input.ReadBytes()
 	if err := input.GetError(); err != nil {

@@ -23,6 +23,8 @@ type pendingSnapshot struct {
 	chainHash entry.Hash
 	// rebuilds replace the captured rows that were pending, whose states include erased events.
 	rebuilds map[entry.KeyHash]*rowRebuild
+	// expiredThrough is the table's at the checkpoint.
+	expiredThrough int64
 	// superseded ends when a later capture needs no rebuilds. It is nil without rebuilds.
 	superseded context.Context
 }
@@ -37,7 +39,7 @@ func (s *shardView) captureSnapshot(record *client.Record) *pendingSnapshot {
 		s.table.store.GetRow(keyHash, &row)
 		rebuilds[keyHash] = s.table.newRowRebuild(row, &stubTracker{})
 	}
-	return &pendingSnapshot{capture: s.table.store.StartCapture(), chainHash: record.ChainHash, rebuilds: rebuilds, manifest: snapshot.Manifest{
+	return &pendingSnapshot{capture: s.table.store.StartCapture(), chainHash: record.ChainHash, rebuilds: rebuilds, expiredThrough: s.table.expiredThrough, manifest: snapshot.Manifest{
 		ShardID: s.id, Checkpoint: record.Position, VerifierStateHash: record.Entry.Checkpoint.StateHash,
 		ViewName: s.table.definition.Name, ViewVersion: s.table.definition.Version, EventCount: s.table.eventCount,
 	}}
@@ -76,12 +78,18 @@ func (p *pendingSnapshot) rebuildRows() error {
 // readPage returns the snapshot's rows of one page, which are valid until the next use of reader.
 func (p *pendingSnapshot) readPage(reader *rowstore.PageReader, number uint32) ([]snapshot.Row, error) {
 	rows, err := reader.ReadPage(p.capture, number)
-	for index := range rows {
-		if rebuild := p.rebuilds[rows[index].KeyHash]; rebuild != nil {
-			rows[index] = rebuild.row
+	if len(p.rebuilds) == 0 {
+		return rows, err
+	}
+	kept := rows[:0]
+	for _, row := range rows {
+		if rebuild := p.rebuilds[row.KeyHash]; rebuild == nil {
+			kept = append(kept, row)
+		} else if !rebuild.isExpired(p.expiredThrough) {
+			kept = append(kept, rebuild.row)
 		}
 	}
-	return rows, err
+	return kept, err
 }
 
 // encodeChunks is a viewsource.ChunkEncoder. It reads only the pages of the given chunks, in slices of time.

@@ -41,6 +41,9 @@ type Definition struct {
 	// MinRetention replaces a shorter positive result of GetRetention. For that long after a key's latest
 	// event, a start need not wait for the history of a key that an erasure has removed from the snapshot.
 	MinRetention time.Duration
+	// IsPinned, if set, keeps a row past the result of GetRetention, for a reason in its payloads. Erasing an event must never
+	// turn its result from false to true. Once the retention has ended, the key's next event starts a new row all the same.
+	IsPinned func(state []byte) bool
 	// NewIndex, if set, returns an empty secondary index for one shard.
 	NewIndex func() Index
 }
@@ -116,6 +119,8 @@ func (d *Definition) validateFields() error {
 		return newError("Reduce is nil")
 	case d.GetRetention != nil && (!d.ReduceErased || len(d.Expiry) != 0):
 		return newError("GetRetention needs ReduceErased and an empty Expiry")
+	case d.IsPinned != nil && d.GetRetention == nil:
+		return newError("IsPinned needs GetRetention")
 	}
 	for eventType, duration := range d.Expiry {
 		if duration <= 0 {
@@ -139,7 +144,7 @@ func (d *Definition) getExpiry(state []byte, eventType string, timestamp int64) 
 	if duration <= 0 {
 		return 0
 	}
-	return max(1, convertToUnixSeconds(timestamp+(duration+time.Second-1).Microseconds()))
+	return d.encodePin(state, max(1, convertToUnixSeconds(timestamp+(duration+time.Second-1).Microseconds())))
 }
 
 // convertToUnixSeconds rounds a timestamp in Unix microseconds down.

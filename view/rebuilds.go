@@ -214,7 +214,11 @@ func (t *table) finishStep(pending *pendingRow) {
 		for index := range pending.tail {
 			step.reduceEvents(&builder, &pending.tail[index])
 		}
-		t.store.StageRow(&step.row, 0)
+		if step.isExpired(t.expiredThrough) {
+			t.store.StageDeletion(step.row.KeyHash)
+		} else {
+			t.store.StageRow(&step.row, 0)
+		}
 		t.endRebuild(step.row.KeyHash)
 		t.builder.clearBuffers()
 		t.changeRows(t.servedPosition, t.commitStaged)

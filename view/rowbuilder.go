@@ -59,7 +59,7 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 	}
 	if row.IsStub() && b.definition.GetRetention != nil {
 		// This is a lower bound, since a stub has no state. See table.rebuildExpiringStubs.
-		row.Expiry = convertToUnixSeconds(record.Timestamp + max(b.definition.MinRetention, time.Second).Microseconds())
+		row.Expiry = b.definition.encodePin(nil, convertToUnixSeconds(record.Timestamp+max(b.definition.MinRetention, time.Second).Microseconds()))
 		return
 	}
 	row.Expiry = b.definition.getExpiry(row.State, source.Type, record.Timestamp)

@@ -62,6 +62,7 @@ func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shar
 		definition: &v.definition, source: source, store: rowstore.New(), onCommit: s.publishPosition,
 		builder: rowBuilder{definition: &v.definition, onSkip: s.reportSkip}, writer: make(writerToken, 1),
 	}
+	s.table.store.PinMask = v.definition.getPinMask()
 	return s
 }
 

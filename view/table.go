@@ -139,7 +139,7 @@ func (t *table) applyEvents(record *client.Record) {
 	page, row := uint32(t.eventCount/eventsPerPage), &t.row
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
-		if !t.store.GetRow(event.KeyHash, row) {
+		if !t.getContinuedRow(event.KeyHash, row) {
 			*row = snapshot.Row{KeyHash: event.KeyHash, FirstPosition: record.Position}
 		} else if row.IsStub() && t.definition.GetRetention != nil {
 			t.changedStubs[event.KeyHash] = true

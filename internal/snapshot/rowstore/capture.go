@@ -240,7 +240,7 @@ func (r *PageReader) copyUnchangedRecords(c *Capture, number uint32) (err error)
 			c.store.prefetchRecords(fingerprints)
 			for index := start; index < end; index++ {
 				current := c.store.findMember(number, p, index)
-				if _, hasChanged := log.changedKeys[current.getKeyHash()]; !hasChanged && !isExpired(current.getExpiry(), c.expiredThrough) {
+				if _, hasChanged := log.changedKeys[current.getKeyHash()]; !hasChanged && !c.store.isExpired(current.getExpiry(), c.expiredThrough) {
 					r.copyRecord(current.trimPadding())
 				}
 			}

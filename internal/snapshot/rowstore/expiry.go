@@ -11,7 +11,9 @@ type expiredRows struct {
 	end   int
 }
 
-func isExpired(expiry, now uint32) bool { return expiry != 0 && expiry <= now }
+func (s *Store) isExpired(expiry, now uint32) bool {
+	return expiry != 0 && expiry <= now && expiry&s.PinMask == 0
+}
 
 // ExpireRows commits position without the rows whose expiry is at or before the Unix time now, in
 // seconds. It reads no record, and leaves their removal to StageExpired. Nothing may be staged.
@@ -31,7 +33,7 @@ func (s *Store) ExpireRows(position uint64, now uint32) (hasExpiredRows bool) {
 		previousCount := s.expired.rowCount
 		p.minExpiry = math.MaxUint32
 		for index, m := range p.members {
-			if p.setExpiry(index, m.expiry); isExpired(m.expiry, now) {
+			if p.setExpiry(index, m.expiry); s.isExpired(m.expiry, now) {
 				s.expired.rowCount++
 			}
 		}
@@ -55,7 +57,7 @@ func (s *Store) StageExpired() (hasMore bool) {
 		end := min(expired.end, len(p.members))
 		start = s.prefetchExpired(p, end, s.expiredThrough)
 		for index := end - 1; index >= start; index-- {
-			if isExpired(p.members[index].expiry, s.expiredThrough) {
+			if s.isExpired(p.members[index].expiry, s.expiredThrough) {
 				s.StageDeletion(s.findMember(number, p, index).getKeyHash())
 			}
 		}

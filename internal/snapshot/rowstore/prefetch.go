@@ -133,7 +133,7 @@ func (s *Store) findFirstLocations(fingerprints []fingerprint) (locations [MaxPr
 func (s *Store) prefetchExpired(p *page, end int, now uint32) int {
 	expired := make([]fingerprint, 0, MaxPrefetchCount)
 	for ; end > 0 && len(expired) < MaxPrefetchCount; end-- {
-		if m := p.members[end-1]; isExpired(m.expiry, now) {
+		if m := p.members[end-1]; s.isExpired(m.expiry, now) {
 			expired = append(expired, m.fingerprint)
 		}
 	}

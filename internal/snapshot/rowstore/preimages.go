@@ -60,7 +60,7 @@ func (r record) trimPadding() record {
 // savePreimage gives the record of keyHash, or nil if there is none, to every capture that holds its page.
 func (s *Store) savePreimage(number uint32, keyHash entry.KeyHash, old record) {
 	for _, capture := range s.captures {
-		if log := capture.preimages[number]; log != nil && (old == nil || !isExpired(old.getExpiry(), capture.expiredThrough)) {
+		if log := capture.preimages[number]; log != nil && (old == nil || !s.isExpired(old.getExpiry(), capture.expiredThrough)) {
 			capture.preimageBytes += log.addRecord(keyHash, old)
 		}
 	}

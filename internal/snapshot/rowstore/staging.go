@@ -134,7 +134,7 @@ func (s *staging) clearRows() {
 // valid until the next commit, or StageRow of keyHash.
 func (s *Store) GetRow(keyHash entry.KeyHash, row *snapshot.Row) bool {
 	s.latest = latestLookup{lookup{fingerprint: s.getFingerprint(keyHash)}, keyHash, s.commitCount}
-	return s.getRow(&s.latest.lookup, keyHash, true, row) && !isExpired(row.Expiry, s.expiredThrough)
+	return s.getRow(&s.latest.lookup, keyHash, true, row) && !s.isExpired(row.Expiry, s.expiredThrough)
 }
 
 // getRow completes l, unless includesStaged is set and keyHash has a staged change.

@@ -23,6 +23,9 @@ const rowsPerLock = MaxPrefetchCount
 // Store is a set of rows at a position. ReadRow, GetUsage and StartCapture are
 // safe for concurrent use; the other methods belong to the writer.
 type Store struct {
+	// PinMask has the bits of a row's Expiry that exempt it from ExpireRows. Set it before the first row.
+	PinMask uint32
+
 	seed    maphash.Seed
 	staging staging
 	latest  latestLookup
@@ -70,7 +73,7 @@ func (s *Store) ReadRow(keyHash entry.KeyHash) (row snapshot.Row, found bool, po
 	tableMutex := &s.tableMutexes[l.fingerprint.getTableIndex()]
 	tableMutex.RLock()
 	defer tableMutex.RUnlock()
-	if !s.getRow(&l, keyHash, s.isStagingVisible, &row) || isExpired(row.Expiry, s.expiredThrough) {
+	if !s.getRow(&l, keyHash, s.isStagingVisible, &row) || s.isExpired(row.Expiry, s.expiredThrough) {
 		return snapshot.Row{}, false, s.position
 	}
 	return row.Clone(), true, s.position
@@ -146,7 +149,7 @@ func (s *Store) putRow(row *snapshot.Row, newPage uint32, committed lookup) {
 	s.completeLookup(&committed, row.KeyHash)
 	f, old, slotIndex, size := committed.fingerprint, committed.location, committed.slotIndex, getRecordSize(row)
 	class := getSizeClass(size)
-	if old != 0 && isExpired(s.getRecord(old).getExpiry(), s.expiredThrough) {
+	if old != 0 && s.isExpired(s.getRecord(old).getExpiry(), s.expiredThrough) {
 		s.deleteRow(row.KeyHash)
 		old = 0
 	}
@@ -193,7 +196,7 @@ func (s *Store) deleteRow(keyHash entry.KeyHash) {
 		return
 	}
 	oldRecord := s.getRecord(old)
-	if isExpired(oldRecord.getExpiry(), s.expiredThrough) {
+	if s.isExpired(oldRecord.getExpiry(), s.expiredThrough) {
 		s.expired.rowCount--
 	}
 	s.savePreimage(oldRecord.getPage(), keyHash, oldRecord)

@@ -107,7 +107,7 @@ func (m *storeMachine) ExpireRows(*rapid.T) {
 	m.position++
 	m.now++
 	m.store.ExpireRows(m.position, m.now)
-	maps.DeleteFunc(m.model, func(_ entry.KeyHash, old modelRow) bool { return isExpired(old.row.Expiry, m.now) })
+	maps.DeleteFunc(m.model, func(_ entry.KeyHash, old modelRow) bool { return old.row.Expiry != 0 && old.row.Expiry <= m.now })
 }
 
 func (m *storeMachine) RemoveExpired(t *rapid.T) {

@@ -19,7 +19,7 @@ type rowRetention struct {
 	openHolds map[string]bool
 	// dayCount is the retention of the last type other than a hold or release, or 0.
 	dayCount int
-	// expirySeconds is a Unix time, rounded up.
+	// expirySeconds is a Unix time, rounded up to an even number.
 	expirySeconds int64
 }
 
@@ -37,6 +37,7 @@ func (r *rowRetention) applyEvent(eventType string, timestamp int64) {
 		r.dayCount = retentionDays[eventType]
 	}
 	r.expirySeconds = time.UnixMicro(timestamp).UTC().AddDate(0, 0, r.dayCount).Add(time.Second - 1).Unix()
+	r.expirySeconds += r.expirySeconds % 2
 }
 
 // expireRows applies the checkpoint at position to the rows.
