@@ -113,7 +113,7 @@ func (x *Index) loadManifest(position uint64) error {
 	}
 	x.treeSize = min(header.TreeSize, position)
 	x.storedTreeSize = x.treeSize
-	if err := errors.Join(x.deleteOrphanPages(batch), x.loadSupplement(batch)); err != nil || !isAhead && batch.Empty() {
+	if err := errors.Join(x.deleteOrphanPages(batch), x.loadSupplement(batch, value)); err != nil || !isAhead && batch.Empty() {
 		return err
 	}
 	return x.commitManifest(batch, pebble.Sync, func() {})
@@ -131,7 +131,7 @@ func (x *Index) commitManifest(batch *pebble.Batch, options *pebble.WriteOptions
 	err := errors.Join(
 		binary.Write(&manifest, binary.BigEndian, manifestHeader{manifestVersion, x.storedTreeSize}),
 		binary.Write(&manifest, binary.BigEndian, x.runs),
-		batch.Set(makeKey(x.id, keyUnscanned), binary.BigEndian.AppendUint64(nil, x.unscannedPosition), nil),
+		batch.Set(makeKey(x.id, keyUnscanned), binary.BigEndian.AppendUint64(hashManifest(manifest.Bytes()), x.unscannedPosition), nil),
 	)
 	x.mutex.Unlock()
 	if err := errors.Join(err, batch.Set(makeKey(x.id, keyManifest), manifest.Bytes(), nil)); err != nil {

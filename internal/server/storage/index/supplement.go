@@ -1,9 +1,10 @@
 package index
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,16 +27,17 @@ func (x *Index) newSupplementIterator() (*pebble.Iterator, error) {
 	return x.database.pebble.NewIter(&pebble.IterOptions{LowerBound: makeKey(x.id, keySupplement), UpperBound: makeKey(x.id, keySupplement+1)})
 }
 
+func hashManifest(manifest []byte) []byte { return new(sha256.Sum256(manifest))[:] }
+
 // loadSupplement must follow the loading of the runs. It adds to batch the deletion of the postings after them.
-func (x *Index) loadSupplement(batch *pebble.Batch) error {
-	// An index of c66c6c6 or earlier has no keyUnscanned.
+func (x *Index) loadSupplement(batch *pebble.Batch, manifest []byte) error {
+	// An index of c66c6c6 or earlier has no keyUnscanned, or after a downgrade that of another manifest.
 	x.unscannedPosition = x.position
 	if value, closer, err := x.database.pebble.Get(makeKey(x.id, keyUnscanned)); err == nil {
 		defer closer.Close()
-		if len(value) != 8 {
-			return fmt.Errorf("%w: the unscanned position of index %x has %d bytes", errCorrupt, x.id, len(value))
+		if position, isCurrent := bytes.CutPrefix(value, hashManifest(manifest)); isCurrent && len(position) == 8 {
+			x.unscannedPosition = min(x.position, binary.BigEndian.Uint64(position))
 		}
-		x.unscannedPosition = min(x.position, binary.BigEndian.Uint64(value))
 	} else if !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}

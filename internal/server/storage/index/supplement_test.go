@@ -41,3 +41,18 @@ func TestSupplementSurvivesARestartUpToTheLogsPosition(t *testing.T) {
 	testutil.RequireNoError(t, x.AddSupplement(1, 2, nil))
 	requireState(0, 7, 4, 3)
 }
+
+func TestIndexThatAnEarlierReleaseHasExtendedIsUnscanned(t *testing.T) {
+	database := openTestDatabase(t, vfs.NewMem(), "/index")
+	x := testutil.Must(database.OpenIndex(1, 0, 0))
+	addPosting(x, Term{})
+	testutil.RequireNoError(t, x.Sync())
+	value, closer, err := database.pebble.Get(makeKey(1, keyUnscanned))
+	value = slices.Clone(value)
+	addPosting(x, Term{})
+	// That release changes the manifest, but not keyUnscanned.
+	testutil.RequireNoError(t, errors.Join(err, closer.Close(), x.Sync(), x.Close(), database.pebble.Set(makeKey(1, keyUnscanned), value, nil)))
+	if actual := testutil.Must(database.OpenIndex(1, 0, 2)).GetUnscannedPosition(); actual != 2 {
+		t.Errorf("GetUnscannedPosition = %d, expected 2", actual)
+	}
+}
