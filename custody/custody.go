@@ -52,6 +52,9 @@ func reduceWithLimit(encoded []byte, event *view.Event, maxFactCount int) ([]byt
 	}
 	parsed := parseStatement(event)
 	isFirstParentEvent := current.updateHeader(event, &parsed)
+	if parsed.claimCount != 0 && !parsed.identity.isZero() {
+		current.facts = parsed.addAmbiguousRepeat(current.facts, maxFactCount)
+	}
 	// The new state goes behind the old one, which current still refers to.
 	buffer := parsed.appendMergedFacts(current.appendHeader(encoded), current.facts, maxFactCount)
 	if isFirstParentEvent {

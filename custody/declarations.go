@@ -26,6 +26,8 @@ type looseGroup struct {
 	eventCounts map[uint64]int
 	// unmatched has the Identity.Transactions of each declaration without an exact match.
 	unmatched map[uint64]bool
+	// declaredRepeats has the Exact that deriveRepeat gives each declaration.
+	declaredRepeats map[epcis.Digest]bool
 	// isDeclared has the Identity.ListDetail of each declaration.
 	isDeclared [listDetailMask + 1]bool
 }
@@ -34,7 +36,7 @@ type looseGroup struct {
 func groupDeclarations(facts factList) map[epcis.Digest]*looseGroup {
 	groups := map[epcis.Digest]*looseGroup{}
 	for f := range facts.listFacts(withdrawal) {
-		groups[f.getIdentity().Loose] = &looseGroup{isDelivered: map[epcis.Digest]bool{}, eventCounts: map[uint64]int{}, unmatched: map[uint64]bool{}}
+		groups[f.getIdentity().Loose] = &looseGroup{isDelivered: map[epcis.Digest]bool{}, eventCounts: map[uint64]int{}, unmatched: map[uint64]bool{}, declaredRepeats: map[epcis.Digest]bool{}}
 	}
 	for f := range facts.visitFacts {
 		event := f.getIdentity()
@@ -46,6 +48,7 @@ func groupDeclarations(facts factList) map[epcis.Digest]*looseGroup {
 	for f := range facts.listFacts(withdrawal) {
 		declaration := f.getIdentity()
 		group := groups[declaration.Loose]
+		group.declaredRepeats[declaration.deriveRepeat().Exact] = true
 		if group.isDeclared[declaration.ListDetail] = true; !group.isDelivered[declaration.Exact] {
 			group.unmatched[declaration.Transactions] = true
 		}
@@ -57,6 +60,9 @@ func groupDeclarations(facts factList) map[epcis.Digest]*looseGroup {
 func (g *looseGroup) judgeEvent(event identity) (status eventStatus) {
 	if g == nil {
 		return eventValid
+	}
+	if g.declaredRepeats[event.Exact] {
+		return eventUncertain
 	}
 	// A copy without its details may be of the same event as one with them.
 	if event.ListDetail == epcis.ListDetailUnknown && g.isDeclared[epcis.ListDetailPresent] || event.ListDetail == epcis.ListDetailPresent && g.isDeclared[epcis.ListDetailUnknown] {
@@ -83,7 +89,7 @@ func (g *looseGroup) judgeEvent(event identity) (status eventStatus) {
 func (l factList) mayHaveLooseMatch() bool {
 	handOverCount, hasPlain := 0, false
 	for f := range l.visitFacts {
-		if f.getKind() == withdrawal {
+		if f.getKind() == withdrawal || f.isAmbiguousRepeat() {
 			return true
 		} else if f.getKind() == handOver {
 			handOverCount, hasPlain = handOverCount+1, hasPlain || f.getIdentity().isPlain
@@ -117,6 +123,9 @@ func applyLooseMatches(facts factList) factList {
 			continue
 		}
 		status := groups[event.Loose].judgeEvent(event)
+		if event.isAmbiguousRepeat && status == eventValid {
+			status = eventWithdrawn
+		}
 		if kind == handOver && status != eventWithdrawn {
 			isPlain, isRepeated := hasPlainDelivery[event.Loose]
 			if hasPlainDelivery[event.Loose] = isPlain || event.isPlain; isRepeated && (isPlain || event.isPlain) && status == eventValid {

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/view"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
 
@@ -58,7 +61,11 @@ func TestDeclarationWithdrawsExactOrUniqueMatches(t *testing.T) {
 		"corrected order of parties":      {[]string{reversed, reversed + errorDeclaration, parties}, [2]string{valid, valid}},
 		"stored event":                    {[]string{earlierRelease + lotA, lotA + errorDeclaration}, [2]string{withdrawn, withdrawn}},
 		"stored transactions":             {[]string{earlierRelease + abc, earlierRelease + formatTransactions("b", "a", "c") + errorDeclaration}, [2]string{withdrawn, withdrawn}},
-		"stored declaration and a repeat": {[]string{earlierRelease + parties, earlierRelease + parties + errorDeclaration, parties}, [2]string{withdrawn, withdrawn}},
+		"stored declaration and a repeat": {[]string{earlierRelease + parties, earlierRelease + parties + errorDeclaration, parties}, [2]string{withdrawn, unknown}},
+		"stored correction":               {[]string{earlierRelease + abc, earlierRelease + abc + errorDeclaration, earlierRelease + ab}, [2]string{valid, unknown}},
+		"its new declaration":             {[]string{earlierRelease + lotA, earlierRelease + lotB, lotA + errorDeclaration}, [2]string{valid, unknown}},
+		"stored lot, then none":           {[]string{earlierRelease + lotA, earlierRelease + lotA + errorDeclaration, formatLotReceipt("")}, [2]string{valid, unknown}},
+		"stored repeat":                   {[]string{earlierRelease + abc, earlierRelease + abc}, [2]string{valid, valid}},
 		"the same with a lot":             {[]string{earlierRelease + lotA, earlierRelease + lotA + errorDeclaration, lotA}, [2]string{withdrawn, unknown}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -125,17 +132,45 @@ func formatAmbiguousEvents(members string) (events []string) {
 	return events
 }
 
-func TestStoredCorrectionThatEqualsItsEventIsNotWithdrawn(t *testing.T) {
+// appendStoredEPCIS appends the copies that an earlier release stored.
+func (c custodyTester) appendStoredEPCIS(dayOfYear int, members string) {
+	for event := range c.mapEPCIS(dayOfYear, members) {
+		c.Append(event.Key, event.Type, detailsHashPattern.ReplaceAllString(string(event.Payload), "$1"))
+	}
+}
+
+func TestStoredCorrectionOfAPackingKeepsTheContainersHold(t *testing.T) {
 	c := newTester(t)
-	c.appendEPCIS(formatReceipt(`"epcList":["b"]`, "seller"))
-	for _, members := range []string{formatTransactions("a", "b", "c"), formatTransactions("a", "b", "c") + errorDeclaration, formatTransactions("a", "b")} {
-		for event := range c.mapEPCIS(1, members) {
-			c.Append(event.Key, event.Type, detailsHashPattern.ReplaceAllString(string(event.Payload), "$1"))
+	packing := formatPacking("ADD", "urn:tote", "box")
+	for _, members := range []string{packing, packing + errorDeclaration, packing} {
+		c.appendStoredEPCIS(1, members)
+	}
+	c.appendEPCISAt(2, formatHandOver("urn:tote", "urn:carrier"))
+	c.Append("urn:tote", "customs_hold", `{}`)
+	c.requireHold("box", true)
+	c.requireHolder("box", "")
+	c.requireHoldings("urn:carrier", "urn:tote")
+}
+
+func TestStoredCorrectionInAnyShardMakesTheHolderUnknown(t *testing.T) {
+	c, abc := newTester(t), formatTransactions("a", "b", "c")
+	events := []string{formatReceipt(`"epcList":["a","b"]`, "seller"), abc, abc + errorDeclaration, formatTransactions("a", "b")}
+	for _, keepsAllFacts := range []bool{false, true} {
+		for shardMask := range 1 << len(events) {
+			reducers := [2]historyReducer{{keepsAllFacts: keepsAllFacts}, {keepsAllFacts: keepsAllFacts}}
+			for index, expected := range []string{"seller", "buyer", "seller", ""} {
+				event := slices.Collect(c.mapEPCIS(1, events[index]))[1]
+				reducers[shardMask>>index&1].AddEvent(&view.Event{
+					Key: []byte("b"), Type: event.Type, Payload: detailsHashPattern.ReplaceAll(event.Payload, []byte("$1")), Position: uint64(index + 1), Timestamp: time.Unix(2e9, 0),
+				})
+				var merger Merger
+				for shardIndex, shard := range []entry.ShardName{"nl", "de"} {
+					testutil.RequireNoError(t, merger.AddRows(StoredRows{shard, []StoredRow{{Key: "b", State: reducers[shardIndex].encodeState()}}}))
+				}
+				if holder := merger.GetShipment("b").Holder; holder != expected {
+					t.Errorf("the holder is %q after event %d with shardMask %04b and keepsAllFacts %t, expected %q", holder, index, shardMask, keepsAllFacts, expected)
+				}
+			}
 		}
 	}
-	var err error
-	if holder := c.getShipment("b").Holder; holder != "buyer" && holder != "" {
-		err = fmt.Errorf("the holder is %s", holder)
-	}
-	testutil.ExpectFailure(t, "the holder is seller", err)
 }

@@ -291,7 +291,11 @@ func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCoun
 	pending := s.claims[:s.claimCount]
 	appendPending := func() {
 		for _, claim := range pending {
-			buffer = limiter.limitLastFact(s.appendFact(buffer, claim.kind, claim.value), len(buffer))
+			source := *s
+			if claim.kind == withdrawnEvent && s.isWithdrawal() {
+				source.identity.ListDetail = s.withdrawnDetail
+			}
+			buffer = limiter.limitLastFact(source.appendFact(buffer, claim.kind, claim.value), len(buffer))
 		}
 		pending = nil
 	}
@@ -321,13 +325,13 @@ func (s *statement) removesFact(f fact) bool {
 
 // applyExactMatches returns what a row with facts keeps of s, given the earlier deliveries and declarations of its event.
 func (s *statement) applyExactMatches(facts factList) statement {
-	isDelivered, isDeclared := false, false
+	kept, isDelivered, isDeclared := *s, false, false
 	for f := range facts.visitFacts {
 		if f.getDigest() == s.identity.Exact {
 			isDeclared, isDelivered = isDeclared || f.getKind() == withdrawal, isDelivered || f.getKind() != withdrawal
+			kept.withdrawnDetail = f.getIdentity().ListDetail
 		}
 	}
-	kept := *s
 	switch {
 	case s.isWithdrawal() && isDeclared:
 		kept.claimCount = 0

@@ -15,6 +15,8 @@ type identity struct {
 	isPlain bool
 	// isUncertain reports that an error declaration may withdraw the event. Only applyLooseMatches sets it.
 	isUncertain bool
+	// isAmbiguousRepeat marks the result of deriveRepeat.
+	isAmbiguousRepeat bool
 }
 
 const (
@@ -27,6 +29,7 @@ const (
 	listDetailMask = 0x03
 	plainFlag      = 0x04
 	uncertainFlag  = 0x08
+	repeatFlag     = 0x10
 )
 
 func (i *identity) isZero() bool { return i.Exact == epcis.Digest{} }
@@ -42,6 +45,9 @@ func (i *identity) appendEncoding(buffer []byte) []byte {
 	if i.isUncertain {
 		flags |= uncertainFlag
 	}
+	if i.isAmbiguousRepeat {
+		flags |= repeatFlag
+	}
 	if buffer = append(append(append(buffer, i.Exact[:]...), i.Loose[:]...), flags); i.Transactions == 0 {
 		return buffer
 	}
@@ -55,6 +61,7 @@ func decodeIdentity(encoded []byte) (i identity) {
 	flags := encoded[2*digestSize]
 	i.Exact, i.Loose = epcis.Digest(encoded), epcis.Digest(encoded[digestSize:])
 	i.ListDetail, i.isPlain, i.isUncertain = epcis.ListDetail(flags&listDetailMask), flags&plainFlag != 0, flags&uncertainFlag != 0
+	i.isAmbiguousRepeat = flags&repeatFlag != 0
 	if transactions := encoded[minIdentitySize:]; len(transactions) == 8 {
 		i.Transactions = binary.BigEndian.Uint64(transactions)
 	}

@@ -232,7 +232,7 @@ func (l factList) isWellFormed() bool {
 // mergeFacts returns the facts of both lists, without the exact matches of earlier events. A packing's
 // repetition becomes a repeatedLink, and the exact match of a declaration a withdrawnEvent.
 func mergeFacts(a, b factList) (merged factList) {
-	all := slices.Collect(slices.Concat(a, b).visitFacts)
+	all := appendAmbiguousRepeats(slices.Collect(slices.Concat(a, b).visitFacts))
 	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.getOrder(), x.getOrder()) })
 	type eventFact struct {
 		digest epcis.Digest

@@ -17,6 +17,8 @@ type statement struct {
 	// statedTime is the eventTime, or without one the log's time.
 	statedTime int64
 	identity   identity
+	// withdrawnDetail is the ListDetail of the delivery that a withdrawal has matched exactly.
+	withdrawnDetail epcis.ListDetail
 	// quantity belongs to the claim whose kind has one.
 	quantity epcis.Quantity
 	// isParent reports that the event names the key as a parent, or is erased and may have.
