@@ -101,6 +101,10 @@ func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, k
 		subscription.stopScan()
 		err = rows.addUnlinkedChildren(ctx, v, subscription.unlinkedKeys)
 	}
+	if err == nil && len(rows.keylessHoldLinks) != 0 && v.GetClient() != nil && !options.ListsChildren {
+		slices.Sort(rows.keylessHoldLinks)
+		err = rows.addKeylessHolds(ctx, v, slices.Compact(rows.keylessHoldLinks))
+	}
 	if err == nil && rows.isFromHistory {
 		listLeadingRows(keys[:keyCount], func(string) {})
 	}
@@ -140,6 +144,8 @@ type rowSet struct {
 	expiredSpellings map[string]bool
 	// searchedKeys are the added keys that may have an expired row under an unlisted spelling.
 	searchedKeys []string
+	// keylessHoldLinks are the normalized keys that may have a hold in a row without a key.
+	keylessHoldLinks []string
 	// historySpellings are the keys of rows whose states in memory do not satisfy options.
 	historySpellings []string
 	cacheMisses      map[string]*cacheMiss
@@ -153,7 +159,7 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.R
 	positions, err := v.ReadRows(ctx, view.Positions{s.shard: s.options.MinPosition}, func(reader *view.Reader) error {
 		s.spellings, s.rows, s.childKeys = map[string][]string{}, map[string]view.Row{}, map[string][][]byte{}
 		s.uncheckedKeys, s.historySpellings, s.expiredSpellings = nil, nil, map[string]bool{}
-		s.searchedKeys, s.cacheMisses = nil, map[string]*cacheMiss{}
+		s.searchedKeys, s.keylessHoldLinks, s.cacheMisses = nil, nil, map[string]*cacheMiss{}
 		return read(reader)
 	})
 	if err != nil {
@@ -312,6 +318,9 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 				s.addRow(reader, spelling)
 			}
 		}
+	}
+	if keyIndex.keylessHoldCount != 0 && epcis.HasUnlistedSpellings(normalized) {
+		s.keylessHoldLinks = append(s.keylessHoldLinks, normalized)
 	}
 	history := keyIndex.history.Load()
 	defer history.lockForReading()()

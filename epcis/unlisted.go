@@ -60,3 +60,10 @@ func HashUnlisted(shardID entry.Hash, key string) (_ entry.KeyHash, hasSpellings
 func HasUnlistedSpellings(canonicalKey string) bool {
 	return strings.HasPrefix(canonicalKey, digitalLinkPrefix)
 }
+
+// HashUnlistedHold returns the hash under which a replica indexes the holds of one unlisted spelling of canonicalKey,
+// which has keyHash. It tells that spelling from the other erased keys of an entry.
+func HashUnlistedHold(canonicalKey string, keyHash entry.KeyHash) entry.KeyHash {
+	sum := codec.HashTagged("chainlog unlisted hold\x00", append(keyHash[:], canonicalKey...))
+	return entry.KeyHash(sum[:])
+}

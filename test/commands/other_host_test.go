@@ -1,14 +1,12 @@
 package commands
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -25,7 +23,6 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	}
 
 	appendEvent("inspected")
-	var holdErr error
 	if !strings.Contains(cluster.MustRun("", "history", "nl/rtm", link).Stdout, "inspected") {
 		t.Error("history omits the event")
 	}
@@ -34,11 +31,26 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 		t.Error("get finds the shipment after the erasure of its key")
 	}
 
-	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(appendEvent("customs_hold")))
-	if !getShipment().State.CustomsHold {
-		holdErr = errors.New("get omits the hold")
+	requireHold := func(key string, expected bool) {
+		t.Helper()
+		if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", key)); answer.State.CustomsHold != expected {
+			t.Errorf("get of %s = %+v, expected customs_hold %t", key, answer, expected)
+		}
 	}
-	testutil.ExpectFailure(t, "get omits the hold", holdErr)
+	eraseEntry := func(position uint64) { cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(position)) }
+	eraseEntry(appendEvent("customs_hold"))
+	requireHold(link, true)
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_release", []byte(link), nil))
+	requireHold(link, false)
+	eraseEntry(appendEvent("customs_hold"))
+	requireHold(link, true)
+	eraseEntry(appendEvent("customs_release"))
+	requireHold(link, false)
+
+	const otherPath = "/01/09521234000013/21/A"
+	eraseEntry(cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(storedKey), nil), entry.NewEvent("customs_hold", []byte("https://brand.example"+otherPath), nil)))
+	requireHold(link, false)
+	requireHold("https://id.gs1.org"+otherPath, true)
 }
 
 func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {

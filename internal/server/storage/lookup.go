@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
 )
 
@@ -84,6 +85,9 @@ func (l *recordLog) addUnlistedPostings(postings *index.Postings, record *Record
 		if link, isUnlisted := epcis.NormalizeUnlisted(record.Entry.Events[i].Key); isUnlisted {
 			keyHash, _ := epcis.HashUnlisted(l.codec.shardID, link)
 			postings.Add(index.TableKey, makeKeyTerm(keyHash), record.Position)
+			if _, change := holdtype.ParseType(record.Entry.Events[i].Type); change == holdtype.Opened {
+				postings.Add(index.TableKey, makeKeyTerm(epcis.HashUnlistedHold(link, entry.HashKey(l.codec.shardID, record.Entry.Events[i].Key))), record.Position)
+			}
 		}
 	}
 }

@@ -1,0 +1,108 @@
+package custody
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+// A row whose events are all erased has no key, so a view cannot tell that it is an unlisted spelling of a shipment. The replicas' postings can.
+
+// addKeylessHolds adds the open holds of such rows to the row of each of links. It bisects links, since few have any posting.
+func (s *rowSet) addKeylessHolds(ctx context.Context, v *view.View, links []string) error {
+	var positions []uint64
+	if len(links) <= proof.MaxSelectorKeys {
+		for part, err := range v.GetClient().FindUnlistedPositions(ctx, s.shard, links, client.Query{To: s.position}) {
+			if err != nil {
+				return err
+			}
+			positions = append(positions, part...)
+		}
+		if len(positions) == 0 {
+			return nil
+		}
+	}
+	if middle := len(links) / 2; middle != 0 {
+		if err := s.addKeylessHolds(ctx, v, links[:middle]); err != nil {
+			return err
+		}
+		return s.addKeylessHolds(ctx, v, links[middle:])
+	}
+	holds, err := s.findKeylessHolds(ctx, v, links[0], positions)
+	if err != nil || len(holds) == 0 {
+		return err
+	}
+	row := s.rows[links[0]]
+	decoded, err := decodeState(row.State)
+	decoded.holds = slices.Concat(decoded.holds, encodeHolds(holds))
+	row.State = append(decoded.appendHeader(nil), decoded.facts...)
+	s.rows[links[0]], s.isFromHistory = row, true
+	return err
+}
+
+// findKeylessHolds returns the holds of link that were opened at positions, and that a row without a key still has.
+func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string, positions []uint64) (holds []Hold, _ error) {
+	var grants client.GrantCache
+	logClient := v.GetClient()
+	for record, err := range grants.DescribeRecords(ctx, logClient, s.shard, logClient.StreamRecords(ctx, s.shard, positions)) {
+		if err != nil {
+			return nil, err
+		}
+		for index := 0; record.Rejected == nil && index < len(record.Entry.Events); index++ {
+			event := &record.Entry.Events[index]
+			name, change := ParseHoldType(event.Type)
+			// A replica can still serve a body that the view has erased.
+			bodyLink, isUnlisted := epcis.NormalizeUnlisted(event.Key)
+			if change != HoldOpened || !event.IsStub() && (!isUnlisted || bodyLink != link) {
+				continue
+			}
+			hold := Hold{Name: name, Position: record.Position, Time: convertTime(record.Timestamp), Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers}
+			isOpen, err := s.isOpenInKeylessRow(ctx, v, event.KeyHash, &hold)
+			if isOpen && event.IsStub() {
+				isOpen, err = logClient.IsErasedHoldOf(ctx, s.shard, link, &record, index)
+			}
+			if err != nil {
+				return nil, err
+			} else if isOpen {
+				holds = append(holds, hold)
+			}
+		}
+	}
+	if len(holds) == 0 {
+		return nil, nil
+	}
+	for event, err := range ReadHistory(ctx, logClient, map[entry.ShardName]client.Query{s.shard: {From: holds[0].Position, To: s.position}}, link) {
+		if err != nil {
+			return nil, err
+		}
+		if name, change := ParseHoldType(event.Entry.Events[event.Index].Type); change == HoldReleased {
+			holds = slices.DeleteFunc(holds, func(hold Hold) bool { return hold.Name == name && hold.Position < event.Position })
+		}
+	}
+	isListed := map[string]bool{}
+	return slices.DeleteFunc(holds, func(hold Hold) (isRepeated bool) {
+		isRepeated, isListed[hold.Name] = isListed[hold.Name], true
+		return isRepeated
+	}), nil
+}
+
+// isOpenInKeylessRow reports whether the row of keyHash has no key, and has not released hold. It renames a hold that overflowed.
+func (s *rowSet) isOpenInKeylessRow(ctx context.Context, v *view.View, keyHash entry.KeyHash, hold *Hold) (isOpen bool, _ error) {
+	_, err := v.ReadRows(ctx, view.Positions{s.shard: s.position}, func(reader *view.Reader) error {
+		decoded, err := decodeState(reader.GetByKeyHash(s.shard, keyHash).State)
+		isOpen = false
+		for _, open := range decodeHolds(decoded.holds, "") {
+			if open.Name == OverflowHoldName && open.Position == hold.Position && !isOpen {
+				hold.Name = open.Name
+			}
+			isOpen = isOpen || open.Name == hold.Name && open.Position <= hold.Position && (decoded.eventCount == 0 || decoded.lastPosition > s.position)
+		}
+		return err
+	})
+	return isOpen && err == nil, err
+}
