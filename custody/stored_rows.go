@@ -311,7 +311,7 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 		s.addRow(reader, spelling)
 	}
 	// A row whose events are all erased can have a hold, or the release that Merger.hasAllReleases relies on.
-	if _, hasOpenHold := readRetentionFields(s.rows[normalized].State); keyIndex.keylessHoldCount != 0 || hasOpenHold && !epcis.HasUnlistedSpellings(normalized) {
+	if _, hasOpenHold := readRetentionFields(s.rows[normalized].State); keyIndex.keylessHoldCount != 0 || (hasOpenHold || s.options.IsExactPosition) && !epcis.HasUnlistedSpellings(normalized) {
 		for _, spelling := range epcis.ListSpellings(key) {
 			if !slices.Contains(s.spellings[key], spelling) && reader.Get(s.shard, []byte(spelling)).Found {
 				s.spellings[key] = append(s.spellings[key], spelling)

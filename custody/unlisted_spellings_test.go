@@ -58,3 +58,14 @@ func TestExpiredRowUnderAnotherHostsLinkCounts(t *testing.T) {
 		t.Errorf("GetShipment returned %+v and %v beside a second unlisted spelling, expected the holder importer", shipment, err)
 	}
 }
+
+func TestEarlierPositionHasTheErasedReleaseUnderABICURN(t *testing.T) {
+	const number, urn = "CSQU3054383", "urn:epc:id:bic:CSQU3054383"
+	c := newTester(t)
+	c.Append(number, "customs_hold", `{}`)
+	c.EraseEvent(urn, c.AppendVerbatim(viewtest.DefaultSubject, entry.NewEvent("customs_release", []byte(urn), nil)), 0)
+	options := ReadOptions{MinPosition: c.Append(number, "customs_release", `{}`) - 1, IsExactPosition: true}
+	if rows, _, _, err := ReadStoredRows(t.Context(), c.View, viewtest.Shard, []string{number}, options, 1<<20); err != nil || len(rows.Rows) != 2 {
+		t.Errorf("ReadStoredRows = %d rows, %v; expected both spellings", len(rows.Rows), err)
+	}
+}
