@@ -19,7 +19,15 @@ A narrowed copy cannot prove the objects that it omits, so `objectsHash` stays a
 | That field only where it is not empty | A new copy would look like a stored one, and a correction that adds a lot would make the holder unknown. The separator is always written. |
 | Ignore transactions in every loose match | A declaration would withdraw its correction wherever the original is absent. Two known lists must be equal. |
 
-**Limit.** Copies that earlier releases narrowed can be byte for byte equal for an event and its correction. They stay withdrawn. [The review](../reviews/custody.md) found that a design could tell them apart, so it is a known issue.
+## Stored copies that equal their correction
+
+Copies that earlier releases narrowed can be byte for byte equal for an event and its correction, and the declaration withdrew both. A row now keeps the second delivery as another event,
+which counts only as uncertain, and only once a declaration matches. As an ordinary fact it needs no change to the indexes.
+
+The entry's first event has the whole list, but a row must not depend on another key's payload, whose erasure rebuilds only that key. A reader of histories could use it and name the holder; that was not built.
+The price is an unknown holder where a withdrawn event really was imported twice. A single delivery stays withdrawn, like any unique loose match.
+
+The case "stored declaration and a repeat" now expects an unknown holder for the narrowed copy: "stored lot, then none" gives that key the same kind of copies, and there the last is a correction.
 
 ## Cost
 

@@ -18,7 +18,22 @@ An index that is rebuilt from objects lacked every unlisted spelling.
 The index stores the position up to which it may lack such postings. The scan lowers it, newest records first, and stores each missing posting as its own key, since runs are immutable.
 An index without any skips that lookup. A country that began at feature level 2 never scans.
 
-## Open
+## Lookups during the scan
 
-Lookups do not wait for the scan (`TestScanAddsUnlistedSpellingsToARebuiltIndex`). Waiting would stop every condition on a new GS1 identifier while the replicas download their history, and for as long as the store is down.
-Nothing records a shard's position at level 2, so a new replica of an upgraded country also reads later segments. The scan's rate on a large history has not been measured.
+At first lookups did not wait, so a condition could miss a hold. Waiting at feature level 1 would fail appends in a rolling upgrade, where all replicas can be scanning at once.
+So `upgrade finalize` waits for every scan, and from level 2 an unscanned replica answers `not_ready`. A search marks its hashes as unlisted, so other keys are not affected.
+After a restore from objects, conditions on GS1 identifiers therefore wait for the scan. Nothing records a shard's position at level 2, so it also reads later segments.
+
+`BenchmarkScanSpellings` read 114,000 to 303,000 local records a second in a shard of 50,000, and 120,000 to 175,000 in one of 500,000 (700-byte payloads, two runs each, 32 cores at a load of 500).
+The rate from a remote object store has not been measured.
+
+`TestUnscannedReplicaDelaysFinalizeAndThenReportsNoAbsence` replaces the expected failure in `TestScanAddsUnlistedSpellingsToARebuiltIndex`.
+
+## Holds whose spelling is erased
+
+A row whose events are all erased keeps its holds and loses its key. If a shard has such a row, the view follows the postings of the queried link to stubs, and their key hashes to rows.
+A posting names only an entry, so a hold also gets one under its link and key hash. Without that, an entry with two erased keys would give one shipment the other's hold.
+
+**Limit.** If a replica builds its index after the erasure, the log has only the stub's type, a salted commitment and the hash of the spelling. Hosts and queries cannot be enumerated,
+so two logs with holds on different shipments look alike. The same holds within an entry for an index of c66c6c6, which has only the entry's posting.
+No design recovers that for erasures that have happened. Later erasures could record the link in the log, so that it survives the loss of a majority's indexes; see README's known issues.

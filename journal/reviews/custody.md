@@ -20,11 +20,11 @@ The price: a tombstone of only the whole URN now also removes the effect of its 
 
 | Claim | Verdict |
 |---|---|
-| No design finds a hold under an unlisted spelling whose events are all erased. | Agreed only where the erasure preceded every replica's indexing. Otherwise the postings lead to the stubs, and their key hash to the row. It stays a known issue. |
-| Equal narrowed copies of an event and its correction must stay withdrawn. | Disagreed. The first event of each entry has the whole list, so a reader of the history could tell them apart, or at least answer unknown. Now a known issue: `TestStoredCorrectionThatEqualsItsEventIsNotWithdrawn`. |
+| No design finds a hold under an unlisted spelling whose events are all erased. | Agreed only where the erasure preceded every replica's indexing. Otherwise the postings lead to the stubs, and their key hash to the row. |
+| Equal narrowed copies of an event and its correction must stay withdrawn. | Disagreed. The first event of each entry has the whole list, so a reader of the history could tell them apart, or at least answer unknown. |
 | `objectsHash` is the writer's claim. | Agreed. It only enters a digest with every fact, so it gives no more than declaring a copy of the event does. |
 | The contents of a container that has left keep their rows. | No wrong answer: they get the holder from its history. It costs memory without bound. |
-| Expiry follows the log's order of types. | That is a wrong answer if a `shipping` is uploaded after the later `receiving`. Event times can be erased, so a fix needs an expiry that the log records. Now a known issue: `TestLateUploadOfADepartureKeepsTheRow`. |
+| Expiry follows the log's order of types. | That is a wrong answer if a `shipping` is uploaded after the later `receiving`. Event times can be erased, so a fix needs an expiry that the log records. |
 
 `readCoveredShards` checks the permission before and after each read that covers the country's shard, and had no fault.
 
@@ -42,3 +42,14 @@ One `get` of a lot, with three nodes on a heavily loaded machine:
 | All on hold | 0.15 s | 1.2 s | 7.7 s |
 
 Each hold on a GS1 identifier takes one sequential search.
+
+## Second review
+
+Another model-run review read the fixes above, and ran the index's and the scan's tests under the race detector. It found two faults.
+
+| Symptom | Test |
+|---|---|
+| After a downgrade and a second upgrade, the scan skipped what c66c6c6 had indexed in between. | `TestIndexThatAnEarlierReleaseHasExtendedIsUnscanned` |
+| At an earlier position, the rows of a container on hold omitted an erased release under its BIC URN. | `TestEarlierPositionHasTheErasedReleaseUnderABICURN` |
+
+It then worked on the disputed limits: [late departures](../decisions/late-departures.md), [the scan and erased holds](../decisions/stored-spellings.md), and [stored corrections](../decisions/event-identity.md).

@@ -1,12 +1,16 @@
 package commands
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -51,6 +55,17 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	eraseEntry(cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(storedKey), nil), entry.NewEvent("customs_hold", []byte("https://brand.example"+otherPath), nil)))
 	requireHold(link, false)
 	requireHold("https://id.gs1.org"+otherPath, true)
+
+	eraseEntry(appendEvent("customs_hold"))
+	cluster.MustRun("", "compact", "nl/rtm")
+	cluster.Nodes[0].Stop()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "index")))
+	cluster.MustStart(cluster.Nodes[0])
+	var holdErr error
+	if !getShipment().State.CustomsHold {
+		holdErr = errors.New("get omits the hold after a rebuild of the index")
+	}
+	testutil.ExpectFailure(t, "get omits the hold after a rebuild of the index", holdErr)
 }
 
 func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
