@@ -52,7 +52,10 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	requireHold(link, false)
 
 	const otherPath = "/01/09521234000013/21/A"
-	eraseEntry(cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(storedKey), nil), entry.NewEvent("customs_hold", []byte("https://brand.example"+otherPath), nil)))
+	position := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(storedKey), nil), entry.NewEvent("customs_hold", []byte("https://brand.example"+otherPath), nil))
+	for _, index := range []string{"0", "1"} {
+		cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(position), "--index", index)
+	}
 	requireHold(link, false)
 	requireHold("https://id.gs1.org"+otherPath, true)
 
