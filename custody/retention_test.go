@@ -143,3 +143,14 @@ func TestSecondLateUploadAfterTheRetentionKeepsTheRow(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "the warehouse holds 0 keys", err)
 }
+
+func TestEarlierPositionHasAPinnedRowThatAnEventReplaced(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(2, formatHandOver("barrel", "urn:warehouse"))
+	c.appendEPCISAt(1, formatBarrelStep("shipping"))
+	c.AdvanceClock(15 * day)
+	options := ReadOptions{MinPosition: c.Append("barrel", "inspected", `{}`) - 1, IsExactPosition: true}
+	if shipments, _, err := readShipments(t.Context(), c.View, viewtest.Shard, []string{"barrel"}, options); err != nil || shipments[0] == nil || shipments[0].Holder != "urn:warehouse" {
+		t.Errorf("readShipments = %+v, %v; expected the holder urn:warehouse", shipments, err)
+	}
+}

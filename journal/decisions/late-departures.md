@@ -26,4 +26,5 @@ The new row does not know the receipt's time. So a second late departure, after 
 
 ## Tests
 
-The custody model has late departures and pins, and compares tailing, replaying and restored views. `TestViewsAgreeAfterTheErasureOfAPin` covers a snapshot during the rebuild.
+The custody model has late departures and pins, and compares tailing, replaying and restored views. It found that a read at an earlier position took a replaced row for an expired one; the index now remembers those.
+`TestViewsAgreeAfterTheErasureOfAPin` covers a snapshot during the rebuild.
