@@ -61,14 +61,26 @@ func (r RemovableHolds) CheckHolds(holds []ErasedHold, searchErr error) error {
 
 // Erase appends the entries of PlanErasure for the results of epcis.ListSpellings. The error is that of the first planning.
 // It plans a tombstone again if its condition fails, and refuses it with entry.CodeUnsafeChange if a hold was opened meanwhile.
+// A tombstone that AppendTombstones bisects is Saved only if all its parts are; otherwise some of its keys may be erased.
 func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]Result, error) {
 	entries, err := c.PlanErasure(ctx, shard, listSpellings(keys...)...)
 	if err != nil {
 		return nil, err
 	}
-	return c.AppendTombstones(ctx, shard, entries, func(targets []entry.Target) ([]entry.Entry, error) {
-		return c.planTombstones(ctx, shard, nil, targets)
-	}), nil
+	planAgain := func(targets []entry.Target) ([]entry.Entry, error) { return c.planTombstones(ctx, shard, nil, targets) }
+	results := make([]Result, len(entries))
+	for index, parts := range c.appendTombstoneParts(ctx, shard, entries, planAgain) {
+		results[index] = mergeTombstoneParts(parts)
+	}
+	return results, nil
+}
+
+// mergeTombstoneParts returns the first result that is not Saved, or else the last, which has the highest position.
+func mergeTombstoneParts(parts []TombstoneResult) Result {
+	if index := slices.IndexFunc(parts, func(part TombstoneResult) bool { return part.Outcome != Saved }); index >= 0 {
+		return parts[index].Result
+	}
+	return parts[len(parts)-1].Result
 }
 
 // PlanErasure returns the tombstones that erase every earlier event of keys, for AppendEntries or

@@ -8,9 +8,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// MaxErasureAttempts limits how often one tombstone is checked and sent while its keys keep receiving events.
-const MaxErasureAttempts = 32
-
 // HoldReport is the result of FindErasedHolds.
 type HoldReport struct {
 	Holds []ErasedHold
@@ -71,23 +68,4 @@ func getErasureCondition(content *entry.Entry) *entry.ErasureCondition {
 		return nil
 	}
 	return content.Tombstone.Condition
-}
-
-// AppendTombstones is AppendEntries that replaces a tombstone whose condition fails by the one that planAgain returns
-// for its targets. An error of planAgain becomes that tombstone's refusal.
-func (c *Client) AppendTombstones(ctx context.Context, shard entry.ShardName, tombstones []entry.Entry, planAgain func([]entry.Target) ([]entry.Entry, error)) []Result {
-	results := c.AppendEntries(ctx, shard, tombstones...)
-	// One Writer serves all further attempts, so that no connection setup lies between a check and its tombstone.
-	writer := c.NewWriter(shard, WriterOptions{isDirect: true})
-	defer writer.Close()
-	for index := range results {
-		for attemptCount := 1; attemptCount < MaxErasureAttempts && entry.GetCode(results[index].Err) == entry.CodeConditionFailed; attemptCount++ {
-			if planned, err := planAgain(tombstones[index].Tombstone.Targets); err != nil {
-				results[index] = newFailedResult(entry.AsError(err), false)
-			} else {
-				results[index] = writer.appendAndWait(ctx, newPendingEntry(planned[0]))
-			}
-		}
-	}
-	return results
 }

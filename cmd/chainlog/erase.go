@@ -46,7 +46,7 @@ reads one event a line, with "position" and "index" as 'chainlog history --json'
 It refuses to take an open customs hold from a key, its own or its container's, unless --remove-hold
 names that hold. That check needs the read permission.
 
-It prints how many events each stored key matched, and a receipt for each 1,000 targets. It warns of a
+It prints how many events each stored key matched, and a receipt for each tombstone. It warns of a
 key without events, and of each other key that keeps a copy of an erased EPCIS event. If no key
 matches, it appends nothing and exits with 3.`,
 		Example: `  chainlog erase nl/rtm --key RCXU1234565
@@ -148,7 +148,7 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 				return getPlan(shard).Tombstones, nil
 			}})
 	}
-	resultsByShard := client.MapShards(shards, func(shard entry.ShardName) []client.Result {
+	resultsByShard := client.MapShards(shards, func(shard entry.ShardName) []client.TombstoneResult {
 		return request.AppendTombstones(ctx, app.logClient, getPlan(shard))
 	})
 	var tally resultTally

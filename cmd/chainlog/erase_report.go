@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
 )
 
@@ -40,12 +39,12 @@ func (app *application) printErasurePlan(plan erasure.Plan) {
 }
 
 // printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
-func (app *application) printErasureResults(plan erasure.Plan, results []client.Result, tally *resultTally) {
+func (app *application) printErasureResults(plan erasure.Plan, results []client.TombstoneResult, tally *resultTally) {
 	for _, result := range results {
-		targetCount := min(len(plan.Matches), entry.MaxTargets)
-		line := erasureLine{newResultLine(plan.Shard, result), plan.Matches[:targetCount], plan.Copies}
+		targetCount := min(len(plan.Matches), result.TargetCount)
+		line := erasureLine{newResultLine(plan.Shard, result.Result), plan.Matches[:targetCount], plan.Copies}
 		plan.Matches, plan.Copies = plan.Matches[targetCount:], nil
 		app.printResult(line, "%s", line.resultLine)
-		tally.add(result)
+		tally.add(result.Result)
 	}
 }

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,21 +57,82 @@ func TestTombstoneIsRefusedForAHoldThatFollowsItsPlan(t *testing.T) {
 	testutil.RequireNoError(t, eraseAfter("named", formatEvent("named", "customs_hold.vet"), "customs_hold.vet"))
 }
 
-func TestErasureOfAKeyWithAnEventAfterEveryCheckEnds(t *testing.T) {
-	t.Parallel()
-	cluster, ctx, key := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.Context(), []byte("box")
-	scanner, planCount := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{}), 0
-	defer scanner.Close()
-	planAndAppend := func([]entry.Target) ([]entry.Entry, error) {
-		tombstones := testutil.Must(cluster.Client.PlanErasure(ctx, "nl/rtm", key))
-		_, err := scanner.Append(ctx, entry.Event{Type: "scanned", Key: key})
-		planCount++
+// eraseWhilePacking erases keys, and packs the one at busyIndex into a container without a hold after each plan that has it.
+func eraseWhilePacking(t *testing.T, cluster *harness.Cluster, keys [][]byte, busyIndex int) (_ []client.TombstoneResult, planCount int) {
+	t.Helper()
+	ctx, busyKey := t.Context(), keys[busyIndex]
+	shardID, keysByHash := testutil.Must(cluster.Client.GetShardID(ctx, "nl/rtm")), map[entry.KeyHash][]byte{}
+	var allTargets []entry.Target
+	for _, key := range keys {
+		keyHash := entry.HashKey(shardID, key)
+		keysByHash[keyHash], allTargets = key, append(allTargets, entry.Target{KeyHash: keyHash})
+	}
+	packer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
+	defer packer.Close()
+	payload := fmt.Appendf(nil, `{"type":"AggregationEvent","action":"ADD","eventTime":"2026-01-01T00:00:00Z","parentID":"tote","childEPCs":[%q]}`, busyKey)
+	planAndPack := func(targets []entry.Target) ([]entry.Entry, error) {
+		var planned [][]byte
+		for _, target := range targets {
+			planned = append(planned, keysByHash[target.KeyHash])
+		}
+		tombstones, err := cluster.Client.PlanErasure(ctx, "nl/rtm", planned...)
+		if err == nil && slices.Contains(targets, allTargets[busyIndex]) {
+			_, err = packer.Append(ctx, entry.Event{Type: "loading", Key: busyKey, Payload: payload})
+			planCount++
+		}
 		return tombstones, err
 	}
-	result := cluster.Client.AppendTombstones(ctx, "nl/rtm", testutil.Must(planAndAppend(nil)), planAndAppend)[0]
-	if testutil.RequireCode(t, result.Err, entry.CodeConditionFailed); planCount != client.MaxErasureAttempts {
+	results := cluster.Client.AppendTombstones(ctx, "nl/rtm", testutil.Must(planAndPack(allTargets)), planAndPack)
+	return results, planCount
+}
+
+func TestErasureOfAKeyWithAnEventAfterEveryCheckEnds(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	results, planCount := eraseWhilePacking(t, cluster, [][]byte{[]byte("box")}, 0)
+	if testutil.RequireCode(t, results[0].Err, entry.CodeConditionFailed); planCount != client.MaxErasureAttempts {
 		t.Errorf("planCount = %d, expected %d", planCount, client.MaxErasureAttempts)
 	}
+	// The key has no hold, so its erasure should be saved.
+	testutil.ExpectFailure(t, "after the check for holds", results[0].Err)
+}
+
+func TestKeyWithAnEventAfterEveryCheckBlocksNoOtherTarget(t *testing.T) {
+	t.Parallel()
+	const busyIndex = 613
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	results, _ := eraseWhilePacking(t, cluster, makeItemKeys(entry.MaxTargets), busyIndex)
+	firstIndex, erasedCount := 0, 0
+	for _, result := range results {
+		if (result.Outcome != client.Saved) != (firstIndex == busyIndex && result.TargetCount == 1) {
+			t.Errorf("%d targets from index %d are %s, expected a refusal of only index %d", result.TargetCount, firstIndex, result.Outcome, busyIndex)
+		}
+		firstIndex += result.TargetCount
+	}
+	for _, record := range listRecords(t, cluster, client.Query{Kind: entry.KindTombstone}) {
+		erasedCount += len(record.Entry.Tombstone.Targets)
+	}
+	if firstIndex != entry.MaxTargets || erasedCount != entry.MaxTargets-1 {
+		t.Errorf("the results have %d targets and the log %d, expected %d and one fewer", firstIndex, erasedCount, entry.MaxTargets)
+	}
+}
+
+func TestEventThatAffectsNoHoldCausesNoSecondPlan(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	tombstones := testutil.Must(cluster.Client.PlanErasure(t.Context(), "nl/rtm", []byte("box")))
+	cluster.MustRun(formatEvent("box", "gate_out")+formatEvent("other", "customs_hold"), "append", "nl/rtm")
+	testutil.RequireNoError(t, cluster.Client.AppendTombstones(t.Context(), "nl/rtm", tombstones, func([]entry.Target) ([]entry.Entry, error) {
+		return nil, errors.New("planAgain was called, expected a read of only the new events")
+	})[0].Err)
+}
+
+func makeItemKeys(count int) [][]byte {
+	keys := make([][]byte, count)
+	for index := range keys {
+		keys[index] = fmt.Appendf(nil, "item-%d", index)
+	}
+	return keys
 }
 
 func listRecords(t *testing.T, cluster *harness.Cluster, query client.Query) (records []client.Record) {
@@ -86,10 +148,7 @@ func TestBulkErasureRemovesNoConcurrentHoldWhenTheLeaderFails(t *testing.T) {
 	t.Parallel()
 	const tombstoneCount = 8
 	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), t.Context()
-	keys := make([][]byte, tombstoneCount*entry.MaxTargets)
-	for index := range keys {
-		keys[index] = fmt.Appendf(nil, "item-%d", index)
-	}
+	keys := makeItemKeys(tombstoneCount * entry.MaxTargets)
 	tombstones := testutil.Must(cluster.Client.PlanErasure(ctx, "nl/rtm", keys...))
 	customs := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
 	defer customs.Close()

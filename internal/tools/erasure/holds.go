@@ -48,9 +48,9 @@ func checkHolds(removable client.RemovableHolds, holds []client.ErasedHold, sear
 	}
 }
 
-// AppendTombstones appends the tombstones of plan, which r.PlanErasure returned, and returns one result for each.
+// AppendTombstones appends the tombstones of plan, which r.PlanErasure returned, as client.Client.AppendTombstones does.
 // It checks a tombstone again if one of its keys has received an event since the plan.
-func (r *Request) AppendTombstones(ctx context.Context, logClient *client.Client, plan *Plan) []client.Result {
+func (r *Request) AppendTombstones(ctx context.Context, logClient *client.Client, plan *Plan) []client.TombstoneResult {
 	return logClient.AppendTombstones(ctx, plan.Shard, plan.Tombstones, func(targets []entry.Target) ([]entry.Entry, error) {
 		report, searchErr := findOpenHolds(ctx, logClient, plan.Shard, plan.containerShards, targets, 0)
 		if err := r.RemovableHolds.CheckHolds(report.Holds, searchErr); err != nil {
