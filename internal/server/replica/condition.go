@@ -116,6 +116,46 @@ func (c *Condition) newFailure(actualPosition uint64) *entry.Error {
 // that key, erased or not, or 0.
 type LastEventFinder func(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error)
 
+// FindConfirmedEvents is history.FindLastEvents for key hashes that a client has chosen, as those of a tombstone's condition.
+// It returns 0 for a result of epcis.HashUnlisted, whose postings differ between replicas and which no event has.
+func FindConfirmedEvents(history History, shardID entry.Hash, keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
+	positions, err := history.FindLastEvents(keyHashes, from, to)
+	if err != nil {
+		return nil, err
+	}
+	isRead, hasEvent := map[uint64]bool{0: true}, map[entry.KeyHash]bool{}
+	for i, position := range positions {
+		if !isRead[position] {
+			record, _, err := history.GetRecord(position)
+			if err != nil {
+				return nil, err
+			}
+			saved, err := entry.Decode(record.Data)
+			if err != nil {
+				return nil, err
+			}
+			for _, event := range saved.Events {
+				event.DeriveHashes(shardID)
+				hasEvent[event.KeyHash] = true
+			}
+			isRead[position] = true
+		}
+		if !hasEvent[keyHashes[i]] {
+			positions[i] = 0
+		}
+	}
+	return positions, nil
+}
+
+// HasTombstone reports whether the LastEventFinder for b must use FindConfirmedEvents.
+func (b *Batch) HasTombstone() bool {
+	if b.proposal == nil {
+		return false
+	}
+	b.proposal.Prepare()
+	return slices.ContainsFunc(b.proposal.prepared, func(prepared *verifier.Prepared) bool { return prepared.Entry.Tombstone != nil })
+}
+
 // batchCondition is the condition of one entry of a proposal.
 type batchCondition struct {
 	Condition

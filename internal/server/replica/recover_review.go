@@ -85,7 +85,7 @@ func (r *RecoveryReview) ComputeRoot(size uint64) (entry.Hash, error) { return r
 // Applier, and history must reach its position.
 func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, history History) (*RecoveryReview, error) {
 	chain := a.verifier.GetChain()
-	log := &replayedLog{history: history, frontier: chain.GetFrontier(), lastEvents: map[entry.KeyHash]uint64{}}
+	log := &replayedLog{shardID: a.verifier.GetShardID(), history: history, frontier: chain.GetFrontier(), lastEvents: map[entry.KeyHash]uint64{}}
 	for _, e := range plan.entries {
 		if e.GetIndex() <= a.point.id.index || !isProposal(e) {
 			continue
@@ -165,6 +165,7 @@ func (p *RecoveryPlan) describeConflict(log resumedChain, peer peerRecords) stri
 
 // replayedLog is a replica's applied records, followed by those that the rest of its Raft log produces.
 type replayedLog struct {
+	shardID entry.Hash
 	history History
 	// frontier is that of the applied records. chainHashes and lastEvents describe the later ones.
 	frontier    proof.Frontier
@@ -191,7 +192,7 @@ func (l *replayedLog) computeRoot(size uint64) (entry.Hash, error) {
 func (l *replayedLog) findLastEvents(keyHashes []entry.KeyHash, from, _ uint64) (positions []uint64, err error) {
 	if appliedCount := l.frontier.GetSize(); from > appliedCount {
 		positions = make([]uint64, len(keyHashes))
-	} else if positions, err = l.history.FindLastEvents(keyHashes, from, appliedCount); err != nil {
+	} else if positions, err = FindConfirmedEvents(l.history, l.shardID, keyHashes, from, appliedCount); err != nil {
 		return nil, err
 	}
 	for i, keyHash := range keyHashes {

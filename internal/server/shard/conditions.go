@@ -17,7 +17,9 @@ const conditionRetryDelay = 20 * time.Millisecond
 // chain. It returns false if the shard stops first, and then for every later batch.
 func (s *Runner) resolveConditions(committed *replica.Batch) (isResolved bool) {
 	for hasFailed := false; !s.hasSkippedBatch; hasFailed = true {
-		err := s.applier.ResolveConditions(committed, s.findRecentEvents)
+		err := s.applier.ResolveConditions(committed, func(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
+			return s.findRecentEvents(keyHashes, from, to, committed.HasTombstone())
+		})
 		if hasFailed {
 			s.problems.setError(problemCatchUpFailed, err)
 		}
@@ -31,12 +33,17 @@ func (s *Runner) resolveConditions(committed *replica.Batch) (isResolved bool) {
 
 // findRecentEvents is a replica.LastEventFinder for a short range that ends at the applied position.
 // It waits for neither a rebuild of the index nor a backfill.
-func (s *Runner) findRecentEvents(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
-	if positions, err := s.store.FindLastEvents(keyHashes, from, to); err == nil {
+func (s *Runner) findRecentEvents(keyHashes []entry.KeyHash, from, to uint64, hasTombstone bool) (positions []uint64, err error) {
+	if hasTombstone {
+		positions, err = replica.FindConfirmedEvents(storedHistory{s.store}, s.id, keyHashes, from, to)
+	} else {
+		positions, err = s.store.FindLastEvents(keyHashes, from, to)
+	}
+	if err == nil {
 		return positions, nil
 	}
 	events := history.NewLastEvents(keyHashes)
-	err := s.store.VisitAcceptedEntries(from, to, events.AddEntry)
+	err = s.store.VisitAcceptedEntries(from, to, events.AddEntry)
 	if s.ReportError(err); err != nil {
 		err = events.Fetch(s.ctx, s.id, s.listRepairSources(), from, proof.Head{Size: to, Root: s.applier.GetPoint().Root})
 	}
