@@ -73,6 +73,9 @@ type holdSearch struct {
 	position    uint64
 	watchedKeys map[entry.Target][]entry.KeyHash
 	histories   map[entry.KeyHash]*holdHistory
+	// unlistedSpellings has each container that can have some. Those of unsearchedContainers are not known yet.
+	unlistedSpellings    map[string][]string
+	unsearchedContainers []string
 }
 
 // FindErasedHolds returns the open holds that erasing targets in shard takes from their keys: a whole key's own, and those
@@ -96,7 +99,10 @@ func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, tar
 	if report.isConditional, err = c.supportsErasureConditions(ctx, shard); err != nil {
 		return report, err
 	}
-	search := holdSearch{client: c, shard: shard, position: position, shardIDs: map[entry.ShardName]entry.Hash{}, histories: map[entry.KeyHash]*holdHistory{}}
+	search := holdSearch{
+		client: c, shard: shard, position: position, shardIDs: map[entry.ShardName]entry.Hash{},
+		histories: map[entry.KeyHash]*holdHistory{}, unlistedSpellings: map[string][]string{},
+	}
 	for _, name := range shards {
 		if search.shardIDs[name], err = c.GetShardID(ctx, name); err != nil {
 			return report, err
@@ -107,7 +113,10 @@ func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, tar
 		keyHashes[index] = target.KeyHash
 	}
 	// Each round reads one more level of containers.
-	for unread := map[entry.ShardName][]entry.KeyHash{shard: keyHashes}; len(unread) > 0; {
+	for unread := map[entry.ShardName][]entry.KeyHash{shard: keyHashes}; len(unread)+len(search.unsearchedContainers) > 0; {
+		if err := search.findUnlistedSpellings(ctx, shards); err != nil {
+			return HoldReport{}, err
+		}
 		for name, keyHashes := range unread {
 			if err := search.readHistories(ctx, name, keyHashes); err != nil {
 				return HoldReport{}, err
@@ -162,7 +171,7 @@ func (s *holdSearch) listHolds(target entry.Target, shards []entry.ShardName, un
 	}
 	for isVisited := map[entry.KeyHash]bool{target.KeyHash: true}; len(links) > 0; links = links[1:] {
 		for _, shard := range shards {
-			for _, spelling := range epcis.ListSpellings(links[0].Container) {
+			for _, spelling := range s.listContainerSpellings(links[0].Container) {
 				keyHash := entry.HashKey(s.shardIDs[shard], []byte(spelling))
 				// Where conditions apply, only the canonical spelling gets new events.
 				if shard == s.shard && spelling == links[0].Container {
@@ -178,6 +187,30 @@ func (s *holdSearch) listHolds(target entry.Target, shards []entry.ShardName, un
 		}
 	}
 	return holds
+}
+
+// listContainerSpellings returns the spellings that are known so far, and queues the search for the others.
+func (s *holdSearch) listContainerSpellings(container string) []string {
+	unlisted, isQueued := s.unlistedSpellings[container]
+	if !isQueued && epcis.HasUnlistedSpellings(container) {
+		s.unlistedSpellings[container], s.unsearchedContainers = nil, append(s.unsearchedContainers, container)
+	}
+	return append(epcis.ListSpellings(container), unlisted...)
+}
+
+func (s *holdSearch) findUnlistedSpellings(ctx context.Context, shards []entry.ShardName) error {
+	for _, shard := range shards {
+		spellings, err := s.client.FindUnlistedSpellings(ctx, shard, s.unsearchedContainers, Query{})
+		if err != nil {
+			return err
+		}
+		for _, spelling := range spellings {
+			container := epcis.NormalizeIdentifier(spelling)
+			s.unlistedSpellings[container] = append(s.unlistedSpellings[container], spelling)
+		}
+	}
+	s.unsearchedContainers = nil
+	return nil
 }
 
 // isReleasedUnderCanonicalKey reports whether a hold of history has a later release under the spelling that writers now store.
