@@ -21,8 +21,8 @@ are not delayed and a resend after a leader's failure gets the same verdict. Roo
 A delayed copy is harmless, because each copy carries a check that passed.
 
 The price is that a harmless event also fails the condition. The client checks that tombstone's targets again, up to 32 times. A key that gets an event in every
-such interval is refused until its writer stops or `--remove-hold all` is given. Erasing it would achieve little, since a tombstone covers no later event,
-but it delays the other targets of its tombstone too.
+such interval is refused until its writer stops or `--remove-hold all` is given.
+[The review](../reviews/holds.md) made that a known issue, and added the bisection that saves the other targets of its tombstone.
 
 A container's hold in another shard takes no condition. The tombstone does not erase that hold, and shards have no common order, so the result equals that of
 erasing first.
