@@ -15,5 +15,36 @@ reconnected and resumed with node 3. Node 1 had applied another record at positi
 with a lost node can need another `recover`.
 
 **Open.** The earlier founder can still keep a record without a receipt that the later recovery lacks (`TestFounderThatIsNamedAsLostKeepsNoRecordWithoutAReceipt`, expected to fail).
-It cannot delete that record, because it cannot tell it from the last copy of a receipt. Not applying it needs another join protocol, since a peer joins from a snapshot after the inherited entries. That was not attempted.
+It cannot delete that record, because it cannot tell it from the last copy of a receipt. Not applying it needs another join protocol, since a peer joins from a snapshot after the inherited entries.
 The later recovery's [epoch](decisions/recovery-epochs.md) makes its node quarantine the replica and rejoin (`TestFounderOfAnOverriddenRecoveryQuarantinesItsRecordsAndRejoins`).
+
+## Holding the inherited entries is no fix
+
+**Tried.** The founder emitted no batch from its first uncommitted inherited proposal on, until a majority of the replica set were voters or learners.
+That took about 25 lines in the apply pipeline, and changed no message or stored format. It was not kept.
+
+**Measurement.** In the simulation, B has an entry that no other node holds, and recovers with C. It is isolated 0 to 99 ms later, in steps of 1 ms and with three seeds.
+A and C then recover with B named as lost.
+
+| Founder | Runs of 300 in which B has applied a record that the later recovery lacks | Delays at which that happens |
+|---|---|---|
+| Applies at once | 208 | From 0 ms until 62 to 72 ms, by seed |
+| Waits until a majority are members | 9 | Three consecutive milliseconds for each seed |
+
+In the remaining runs, B has added C as a learner and applied the entry, and C has no log yet. That interval includes C's copying of records, so it grows with C's lag.
+The hold was also in memory only, so a restart of the founder would end it. The five random campaigns passed with 180 seeds each, so they do not detect the remaining runs.
+No cluster test was run with it.
+
+**The expected failure cannot judge such a change.** It compares the applied positions of two founders that nobody has joined. With the hold it still failed, because A
+also held an entry with a receipt, of whose commit only B knew. Compared with the last receipt's position instead, it failed without the hold and passed with it.
+But it isolates B only at 0 ms, so a fix must pass the whole range of delays too.
+
+**What a fix needs**, from reading the code:
+
+- The founder cannot wait for voters. A learner is promoted after it has installed a snapshot, whose point must follow its addition, and so the inherited entries.
+- A snapshot from before those entries is unsafe as joins work now. The joiner then drops its own entries, which may be receipts, and reports the founder's `origin` as its log's version without holding that log.
+- Copies on a majority are not enough. A provisional generation ranks as its `origin`, so a returning node with a later term of the old generation outranks it.
+  Every replica would have to hold the entries until a majority has stored that the generation is no longer provisional.
+- The first held index must be durable, and at least follow what any joiner has applied, since a joiner refuses a snapshot that ends before its records.
+
+These change the join protocol and the write-ahead log's format, so they need a feature level.
