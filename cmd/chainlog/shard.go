@@ -37,14 +37,14 @@ For a port that exists, it appends the split if the country's shard lacks it.`,
 	}
 	command.Flags().StringSliceVar(&options.NodeNames, "nodes", nil, "put the replicas on these `NODES`")
 	command.Flags().IntVar(&options.ReplicaCount, "replica-count", 0, "number `N` of replicas (default: as many as the registry has)")
-	source.addFlags(command, "grants-from", "if the country has no shard of its own, then run 'shard copy-grants' from `SHARD`")
+	source.addFlags(command, "grants-from", "then run 'shard copy-grants' from `SHARD`")
 	command.MarkFlagsMutuallyExclusive("nodes", "replica-count")
 	return command
 }
 
 func (app *application) createShard(ctx context.Context, countryOperator *operator.Operator, options operator.ShardOptions, source grantSource) error {
-	sourceShard, err := app.resolveCreationSource(ctx, source, options.Name)
-	if err != nil {
+	sourceShard, err := app.resolveCreationSource(ctx, countryOperator, source, options.Name)
+	if err := cmp.Or(err, source.checkDelegatedGrants(sourceShard != "")); err != nil {
 		return err
 	}
 	status, err := countryOperator.CreateShard(ctx, options)

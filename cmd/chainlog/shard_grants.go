@@ -14,14 +14,28 @@ import (
 
 // grantSource selects the grants that a shard receives from another.
 type grantSource struct {
-	shard        string
-	keptKeyTexts []string
+	shard           string
+	delegatedGrants string
+	keptKeyTexts    []string
 }
 
 func (source *grantSource) addFlags(command *cobra.Command, name, usage string) {
 	command.Flags().StringVar(&source.shard, name, "", usage)
 	command.Flags().StringSliceVar(&source.keptKeyTexts, "keep-public-keys", nil,
 		"public `KEYS` that are meant to stay live in SHARD, although they were revoked or replaced in the source")
+	command.Flags().StringVar(&source.delegatedGrants, "delegated-grants", "skip",
+		"`MODE` for copying grants that others delegated: only skip, which leaves them to their issuers")
+}
+
+// checkDelegatedGrants accepts flatten only if nothing is copied. Inherited grants work at once, which is its purpose.
+func (source *grantSource) checkDelegatedGrants(isCopying bool) error {
+	switch mode := source.delegatedGrants; {
+	case mode == "flatten" && isCopying:
+		return newUsageError("with --delegated-grants flatten, copies would outlive their issuer's revocation; omit it, and let each issuer run 'chainlog shard copy-grants'")
+	case mode != "flatten" && mode != "skip":
+		return newUsageError("--delegated-grants is %q; expected skip", mode)
+	}
+	return nil
 }
 
 func (source *grantSource) parseKeptKeys() (keys []entry.PublicKey, _ error) {
@@ -56,22 +70,29 @@ func (app *application) resolveSource(ctx context.Context, source grantSource, d
 	return shard, err
 }
 
-// resolveCreationSource returns the shard that --grants-from names, or an empty name.
-func (app *application) resolveCreationSource(ctx context.Context, source grantSource, destination entry.ShardName) (entry.ShardName, error) {
+// resolveCreationSource returns the shard that --grants-from names, or an empty name if there is nothing to copy.
+func (app *application) resolveCreationSource(ctx context.Context, countryOperator *operator.Operator, source grantSource, destination entry.ShardName) (entry.ShardName, error) {
 	if source.shard == "" {
 		return "", nil
 	}
-	registry, err := app.logClient.GetRegistry(ctx, destination.GetCountry())
-	if err != nil {
+	inherits, err := countryOperator.IsInheritingPort(ctx, destination)
+	switch {
+	case err != nil:
 		return "", err
-	}
-	if _, found := registry.GetShard(entry.ShardName(destination.GetCountry())); found && destination.IsPort() {
-		return "", newUsageError("%s inherits the grants of shard %s; omit --grants-from", destination, destination.GetCountry())
-	}
-	if source.shard == "none" {
+	case source.shard == "none" && inherits:
+		return "", newUsageError("%s inherits the grants of shard %s, whose keys can already append its events; omit '--grants-from none', and revoke in %[1]s the keys that must not use it",
+			destination, countryOperator.Country)
+	case source.shard == "none":
 		return "", nil
 	}
-	return app.resolveSource(ctx, source, destination)
+	shard, err := app.resolveSource(ctx, source, destination)
+	if err != nil || inherits && string(shard) == countryOperator.Country {
+		return "", err
+	}
+	if inherits {
+		app.printNotice("%s gets the grants of shard %s as well as those of %s", destination, countryOperator.Country, shard)
+	}
+	return shard, nil
 }
 
 // copyGrants copies the grants that the signing key has issued in shard, and names those that it skips.
@@ -114,6 +135,9 @@ func newShardCopyGrantsCommand(app *application) *cobra.Command {
 		Example: "  chainlog shard copy-grants nl/ams --from nl --key-file broker.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := source.checkDelegatedGrants(true); err != nil {
+				return err
+			}
 			shards, err := app.resolveShards(command.Context(), arguments[0])
 			if err != nil {
 				return err

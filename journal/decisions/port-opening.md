@@ -29,6 +29,18 @@ A stale route is harmless in both directions, so a writer checks nothing for eac
 
 The planned split is signed for one sequence number. If another entry takes that first, the port stays pending, its writers keep using the country's shard, `status` reports it, and the command signs another.
 
+## Flags of c66c6c6
+
+A first version refused all of these for a port that inherits, which broke documented scripts for no gain.
+
+| Flag | Now | Why |
+|---|---|---|
+| `--grants-from` another port | Inherits, then copies | The country's keys could already append the port's events. The check for interrupted copies ignores inherited grants, since a revocation in the other port does not concern them. |
+| `--grants-from` the country's shard | Copies only to a port without a split | It finishes an opening that the previous release began. |
+| `--grants-from none` | Refused | Ignoring it would give keys the access that the operator has excluded. Obeying it needs a port without a split, which has the faults above, or a split without an import, after which every running writer of the port fails. |
+| `--delegated-grants skip` | Accepted | It promised an intact tree. The broker's later `copy-grants` finds its grants present. |
+| `--delegated-grants flatten` | Accepted if nothing is copied | It promised that no append fails, as inheriting does. A flattened copy would outlive its broker. |
+
 ## Holds
 
 A port's release lifts the country's holds up to the split's position. `ResolveHold` no longer depends on the order of two logs' timestamps.

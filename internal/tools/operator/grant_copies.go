@@ -20,7 +20,7 @@ type grantHolder struct {
 
 // CheckEarlierCopies fails if the client's key has issued a live grant in destination whose holder was revoked or
 // replaced in source. An interrupted CopyGrants leaves such a grant, but so does a deliberate one, so this revokes none.
-// It skips the grants that keptKeys hold.
+// It skips inherited grants, which are no copies, and those that keptKeys hold.
 func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, keptKeys []entry.PublicKey) error {
 	sourceHistory, sourceErr := fetchGrantHistory(ctx, logClient, source)
 	destinationHistory, destinationErr := fetchGrantHistory(ctx, logClient, destination)
@@ -46,7 +46,7 @@ func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, d
 	for _, position := range slices.Sorted(maps.Keys(destinationHistory)) {
 		grant, isLive := findLiveGrant(destinationState, position)
 		issuer, _ := destinationState.GetGrant(grant.Parent)
-		if isLive && issuer.PublicKey == logClient.GetSigner().GetPublicKey() && !slices.Contains(keptKeys, grant.PublicKey) &&
+		if isLive && !destinationHistory[position].isInherited && issuer.PublicKey == logClient.GetSigner().GetPublicKey() && !slices.Contains(keptKeys, grant.PublicKey) &&
 			isWithdrawn[grantHolder{destinationHistory[position].keys[0], grant.Subject}] && !isLiveInSource[grantHolder{grant.PublicKey, grant.Subject}] {
 			remaining = append(remaining, fmt.Sprintf("grant %d, of %q with key %s", position, grant.Subject, grant.PublicKey))
 		}

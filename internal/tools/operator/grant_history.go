@@ -19,7 +19,8 @@ type pastGrant struct {
 	// keys has the first key and that of each rotation.
 	keys []entry.PublicKey
 	// isRevoked reports a revocation of this grant itself.
-	isRevoked bool
+	isRevoked   bool
+	isInherited bool
 }
 
 type entrySigner struct {
@@ -68,6 +69,7 @@ func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entr
 			switch e := record.Entry.GetAuthorityEntry(); {
 			case e.GetCreatedGrant() != nil:
 				history[record.Position] = newPastGrant(e)
+				history[record.Position].isInherited = kind == entry.KindInherit
 				history[record.Position].isRevoked = kind == entry.KindInherit && record.Entry.Inherit.Record.RevokedAt != 0
 			case e.Rotate != nil && history[e.Rotate.Grant] != nil:
 				history[e.Rotate.Grant].keys = append(history[e.Rotate.Grant].keys, e.Rotate.PublicKey)

@@ -60,6 +60,19 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 	return status, err
 }
 
+// IsInheritingPort reports whether the shard with name inherits the grants of its country's shard, or would if it were created now.
+func (o *Operator) IsInheritingPort(ctx context.Context, name entry.ShardName) (bool, error) {
+	state, err := o.Client.GetRegistry(ctx, o.Country)
+	if err != nil {
+		return false, err
+	}
+	if definition, exists := state.GetShard(name); exists {
+		return definition.Inherits, nil
+	}
+	_, hasCountryShard := state.GetShard(entry.ShardName(o.Country))
+	return hasCountryShard, nil
+}
+
 // planCreation returns the changes of the one registry entry that creates the shard with name.
 func (o *Operator) planCreation(ctx context.Context, state *registry.State, name entry.ShardName, members []entry.Node) ([]entry.Change, error) {
 	countryShard, inherits := state.GetShard(entry.ShardName(o.Country))
