@@ -166,16 +166,17 @@ func TestSubmittedEntryWithADelayedCopyIsNotRefusedForAGap(t *testing.T) {
 }
 
 func TestNewBrokerGrantsWhileOneReplicaLacksHistoryAndAnotherIsDown(t *testing.T) {
-	f := newFixture(t, 3)
-	broker := f.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{LacksGrantHistory: true})
-	f.Nodes[2].SetBehavior(fakecluster.Behavior{IsDown: true})
-	brokerClient := f.NewClient(broker.Signers[0])
-	accepted, err := brokerClient.ListAcceptedGrants(t.Context(), shard, broker.Signers[0].GetPublicKey())
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "count of accepted grants", len(accepted), 1)
-	grant := entry.Grant{PublicKey: entry.GenerateSigner().GetPublicKey(), Subject: "gate", Permissions: entry.PermissionAppend}
-	testutil.RequireNoError(t, brokerClient.Grant(t.Context(), shard, grant)[0].Err)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		broker := f.Log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+		f.Nodes[1].SetBehavior(fakecluster.Behavior{LacksGrantHistory: true})
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{IsDown: true})
+		brokerClient := f.NewClient(broker.Signers[0])
+		accepted, err := brokerClient.ListAcceptedGrants(t.Context(), shard, broker.Signers[0].GetPublicKey())
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "count of accepted grants", len(accepted), 1)
+		grant := entry.Grant{PublicKey: entry.GenerateSigner().GetPublicKey(), Subject: "gate", Permissions: entry.PermissionAppend}
+		testutil.RequireNoError(t, brokerClient.Grant(t.Context(), shard, grant)[0].Err)
+	})
 }
 
 func TestUnconfirmedHeadDoesNotProveThatAnEventIsAbsent(t *testing.T) {

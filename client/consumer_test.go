@@ -97,47 +97,50 @@ func TestConsumerReturnsHistoryAndThenNewEntries(t *testing.T) {
 }
 
 func TestConsumerStartsAtAnyPosition(t *testing.T) {
-	f := newFixture(t, 1)
-	appendEvents(f.scanner, 3)
-	checkpoint := f.Log.AppendCheckpoint()
-	appendEvents(f.scanner, 3)
-	for from := uint64(1); from <= f.Log.GetPosition(); from++ {
-		consumer, _ := f.newConsumer(client.ConsumerOptions{From: from})
-		requireRecords(t, consumer, f.Log, from)
-		consumer.Close()
-		expectedStart := uint64(1)
-		if from > checkpoint {
-			expectedStart = checkpoint + 1
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 3)
+		checkpoint := f.Log.AppendCheckpoint()
+		appendEvents(f.scanner, 3)
+		for from := uint64(1); from <= f.Log.GetPosition(); from++ {
+			consumer, _ := f.newConsumer(client.ConsumerOptions{From: from})
+			requireRecords(t, consumer, f.Log, from)
+			consumer.Close()
+			expectedStart := uint64(1)
+			if from > checkpoint {
+				expectedStart = checkpoint + 1
+			}
+			requests := f.Nodes[0].ListTailRequests()
+			requireEqual(t, "first requested position", requests[len(requests)-1].GetFromPosition(), expectedStart)
 		}
-		requests := f.Nodes[0].ListTailRequests()
-		requireEqual(t, "first requested position", requests[len(requests)-1].GetFromPosition(), expectedStart)
-	}
-	from := f.Log.GetPosition() + 2
-	consumer, _ := f.newConsumer(client.ConsumerOptions{From: from})
-	appendEvents(f.scanner, 3)
-	requireRecords(t, consumer, f.Log, from)
+		from := f.Log.GetPosition() + 2
+		consumer, _ := f.newConsumer(client.ConsumerOptions{From: from})
+		appendEvents(f.scanner, 3)
+		requireRecords(t, consumer, f.Log, from)
+	})
 }
 
 func TestEditedRecordsAreDiscarded(t *testing.T) {
 	for name, edit := range recordEdits {
 		t.Run(name+" under the true head", func(t *testing.T) {
-			f := newFixture(t, 3)
-			appendEvents(f.scanner, 22)
-			f.requireFaultIsDetected(alterPages(func(page *api.Page) { editRecords(page, edit) }), entry.CodeChainMismatch)
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				appendEvents(f.scanner, 22)
+				f.requireFaultIsDetected(alterPages(func(page *api.Page) { editRecords(page, edit) }), entry.CodeChainMismatch)
+			})
 		})
 		if name == "retime" {
 			continue // A rebuilt log assigns its own timestamps.
 		}
 		t.Run(name+" with recomputed hashes", func(t *testing.T) {
-			f := newFixture(t, 3)
-			appendEvents(f.scanner, 22)
-			rebuilt := f.Log.Fork(1)
-			for _, record := range edit(f.Log.ListRecords(1, f.Log.GetPosition()))[1:] {
-				rebuilt.AppendData(record.Data)
-			}
-			// The faulty relay has one replica's key, and repeats its signature.
-			signers := []*entry.Signer{f.Country.NodeSigners[0], f.Country.NodeSigners[0], logtest.NewSigner("faulty")}
-			f.requireFaultIsDetected(fakecluster.Behavior{Log: rebuilt, HeadSigners: signers}, entry.CodeInvalidHead)
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				appendEvents(f.scanner, 22)
+				rebuilt := f.Log.Fork(1)
+				for _, record := range edit(f.Log.ListRecords(1, f.Log.GetPosition()))[1:] {
+					rebuilt.AppendData(record.Data)
+				}
+				// The faulty relay has one replica's key, and repeats its signature.
+				signers := []*entry.Signer{f.Country.NodeSigners[0], f.Country.NodeSigners[0], logtest.NewSigner("faulty")}
+				f.requireFaultIsDetected(fakecluster.Behavior{Log: rebuilt, HeadSigners: signers}, entry.CodeInvalidHead)
+			})
 		})
 	}
 }
@@ -151,31 +154,32 @@ func alterOnlyPage(alter func(*api.Page)) fakecluster.Behavior {
 }
 
 func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 98)
-	alterHead := func(alter func(*proof.Head)) fakecluster.Behavior {
-		return alterPages(func(page *api.Page) {
-			head := f.Log.GetHead()
-			alter(&head)
-			page.Head = head.Encode()
-		})
-	}
-	for i := range f.Log.ProveConsistency(8, f.Log.GetPosition()) {
-		f.requireFaultIsDetected(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof[i][31] ^= 1 }), entry.CodeChainMismatch)
-	}
-	f.requireFaultIsDetected(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof = nil }), entry.CodeChainMismatch)
-	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.ConsistencyProof = [][]byte{{1}} }), entry.CodeInvalidProof)
-	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.FirstPosition++ }), entry.CodeChainMismatch)
-	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.RecordCount = 1 << 31 }), entry.CodeChainMismatch)
-	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.Records, page.RecordCount = nil, 0 }), entry.CodeChainMismatch)
-	f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.Head = nil }), entry.CodeInvalidHead)
-	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { *head = f.Log.SignHead(7) }), entry.CodeChainMismatch)
-	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Root[0] ^= 1 }), entry.CodeInvalidHead)
-	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Size++ }), entry.CodeInvalidHead)
-	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Signatures = head.Signatures[:1] }), entry.CodeInvalidHead)
-	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Signatures[1].Value[5] ^= 1 }), entry.CodeInvalidHead)
-	otherShardHead := f.CreateShard("nl/ams").GetHead()
-	f.requireFaultIsDetected(alterHead(func(head *proof.Head) { *head = otherShardHead }), entry.CodeInvalidHead)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 98)
+		alterHead := func(alter func(*proof.Head)) fakecluster.Behavior {
+			return alterPages(func(page *api.Page) {
+				head := f.Log.GetHead()
+				alter(&head)
+				page.Head = head.Encode()
+			})
+		}
+		for i := range f.Log.ProveConsistency(8, f.Log.GetPosition()) {
+			f.requireFaultIsDetected(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof[i][31] ^= 1 }), entry.CodeChainMismatch)
+		}
+		f.requireFaultIsDetected(alterOnlyPage(func(page *api.Page) { page.ConsistencyProof = nil }), entry.CodeChainMismatch)
+		f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.ConsistencyProof = [][]byte{{1}} }), entry.CodeInvalidProof)
+		f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.FirstPosition++ }), entry.CodeChainMismatch)
+		f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.RecordCount = 1 << 31 }), entry.CodeChainMismatch)
+		f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.Records, page.RecordCount = nil, 0 }), entry.CodeChainMismatch)
+		f.requireFaultIsDetected(alterPages(func(page *api.Page) { page.Head = nil }), entry.CodeInvalidHead)
+		f.requireFaultIsDetected(alterHead(func(head *proof.Head) { *head = f.Log.SignHead(7) }), entry.CodeChainMismatch)
+		f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Root[0] ^= 1 }), entry.CodeInvalidHead)
+		f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Size++ }), entry.CodeInvalidHead)
+		f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Signatures = head.Signatures[:1] }), entry.CodeInvalidHead)
+		f.requireFaultIsDetected(alterHead(func(head *proof.Head) { head.Signatures[1].Value[5] ^= 1 }), entry.CodeInvalidHead)
+		otherShardHead := f.CreateShard("nl/ams").GetHead()
+		f.requireFaultIsDetected(alterHead(func(head *proof.Head) { *head = otherShardHead }), entry.CodeInvalidHead)
+	})
 }
 
 func TestNothingIsReturnedWhileEveryReplicaLies(t *testing.T) {
@@ -193,24 +197,25 @@ func TestNothingIsReturnedWhileEveryReplicaLies(t *testing.T) {
 }
 
 func TestInvalidEntriesUnderASignedHeadAreRejectedAlikeByEveryConsumer(t *testing.T) {
-	f := newFixture(t, 3)
-	event := entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{f.scanner.NewEvent("scan", "container", "payload")}}
-	first := f.Log.AppendData(bytes.Replace(f.scanner.Sign(event), []byte("payload"), []byte("altered"), 1)).Position
-	f.Log.NewWriter(f.scanner.Grant, logtest.NewSigner("forger")).AppendUnchecked(event)
-	f.Log.AddWriter("reader", entry.PermissionRead).AppendUnchecked(event)
-	f.Log.AppendData([]byte("not an entry"))
-	appendEvents(f.scanner, 1)
-	expected := []entry.Code{entry.CodeInvalidSignature, entry.CodeWrongKey, "", entry.CodePermissionDenied, entry.CodeMalformedEntry, ""}
-	for i, node := range f.Nodes {
-		node.SetBehavior(fakecluster.Behavior{PageSize: 1 << (2 * i)})
-		consumer, alarms := f.newConsumer(client.ConsumerOptions{Node: node.Name, From: first})
-		var codes []entry.Code
-		for _, record := range requireRecords(t, consumer, f.Log, first) {
-			codes = append(codes, entry.GetCode(record.Rejected))
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		event := entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{f.scanner.NewEvent("scan", "container", "payload")}}
+		first := f.Log.AppendData(bytes.Replace(f.scanner.Sign(event), []byte("payload"), []byte("altered"), 1)).Position
+		f.Log.NewWriter(f.scanner.Grant, logtest.NewSigner("forger")).AppendUnchecked(event)
+		f.Log.AddWriter("reader", entry.PermissionRead).AppendUnchecked(event)
+		f.Log.AppendData([]byte("not an entry"))
+		appendEvents(f.scanner, 1)
+		expected := []entry.Code{entry.CodeInvalidSignature, entry.CodeWrongKey, "", entry.CodePermissionDenied, entry.CodeMalformedEntry, ""}
+		for i, node := range f.Nodes {
+			node.SetBehavior(fakecluster.Behavior{PageSize: 1 << (2 * i)})
+			consumer, alarms := f.newConsumer(client.ConsumerOptions{Node: node.Name, From: first})
+			var codes []entry.Code
+			for _, record := range requireRecords(t, consumer, f.Log, first) {
+				codes = append(codes, entry.GetCode(record.Rejected))
+			}
+			requireEqual(t, "codes", fmt.Sprint(codes), fmt.Sprint(expected))
+			requireEqual(t, "alarm for a rejected entry", alarms.contains(entry.CodeRejectedEntry), true)
 		}
-		requireEqual(t, "codes", fmt.Sprint(codes), fmt.Sprint(expected))
-		requireEqual(t, "alarm for a rejected entry", alarms.contains(entry.CodeRejectedEntry), true)
-	}
+	})
 }
 
 func TestConsumerLeavesAFailedSource(t *testing.T) {
@@ -218,30 +223,32 @@ func TestConsumerLeavesAFailedSource(t *testing.T) {
 	// The lagging node stays at the first head, which the test's log has at position 2.
 	for name, behavior := range map[string]fakecluster.Behavior{"killed": {IsDown: true}, "silent": {IsPaused: true}, "lagging": {MaxPosition: 2}} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 3)
-			relay := f.StartUnregisteredNode("relay")
-			consumer, _ := f.newConsumer(client.ConsumerOptions{Relays: []string{relay.Target.Address}})
-			requireRecords(t, consumer, f.Log, 1)
-			for _, node := range append([]*fakecluster.Node{relay}, f.Nodes[1:]...) {
-				node.SetBehavior(behavior)
-			}
-			appendEvents(f.scanner, 5)
-			requireRecords(t, consumer, f.Log, 3)
-			requireEqual(t, "source", consumer.GetSource(), f.Nodes[0].Name)
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				relay := f.StartUnregisteredNode("relay")
+				consumer, _ := f.newConsumer(client.ConsumerOptions{Relays: []string{relay.Target.Address}})
+				requireRecords(t, consumer, f.Log, 1)
+				for _, node := range append([]*fakecluster.Node{relay}, f.Nodes[1:]...) {
+					node.SetBehavior(behavior)
+				}
+				appendEvents(f.scanner, 5)
+				requireRecords(t, consumer, f.Log, 3)
+				requireEqual(t, "source", consumer.GetSource(), f.Nodes[0].Name)
+			})
 		})
 	}
 }
 
 func TestConsumerPrefersFollowers(t *testing.T) {
-	f := newFixture(t, 3)
-	// By design, a Consumer whose lookup of the leader times out chooses any replica.
-	f.client.SetLeaderLookupTimeout(time.Hour)
-	for range 20 {
-		consumer, _ := f.newConsumer(client.ConsumerOptions{})
-		requireRecords(t, consumer, f.Log, 1)
-		consumer.Close()
-	}
-	requireEqual(t, "streams of the leader", len(f.Nodes[0].ListTailRequests()), 0)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		// By design, a Consumer whose lookup of the leader times out chooses any replica.
+		f.client.SetLeaderLookupTimeout(time.Hour)
+		for range 20 {
+			consumer, _ := f.newConsumer(client.ConsumerOptions{})
+			requireRecords(t, consumer, f.Log, 1)
+			consumer.Close()
+		}
+		requireEqual(t, "streams of the leader", len(f.Nodes[0].ListTailRequests()), 0)
+	})
 }
 
 func describeRelay(node *fakecluster.Node) []*api.Relay {
@@ -250,42 +257,45 @@ func describeRelay(node *fakecluster.Node) []*api.Relay {
 
 func TestConsumerFollowsARedirectAndReportsARelayThatDeliversNothing(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	// A relay that is fed by this consumer never gets ahead of it, and the replicas keep redirecting to it.
-	relay := f.StartUnregisteredNode("relay")
-	relay.SetBehavior(fakecluster.Behavior{MaxPageCount: 1, PageSize: 1})
-	f.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
-	appendEvents(f.scanner, 100)
-	consumer, _ := f.newConsumer(client.ConsumerOptions{})
-	requireRecords(t, consumer, f.Log, 1)
-	requireEqual(t, "streams of the relay", len(relay.ListTailRequests()), 1)
-	for _, node := range f.Nodes {
-		if requests := node.ListTailRequests(); node.Name == consumer.GetSource() {
-			requireEqual(t, "failed relay", requests[len(requests)-1].GetFailedRelays()[0], relay.Target.Address)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		// A relay that is fed by this consumer never gets ahead of it, and the replicas keep redirecting to it.
+		relay := f.StartUnregisteredNode("relay")
+		relay.SetBehavior(fakecluster.Behavior{MaxPageCount: 1, PageSize: 1})
+		f.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
+		appendEvents(f.scanner, 100)
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		requireRecords(t, consumer, f.Log, 1)
+		requireEqual(t, "streams of the relay", len(relay.ListTailRequests()), 1)
+		for _, node := range f.Nodes {
+			if requests := node.ListTailRequests(); node.Name == consumer.GetSource() {
+				requireEqual(t, "failed relay", requests[len(requests)-1].GetFailedRelays()[0], relay.Target.Address)
+			}
 		}
-	}
+	})
 }
 
 func TestRedirectLoopEndsAtAReplica(t *testing.T) {
-	f := newFixture(t, 3)
-	relay := f.StartUnregisteredNode("relay")
-	f.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
-	relay.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
-	consumer, _ := f.newConsumer(client.ConsumerOptions{})
-	requireRecords(t, consumer, f.Log, 1)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		relay := f.StartUnregisteredNode("relay")
+		f.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
+		relay.SetBehavior(fakecluster.Behavior{Redirect: describeRelay(relay)})
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		requireRecords(t, consumer, f.Log, 1)
+	})
 }
 
 func TestConsumerStopsWhenItsKeyIsRevoked(t *testing.T) {
-	f := newFixture(t, 3)
-	consumer, _ := f.newConsumer(client.ConsumerOptions{})
-	requireRecords(t, consumer, f.Log, 1)
-	requireEqual(t, "CanRead", consumer.CanRead(f.scanner.Signers[0].GetPublicKey()), true)
-	f.Log.Admin.Revoke(f.scanner)
-	for _, err := range consumer.ReadRecords(withTimeout(t, time.Minute)) {
-		if err != nil {
-			testutil.RequireCode(t, err, entry.CodePermissionDenied)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		requireRecords(t, consumer, f.Log, 1)
+		requireEqual(t, "CanRead", consumer.CanRead(f.scanner.Signers[0].GetPublicKey()), true)
+		f.Log.Admin.Revoke(f.scanner)
+		for _, err := range consumer.ReadRecords(withTimeout(t, time.Minute)) {
+			if err != nil {
+				testutil.RequireCode(t, err, entry.CodePermissionDenied)
+			}
 		}
-	}
+	})
 }
 
 // withholdEvents returns the behavior of a source that turns every event into a stub citing position.
@@ -301,45 +311,49 @@ func (f *fixture) withholdEvents(position uint64) fakecluster.Behavior {
 }
 
 func TestStubWithoutACoveringTombstoneReplacesTheSource(t *testing.T) {
-	f := newFixture(t, 3)
-	earlierTombstone := f.Log.Admin.EraseKey("container")
-	position := f.scanner.AppendEvent("scan", "container", "payload")
-	for _, cited := range []uint64{
-		1 << 60, position, earlierTombstone, f.Log.AppendCheckpoint(), f.Log.Admin.EraseKey("other"), f.Log.Admin.EraseEvent("container", position, 1),
-	} {
-		f.requireFaultIsDetected(f.withholdEvents(cited), entry.CodeInvalidStub)
-	}
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		earlierTombstone := f.Log.Admin.EraseKey("container")
+		position := f.scanner.AppendEvent("scan", "container", "payload")
+		for _, cited := range []uint64{
+			1 << 60, position, earlierTombstone, f.Log.AppendCheckpoint(), f.Log.Admin.EraseKey("other"), f.Log.Admin.EraseEvent("container", position, 1),
+		} {
+			f.requireFaultIsDetected(f.withholdEvents(cited), entry.CodeInvalidStub)
+		}
+	})
 }
 
 func TestStubCitingARejectedTombstoneIsRefusedAfterARestart(t *testing.T) {
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 1)
-	targets := []entry.Target{{KeyHash: entry.HashKey(f.Log.ID, []byte("container"))}}
-	unauthorized := f.scanner.AppendUnchecked(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets}})
-	first, _ := f.newConsumer(client.ConsumerOptions{})
-	requireRecords(t, first, f.Log, 1)
-	f.requireFaultIsDetected(f.withholdEvents(unauthorized.Position), entry.CodeInvalidStub)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 1)
+		targets := []entry.Target{{KeyHash: entry.HashKey(f.Log.ID, []byte("container"))}}
+		unauthorized := f.scanner.AppendUnchecked(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets}})
+		first, _ := f.newConsumer(client.ConsumerOptions{})
+		requireRecords(t, first, f.Log, 1)
+		f.requireFaultIsDetected(f.withholdEvents(unauthorized.Position), entry.CodeInvalidStub)
+	})
 }
 
 func TestCompactedLogVerifies(t *testing.T) {
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 20)
-	tombstone := f.Log.Admin.EraseKey("container")
-	f.Log.Compact()
-	f.SetBehavior(fakecluster.Behavior{PageSize: 4})
-	consumer, _ := f.newConsumer(client.ConsumerOptions{})
-	requireEqual(t, "cited tombstone", requireRecords(t, consumer, f.Log, 1)[5].Entry.Events[0].ErasedBy, tombstone)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 20)
+		tombstone := f.Log.Admin.EraseKey("container")
+		f.Log.Compact()
+		f.SetBehavior(fakecluster.Behavior{PageSize: 4})
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		requireEqual(t, "cited tombstone", requireRecords(t, consumer, f.Log, 1)[5].Entry.Events[0].ErasedBy, tombstone)
+	})
 }
 
 func TestOneInvalidSignatureBesideAValidMajorityIsIgnored(t *testing.T) {
-	f := newFixture(t, 3)
-	f.SetBehavior(alterPages(func(page *api.Page) {
-		head := f.Log.SignHead(f.Log.GetPosition(), f.Country.NodeSigners...)
-		head.Signatures[0].Value[0] ^= 1
-		page.Head = head.Encode()
-	}))
-	consumer, _ := f.newConsumer(client.ConsumerOptions{})
-	requireRecords(t, consumer, f.Log, 1)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.SetBehavior(alterPages(func(page *api.Page) {
+			head := f.Log.SignHead(f.Log.GetPosition(), f.Country.NodeSigners...)
+			head.Signatures[0].Value[0] ^= 1
+			page.Head = head.Encode()
+		}))
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		requireRecords(t, consumer, f.Log, 1)
+	})
 }
 
 func TestConsumerLeavesASourceThatIsSlowerThanTheShardGrows(t *testing.T) {
@@ -376,28 +390,29 @@ func (f relayFunction) PublishPages(state subscriber.ReaderState, _ []*api.Page,
 }
 
 func TestRelayPassesOnEventsBeforeNextAndARevocationOnlyAfterIt(t *testing.T) {
-	f := newFixture(t, 3)
-	reader := f.Log.AddWriter("reader", entry.PermissionRead)
-	var relayedPosition, readablePosition atomic.Uint64
-	relay := relayFunction(func(state subscriber.ReaderState, records []client.Record) {
-		if first := records[0].Position; first != relayedPosition.Load()+1 {
-			t.Errorf("the relay received position %d after %d", first, relayedPosition.Load())
-		}
-		last := records[len(records)-1].Position
-		if state.CanReadAt(reader.Signers[0].GetPublicKey(), 0) {
-			readablePosition.Store(last)
-		}
-		relayedPosition.Store(last)
-	})
-	consumer, _ := f.newRelayingConsumer(relay, client.ConsumerOptions{})
-	requireRecords(t, consumer, f.Log, 1)
-	start := f.Log.GetPosition()
-	appendEvents(f.scanner, 3)
-	testutil.WaitUntil(t, "the events are passed on without a call of Next", func() bool { return relayedPosition.Load() == start+3 })
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		reader := f.Log.AddWriter("reader", entry.PermissionRead)
+		var relayedPosition, readablePosition atomic.Uint64
+		relay := relayFunction(func(state subscriber.ReaderState, records []client.Record) {
+			if first := records[0].Position; first != relayedPosition.Load()+1 {
+				t.Errorf("the relay received position %d after %d", first, relayedPosition.Load())
+			}
+			last := records[len(records)-1].Position
+			if state.CanReadAt(reader.Signers[0].GetPublicKey(), 0) {
+				readablePosition.Store(last)
+			}
+			relayedPosition.Store(last)
+		})
+		consumer, _ := f.newRelayingConsumer(relay, client.ConsumerOptions{})
+		requireRecords(t, consumer, f.Log, 1)
+		start := f.Log.GetPosition()
+		appendEvents(f.scanner, 3)
+		testutil.WaitUntil(t, "the events are passed on without a call of Next", func() bool { return relayedPosition.Load() == start+3 })
 
-	f.Log.Admin.Revoke(reader)
-	appendEvents(f.scanner, 3)
-	requireRecords(t, consumer, f.Log, start+1)
-	requireEqual(t, "last position passed on", relayedPosition.Load(), f.Log.GetPosition())
-	requireEqual(t, "last position that the revoked key may receive", readablePosition.Load(), start+3)
+		f.Log.Admin.Revoke(reader)
+		appendEvents(f.scanner, 3)
+		requireRecords(t, consumer, f.Log, start+1)
+		requireEqual(t, "last position passed on", relayedPosition.Load(), f.Log.GetPosition())
+		requireEqual(t, "last position that the revoked key may receive", readablePosition.Load(), start+3)
+	})
 }

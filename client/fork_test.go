@@ -58,17 +58,18 @@ func TestMaliciousLeaderOfThreeYieldsForkEvidence(t *testing.T) {
 	// The sizes include powers of two, whose consistency proofs omit the root.
 	for _, sizes := range [][2]uint64{{6, 6}, {6, 11}, {11, 6}, {8, 9}, {8, 13}, {4, 37}, {37, 16}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
-			f := newFixture(t, 3)
-			appendEvents(f.scanner, int(sizes[0])-2)
-			signers := f.Country.NodeSigners
-			// The leader signs one history with each follower.
-			first := fakecluster.Behavior{HeadSigners: []*entry.Signer{signers[0], signers[1]}}
-			f.SetBehavior(first)
-			consumer, alarms := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[1].Name, HeadFile: newHeadFile(t)})
-			requireRecords(t, consumer, f.Log, 1)
-			f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: f.forkLog(3, sizes[1]), HeadSigners: []*entry.Signer{signers[0], signers[2]}})
-			f.requireConflict(consumer, entry.CodeForkDetected)
-			testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeForkDetected) })
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				appendEvents(f.scanner, int(sizes[0])-2)
+				signers := f.Country.NodeSigners
+				// The leader signs one history with each follower.
+				first := fakecluster.Behavior{HeadSigners: []*entry.Signer{signers[0], signers[1]}}
+				f.SetBehavior(first)
+				consumer, alarms := f.newConsumer(client.ConsumerOptions{Node: f.Nodes[1].Name, HeadFile: newHeadFile(t)})
+				requireRecords(t, consumer, f.Log, 1)
+				f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: f.forkLog(3, sizes[1]), HeadSigners: []*entry.Signer{signers[0], signers[2]}})
+				f.requireConflict(consumer, entry.CodeForkDetected)
+				testutil.WaitUntil(t, "an alarm is raised", func() bool { return alarms.contains(entry.CodeForkDetected) })
+			})
 		})
 	}
 }
@@ -105,19 +106,20 @@ func TestRestoredClusterStopsConsumersThatKnowANewerHead(t *testing.T) {
 	} {
 		for _, isRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, isRestarted=%t", test.name, isRestarted), func(t *testing.T) {
-				f := newFixture(t, 3)
-				appendEvents(f.scanner, 8)
-				options := client.ConsumerOptions{HeadFile: newHeadFile(t)}
-				consumer, _ := f.newConsumer(options)
-				requireRecords(t, consumer, f.Log, 1)
-				if isRestarted {
-					consumer.Close()
-				}
-				f.SetBehavior(fakecluster.Behavior{Log: f.forkLog(5, test.restoredSize)})
-				if isRestarted {
-					consumer, _ = f.newConsumer(options)
-				}
-				f.requireConflict(consumer, test.expected)
+				runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+					appendEvents(f.scanner, 8)
+					options := client.ConsumerOptions{HeadFile: newHeadFile(t)}
+					consumer, _ := f.newConsumer(options)
+					requireRecords(t, consumer, f.Log, 1)
+					if isRestarted {
+						consumer.Close()
+					}
+					f.SetBehavior(fakecluster.Behavior{Log: f.forkLog(5, test.restoredSize)})
+					if isRestarted {
+						consumer, _ = f.newConsumer(options)
+					}
+					f.requireConflict(consumer, test.expected)
+				})
 			})
 		}
 	}
@@ -177,9 +179,10 @@ func TestIdleConsumerHoldsItsPollsAndStillSeesAFork(t *testing.T) {
 }
 
 func TestHeadFileOfAnotherShardIsRefused(t *testing.T) {
-	f := newFixture(t, 1)
-	path, head := filepath.Join(t.TempDir(), "head"), f.CreateShard("nl/ams").GetHead()
-	testutil.RequireNoError(t, os.WriteFile(path, head.Encode(), 0o600))
-	_, err := f.client.NewConsumer(t.Context(), shard, client.ConsumerOptions{HeadFile: path})
-	testutil.RequireCode(t, err, entry.CodeInvalidHead)
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		path, head := filepath.Join(t.TempDir(), "head"), f.CreateShard("nl/ams").GetHead()
+		testutil.RequireNoError(t, os.WriteFile(path, head.Encode(), 0o600))
+		_, err := f.client.NewConsumer(t.Context(), shard, client.ConsumerOptions{HeadFile: path})
+		testutil.RequireCode(t, err, entry.CodeInvalidHead)
+	})
 }

@@ -77,27 +77,28 @@ func TestWriterWaitsForItsIssuerAfterItsGrantIsPruned(t *testing.T) {
 }
 
 func TestRotationAwayAndBackSavesNoRefusedEntryAndStopsNoWriter(t *testing.T) {
-	f := newFixture(t, 1)
-	writer, signer := f.newWriter(client.WriterOptions{}), f.scanner.Signers[0]
-	f.requireSaved(writer, "first")
-	delayed := make(chan []byte, 1)
-	f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
-		select {
-		case delayed <- append([]byte(nil), data...):
-			return newUnknownResult()
-		default:
-			return handle(data)
-		}
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		writer, signer := f.newWriter(client.WriterOptions{}), f.scanner.Signers[0]
+		f.requireSaved(writer, "first")
+		delayed := make(chan []byte, 1)
+		f.interceptAppends(func(_ *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+			select {
+			case delayed <- append([]byte(nil), data...):
+				return newUnknownResult()
+			default:
+				return handle(data)
+			}
+		})
+		f.Log.Admin.Rotate(f.scanner, logtest.NewSigner("other"))
+		result := appendAll(t, writer, "delayed")[0]
+		f.Nodes[0].SetBehavior(fakecluster.Behavior{})
+		f.Log.Admin.Rotate(f.scanner, signer)
+		f.Commit(f.Log, <-delayed)
+		f.requirePayloads("first", "delayed")
+		requireEqual(t, "outcome", result.Outcome, client.Unknown)
+		testutil.WaitUntil(t, "the Writer uses the returned grant", func() bool { return appendAll(t, writer, "last")[0].Outcome == client.Saved })
+		f.requirePayloads("first", "delayed", "last")
 	})
-	f.Log.Admin.Rotate(f.scanner, logtest.NewSigner("other"))
-	result := appendAll(t, writer, "delayed")[0]
-	f.Nodes[0].SetBehavior(fakecluster.Behavior{})
-	f.Log.Admin.Rotate(f.scanner, signer)
-	f.Commit(f.Log, <-delayed)
-	f.requirePayloads("first", "delayed")
-	requireEqual(t, "outcome", result.Outcome, client.Unknown)
-	testutil.WaitUntil(t, "the Writer uses the returned grant", func() bool { return appendAll(t, writer, "last")[0].Outcome == client.Saved })
-	f.requirePayloads("first", "delayed", "last")
 }
 
 func TestConfirmationOfWrongKeySendsNoContent(t *testing.T) {

@@ -126,49 +126,51 @@ func TestHistoryFailsUnlessAMajorityAgrees(t *testing.T) {
 }
 
 func TestReorderedOrEndlessHistoryIsRejected(t *testing.T) {
-	f := newFixture(t, 1)
-	appendEvents(f.scanner, 5)
-	list := proof.PositionList{
-		ShardID: f.Log.ID, TreeSize: 7, Root: f.Log.GetHead().Root, FirstPosition: 1,
-		Selector: proof.Selector{KeyHash: entry.HashKey(f.Log.ID, []byte("container"))},
-	}
-	alterAndSign := func(alter func(*api.FindPositionsResponse)) fakecluster.Behavior {
-		return alterResponses(func(r *api.FindPositionsResponse) {
-			alter(r)
-			altered := list
-			altered.Positions, altered.LastPosition = r.Positions, r.LastPosition
-			r.Signature = proof.SignList(&altered, f.Country.NodeSigners[0]).Value
-		})
-	}
-	f.SetBehavior(alterAndSign(func(*api.FindPositionsResponse) {}))
-	_, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
-	testutil.RequireNoError(t, err)
-	for _, behavior := range []fakecluster.Behavior{
-		alterAndSign(func(r *api.FindPositionsResponse) { slices.Reverse(r.Positions) }),
-		alterAndSign(func(r *api.FindPositionsResponse) { r.Positions[1] = r.Positions[0] }),
-		alterAndSign(func(r *api.FindPositionsResponse) { r.Positions[0] = f.scanner.Grant }),
-		alterAndSign(func(r *api.FindPositionsResponse) { r.Positions, r.LastPosition = nil, 0 }),
-		alterAndSign(func(r *api.FindPositionsResponse) { r.LastPosition++ }),
-		alterResponses(func(r *api.FindPositionsResponse) { r.Positions = r.Positions[1:] }),
-		alterResponses(func(r *api.GetRecordsResponse) { r.Records = r.Records[1:] }),
-		alterResponses(func(r *api.GetRecordsResponse) { slices.Reverse(r.Records) }),
-	} {
-		f.SetBehavior(behavior)
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 5)
+		list := proof.PositionList{
+			ShardID: f.Log.ID, TreeSize: 7, Root: f.Log.GetHead().Root, FirstPosition: 1,
+			Selector: proof.Selector{KeyHash: entry.HashKey(f.Log.ID, []byte("container"))},
+		}
+		alterAndSign := func(alter func(*api.FindPositionsResponse)) fakecluster.Behavior {
+			return alterResponses(func(r *api.FindPositionsResponse) {
+				alter(r)
+				altered := list
+				altered.Positions, altered.LastPosition = r.Positions, r.LastPosition
+				r.Signature = proof.SignList(&altered, f.Country.NodeSigners[0]).Value
+			})
+		}
+		f.SetBehavior(alterAndSign(func(*api.FindPositionsResponse) {}))
 		_, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
-		testutil.RequireCode(t, err, entry.CodeInvalidProof)
-	}
+		testutil.RequireNoError(t, err)
+		for _, behavior := range []fakecluster.Behavior{
+			alterAndSign(func(r *api.FindPositionsResponse) { slices.Reverse(r.Positions) }),
+			alterAndSign(func(r *api.FindPositionsResponse) { r.Positions[1] = r.Positions[0] }),
+			alterAndSign(func(r *api.FindPositionsResponse) { r.Positions[0] = f.scanner.Grant }),
+			alterAndSign(func(r *api.FindPositionsResponse) { r.Positions, r.LastPosition = nil, 0 }),
+			alterAndSign(func(r *api.FindPositionsResponse) { r.LastPosition++ }),
+			alterResponses(func(r *api.FindPositionsResponse) { r.Positions = r.Positions[1:] }),
+			alterResponses(func(r *api.GetRecordsResponse) { r.Records = r.Records[1:] }),
+			alterResponses(func(r *api.GetRecordsResponse) { slices.Reverse(r.Records) }),
+		} {
+			f.SetBehavior(behavior)
+			_, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
+			testutil.RequireCode(t, err, entry.CodeInvalidProof)
+		}
+	})
 }
 
 func TestHistoryIsInOrderWhenResponsesEndEarly(t *testing.T) {
-	f := newFixture(t, 3)
-	var expected []uint64
-	for range 60 {
-		expected = append(expected, f.scanner.AppendEvent("scan", "container", "payload"))
-	}
-	f.SetBehavior(alterResponses(func(r *api.GetRecordsResponse) {
-		r.Records = r.Records[:min(len(r.Records), 1+int(r.Records[0].Position%5))]
-	}))
-	history, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "positions", listPositions(history), fmt.Sprint(expected))
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		var expected []uint64
+		for range 60 {
+			expected = append(expected, f.scanner.AppendEvent("scan", "container", "payload"))
+		}
+		f.SetBehavior(alterResponses(func(r *api.GetRecordsResponse) {
+			r.Records = r.Records[:min(len(r.Records), 1+int(r.Records[0].Position%5))]
+		}))
+		history, err := f.client.GetHistory(t.Context(), shard, []byte("container"))
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "positions", listPositions(history), fmt.Sprint(expected))
+	})
 }

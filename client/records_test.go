@@ -63,72 +63,74 @@ func TestHistoryIsCompleteAndInOrderAsItsDensityChanges(t *testing.T) {
 }
 
 func TestEveryCorruptedElementOfAProvedRecordIsRejected(t *testing.T) {
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 20)
-	const position = 6
-	otherShard := f.CreateShard("nl/ams").GetHead()
-	corruptions := []func(*api.GetRecordsResponse){
-		func(r *api.GetRecordsResponse) { r.Records[0].Position++ },
-		func(r *api.GetRecordsResponse) { r.Records[0].Timestamp++ },
-		func(r *api.GetRecordsResponse) { r.Records[0].PreviousChainHash[0] ^= 1 },
-		func(r *api.GetRecordsResponse) { r.Records[0].PreviousChainHash = nil },
-		func(r *api.GetRecordsResponse) { r.Records[0].Entry[len(r.Records[0].Entry)-1] ^= 1 },
-		func(r *api.GetRecordsResponse) {
-			r.Records[0].Entry = bytes.Replace(r.Records[0].Entry, []byte("payload"), []byte("altered"), 1)
-		},
-		func(r *api.GetRecordsResponse) {
-			r.Records[0].Entry, _ = entry.EraseEvents(f.Log.ID, r.Records[0].Entry, func(int, entry.KeyHash) uint64 { return 1 << 60 })
-		},
-		func(r *api.GetRecordsResponse) { r.Records[0].InclusionProof = r.Records[0].InclusionProof[1:] },
-		func(r *api.GetRecordsResponse) { r.Records = append(r.Records, r.Records[0]) },
-		func(r *api.GetRecordsResponse) { r.Records = nil },
-		func(r *api.GetRecordsResponse) { r.Head = otherShard.Encode() },
-	}
-	for i := range f.Log.ProveRecord(position, f.Log.GetPosition()).InclusionPath {
-		corruptions = append(corruptions, func(r *api.GetRecordsResponse) { r.Records[0].InclusionProof[i][0] ^= 1 })
-	}
-	for i, corrupt := range corruptions {
-		f.SetBehavior(alterResponses(corrupt))
-		if _, err := f.client.GetRecord(t.Context(), shard, position); !entry.GetCode(err).IsIntegrityFailure() {
-			t.Fatalf("corruption %d gave error %v, expected an integrity failure", i, err)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 20)
+		const position = 6
+		otherShard := f.CreateShard("nl/ams").GetHead()
+		corruptions := []func(*api.GetRecordsResponse){
+			func(r *api.GetRecordsResponse) { r.Records[0].Position++ },
+			func(r *api.GetRecordsResponse) { r.Records[0].Timestamp++ },
+			func(r *api.GetRecordsResponse) { r.Records[0].PreviousChainHash[0] ^= 1 },
+			func(r *api.GetRecordsResponse) { r.Records[0].PreviousChainHash = nil },
+			func(r *api.GetRecordsResponse) { r.Records[0].Entry[len(r.Records[0].Entry)-1] ^= 1 },
+			func(r *api.GetRecordsResponse) {
+				r.Records[0].Entry = bytes.Replace(r.Records[0].Entry, []byte("payload"), []byte("altered"), 1)
+			},
+			func(r *api.GetRecordsResponse) {
+				r.Records[0].Entry, _ = entry.EraseEvents(f.Log.ID, r.Records[0].Entry, func(int, entry.KeyHash) uint64 { return 1 << 60 })
+			},
+			func(r *api.GetRecordsResponse) { r.Records[0].InclusionProof = r.Records[0].InclusionProof[1:] },
+			func(r *api.GetRecordsResponse) { r.Records = append(r.Records, r.Records[0]) },
+			func(r *api.GetRecordsResponse) { r.Records = nil },
+			func(r *api.GetRecordsResponse) { r.Head = otherShard.Encode() },
 		}
-		f.Nodes[i%3].SetBehavior(fakecluster.Behavior{})
-		record, err := f.client.GetRecord(t.Context(), shard, position)
-		testutil.RequireNoError(t, err)
-		requireEqual(t, "data", string(record.Data), string(f.Log.GetRecord(position).Data))
-	}
+		for i := range f.Log.ProveRecord(position, f.Log.GetPosition()).InclusionPath {
+			corruptions = append(corruptions, func(r *api.GetRecordsResponse) { r.Records[0].InclusionProof[i][0] ^= 1 })
+		}
+		for i, corrupt := range corruptions {
+			f.SetBehavior(alterResponses(corrupt))
+			if _, err := f.client.GetRecord(t.Context(), shard, position); !entry.GetCode(err).IsIntegrityFailure() {
+				t.Fatalf("corruption %d gave error %v, expected an integrity failure", i, err)
+			}
+			f.Nodes[i%3].SetBehavior(fakecluster.Behavior{})
+			record, err := f.client.GetRecord(t.Context(), shard, position)
+			testutil.RequireNoError(t, err)
+			requireEqual(t, "data", string(record.Data), string(f.Log.GetRecord(position).Data))
+		}
+	})
 }
 
 func TestCheckpointStateIsVerified(t *testing.T) {
-	f := newFixture(t, 3)
-	_, err := f.client.GetCheckpoint(t.Context(), shard, 0)
-	testutil.RequireCode(t, err, entry.CodeNotFound)
-	first := f.Log.AppendCheckpoint()
-	appendEvents(f.scanner, 2)
-	second := f.Log.AppendCheckpoint()
-	appendEvents(f.scanner, 2)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		_, err := f.client.GetCheckpoint(t.Context(), shard, 0)
+		testutil.RequireCode(t, err, entry.CodeNotFound)
+		first := f.Log.AppendCheckpoint()
+		appendEvents(f.scanner, 2)
+		second := f.Log.AppendCheckpoint()
+		appendEvents(f.scanner, 2)
 
-	checkpoints, err := f.client.ListCheckpoints(t.Context(), shard)
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "positions", listPositions(checkpoints), fmt.Sprint([]uint64{first, second}))
-	checkpoint, err := f.client.GetCheckpoint(t.Context(), shard, second-1)
-	testutil.RequireNoError(t, err)
-	consumer, _ := f.newConsumer(client.ConsumerOptions{Start: checkpoint.Verifier})
-	requireRecords(t, consumer, f.Log, first+1)
-	state, err := f.client.GetVerifier(t.Context(), shard)
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "state", string(state.EncodeState()), string(f.Log.CopyVerifier().EncodeState()))
+		checkpoints, err := f.client.ListCheckpoints(t.Context(), shard)
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "positions", listPositions(checkpoints), fmt.Sprint([]uint64{first, second}))
+		checkpoint, err := f.client.GetCheckpoint(t.Context(), shard, second-1)
+		testutil.RequireNoError(t, err)
+		consumer, _ := f.newConsumer(client.ConsumerOptions{Start: checkpoint.Verifier})
+		requireRecords(t, consumer, f.Log, first+1)
+		state, err := f.client.GetVerifier(t.Context(), shard)
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "state", string(state.EncodeState()), string(f.Log.CopyVerifier().EncodeState()))
 
-	for _, corrupt := range []func(*api.GetCheckpointResponse){
-		func(r *api.GetCheckpointResponse) { r.State = f.Log.GetVerdict(first).State },
-		func(r *api.GetCheckpointResponse) {
-			r.State = bytes.Replace(r.State, []byte("scanner"), []byte("forgery"), 1)
-		},
-	} {
-		f.SetBehavior(alterResponses(corrupt))
-		_, err = f.client.GetCheckpoint(t.Context(), shard, 0)
-		testutil.RequireCode(t, err, entry.CodeInvalidState)
-	}
+		for _, corrupt := range []func(*api.GetCheckpointResponse){
+			func(r *api.GetCheckpointResponse) { r.State = f.Log.GetVerdict(first).State },
+			func(r *api.GetCheckpointResponse) {
+				r.State = bytes.Replace(r.State, []byte("scanner"), []byte("forgery"), 1)
+			},
+		} {
+			f.SetBehavior(alterResponses(corrupt))
+			_, err = f.client.GetCheckpoint(t.Context(), shard, 0)
+			testutil.RequireCode(t, err, entry.CodeInvalidState)
+		}
+	})
 }
 
 func TestHeadIsConfirmedOnlyWithAMajority(t *testing.T) {
@@ -155,29 +157,31 @@ func TestHeadIsConfirmedOnlyWithAMajority(t *testing.T) {
 }
 
 func TestPausedReplicaDoesNotPreventTheConfirmationOfAHead(t *testing.T) {
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 5)
-	for _, paused := range f.Nodes {
-		paused.SetBehavior(fakecluster.Behavior{IsPaused: true})
-		head, err := f.client.GetConfirmedHead(t.Context(), shard, 0)
-		testutil.RequireNoError(t, err)
-		requireEqual(t, "size of the confirmed head", head.Size, 7)
-		paused.SetBehavior(fakecluster.Behavior{})
-	}
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 5)
+		for _, paused := range f.Nodes {
+			paused.SetBehavior(fakecluster.Behavior{IsPaused: true})
+			head, err := f.client.GetConfirmedHead(t.Context(), shard, 0)
+			testutil.RequireNoError(t, err)
+			requireEqual(t, "size of the confirmed head", head.Size, 7)
+			paused.SetBehavior(fakecluster.Behavior{})
+		}
+	})
 }
 
 func TestReplicaThatConfirmsAnOldHeadIsOutvoted(t *testing.T) {
-	f := newFixture(t, 3)
-	appendEvents(f.scanner, 5)
-	for _, liar := range f.Nodes {
-		liar.SetBehavior(fakecluster.Behavior{MaxPosition: 3, AlterMessage: func(message proto.Message) {
-			if response, isHead := message.(*api.GetHeadResponse); isHead {
-				response.Confirmed = true
-			}
-		}})
-		head, err := f.client.GetConfirmedHead(t.Context(), shard, 0)
-		testutil.RequireNoError(t, err)
-		requireEqual(t, "size of the confirmed head", head.Size, 7)
-		liar.SetBehavior(fakecluster.Behavior{})
-	}
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 5)
+		for _, liar := range f.Nodes {
+			liar.SetBehavior(fakecluster.Behavior{MaxPosition: 3, AlterMessage: func(message proto.Message) {
+				if response, isHead := message.(*api.GetHeadResponse); isHead {
+					response.Confirmed = true
+				}
+			}})
+			head, err := f.client.GetConfirmedHead(t.Context(), shard, 0)
+			testutil.RequireNoError(t, err)
+			requireEqual(t, "size of the confirmed head", head.Size, 7)
+			liar.SetBehavior(fakecluster.Behavior{})
+		}
+	})
 }

@@ -95,37 +95,39 @@ func TestHeadFileIsJudgedByTheCurrentRegistry(t *testing.T) {
 }
 
 func TestClientWithAStaleRegistryReturnsToASeedThatWasDown(t *testing.T) {
-	f := newFixture(t, 3)
-	current := f.StartUnregisteredNode("nl-4")
-	current.SetBehavior(fakecluster.Behavior{IsDown: true})
-	f.freezeRegistry(f.Nodes[:3]...)
-	f.CreateShard("nl/ams")
-	staleClient := f.newClientWithSeeds(f.Nodes[0], current)
-	testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		current := f.StartUnregisteredNode("nl-4")
+		current.SetBehavior(fakecluster.Behavior{IsDown: true})
+		f.freezeRegistry(f.Nodes[:3]...)
+		f.CreateShard("nl/ams")
+		staleClient := f.newClientWithSeeds(f.Nodes[0], current)
+		testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
 
-	f.SetBehavior(fakecluster.Behavior{IsDown: true})
-	current.SetBehavior(fakecluster.Behavior{})
-	testutil.WaitUntil(t, "the Client has the current registry", func() bool {
-		return testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl")).GetPosition() == f.Country.Registry.GetPosition()
+		f.SetBehavior(fakecluster.Behavior{IsDown: true})
+		current.SetBehavior(fakecluster.Behavior{})
+		testutil.WaitUntil(t, "the Client has the current registry", func() bool {
+			return testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl")).GetPosition() == f.Country.Registry.GetPosition()
+		})
 	})
 }
 
 func TestPendingReadsTurnToTheReplicasOfANewerRegistry(t *testing.T) {
-	f := newFixture(t, 1)
-	f.Log.Admin.AppendEvent("scan", "key", "")
-	successor := f.StartUnregisteredNode(f.Nodes[0].Name)
-	staleClient := f.newClientWithSeeds(f.Nodes[0], f.StartUnregisteredNode("seed"))
-	testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
-	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
-	moved := f.Country.GetRegistry().ListNodes()[0]
-	moved.Address = successor.Target.Address
-	f.Country.Configure(entry.PutNode{Node: moved})
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		f.Log.Admin.AppendEvent("scan", "key", "")
+		successor := f.StartUnregisteredNode(f.Nodes[0].Name)
+		staleClient := f.newClientWithSeeds(f.Nodes[0], f.StartUnregisteredNode("seed"))
+		testutil.Must(staleClient.GetCachedRegistry(t.Context(), "nl"))
+		f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
+		moved := f.Country.GetRegistry().ListNodes()[0]
+		moved.Address = successor.Target.Address
+		f.Country.Configure(entry.PutNode{Node: moved})
 
-	ctx, failures := withTimeout(t, time.Minute), make(chan error, 1)
-	go func() {
-		_, err := staleClient.GetRecord(ctx, shard, entry.GenesisPosition)
-		failures <- err
-	}()
-	_, err := staleClient.ListGrants(ctx, shard, f.scanner.Signers[0].GetPublicKey())
-	testutil.RequireNoError(t, errors.Join(err, <-failures))
+		ctx, failures := withTimeout(t, time.Minute), make(chan error, 1)
+		go func() {
+			_, err := staleClient.GetRecord(ctx, shard, entry.GenesisPosition)
+			failures <- err
+		}()
+		_, err := staleClient.ListGrants(ctx, shard, f.scanner.Signers[0].GetPublicKey())
+		testutil.RequireNoError(t, errors.Join(err, <-failures))
+	})
 }

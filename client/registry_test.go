@@ -36,35 +36,37 @@ func TestShardNamesResolveInEverySpelling(t *testing.T) {
 }
 
 func TestNewGenesisAtTheSameAddressIsRefused(t *testing.T) {
-	f := newFixture(t, 3)
-	recreated := logtest.NewCountry(t, "nl", f.Nodes[2].Target.Address, f.Nodes[1].Target.Address, f.Nodes[0].Target.Address)
-	f.SetBehavior(fakecluster.Behavior{Log: recreated.Registry})
-	_, err := f.client.GetRegistry(t.Context(), "nl")
-	testutil.RequireCode(t, err, entry.CodeInvalidHead)
-	_, err = f.newWriter(client.WriterOptions{}).Append(t.Context(), newEvent("secret"))
-	testutil.RequireCode(t, err, entry.CodeInvalidHead)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		recreated := logtest.NewCountry(t, "nl", f.Nodes[2].Target.Address, f.Nodes[1].Target.Address, f.Nodes[0].Target.Address)
+		f.SetBehavior(fakecluster.Behavior{Log: recreated.Registry})
+		_, err := f.client.GetRegistry(t.Context(), "nl")
+		testutil.RequireCode(t, err, entry.CodeInvalidHead)
+		_, err = f.newWriter(client.WriterOptions{}).Append(t.Context(), newEvent("secret"))
+		testutil.RequireCode(t, err, entry.CodeInvalidHead)
 
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{})
-	state, err := f.client.GetCachedRegistry(t.Context(), "nl")
-	testutil.RequireNoError(t, err)
-	requireEqual(t, "nodes", fmt.Sprint(state.ListNodes()), fmt.Sprint(f.Country.GetRegistry().ListNodes()))
+		f.Nodes[1].SetBehavior(fakecluster.Behavior{})
+		state, err := f.client.GetCachedRegistry(t.Context(), "nl")
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "nodes", fmt.Sprint(state.ListNodes()), fmt.Sprint(f.Country.GetRegistry().ListNodes()))
+	})
 }
 
 func TestAlteredRegistryIsRefused(t *testing.T) {
-	f := newFixture(t, 3)
-	for expected, corrupt := range map[entry.Code]func(*api.ReadResponse){
-		entry.CodeChainMismatch: func(r *api.ReadResponse) {
-			r.Page.Records = bytes.Replace(r.Page.Records, []byte("nl/rtm"), []byte("nl/ams"), 1)
-		},
-		entry.CodeInvalidHead: func(r *api.ReadResponse) {
-			head := f.Country.Registry.SignHead(f.Country.Registry.GetPosition(), f.Country.NodeSigners[0])
-			r.Page.Head = head.Encode()
-		},
-	} {
-		f.SetBehavior(alterResponses(corrupt))
-		_, err := f.client.GetCachedRegistry(t.Context(), "nl")
-		testutil.RequireCode(t, err, expected)
-	}
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		for expected, corrupt := range map[entry.Code]func(*api.ReadResponse){
+			entry.CodeChainMismatch: func(r *api.ReadResponse) {
+				r.Page.Records = bytes.Replace(r.Page.Records, []byte("nl/rtm"), []byte("nl/ams"), 1)
+			},
+			entry.CodeInvalidHead: func(r *api.ReadResponse) {
+				head := f.Country.Registry.SignHead(f.Country.Registry.GetPosition(), f.Country.NodeSigners[0])
+				r.Page.Head = head.Encode()
+			},
+		} {
+			f.SetBehavior(alterResponses(corrupt))
+			_, err := f.client.GetCachedRegistry(t.Context(), "nl")
+			testutil.RequireCode(t, err, expected)
+		}
+	})
 }
 
 func TestRetiredReplicasCannotSignAfterTheirSetEnds(t *testing.T) {
@@ -96,23 +98,24 @@ func TestRegistryLongerThanOnePageLoads(t *testing.T) {
 }
 
 func TestClientThatOnlyAppendsChecksTheRegistryInsteadOfPollingIt(t *testing.T) {
-	f := newFixture(t, 3)
-	writer := f.client.NewWriter(shard, client.WriterOptions{})
-	defer writer.Close()
-	testutil.Must(writer.Append(t.Context(), newEvent("first")))
-	// A long poll requests no head.
-	var isChecked, isRead atomic.Bool
-	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		switch message.(type) {
-		case *api.GetHeadResponse:
-			isChecked.Store(true)
-		case *api.ReadResponse:
-			isRead.Store(isChecked.Load())
-		}
-	}})
-	f.CreateShard("nl/ams")
-	testutil.Must(writer.Append(t.Context(), newEvent("second")))
-	testutil.WaitUntil(t, "the Client has read the registry's new entry after a check", isRead.Load)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		writer := f.client.NewWriter(shard, client.WriterOptions{})
+		defer writer.Close()
+		testutil.Must(writer.Append(t.Context(), newEvent("first")))
+		// A long poll requests no head.
+		var isChecked, isRead atomic.Bool
+		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			switch message.(type) {
+			case *api.GetHeadResponse:
+				isChecked.Store(true)
+			case *api.ReadResponse:
+				isRead.Store(isChecked.Load())
+			}
+		}})
+		f.CreateShard("nl/ams")
+		testutil.Must(writer.Append(t.Context(), newEvent("second")))
+		testutil.WaitUntil(t, "the Client has read the registry's new entry after a check", isRead.Load)
+	})
 }
 
 func TestFirstUseAfterAppendsHasTheCurrentRegistry(t *testing.T) {
@@ -128,23 +131,24 @@ func TestFirstUseAfterAppendsHasTheCurrentRegistry(t *testing.T) {
 
 // The shard may have moved, while its former replicas still accept connections.
 func TestWriterChecksTheRegistryOnceEveryReplicaHasFailed(t *testing.T) {
-	f := newFixture(t, 3)
-	writer := f.client.NewWriter(shard, client.WriterOptions{})
-	defer writer.Close()
-	testutil.Must(writer.Append(t.Context(), newEvent("first")))
-	var isChecked atomic.Bool
-	var failureCount atomic.Int32
-	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		switch response := message.(type) {
-		case *api.GetHeadResponse:
-			isChecked.Store(true)
-		case *api.AppendResponse:
-			// A result for an unknown id ends the connection. A check can time out, so three rounds may fail.
-			if len(response.Results) != 0 && !isChecked.Load() && failureCount.Add(1) <= 3*3 {
-				response.Results[0].Id = math.MaxUint32
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		writer := f.client.NewWriter(shard, client.WriterOptions{})
+		defer writer.Close()
+		testutil.Must(writer.Append(t.Context(), newEvent("first")))
+		var isChecked atomic.Bool
+		var failureCount atomic.Int32
+		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			switch response := message.(type) {
+			case *api.GetHeadResponse:
+				isChecked.Store(true)
+			case *api.AppendResponse:
+				// A result for an unknown id ends the connection. A check can time out, so three rounds may fail.
+				if len(response.Results) != 0 && !isChecked.Load() && failureCount.Add(1) <= 3*3 {
+					response.Results[0].Id = math.MaxUint32
+				}
 			}
-		}
-	}})
-	testutil.Must(writer.Append(t.Context(), newEvent("second")))
-	requireEqual(t, "whether the registry was checked", isChecked.Load(), true)
+		}})
+		testutil.Must(writer.Append(t.Context(), newEvent("second")))
+		requireEqual(t, "whether the registry was checked", isChecked.Load(), true)
+	})
 }

@@ -103,20 +103,21 @@ func TestWriterFollowsTheLeader(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for name, behavior := range map[string]fakecluster.Behavior{"deposed": {}, "killed": {IsDown: true}, "paused": {IsPaused: true}} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 3)
-			// The leader fails after it has saved an entry and before it has answered.
-			f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
-				result := handle(data)
-				if !hasPayload(decoded, "p20") {
-					return result
-				}
-				f.Nodes[0].SetBehavior(behavior)
-				f.SetLeader(f.Nodes[1])
-				return nil
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				// The leader fails after it has saved an entry and before it has answered.
+				f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
+					result := handle(data)
+					if !hasPayload(decoded, "p20") {
+						return result
+					}
+					f.Nodes[0].SetBehavior(behavior)
+					f.SetLeader(f.Nodes[1])
+					return nil
+				})
+				payloads := makePayloads("p", 60)
+				f.requireSaved(f.newWriter(client.WriterOptions{MaxPendingEntries: 8}), payloads...)
+				f.requirePayloads(payloads...)
 			})
-			payloads := makePayloads("p", 60)
-			f.requireSaved(f.newWriter(client.WriterOptions{MaxPendingEntries: 8}), payloads...)
-			f.requirePayloads(payloads...)
 		})
 	}
 }
@@ -393,16 +394,17 @@ func TestEntriesGoOnlyToRegisteredNodes(t *testing.T) {
 }
 
 func TestWriterLeavesAFalseLeaderWithAHugeTerm(t *testing.T) {
-	f := newFixture(t, 3)
-	f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		if response, ok := message.(*api.GetLeaderResponse); ok {
-			response.Leader = &api.LeaderHint{Node: f.Nodes[2].Name, Term: 1 << 60}
-		}
-	}})
-	writer := f.newWriter(client.WriterOptions{})
-	testutil.RequireNoError(t, writer.Connect(t.Context()))
-	f.SetBehavior(fakecluster.Behavior{})
-	f.requireSaved(writer, "p")
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			if response, ok := message.(*api.GetLeaderResponse); ok {
+				response.Leader = &api.LeaderHint{Node: f.Nodes[2].Name, Term: 1 << 60}
+			}
+		}})
+		writer := f.newWriter(client.WriterOptions{})
+		testutil.RequireNoError(t, writer.Connect(t.Context()))
+		f.SetBehavior(fakecluster.Behavior{})
+		f.requireSaved(writer, "p")
+	})
 }
 
 func TestWriterNamesTheCauseOfARefusal(t *testing.T) {
@@ -457,18 +459,19 @@ func TestOverloadIsTheCauseOfATimeoutAfterAFillerLostItsNumber(t *testing.T) {
 
 func TestWriterAndOutboxThatReachOnlyAFollowerSave(t *testing.T) {
 	testutil.SkipIfShort(t)
-	f := newFixture(t, 3)
-	f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
-	f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
-	f.Nodes[2].SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
-		if response, ok := message.(*api.AppendResponse); ok {
-			response.MoveTo = f.Nodes[0].Name
-		}
-	}})
-	writer, outbox := f.newWriter(client.WriterOptions{}), openOutbox(t, t.TempDir())
-	f.requireSaved(writer, "first")
-	f.requireSaved(writer, "second")
-	enqueuePayloads(t, outbox, "uploaded")
-	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
-	f.requirePayloads("first", "second", "uploaded")
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
+		f.Nodes[1].SetBehavior(fakecluster.Behavior{IsPaused: true})
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			if response, ok := message.(*api.AppendResponse); ok {
+				response.MoveTo = f.Nodes[0].Name
+			}
+		}})
+		writer, outbox := f.newWriter(client.WriterOptions{}), openOutbox(t, t.TempDir())
+		f.requireSaved(writer, "first")
+		f.requireSaved(writer, "second")
+		enqueuePayloads(t, outbox, "uploaded")
+		testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+		f.requirePayloads("first", "second", "uploaded")
+	})
 }
