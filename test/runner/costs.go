@@ -14,7 +14,7 @@ const (
 	costsHeader = "# Wall seconds, CPU seconds and name of each costly job. They affect only the schedule. `.ci/run -update-costs` writes them.\n"
 	// A unit test is recorded only if its wall time or its CPU time reaches minRecordedTime.
 	minRecordedTime = 5 * time.Second
-	minCriticalTime = 2 * time.Minute
+	minLongTestTime = 2 * time.Minute
 	// minCores covers the bursts of a job that mostly waits.
 	minCores = 0.5
 )
@@ -44,10 +44,10 @@ func (c costTable) estimateCores(j job) float64 {
 	return max(minCores, estimate.cpuTime.Seconds()/estimate.wallTime.Seconds())
 }
 
-// isOnCriticalPath reports whether j is a build or a long test. Those decide when the run ends, and a fault
-// campaign that lacks processors falls ever further behind its load.
-func (c costTable) isOnCriticalPath(j job) bool {
-	return j.kind == kindBuild || j.isTest() && c.estimateCost(j).wallTime >= minCriticalTime
+// hasLowPriority reports whether j is a short test. The long ones decide when the run ends, and a fault campaign
+// that lacks processors falls ever further behind its load. A command shares its priority among many processes.
+func (c costTable) hasLowPriority(j job) bool {
+	return j.isTest() && c.estimateCost(j).wallTime < minLongTestTime
 }
 
 func parseCosts(encoded string) (costTable, error) {

@@ -28,7 +28,7 @@ func (q queue) runJobs(ctx context.Context, jobs []job) []result {
 			if runningCount > 0 && usedCores+cores > q.coreCount {
 				break
 			}
-			next.hasLowPriority = !q.costs.isOnCriticalPath(next)
+			next.hasLowPriority = q.costs.hasLowPriority(next)
 			runningCount++
 			usedCores += cores
 			go func() { finished <- q.executeJob(ctx, next) }()
