@@ -32,3 +32,17 @@ A model-run review, by a reviewer that wrote none of the code.
 Five tests of rotations and proposals had moved to ports with copies. `test/split/rotation_test.go` now covers a rotated grant and prepared changes in a port that inherits.
 
 On three nodes and a heavily loaded 32-core machine, `shard create` took 0.4, 1.3 and 9.0 s with 1,000, 10,000 and 100,000 grants, one run each. The last is near a writer's default timeout.
+
+## Second review
+
+Another model-run reviewer read the four fixes above and changed none. Each of their Go tests fails with its fix disabled.
+
+It also tried to design a small fix for the key that is replaced during a copy, and found none that is safe. The rotation must leave a fact in the destination, where the key holds no grant yet.
+
+| Option | Why not |
+|---|---|
+| `rotate 'nl/*'` adds a `revoke_key` of the old key where that holds no grant | Its signer needs a live grant there, so it misses a key that rotates itself. It would also bar a later grant to that key in only some shards. |
+| The same entry for the whole country | It ends the grants that the old key controls, which include one that it has just rotated. |
+| Check the source before each batch | That only shortens the interval. |
+| Issue each copy to a placeholder key, check the source, then rotate the copy | The same race follows the check. |
+| Issue a grant that allows nothing, check the source, then issue the copy only if that grant still has its key | It would work, since `rotate` finds the first grant. It needs a new conditional entry, and doubles the entries of a copy. |
