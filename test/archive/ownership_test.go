@@ -104,10 +104,11 @@ func TestSecondClusterOnlyReadsTheStore(t *testing.T) {
 	requireReadOnlyStore(t, second, store, expected)
 }
 
-func TestRehearsedUpgradeOfAnOldBackupOnlyReadsTheStore(t *testing.T) {
-	t.Parallel()
-	store, backup := t.TempDir(), t.TempDir()
-	cluster := harness.StartCluster(t, devcluster.Options{
+// upgradeAfterBackup returns a finalized cluster that owns store, and its backup of feature level 1.
+func upgradeAfterBackup(t *testing.T) (cluster *harness.Cluster, store, backup string) {
+	t.Helper()
+	store, backup = t.TempDir(), t.TempDir()
+	cluster = harness.StartCluster(t, devcluster.Options{
 		ObjectStore: "file://" + store, FeatureLevel: entry.FeatureLevelInitial, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
 	appendSegment(t, cluster)
@@ -118,9 +119,31 @@ func TestRehearsedUpgradeOfAnOldBackupOnlyReadsTheStore(t *testing.T) {
 		cluster.Run("", "compact", shard)
 		return len(testutil.Must(filepath.Glob(filepath.Join(store, "nl", "owners", "registry", "0*2")))) > 0
 	})
+	return cluster, store, backup
+}
+
+func TestRehearsedUpgradeOfAnOldBackupOnlyReadsTheStore(t *testing.T) {
+	t.Parallel()
+	cluster, store, backup := upgradeAfterBackup(t)
 	recoverFromBackup(t, cluster, backup)
 	cluster.MustRun("", "upgrade", "finalize", "nl")
 	requireReadOnlyStore(t, cluster, store, listStoreFiles(t, store))
+}
+
+func TestRehearsedUpgradeOnlyReadsTheStoreThoughItsRecoveryReadNoOwner(t *testing.T) {
+	t.Parallel()
+	cluster, store, backup := upgradeAfterBackup(t)
+	for _, process := range cluster.Nodes {
+		process.Stop()
+	}
+	recordPath := filepath.Join(store, "nl", "owners", "registry", fmt.Sprintf("%020d", 2))
+	record, expected := testutil.Must(os.ReadFile(recordPath)), listStoreFiles(t, store)
+	// An empty record gives the recovery the same zero owner as a failed or timed out read.
+	testutil.RequireNoError(t, os.Truncate(recordPath, 0))
+	recoverFromBackup(t, cluster, backup)
+	testutil.RequireNoError(t, os.WriteFile(recordPath, record, 0o600))
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	requireReadOnlyStore(t, cluster, store, expected)
 }
 
 func recoverFromBackup(t *testing.T, cluster *harness.Cluster, backup string) {

@@ -42,7 +42,14 @@ func (n *Node) getClaimant(hosted *hostedShard) (storage.Claimant, error) {
 	if !isKnown {
 		return storage.Claimant{}, entry.Errorf(entry.CodeNotReady, "the replica of %s has not joined its shard, and only reads the object store", hosted.GetName())
 	}
-	return storage.Claimant{Registry: n.registry.GetVersion().State, Shard: hosted.GetName(), ShardEpoch: epochNumber}, nil
+	claimant := n.getRegistryClaimant()
+	claimant.Shard, claimant.ShardEpoch = hosted.GetName(), epochNumber
+	return claimant, nil
+}
+
+func (n *Node) getRegistryClaimant() storage.Claimant {
+	version := n.registry.GetVersion()
+	return storage.Claimant{Registry: version.State, UpgradeHash: version.UpgradeHash}
 }
 
 // checkStoreOwnership fails unless hosted may change the object store. It reuses a success that is younger than maxAge.

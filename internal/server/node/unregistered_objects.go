@@ -9,7 +9,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -54,5 +53,5 @@ func (n *Node) reportUnregisteredObjects(ctx context.Context, name entry.ShardNa
 }
 
 func (n *Node) ownsObjectStore(ctx context.Context) bool {
-	return storage.Claimant{Registry: n.registry.GetVersion().State}.CheckOwnership(ctx, n.objects) == nil
+	return n.getRegistryClaimant().CheckOwnership(ctx, n.objects) == nil
 }

@@ -26,6 +26,8 @@ type Version struct {
 	*registry.State
 	// Creations lists all shards in the order of their creation.
 	Creations []entry.ShardName
+	// UpgradeHash is the chain hash of the last record after the genesis that raised the feature level, or zero.
+	UpgradeHash entry.Hash
 	// Size is the number of records in the copy, and Note their majority-signed head. Until the
 	// first head arrives they are 0 and nil, and State is that of the genesis file.
 	Size uint64
@@ -238,23 +240,29 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 	if err != nil {
 		return nil, err
 	}
-	version := &Version{State: state.GetRegistry(), Creations: slices.Clone(previous.Creations), Size: head.Size, Note: note, Replaced: make(chan struct{})}
+	version := &Version{
+		State: state.GetRegistry(), Creations: slices.Clone(previous.Creations), UpgradeHash: previous.UpgradeHash,
+		Size: head.Size, Note: note, Replaced: make(chan struct{}),
+	}
 	for _, verified := range batches {
 		for _, record := range verified.GetRecords() {
 			if record.Rejected == nil && record.Entry.Kind == entry.KindConfigure {
-				version.recordCreations(record.Entry.Configure.Changes)
+				version.recordChanges(record.Entry.Configure.Changes, record.ChainHash)
 			}
 		}
 	}
 	return &extension{version, state, batches}, nil
 }
 
-// recordCreations adds the shards that the changes of an accepted entry create.
-func (v *Version) recordCreations(changes []entry.Change) {
+// recordChanges updates Creations and UpgradeHash with the changes of the accepted record that has chainHash.
+func (v *Version) recordChanges(changes []entry.Change, chainHash entry.Hash) {
 	for _, change := range changes {
-		if creation, ok := change.(entry.CreateShard); ok {
+		switch change := change.(type) {
+		case entry.SetFeatureLevel:
+			v.UpgradeHash = chainHash
+		case entry.CreateShard:
 			// The registry has accepted the genesis, so it decodes.
-			genesis, _ := entry.Decode(creation.Genesis)
+			genesis, _ := entry.Decode(change.Genesis)
 			v.Creations = append(v.Creations, genesis.Genesis.Name)
 		}
 	}

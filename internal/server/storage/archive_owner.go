@@ -20,6 +20,8 @@ type Claimant struct {
 	// Shard is empty for a claim that only concerns the whole store.
 	Shard      entry.ShardName
 	ShardEpoch uint64
+	// UpgradeHash is that of objectstore.Owner for Registry.
+	UpgradeHash entry.Hash
 }
 
 // FindObjectShard returns the shard of state to which an object's name, or the prefix of a segment, belongs.
@@ -68,7 +70,7 @@ func (c Claimant) TakeOwnership(ctx context.Context, bucket objectstore.Bucket) 
 
 func (c Claimant) acquireOwnership(ctx context.Context, bucket objectstore.Bucket, isHandover bool) error {
 	definition, _ := c.Registry.GetShard(c.Registry.GetName())
-	expected := objectstore.Owner{ShardID: definition.ID, Epoch: c.Registry.GetEpochNumber(), FeatureLevel: c.Registry.GetFeatureLevel()}
+	expected := objectstore.Owner{ShardID: definition.ID, Epoch: c.Registry.GetEpochNumber(), FeatureLevel: c.Registry.GetFeatureLevel(), UpgradeHash: c.UpgradeHash}
 	ownership, err := objectstore.ReadOwnership(ctx, bucket, registryScope)
 	mayTransfer := isHandover || ownership.ShardID == expected.ShardID && ownership.Epoch == expected.Epoch && ownership.FeatureLevel < expected.FeatureLevel
 	if err == nil && !mayTransfer && !ownership.IsRecorded() && expected.Epoch == 0 {

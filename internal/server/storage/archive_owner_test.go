@@ -16,21 +16,23 @@ func TestOnlyTheLastHandoversHistoryOwnsTheStore(t *testing.T) {
 	country, otherCountry := logtest.NewCountryAtLevel(t, entry.FeatureLevelInitial, "nl"), logtest.NewCountry(t, "nl")
 	country.CreateShard(shard)
 	otherCountry.CreateShard(shard)
-	beforeUpgrade := Claimant{country.GetRegistry(), shard, 0}
+	beforeUpgrade := Claimant{Registry: country.GetRegistry(), Shard: shard}
 	size := country.Configure(entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
+	upgradeHash, otherUpgradeHash := country.Registry.GetChainHash(size), entry.Hash{1}
 	claimants := []Claimant{
-		{country.GetRegistry(), shard, 0},
-		{country.GetRegistry(), shard, 5},
-		{country.Registry.Recover(size, 7).CopyVerifier().GetRegistry(), shard, 0},
-		{otherCountry.GetRegistry(), shard, 0},
+		{country.GetRegistry(), shard, 0, upgradeHash},
+		{country.GetRegistry(), shard, 5, upgradeHash},
+		{country.Registry.Recover(size, 7).CopyVerifier().GetRegistry(), shard, 0, upgradeHash},
+		{Registry: otherCountry.GetRegistry(), Shard: shard},
 		beforeUpgrade,
+		{country.GetRegistry(), shard, 0, otherUpgradeHash},
 	}
 	bucket := testutil.Must(objectstore.Open("file://" + t.TempDir()))
 	if err := claimants[0].TakeOwnership(t.Context(), bucket); !errors.Is(err, objectstore.ErrUnclaimed) {
 		t.Fatalf("TakeOwnership of an unmarked store returned %v, expected ErrUnclaimed", err)
 	}
 	testutil.RequireNoError(t, errors.Join(objectstore.Claim(t.Context(), bucket, "nl"), beforeUpgrade.CheckOwnership(t.Context(), bucket)))
-	for step, ownerIndex := range []int{0, 1, 2, 3, 1, 0} {
+	for step, ownerIndex := range []int{0, 1, 2, 3, 1, 5, 0} {
 		if step > 0 {
 			testutil.RequireNoError(t, claimants[ownerIndex].TakeOwnership(t.Context(), bucket))
 		}

@@ -28,6 +28,8 @@ type Owner struct {
 	Epoch   uint64     `json:"epoch"`
 	// FeatureLevel is set only for a registry. It distinguishes a restored one that is too old to record epochs.
 	FeatureLevel entry.FeatureLevel `json:"feature_level,omitempty"`
+	// UpgradeHash is the chain hash of the record that raised FeatureLevel, or zero. It distinguishes that registry once it is upgraded too.
+	UpgradeHash entry.Hash `json:"upgrade_hash,omitzero"`
 }
 
 func (o Owner) String() string {
@@ -36,6 +38,8 @@ func (o Owner) String() string {
 		return "no owner"
 	case o.FeatureLevel == 0:
 		return fmt.Sprintf("epoch %d", o.Epoch)
+	case o.UpgradeHash != entry.Hash{}:
+		return fmt.Sprintf("%s since record %x", Owner{ShardID: o.ShardID, Epoch: o.Epoch, FeatureLevel: o.FeatureLevel}, o.UpgradeHash[:8])
 	}
 	return fmt.Sprintf("epoch %d of registry %x at feature level %d", o.Epoch, o.ShardID[:8], o.FeatureLevel)
 }
