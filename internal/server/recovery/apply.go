@@ -32,6 +32,10 @@ func Apply(ctx context.Context, plan *Plan, store *storage.ShardStore, target Re
 	if plan.Base == BaseLog {
 		lastTombstone = proof.MaxSize
 	}
+	excluded := slices.DeleteFunc(slices.Clone(local.excludedObjects), func(object storage.ExcludedObject) bool { return object.BasePosition > plan.Position })
+	if err := store.ExcludeObjects(excluded); err != nil {
+		return err
+	}
 	log := local.chain.log
 	if err := applyRepairs(ctx, log, local.Repairs, lastTombstone); err != nil || plan.KeepsLog() {
 		return err

@@ -34,7 +34,7 @@ type Input struct {
 	ListProposed ProposalLister
 	// RegistryCopy is nil unless the shard is a registry.
 	RegistryCopy *RegistryCopy
-	// Begun, unless nil, is the plan that Apply has begun with. That may have deleted the evidence which ruled out other objects.
+	// Begun, unless nil, is the plan that Apply has begun with. No object that has become readable since then changes it.
 	Begun *Plan
 
 	// IsSoleReplica means that no peer will copy the records.

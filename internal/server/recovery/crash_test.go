@@ -87,3 +87,31 @@ func (n *testNode) collectCrashImages(run func(*testNode)) map[string]*vfs.MemFS
 	}
 	return images
 }
+
+func TestCrashDuringARecoveryAdmitsNoObjectOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	const forkPosition = 10
+	abandoned := appendEventsThrough(logtest.NewLog(t), archivedPosition)
+	current := forkAfter(abandoned, forkPosition, 20)
+	original := newTestNode(t, current, 20)
+	original.changeFiles(".records", func(content []byte) []byte { return content[:len(content)/2] })
+	original.objects = uploadHistories(t, abandoned)
+	runRecovery := func(n *testNode) {
+		n.start()
+		n.requireRecovery(acceptLossAfter(forkPosition), current, forkPosition)
+	}
+	for operation, fileSystem := range original.collectCrashImages(runRecovery) {
+		t.Run(operation, func(t *testing.T) {
+			n := original.cloneDisk(t)
+			n.fileSystem = fileSystem
+			runRecovery(n)
+		})
+	}
+	t.Run("a later record of that history admits them", func(t *testing.T) {
+		n := original.cloneDisk(t)
+		n.start()
+		testutil.RequireNoError(t, n.shard.Append(abandoned.GetBatch(forkPosition+1, forkPosition+1)))
+		testutil.RequireNoError(t, n.shard.Sync(forkPosition+1, abandoned.Fork(forkPosition+1).CopyVerifier().EncodeState()))
+		n.requireRecovery(giveHead(abandoned, forkPosition), abandoned, archivedPosition)
+	})
+}

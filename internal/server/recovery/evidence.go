@@ -95,6 +95,8 @@ type Prefix struct {
 	RegistryErr error
 
 	chain *chain
+	// excludedObjects are those that only a stored record rules out.
+	excludedObjects []storage.ExcludedObject
 }
 
 // Repair rewrites the records after Start through End, and their rows.

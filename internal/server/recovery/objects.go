@@ -17,7 +17,10 @@ import (
 
 const objectStoreName = "the object store"
 
-var errAnotherHistory = errors.New("the object is of another history")
+var (
+	errAnotherHistory    = errors.New("the object is of another history")
+	errContradictsRecord = fmt.Errorf("%w than a stored record", errAnotherHistory)
+)
 
 // objectListing maps a segment's first position to its histories, each with its objects from the latest generation down.
 type objectListing map[uint64][][]storage.Object
@@ -37,7 +40,7 @@ func listObjects(ctx context.Context, log *storage.StoredLog) (objectListing, er
 }
 
 // findObjectExtensions follows every sequence of objects that continues prefix by its hashes.
-// storeErr describes the objects that may continue one further.
+// storeErr describes the objects that may continue one further. It sets prefix.excludedObjects.
 func (c *collector) findObjectExtensions(ctx context.Context, prefix *Prefix) (extensions []Extension, storeErr error) {
 	objects, err := c.getObjects()
 	if err != nil || len(objects) == 0 {
@@ -61,8 +64,14 @@ func (c *collector) findObjectExtensions(ctx context.Context, prefix *Prefix) (e
 			if next.To > lastPosition {
 				break
 			}
+			candidate := storage.ExcludedObject{BasePosition: current.Position, BaseChainHash: current.ChainHash, LastChainHash: generations[0].LastChainHash}
+			if c.Store.IsObjectExcluded(candidate) {
+				continue
+			}
 			if extended, err := c.extendByAnyObject(ctx, prefix.chain, current, generations); err == nil {
 				pending = append(pending, extended)
+			} else if errors.Is(err, errContradictsRecord) {
+				prefix.excludedObjects = append(prefix.excludedObjects, candidate)
 			} else if !errors.Is(err, errAnotherHistory) {
 				storeErr = errors.Join(storeErr, err)
 			}
@@ -104,7 +113,7 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 				records, citedPosition = append(records, record.Record), max(citedPosition, storage.FindCitedPosition(record.Data))
 			}
 			if contradictsRecord(local, &record) || contradictsRecord(c.salvagedChain, &record) {
-				return errAnotherHistory
+				return errContradictsRecord
 			}
 		}
 		if len(records) > 0 && previousChainHash != state.GetChainHash() {

@@ -49,13 +49,14 @@ func (s *Store) SalvageShard(name entry.ShardName, shardID entry.Hash) (*ShardSt
 	})
 }
 
-// retainOtherLogs adds the logs with records that state does not list to its RetainedIDs.
+// retainOtherLogs adds the logs with records that state does not list to its RetainedIDs, and keeps the stored ExcludedObjects.
 func (s *ShardStore) retainOtherLogs(state *shardState) error {
 	ids, err := listLogIDs(s.store.files, s.directory)
 	if err != nil {
 		return err
 	}
 	previous, _ := readShardState(s.store.files, s.directory) // Without it, unsynced records count too.
+	state.ExcludedObjects = previous.ExcludedObjects
 	for _, id := range ids {
 		positions, _, err := s.findLocalRange(id)
 		if err != nil {

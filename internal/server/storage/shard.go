@@ -35,6 +35,8 @@ type shardState struct {
 	// RetainedIDs are the logs that SalvageShard could not reuse, whose records end at RetainedPosition.
 	RetainedIDs      []uint64 `json:"retained_ids,omitempty"`
 	RetainedPosition uint64   `json:"retained_position,omitempty"`
+	// ExcludedObjects has the arguments of ExcludeObjects.
+	ExcludedObjects []ExcludedObject `json:"excluded_objects,omitempty"`
 	// HasForeignStubs means that stubs may cite foreignTombstone.
 	HasForeignStubs bool `json:"has_foreign_stubs,omitempty"`
 	// HasCopy is false in a file that was written without stateCopyName.
