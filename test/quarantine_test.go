@@ -46,3 +46,21 @@ func TestLostReplicaQuarantinesItsRecordsAndRejoins(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusReportsTheQuarantinedRegistryOfAnUnrelatedRecovery(t *testing.T) {
+	t.Parallel()
+	cluster, backupDirectory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", backupDirectory)
+	wipeNodes(t, cluster.Nodes...)
+	restoreOnNode(cluster, cluster.Nodes[0], backupDirectory)
+	cluster.MustStart(cluster.Nodes...)
+	waitForCountryRecovery(t, cluster, backupDirectory)
+	setThreeAllowlists(cluster)
+	lost := cluster.Nodes[2]
+	recoverWithoutNode(t, cluster, backupDirectory, cluster.Nodes[:2], lost, lost.Stop)
+
+	cluster.MustStart(lost)
+	waitForProblem(t, cluster, "from a recovery that the current history does not record")
+	cluster.Run("", "status", "--check").RequireExitCode(t, 1)
+	requireRecoveredRegistry(t, cluster, lost)
+}

@@ -97,13 +97,19 @@ func (f *registryFollower) quarantineShards() error {
 }
 
 // checkQuarantine fails while the quarantine has records of the named shard, or of any if name is empty. Those
-// of the registry have nothing to erase, and do not count.
+// of the registry have nothing to erase, and count only under registrycopy.ForkedCopyName.
 func (n *Node) checkQuarantine(name entry.ShardName) error {
 	shards, err := n.env.Store.ListQuarantinedShards()
+	registryName := n.registry.GetVersion().GetName()
 	for _, directory := range slices.Sorted(maps.Keys(shards)) {
-		if found := shards[directory]; (name == "" || found == name) && !found.IsRegistry() && !registrycopy.IsStorageName(found, n.registry.GetVersion().GetName()) {
-			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps an abandoned history of %s in %s, which no erasure reaches; save it elsewhere or delete it",
-				n.config.Name, found, filepath.Join(n.config.DataDirectory, storageDirectory, storage.QuarantineDirectory, directory))
+		path := filepath.Join(n.config.DataDirectory, storageDirectory, storage.QuarantineDirectory, directory)
+		switch found := shards[directory]; {
+		case name != "" && found != name, found.IsRegistry(), registrycopy.IsStorageName(found, registryName):
+		case found == registrycopy.ForkedCopyName:
+			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps a history of %s in %s, from a recovery that the current history does not record; "+
+				"if that recovery was the later one, repeat the registry's changes since then; then delete the directory", n.config.Name, registryName, path)
+		default:
+			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps an abandoned history of %s in %s, which no erasure reaches; save it elsewhere or delete it", n.config.Name, found, path)
 		}
 	}
 	return err

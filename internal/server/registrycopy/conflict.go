@@ -3,12 +3,17 @@ package registrycopy
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
+
+// ForkedCopyName is the name in the quarantine of a copy whose last epoch its successor lacks. Clocks may
+// have ordered those two recoveries, so the copy can have receipts whose loss no operator accepted.
+const ForkedCopyName entry.ShardName = "zz/registry-copy-forked"
 
 // conflict is a verified history that contradicts a version and does not replace it.
 type conflict struct {
@@ -79,7 +84,11 @@ func (c *Copy) InstallSuccessor(store *storage.Store) error {
 		return nil
 	}
 	c.logger.Warn("a recovery abandoned records of the copy of the registry, which moves to the quarantine", "size", c.GetVersion().Size)
-	if err := store.QuarantineShard(getStorageName(c.name)); err != nil {
+	listedName, number := getStorageName(c.name), c.GetVersion().GetEpochNumber()
+	if number > 0 && !slices.ContainsFunc(successor.State.ListEpochs(), func(epoch entry.Epoch) bool { return epoch.Number == number }) {
+		listedName = ForkedCopyName
+	}
+	if err := store.QuarantineShard(getStorageName(c.name), listedName); err != nil {
 		return err
 	}
 	records, err := store.OpenShard(getStorageName(c.name), c.id)

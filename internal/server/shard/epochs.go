@@ -25,5 +25,5 @@ func (s *Runner) Quarantine() error {
 	if err := s.log.Remove(); err != nil {
 		return err
 	}
-	return s.env.Store.QuarantineShard(s.name)
+	return s.env.Store.QuarantineShard(s.name, s.name)
 }

@@ -14,8 +14,8 @@ import (
 // QuarantineDirectory is the subdirectory of a Store for the histories that a recovery abandoned. Only an operator deletes them.
 const QuarantineDirectory = "quarantine"
 
-// QuarantineShard closes a shard, if it is open, and moves its files to QuarantineDirectory.
-func (s *Store) QuarantineShard(name entry.ShardName) error {
+// QuarantineShard closes a shard, if it is open, and moves its files to QuarantineDirectory, where they have listedName.
+func (s *Store) QuarantineShard(name, listedName entry.ShardName) error {
 	if err := s.closeShard(name); err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (s *Store) QuarantineShard(name entry.ShardName) error {
 		if err != nil {
 			return nil, err
 		}
-		target := fmt.Sprintf("%s/%s+%016x", QuarantineDirectory, path.Base(directory), rand.Uint64())
+		target := fmt.Sprintf("%s/%s+%016x", QuarantineDirectory, path.Base(getShardDirectory(listedName)), rand.Uint64())
 		return nil, errors.Join(s.files.Rename(directory, target), syncParent(s.files, target), syncParent(s.files, directory))
 	})
 	return err

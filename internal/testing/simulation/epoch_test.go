@@ -1,19 +1,21 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // futureEpochNumber is above the clocks, which therefore do not raise it.
 const futureEpochNumber = 1 << 50
 
-// recoverWithEpoch restores A, empties the other disks, and recovers. It returns the position of the backup.
-func (s *transcript) recoverWithEpoch(number uint64) uint64 {
+// recoverWithEpoch restores A, empties the other disks, and recovers without lostNodes. It returns the position of the backup.
+func (s *transcript) recoverWithEpoch(number uint64, lostNodes ...*node) uint64 {
 	s.appendEntry()
 	s.waitUntilConverged()
 	backup, request := s.createBackup(s.a), s.acceptLossAfterLatestHead()
@@ -24,7 +26,11 @@ func (s *transcript) recoverWithEpoch(number uint64) uint64 {
 	s.b.wipeDisk()
 	s.c.wipeDisk()
 	for _, n := range s.nodes {
-		n.start()
+		if slices.Contains(lostNodes, n) {
+			request.LostNodes = append(request.LostNodes, n.id)
+		} else {
+			n.start()
+		}
 	}
 	s.runFor(time.Second)
 	request.Epoch = &replica.Epoch{Number: number}
@@ -78,4 +84,18 @@ func TestOneWrongClockChangesNoEpochNumber(t *testing.T) {
 			s.require(difference.Abs() < time.Minute, "epoch number %d is %s from the time of its record", numbers[0], difference)
 		})
 	}
+}
+
+func TestOneSlowClockOfTwoChangesNoEpochNumber(t *testing.T) {
+	var err error
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.a.clockError = -tenYears
+		s.recoverWithEpoch(1, s.c)
+		s.appendEntry()
+		_, numbers := s.listEpochs()
+		if difference := time.UnixMicro(s.checker.chain[1].Timestamp).Sub(time.UnixMilli(int64(numbers[0]))); difference > time.Minute {
+			err = fmt.Errorf("epoch number %d precedes the backup's records by %s", numbers[0], difference)
+		}
+	})
+	testutil.ExpectFailure(t, "precedes the backup's records", err)
 }
