@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -40,10 +41,12 @@ func (r *Recorder) Finish(ctx context.Context, onCompacted func(s *Shard, positi
 		}
 		endpoints, err := s.client.ListEndpoints(ctx, s.Name)
 		s.recordFailure("list the replicas", err)
+		var readers sync.WaitGroup
 		for _, endpoint := range endpoints {
-			s.recordFailure("replay a replica", s.ReadReplica(ctx, endpoint.Node.Name))
+			readers.Go(func() { s.recordFailure("replay a replica", s.ReadReplica(ctx, endpoint.Node.Name)) })
 		}
 		s.recordFailure("verify from every checkpoint", s.verifyCheckpoints(ctx, head.Size))
+		readers.Wait()
 		if len(s.listViews()) > 0 {
 			s.recordFailure("compare the views", s.compareViews(ctx))
 		}
