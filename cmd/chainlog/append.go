@@ -60,9 +60,9 @@ if the key has none. Otherwise it is refused with the code condition_failed and 
 
 With --outbox-directory, events are stored there first, also without a network, and each is uploaded
 once. Give each line an "id", which alone identifies it there for 30 days. Without one, an input that
-begins like an earlier one repeats it if it is the same FILE, unchanged or grown. Otherwise append
-stops with exit code 2, and needs --assume-repeat, as for a retry, or --assume-new. It also stops at
-an invalid line. Without input it uploads the queue.
+begins like an earlier one repeats it if it is the same FILE, untouched. Otherwise append stops with
+exit code 2, and needs --assume-repeat, as for a retry or a grown file, or --assume-new. It also stops
+at an invalid line. Without input it uploads the queue.
 An earlier run's event that no live grant allows stays queued, with all later ones.
 
 With --receipt-directory, each saved entry is written there with its proof, which 'chainlog verify'

@@ -17,9 +17,10 @@ An `id` is the only complete answer. For lines without one, the outbox records e
 | A repeat of the latest input only | Still loses the second of two equal scans. |
 | A repeat if the payload has a time | Infers identity from content again. |
 | A repeat of the same file, or of the previous run if that failed | The first choice, which [a review](../reviews/clients.md) rejected: every run of an offline scanner fails, so it lost the second of two equal scans. |
-| A repeat only of the same file | Chosen. |
+| A repeat of the same file, untouched or grown | The second choice. It lost the first lines of a file that was written again with its old content and more. `>` and `>>` leave the same inode, birth time and content, so no recorded fact separates them. |
+| A repeat only of the same, untouched file | Chosen. |
 
-Its cost is that a retried or growing input from a pipe, and a corrected file, now need IDs or `--assume-repeat`.
+Its cost is that a retry from a pipe, and a grown or corrected file, now need IDs or `--assume-repeat`.
 
 For 200,000 lines, in two runs on a busy 32-core machine, the first upload took 7.2 and 7.7 s of user CPU time against 7.9 and 8.7 s before. A repeat took 2.7 and 2.6 s against 1.8 and 2.1 s.
 
@@ -35,5 +36,6 @@ The outbox instead records each refused entry's keys until a later entry has one
 
 - The tests of `cmd/chainlog/append_*_test.go` moved to `internal/tools/ingest`. The three expected failures after a restore are ordinary tests; their piped repeats state `AssumeRepeat`.
 - `TestLinesAfterACorrectedOneOfTheFirstReleaseAreRecognized` replaces the test of missing digests. It first failed: an upload destroyed the events from which fingerprints are computed, hence `migrateQueue`.
+- `TestFileIsARepeatOnlyIfItIsUntouched` expects a stop at a longer file. `TestRewrittenFileIsNotTakenForAGrownOne` checks the log after each answer to it.
 - Piped repeats in `test/commands` and `test/archive` pass `--assume-repeat`.
 - `outbox.txtar` and `outbox_correction.txtar` keep their counts of events. A corrected first line now needs the flag, and a refused line that is split in two needs none.

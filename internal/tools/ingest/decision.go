@@ -10,13 +10,16 @@ const (
 	AssumeNew
 )
 
-// relation is what the outbox has recorded about a run and an earlier input.
+// relation is what the outbox has recorded about a run and an earlier input. A higher value is stronger evidence.
 type relation uint8
 
 const (
 	// relationNone means that only their content links them.
 	relationNone relation = iota
-	// relationSameFile means that the run reads that input's file, which is untouched or has only grown.
+	// relationLongerFile means that the run reads that input's file, which has more at its end. Neither its
+	// inode nor its timestamps show whether it was appended to, or truncated and written again.
+	relationLongerFile
+	// relationSameFile means that the run reads that input's file, which is untouched.
 	relationSameFile
 	// relationCurrent means that the run has already been found to continue that input.
 	relationCurrent
@@ -64,7 +67,7 @@ func decideLine(earlier evidence, assumption Assumption) verdict {
 	case earlier.state != entryAccepted:
 		// The event is not in the log, so a wrong verdict can neither lose nor double it.
 		return verdictRepeat
-	case assumption == AssumeRepeat, earlier.relation != relationNone && !earlier.isEdited:
+	case assumption == AssumeRepeat, earlier.relation >= relationSameFile && !earlier.isEdited:
 		return verdictRepeat
 	}
 	return verdictAmbiguous

@@ -51,12 +51,16 @@ func (m *matcher) findEarlierInput(first Entry) (_ *inputRecord, _ relation, new
 	newID, firstLineHash := chain.deriveInputID(), hashFirstLine(first)
 	earlier := m.inputs.findLatest(func(record *inputRecord) bool { return record.FirstLineHash == firstLineHash })
 	ofFile := m.inputs.findLatest(func(record *inputRecord) bool { return record.File.Path == m.source.Path })
+	fileRelation := relationNone
+	if ofFile != nil && ofFile.FirstLineHash == firstLineHash {
+		fileRelation = m.source.compareVersion(ofFile.File)
+	}
 	switch {
 	case earlier == m.inputs.latest && earlier.State == runStopped && m.assumption != AssumeNothing:
 		// The assumption is about the line at which that run stopped.
 		return earlier, relationCurrent, newID
-	case ofFile != nil && ofFile.FirstLineHash == firstLineHash && m.source.continuesVersion(ofFile.File):
-		return ofFile, relationSameFile, newID
+	case fileRelation != relationNone:
+		return ofFile, fileRelation, newID
 	case earlier == nil && m.hasRecord(chain.encodeID(newID)):
 		// Releases up to c66c6c6 recorded no runs.
 		m.inputs.records[newID] = cmp.Or(m.inputs.records[newID], &inputRecord{id: newID})
@@ -92,8 +96,9 @@ func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
 		case verdictNew:
 		}
 	}
-	// A retry continues its own input, which the user may have declared distinct from the others with its first line.
-	isRetry := m.input != nil && m.input.State == runOpen && !m.differsFromInput(entries, m.input)
+	// A retry or a grown file continues its own input, which the user may have declared distinct from the others with its first line.
+	isContinuation := m.input != nil && (m.input.State == runOpen || m.input.State == runSucceeded && relation == relationLongerFile) &&
+		!m.differsFromInput(entries, m.input)
 	if m.input == nil {
 		m.input = m.inputs.createRecord(newID)
 	}
@@ -103,7 +108,7 @@ func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
 		other := m.inputs.records[id]
 		isSuspect := other.isUnfinished()
 		if m.assumption == AssumeRepeat && other.FirstLineHash == m.input.FirstLineHash {
-			isSuspect = !isRetry
+			isSuspect = !isContinuation
 		}
 		if isSuspect {
 			m.suspects = append(m.suspects, id)

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -21,7 +20,7 @@ func TestNoVerdictOnAnAcceptedEntryIsAGuess(t *testing.T) {
 		for flags := range 4 {
 			for assumption := range AssumeNew + 1 {
 				found := evidence{relation: relation, state: entryAccepted, isEdited: flags&1 != 0, isPartial: flags&2 != 0}
-				isProved := relation != relationNone && !found.isEdited
+				isProved := (relation == relationSameFile || relation == relationCurrent) && !found.isEdited
 				verdict := decideLine(found, assumption)
 				mayLose := verdict == verdictRepeat && (found.isPartial || !isProved && assumption != AssumeRepeat)
 				mayDouble := verdict == verdictNew && assumption != AssumeNew
@@ -109,36 +108,50 @@ func TestRetryOfANewInputDoesNotRepeatTheEarlierEqualOne(t *testing.T) {
 	f.requireLog("scan1 scan2 scan1 scan2")
 }
 
-func TestFileIsARepeatOnlyIfItIsUntouchedOrHasGrown(t *testing.T) {
+// openSource writes lines to the file at path, and makes it the next run's source.
+func (f *fixture) openSource(path, lines string, modifiedTime int64) {
+	testutil.RequireNoError(f.t, os.WriteFile(path, []byte(lines), 0o600))
+	testutil.RequireNoError(f.t, os.Chtimes(path, time.Time{}, time.Unix(modifiedTime, 0)))
+	f.options.Source = testutil.Must(os.Open(path))
+}
+
+func TestFileIsARepeatOnlyIfItIsUntouched(t *testing.T) {
 	t.Parallel()
 	f, path := newFixture(t), filepath.Join(t.TempDir(), "scans")
 	for _, step := range []struct {
 		lines        string
 		modifiedTime int64
 		isAmbiguous  bool
-	}{{"scan1", 1, false}, {"scan1", 1, false}, {"scan1 scan1", 2, false}, {"scan1 scan1", 3, true}, {"scan2", 4, false}, {"scan1 scan1 scan3", 5, true}} {
-		testutil.RequireNoError(t, os.WriteFile(path, []byte(step.lines), 0o600))
-		testutil.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(step.modifiedTime, 0)))
-		f.options.Source = testutil.Must(os.Open(path))
+	}{{"scan1", 1, false}, {"scan1", 1, false}, {"scan1", 2, true}, {"scan1 scan1", 3, true}, {"scan2", 4, false}, {"scan1 scan1 scan3", 5, true}} {
+		f.openSource(path, step.lines, step.modifiedTime)
 		f.requireAmbiguity(step.isAmbiguous, step.lines)
 	}
-	f.requireLog("scan1 scan1 scan2")
+	f.requireLog("scan1 scan2")
 }
 
 func TestRewrittenFileIsNotTakenForAGrownOne(t *testing.T) {
 	t.Parallel()
+	for assumption, expected := range map[Assumption]string{AssumeNothing: "scan1", AssumeRepeat: "scan1 scan1 scan2", AssumeNew: "scan1 scan1 scan1 scan2"} {
+		f, path := newFixture(t), filepath.Join(t.TempDir(), "scans")
+		f.openSource(path, "scan1", 1)
+		f.requireAmbiguity(false, "scan1")
+		f.openSource(path, "scan1 scan1 scan2", 2)
+		f.appendLines(f.writer, assumption, "scan1 scan1 scan2")
+		f.openSource(path, "scan1 scan1 scan2", 2)
+		f.requireAmbiguity(assumption == AssumeNothing, "scan1 scan1 scan2")
+		f.requireLog(expected)
+	}
+}
+
+func TestGrownFileRepeatsOnlyItsOwnLines(t *testing.T) {
+	t.Parallel()
 	f, path := newFixture(t), filepath.Join(t.TempDir(), "scans")
-	var result *runResult
-	for _, lines := range []string{"scan1", "scan1 scan2"} {
-		testutil.RequireNoError(t, os.WriteFile(path, []byte(lines), 0o600))
-		f.options.Source = testutil.Must(os.Open(path))
-		result = f.appendLines(f.writer, AssumeNothing, lines)
-	}
-	var err error
-	if !result.hasFailure && slices.Equal(f.readLog(), []string{"scan1", "scan2"}) {
-		err = errors.New("the second batch lost its first line")
-	}
-	testutil.ExpectFailure(t, "lost its first line", err)
+	f.openSource(path, "scan1", 1)
+	f.requireAmbiguity(false, "scan1")
+	f.appendLines(f.writer, AssumeNew, "scan1 scan2")
+	f.openSource(path, "scan1 scan2", 2)
+	f.appendLines(f.writer, AssumeRepeat, "scan1 scan2")
+	f.requireLog("scan1 scan1 scan2 scan2")
 }
 
 func TestIDAloneIdentifiesALine(t *testing.T) {

@@ -44,15 +44,16 @@ func hashPrefix(content io.ReaderAt, sizeBytes int64) (entry.Hash, error) {
 	return entry.Hash(hash.Sum(nil)), err
 }
 
-// continuesVersion reports whether the file is earlier, untouched or with more at its end. One that was
-// written again with the same content may describe new events.
-func (f sourceFile) continuesVersion(earlier fileVersion) bool {
-	if f.Path == "" || f.Path != earlier.Path {
-		return false
+// compareVersion returns the file's relation to earlier. One that was written again with the same content has none.
+func (f sourceFile) compareVersion(earlier fileVersion) relation {
+	switch {
+	case f.Path == "" || f.Path != earlier.Path:
+	case f.fileVersion == earlier:
+		return relationSameFile
+	case f.SizeBytes > earlier.SizeBytes:
+		if prefixHash, err := hashPrefix(f.content, earlier.SizeBytes); err == nil && prefixHash == earlier.ContentHash {
+			return relationLongerFile
+		}
 	}
-	if f.SizeBytes <= earlier.SizeBytes {
-		return f.fileVersion == earlier
-	}
-	prefixHash, err := hashPrefix(f.content, earlier.SizeBytes)
-	return err == nil && prefixHash == earlier.ContentHash
+	return relationNone
 }
