@@ -17,9 +17,9 @@ const (
 )
 
 // batchInputs groups the inputs that arrive without a pause of batchDelay, until they or ctx end. After
-// getMaxDelay without an input, it yields an empty batch.
-func batchInputs(ctx context.Context, inputs iter.Seq[Entry], batchDelay time.Duration, getMaxDelay func() time.Duration) iter.Seq[[]Entry] {
-	return func(yield func([]Entry) bool) {
+// getMaxDelay without an input, it yields an empty batch. The second value reports that the batch is known to be the last.
+func batchInputs(ctx context.Context, inputs iter.Seq[Entry], batchDelay time.Duration, getMaxDelay func() time.Duration) iter.Seq2[[]Entry, bool] {
+	return func(yield func([]Entry, bool) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		arrivals := make(chan Entry, outboxReadAheadEntries)
@@ -35,7 +35,8 @@ func batchInputs(ctx context.Context, inputs iter.Seq[Entry], batchDelay time.Du
 			}
 		}()
 		for {
-			if batch, hasEnded := receiveBatch(ctx, arrivals, batchDelay, getMaxDelay()); hasEnded || !yield(batch) {
+			batch, hasEnded := receiveBatch(ctx, arrivals, batchDelay, getMaxDelay())
+			if hasEnded && len(batch) == 0 || !yield(batch, hasEnded) {
 				return
 			}
 		}
@@ -49,7 +50,7 @@ func receiveBatch(ctx context.Context, arrivals <-chan Entry, batchDelay, maxDel
 		select {
 		case input, isOpen := <-arrivals:
 			if !isOpen {
-				return batch, len(batch) == 0
+				return batch, true
 			}
 			batch = append(batch, input)
 			for _, event := range input.Events {

@@ -57,6 +57,15 @@ func (c *lineChain) encodeID(input inputID) []byte {
 	return append(binary.BigEndian.AppendUint64(input.encodePrefix(), c.count), c.runningHash[:runningHashBytes]...)
 }
 
+// encodeLastID returns the outbox ID of the last of an input's first entries.
+func encodeLastID(input inputID, entries []Entry) []byte {
+	var chain lineChain
+	for _, next := range entries {
+		chain.addEntry(next)
+	}
+	return chain.encodeID(input)
+}
+
 // parseID is the inverse of encodeID. It reports false for the ID of a named line, or a shorter one of another program.
 func parseID(id []byte) (input inputID, count uint64, isValid bool) {
 	if len(id) < inputIDBytes+countBytes+runningHashBytes {

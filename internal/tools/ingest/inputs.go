@@ -31,6 +31,8 @@ type inputRecord struct {
 	State         runState    `json:"state"`
 	FirstLineHash entry.Hash  `json:"first_line_hash"`
 	File          fileVersion `json:"file,omitzero"`
+	// StopID is the chain ID of the ambiguous line, if State is runStopped.
+	StopID []byte `json:"stop_id,omitempty"`
 	// MayBeEdited reports that a line was refused, or that the user has called another version a repeat.
 	MayBeEdited bool `json:"may_be_edited,omitempty"`
 	// Adopted are other inputs of which the user has called this one a repeat.

@@ -24,6 +24,10 @@ type matcher struct {
 	input     *inputRecord
 	isChanged bool
 	chain     lineChain
+	// awaitedStopID is the StopID of the input that this run continues under AssumeNew, until it has reached that line.
+	awaitedStopID []byte
+	// isInputComplete reports that no batch follows the current one.
+	isInputComplete bool
 	// suspects are the other inputs of which this one may be a corrected copy.
 	suspects []inputID
 	// candidates maps an event's fingerprint to the earlier entries that have it. It is nil until an entry's chain ID is unknown.
@@ -44,8 +48,9 @@ type ambiguityError struct{ error }
 
 func (e ambiguityError) Unwrap() error { return e.error }
 
-// findEarlierInput returns the input that a run which starts with first would repeat, or nil, and the ID for a new one.
-func (m *matcher) findEarlierInput(first Entry) (_ *inputRecord, _ relation, newID inputID) {
+// findEarlierInput returns the input that a run which starts with entries would repeat, or nil, and the ID for a new one.
+func (m *matcher) findEarlierInput(entries []Entry) (_ *inputRecord, _ relation, newID inputID) {
+	first := entries[0]
 	var chain lineChain
 	chain.addEntry(first)
 	newID, firstLineHash := chain.deriveInputID(), hashFirstLine(first)
@@ -56,7 +61,8 @@ func (m *matcher) findEarlierInput(first Entry) (_ *inputRecord, _ relation, new
 		fileRelation = m.source.compareVersion(ofFile.File)
 	}
 	switch {
-	case earlier == m.inputs.latest && earlier.State == runStopped && m.assumption != AssumeNothing:
+	case earlier == m.inputs.latest && earlier.State == runStopped &&
+		(m.assumption == AssumeRepeat || m.assumption == AssumeNew && earlier.mayReachStop(entries, m.isInputComplete)):
 		// The assumption is about the line at which that run stopped.
 		return earlier, relationCurrent, newID
 	case fileRelation != relationNone:
@@ -74,7 +80,7 @@ func (m *matcher) findEarlierInput(first Entry) (_ *inputRecord, _ relation, new
 
 // selectInput sets m.input from the run's first entries. It calls confirmReceipts before it relies on a receipt.
 func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
-	earlier, relation, newID := m.findEarlierInput(entries[0])
+	earlier, relation, newID := m.findEarlierInput(entries)
 	if earlier != nil && m.assumption == AssumeNothing {
 		confirmReceipts()
 	}
@@ -93,6 +99,9 @@ func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
 			return cmp.Or(err, m.newAmbiguityError(firstID, found))
 		case verdictRepeat:
 			m.input, earlier.MayBeEdited = earlier, earlier.MayBeEdited || earlier.hasRefused || found.isEdited
+			if m.assumption == AssumeNew {
+				m.awaitedStopID = earlier.StopID
+			}
 		case verdictNew:
 		}
 	}
@@ -119,11 +128,7 @@ func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
 
 // differsFromInput reports whether entries has another line than earlier at some index that both have.
 func (m *matcher) differsFromInput(entries []Entry, earlier *inputRecord) bool {
-	var chain lineChain
-	for _, input := range entries[:min(uint64(len(entries)), earlier.entryCount)] {
-		chain.addEntry(input)
-	}
-	return !m.hasRecord(chain.encodeID(earlier.id))
+	return !m.hasRecord(encodeLastID(earlier.id, entries[:min(uint64(len(entries)), earlier.entryCount)]))
 }
 
 func (m *matcher) hasRecord(id []byte) bool {
@@ -135,12 +140,17 @@ func (m *matcher) hasRecord(id []byte) bool {
 // assignID returns the outbox ID of the input's next entry, and whether an earlier run has used it.
 func (m *matcher) assignID(input Entry, fingerprints []byte) (id []byte, isRepeat bool, _ error) {
 	m.chain.addEntry(input)
-	id = m.chain.encodeID(m.input.id)
+	if id = m.chain.encodeID(m.input.id); bytes.Equal(id, m.awaitedStopID) {
+		m.awaitedStopID = nil
+	}
 	for m.isTaken[maphash.Bytes(m.seed, id)] {
 		id = append(id, 0)
 	}
 	if m.input.entryCount == 0 || !m.hasRecord(id) {
 		earlier, err := m.findRepeatedEntry(fingerprints)
+		if earlier == nil && err == nil && m.awaitedStopID != nil {
+			err = newMissedStopError()
+		}
 		if earlier == nil {
 			return id, false, err
 		}
@@ -179,7 +189,7 @@ func (m *matcher) findRepeatedEntry(fingerprints []byte) (*candidate, error) {
 		}
 	}
 	if ambiguityErr != nil {
-		m.input.State, m.isChanged = runStopped, true
+		m.input.State, m.input.StopID, m.isChanged = runStopped, m.chain.encodeID(m.input.id), true
 	}
 	return nil, ambiguityErr
 }

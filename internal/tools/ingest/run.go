@@ -137,7 +137,8 @@ func (r *Run) AppendInput(ctx context.Context, inputs iter.Seq[Entry]) (err erro
 	if r.matcher.source.Path != "" {
 		batchDelay = math.MaxInt64 // A regular file has no pauses.
 	}
-	for batch := range batchInputs(ctx, inputs, batchDelay, r.getRetryDelay) {
+	for batch, isLast := range batchInputs(ctx, inputs, batchDelay, r.getRetryDelay) {
+		r.matcher.isInputComplete = isLast
 		if err := r.appendBatch(ctx, batch); err != nil {
 			return err
 		}
@@ -156,6 +157,8 @@ func (r *Run) AppendInput(ctx context.Context, inputs iter.Seq[Entry]) (err erro
 	case ctx.Err() != nil:
 		r.StopReason = StoppedByContext
 		return entry.Errorf(entry.CodeCanceled, "interrupted; %s to continue", r.getRetryAdvice())
+	case r.matcher.awaitedStopID != nil:
+		return newMissedStopError()
 	case !r.hasInput:
 		err = r.uploadQueue(ctx)
 	}
