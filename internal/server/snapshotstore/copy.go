@@ -130,7 +130,7 @@ func (c snapshotCopy) copyManifest(ctx context.Context, hash entry.Hash) error {
 		return nil
 	}
 	// A trial store reads the attestations without touching the disk.
-	trial := shardStore{manifests: map[entry.Hash]*storedManifest{hash: {Manifest: manifest}}}
+	trial := shardStore{getGrant: c.shard.getGrant, manifests: map[entry.Hash]*storedManifest{hash: {Manifest: manifest}}}
 	if err := errors.Join(checkManifest(c.name, c.log, manifest), trial.updateAttestations(c.log)); err != nil || trial.getLevel(trial.manifests[hash]) == unattested {
 		return err
 	}

@@ -56,3 +56,17 @@ func TestCopyRefusesAStubThatNoTombstoneCovers(t *testing.T) {
 	testutil.RequireNoError(t, target.CopyFrom(t.Context(), f.store, f.Log.Name, f.Store))
 	f.expectRetention(true, "withheld-key")
 }
+
+func TestCopyAppliesTheRevocationOfAKey(t *testing.T) {
+	f := newFixture(t)
+	f.Log.TrackKeys()
+	f.upload(f.buildVersion("revoked-attester", 1), f.attesters[0])
+	f.upload(f.buildVersion("live-attester", 2), f.attesters[1])
+	f.Log.AppendData(f.Log.Admin.SignRevocation(f.attesters[0].GetPublicKey()).Encode())
+	f.Publish()
+
+	f.directory = t.TempDir()
+	testutil.RequireNoError(t, f.openStore().CopyFrom(t.Context(), f.store, f.Log.Name, f.Store))
+	f.expectManifestCount(1)
+	f.expectRetention(true, "live-attester")
+}
