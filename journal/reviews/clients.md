@@ -32,7 +32,7 @@ An old view that reads through an upgraded relay was not tried.
 | Claimed limit | Decision |
 |---|---|
 | An equal input after a failed run | Not a limit: `append` can stop, as it does after a successful one. Fixed. |
-| A file that is written again, and begins with its previous content | Not a limit, for the same reason, but open. Stopping would make every job that uploads a growing file pass `--assume-repeat`, which loses more after a rotation. It is a known issue. |
+| A file that is written again, and begins with its previous content | Not a limit, for the same reason. Fixed in the second review. |
 | A late upload | Not a limit. A multipart upload can be aborted before the erasure counts as finished, or an upload can require a placeholder's ETag. Both add requests to each small object, and neither is built. It is a known issue. |
 | A copy of a proposal's file knows of no attempt | Agreed. Signed bytes stay valid, so a second holder can always submit them. |
 | Soft delete needs the operator's statement | Agreed. The S3 API does not report it. |
@@ -42,3 +42,26 @@ An old view that reads through an upgraded relay was not tried.
 
 Of 70 variants of files for `erase` and `append`, as editors and spreadsheets save them, none was misread.
 On a busy 32-core machine, 5,000 and 50,000 lines took 0.25 and 2.6 s of user CPU time with random IDs, and 0.21 and 1.9 s if all were equal.
+
+## Second review
+
+Another model, which wrote neither the code nor the fixes above, read those fixes and ran random faults under load.
+
+| Finding | Test |
+|---|---|
+| A file that was written again with its old content and more lost its first lines. Every longer file is now ambiguous. | `TestRewrittenFileIsNotTakenForAGrownOne` |
+| With `--assume-repeat`, a grown file's new lines matched those of another, finished input with its first line. | `TestGrownFileRepeatsOnlyItsOwnLines` |
+| After a stop at a later line, `--assume-new` dropped the first lines of another input that began alike. | `TestAssumeNewContinuesOnlyTheInputThatStopped` |
+| A node panicked at every start if it had to copy a snapshot that preceded a key's revocation. | `TestCopyAppliesTheRevocationOfAKey` |
+
+The first review kept the guess about a longer file, because a job that always passes `--assume-repeat` can lose more.
+That job has an exact alternative, the `id`, whereas the guess lost events without any statement by the user.
+
+### A fence for late uploads
+
+It remains a known issue. Making every upload a multipart one is not enough. By reading, a fence needs all of these:
+
+- The upload exists in the store before `uploadSuccessor` catches up. Now it is created afterwards, in a directory store too, so an uploader that pauses in between escapes the abort.
+- `settleSegment` lists after its abort. Now it lists first, and misses an upload that completes in between.
+- All replicas upload during `compact`, so they would abort each other's small uploads too. `WaitUntilErased` must not report that as a failure.
+- The test buckets model unfinished uploads. `memoryBucket.AbortUploads` does nothing.
