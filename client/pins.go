@@ -32,21 +32,22 @@ func checkPins(pins []Pin) error {
 	return nil
 }
 
-// SavePins adds pins to the configuration file at path. With shouldReplace, it removes the others of their keys and shards.
-func SavePins(path string, pins []Pin, shouldReplace bool) error {
-	if err := checkPins(pins); err != nil {
+// AddPin adds pin to the configuration. With shouldReplace, it removes the others of its key for its shards.
+func (c *Config) AddPin(pin Pin, shouldReplace bool) error {
+	if err := checkPins([]Pin{pin}); err != nil {
 		return err
 	}
-	config, err := LoadConfig(path)
-	if err != nil {
-		return err
-	}
-	config.Pins = append(slices.DeleteFunc(config.Pins, func(old Pin) bool {
-		return slices.ContainsFunc(pins, func(pin Pin) bool {
-			return pin == old || shouldReplace && pin.PublicKey == old.PublicKey && pin.coversShard(old.Shard)
-		})
-	}), pins...)
-	return SaveConfig(path, config)
+	c.Pins = append(slices.DeleteFunc(c.Pins, func(old Pin) bool {
+		return pin == old || shouldReplace && pin.PublicKey == old.PublicKey && pin.coversShard(old.Shard)
+	}), pin)
+	return nil
+}
+
+// ListOverlappingPins returns the pins of pin's key that share a shard with it.
+func (c *Config) ListOverlappingPins(pin Pin) []Pin {
+	return slices.DeleteFunc(slices.Clone(c.Pins), func(other Pin) bool {
+		return other.PublicKey != pin.PublicKey || !other.coversShard(pin.Shard) && !pin.coversShard(other.Shard)
+	})
 }
 
 func (p *Pin) coversShard(shard entry.ShardName) bool {
@@ -66,26 +67,16 @@ func (c *Client) listPins(state *registry.State, shard entry.ShardName, key entr
 	return pins
 }
 
-// AcceptGrant appends an entry without events under the grant at position, after which the key's clients without
-// pins use it. It returns that grant's pin, and then those of the other live grants that the Client accepts in shard.
-func (c *Client) AcceptGrant(ctx context.Context, shard entry.ShardName, position uint64) (Receipt, []Pin, error) {
-	key := c.signer.GetPublicKey()
-	grants, err := c.listGrants(ctx, shard, stateQuery{publicKey: key, includeUnaccepted: true, includeIssuers: true})
-	if err != nil {
-		return Receipt{}, nil, err
-	}
-	var pins []Pin
+// FetchPin returns the pin that matches the live grant of the Client's key at position.
+func (c *Client) FetchPin(ctx context.Context, shard entry.ShardName, position uint64) (_ Pin, found bool, _ error) {
+	pin := Pin{PublicKey: c.signer.GetPublicKey(), Shard: shard}
+	grants, err := c.listGrants(ctx, shard, stateQuery{publicKey: pin.PublicKey, includeUnaccepted: true, includeIssuers: true})
 	for _, grant := range grants {
-		pin := Pin{PublicKey: key, Shard: shard, Subject: grant.Subject}
-		copy(pin.Issuer[:], grant.issuerKey)
 		if grant.Position == position {
-			pins = slices.Insert(slices.DeleteFunc(pins, func(other Pin) bool { return other == pin }), 0, pin)
-		} else if !grant.IsUnaccepted && grant.Permissions != entry.PermissionRead && !slices.Contains(pins, pin) {
-			pins = append(pins, pin)
+			pin.Subject = grant.Subject
+			copy(pin.Issuer[:], grant.issuerKey)
+			return pin, true, nil
 		}
 	}
-	writer := c.NewWriter(shard, WriterOptions{Grant: position})
-	defer writer.Close()
-	receipt, err := writer.Append(ctx)
-	return receipt, pins, err
+	return Pin{}, false, err
 }

@@ -40,3 +40,23 @@ func TestKeyWithAFlattenedCopyTakesItsBrokersRenewalInThePort(t *testing.T) {
 	f.issueGrant("broker", "nl/rtm", "scanner", "append")
 	f.appendEvent("scanner", "nl/rtm")
 }
+
+func TestSecondIssuersPinMustKeepOrReplaceTheFirst(t *testing.T) {
+	f := startFixture(t)
+	positions := map[string]uint64{}
+	for _, issuer := range []string{"former", "present"} {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+		positions[issuer] = f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer)
+	}
+	for range 2 {
+		f.runAs("scanner", "accept", "nl/*", "--issuer", f.getKey("former"), "--subject", "former").RequireExitCode(t, 0)
+	}
+	f.runAs("scanner", "accept", "nl/*", "--issuer", f.getKey("present"), "--subject", "present").RequireExitCode(t, 2)
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(positions["present"])).RequireExitCode(t, 2)
+	// A pin for one shard cannot remove one for the whole country.
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(positions["present"]), "--replace").RequireExitCode(t, 2)
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(positions["present"]), "--add").RequireExitCode(t, 0)
+	f.requireGrantUsed("scanner", positions["former"])
+	f.runAs("scanner", "accept", "nl/*", "--issuer", f.getKey("present"), "--subject", "present", "--replace").RequireExitCode(t, 0)
+	f.requireGrantUsed("scanner", positions["present"])
+}
