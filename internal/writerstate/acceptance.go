@@ -65,9 +65,9 @@ func (q *Query) ListPins(history History) (pins []*api.Pin, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	pinned := pinSet{}
+	pinned, used := pinSet{}, evidence.listUsed()
 	for accepted, isAccepted := range evidence.findAccepted() {
-		if isAccepted && accepted.allowsEntries() {
+		if isAccepted && accepted.allowsEntries() && !hasReplacedSubject(accepted, used) {
 			pinned.addCandidate(accepted)
 		}
 	}
@@ -84,19 +84,21 @@ func (q *Query) allowsEntries(grant verifier.Grant) bool {
 	return grant.IsLive(q.timestamp) && grant.Permissions != entry.PermissionRead
 }
 
-// holdsOnlyUsedGrants reports whether each held grant is used, or has the subject of a used one and one of its ancestors
+// holdsOnlyUsedGrants reports whether each held grant is used, or has the subject of a live used one and one of its ancestors
 // as its parent, or whether none is used or allows entries. A replica without history can then answer.
 func (q *Query) holdsOnlyUsedGrants(history History) bool {
-	isPinned := map[entry.Issuer]bool{}
+	isPinned, usedGrants := map[entry.Issuer]bool{}, map[uint64]bool{}
 	for i := range q.held {
 		if isUsed, _ := history.isUsed(&q.held[i]); isUsed { // collectConsent reports an error.
+			usedGrants[q.held[i].Position] = true
 			for _, issuer := range q.held[i].Issuers {
-				isPinned[entry.Issuer{Grant: issuer.Grant, Subject: q.held[i].Subject}] = true
+				pin := entry.Issuer{Grant: issuer.Grant, Subject: q.held[i].Subject}
+				isPinned[pin] = isPinned[pin] || q.held[i].IsLive(q.timestamp)
 			}
 		}
 	}
 	return !slices.ContainsFunc(q.held, func(grant verifier.Grant) bool {
-		return !isPinned[entry.Issuer{Grant: grant.Parent, Subject: grant.Subject}] && (len(isPinned) > 0 || q.allowsEntries(grant))
+		return !usedGrants[grant.Position] && !isPinned[entry.Issuer{Grant: grant.Parent, Subject: grant.Subject}] && (len(usedGrants) > 0 || q.allowsEntries(grant))
 	})
 }
 
@@ -134,7 +136,7 @@ func (q *Query) collectConsent(history History) (*consent, error) {
 		searched = append(searched, ended...)
 	}
 	for i := 0; i < len(searched) && err == nil && !evidence.isPinned; i++ {
-		searched[i].firstUse, err = history.findFirstUse(searched[i].tenure, held[searched[i].assignedAt])
+		searched[i].usage, err = history.findUsage(searched[i].tenure, held[searched[i].assignedAt])
 	}
 	return evidence, err
 }

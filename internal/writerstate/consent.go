@@ -31,8 +31,7 @@ type candidate struct {
 	assigned, issued assignment
 	// issuers has the signer of issued, and the grant's ancestors with their present keys.
 	issuers issuerSet
-	// firstUse is the position of the key's first entry under the grant, or 0.
-	firstUse            uint64
+	usage
 	isLive, isInherited bool
 }
 
@@ -76,12 +75,11 @@ func (c *consent) findAccepted() map[*candidate]bool {
 	if c.isPinned {
 		return isAccepted
 	}
-	used := slices.DeleteFunc(slices.Clone(c.candidates), func(other *candidate) bool { return other.firstUse == 0 })
-	slices.SortFunc(used, func(a, b *candidate) int { return cmp.Compare(a.firstUse, b.firstUse) })
+	used := c.listUsed()
 	c.acceptUnambiguous(used, isAccepted)
 	for _, current := range c.candidates {
 		if len(used) > 0 {
-			isAccepted[current] = isAccepted[current] || isIssuerOfAll(current.assigned, used)
+			isAccepted[current] = isAccepted[current] && (current.firstUse != 0 || !hasReplacedSubject(current, used)) || isIssuerOfAll(current.assigned, used)
 		} else if !current.allowsEntries() {
 			isAccepted[current] = isAccepted[current] || c.candidates[0].issuers.containsSigner(current.issued)
 		}
@@ -95,6 +93,38 @@ func (c *consent) findAccepted() map[*candidate]bool {
 		}
 	}
 	return isAccepted
+}
+
+// hasReplacedSubject reports whether those of used with the subject of current have all ended, and the key has
+// begun after their last entry to use a grant from which current could take entries.
+func hasReplacedSubject(current *candidate, used []*candidate) bool {
+	var lastUse uint64
+	for _, other := range used {
+		if other.issued.subject == current.issued.subject {
+			if other.isLive {
+				return false
+			}
+			lastUse = max(lastUse, other.lastUse)
+		}
+	}
+	return lastUse != 0 && slices.ContainsFunc(used, func(other *candidate) bool {
+		return other.firstUse > lastUse && allowCommonEntry(other.issued.fields, current.issued.fields)
+	})
+}
+
+// allowCommonEntry reports whether first and second share an event type, or a permission other than append and read.
+func allowCommonEntry(first, second *entry.Grant) bool {
+	if common := first.Permissions & second.Permissions &^ entry.PermissionRead; common != entry.PermissionAppend {
+		return common != 0
+	}
+	return len(first.TypePrefixes) == 0 || slices.ContainsFunc(first.TypePrefixes, second.AllowsType) || slices.ContainsFunc(second.TypePrefixes, first.AllowsType)
+}
+
+// listUsed returns the candidates under which the key has signed, in the order of their first entries.
+func (c *consent) listUsed() []*candidate {
+	used := slices.DeleteFunc(slices.Clone(c.candidates), func(other *candidate) bool { return other.firstUse == 0 })
+	slices.SortFunc(used, func(a, b *candidate) int { return cmp.Compare(a.firstUse, b.firstUse) })
+	return used
 }
 
 // isIssuerOfAll reports whether the signer of assigned is an issuer of each of used, or of a later one that renewed it.

@@ -34,11 +34,10 @@ type assignment struct {
 	key         entry.PublicKey
 	signerKey   entry.PublicKey
 	signerGrant uint64
-	timestamp   int64
-	// subject, permissions and expiresAt are empty for a rotation.
+	// subject, permissions and fields are empty for a rotation.
 	subject     string
 	permissions entry.Permissions
-	expiresAt   int64
+	fields      *entry.Grant
 }
 
 // getOrigin returns a with only its signer and subject.
@@ -46,7 +45,7 @@ func (a assignment) getOrigin() assignment {
 	return assignment{signerKey: a.signerKey, signerGrant: a.signerGrant, subject: a.subject}
 }
 
-func newAssignment(position uint64, timestamp int64, decoded *entry.Entry) assignment {
+func newAssignment(position uint64, decoded *entry.Entry) assignment {
 	var assigned entry.Grant
 	switch decoded = decoded.GetAuthorityEntry(); decoded.Kind {
 	case entry.KindGenesis:
@@ -60,7 +59,7 @@ func newAssignment(position uint64, timestamp int64, decoded *entry.Entry) assig
 	}
 	return assignment{
 		grant: position, key: assigned.PublicKey, signerKey: decoded.Signatures[0].PublicKey, signerGrant: decoded.Grant,
-		subject: assigned.Subject, permissions: assigned.Permissions, expiresAt: assigned.ExpiresAt, timestamp: timestamp,
+		subject: assigned.Subject, permissions: assigned.Permissions, fields: &assigned,
 	}
 }
 
@@ -76,7 +75,7 @@ func (h History) readAssignment(position uint64) (assignment, error) {
 	if err != nil {
 		return assignment{}, err
 	}
-	result := newAssignment(position, records[0].Timestamp, decoded)
+	result := newAssignment(position, decoded)
 	if result != (assignment{}) {
 		h.Index.assignments.Store(position, result)
 	}
@@ -120,54 +119,64 @@ func (h History) isUsed(grant *verifier.Grant) (bool, error) {
 	return false, nil
 }
 
-// findFirstUse returns the position of the first entry of searched that isUsed counts, or 0. held is nil if a
-// rotation or a checkpoint has ended searched.
-func (h History) findFirstUse(searched tenure, held *verifier.Grant) (first uint64, err error) {
-	positionRange := [2]uint64{searched.assignedAt, searched.getEnd()}
-	if cached, found := h.Index.firstUses.Load(positionRange); found {
-		return cached.(uint64), nil
-	}
-	if searched.assignedAt == entry.GenesisPosition {
-		return entry.GenesisPosition, nil
-	}
-	for stream := range math.MaxUint8 + 1 {
-		var position uint64
-		var lastSequence int
-		if held != nil {
-			lastSequence = int(held.GetStream(uint8(stream)).LastSequence)
-		} else {
-			lastSequence, err = h.countEntries(searched.grant, uint8(stream), searched.getEnd())
-		}
-		if err == nil && lastSequence > 0 {
-			position, err = h.findFirstUseOfStream(searched, uint8(stream), lastSequence)
-		}
-		if err != nil {
-			return 0, err
-		}
-		first = min(cmp.Or(first, position), cmp.Or(position, first))
-	}
-	if held == nil || first != 0 {
-		h.Index.firstUses.Store(positionRange, first)
-	}
-	return first, nil
+// usage has the positions of the first and last entry that make a tenure used. It is zero for an unused one.
+type usage struct{ firstUse, lastUse uint64 }
+
+func (u *usage) addPosition(position uint64) {
+	u.firstUse, u.lastUse = min(cmp.Or(u.firstUse, position), position), max(u.lastUse, position)
 }
 
-// findFirstUseOfStream is findFirstUse for one stream, up to lastSequence.
-func (h History) findFirstUseOfStream(searched tenure, stream uint8, lastSequence int) (uint64, error) {
+// findUsage counts the entries that isUsed counts. held is nil if a rotation or a checkpoint has ended searched.
+func (h History) findUsage(searched tenure, held *verifier.Grant) (result usage, err error) {
+	if searched.assignedAt == entry.GenesisPosition {
+		result.addPosition(entry.GenesisPosition)
+	}
+	if held != nil {
+		for i := 0; i < len(held.Streams) && err == nil; i++ {
+			err = h.addStreamUsage(&result, searched, held.Streams[i].Number, int(held.Streams[i].LastSequence))
+		}
+		return result, err
+	}
+	positionRange := [2]uint64{searched.assignedAt, searched.getEnd()}
+	if cached, found := h.Index.usages.Load(positionRange); found {
+		return cached.(usage), nil
+	}
+	for stream := range math.MaxUint8 + 1 {
+		lastSequence, err := h.countEntries(searched.grant, uint8(stream), searched.getEnd())
+		if err == nil && lastSequence > 0 {
+			err = h.addStreamUsage(&result, searched, uint8(stream), lastSequence)
+		}
+		if err != nil {
+			return usage{}, err
+		}
+	}
+	h.Index.usages.Store(positionRange, result)
+	return result, nil
+}
+
+// addStreamUsage adds to result the first and last entry of searched in stream, up to lastSequence.
+func (h History) addStreamUsage(result *usage, searched tenure, stream uint8, lastSequence int) error {
 	earlierCount, err := h.countEntries(searched.grant, stream, searched.assignedAt)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	for sequence := earlierCount + 1; sequence <= lastSequence; sequence++ {
-		position, err := h.Store.FindSequence(searched.grant, stream, uint64(sequence))
-		if err != nil {
-			return 0, err
-		}
-		if hasTarget, err := h.hasTargetGrant(position); err != nil || !hasTarget {
-			return position, err
+	for _, scan := range []struct{ start, step int }{{earlierCount + 1, 1}, {lastSequence, -1}} {
+		for sequence := scan.start; sequence > earlierCount && sequence <= lastSequence; sequence += scan.step {
+			position, err := h.Store.FindSequence(searched.grant, stream, uint64(sequence))
+			if err != nil {
+				return err
+			}
+			hasTarget, err := h.hasTargetGrant(position)
+			if err != nil {
+				return err
+			}
+			if !hasTarget {
+				result.addPosition(position)
+				break
+			}
 		}
 	}
-	return 0, nil
+	return nil
 }
 
 // countEntries returns the number of entries in a stream of grant up to lastPosition.

@@ -19,8 +19,8 @@ const (
 type Index struct {
 	// assignments caches the assignment at each position that a query has read.
 	assignments sync.Map
-	// firstUses caches the first use of each ended tenure by its range of positions.
-	firstUses sync.Map
+	// usages caches the usage of each pruned or rotated tenure by its range of positions.
+	usages sync.Map
 
 	mutex sync.Mutex
 	// indexedPositions has, for each kind, the position up to which its entries are in the maps below.
@@ -82,7 +82,7 @@ func (x *Index) addPage(store Store, kind entry.Kind, lastPosition uint64) error
 		if err != nil {
 			return err
 		}
-		assigned := newAssignment(positions[i], record.Timestamp, decoded)
+		assigned := newAssignment(positions[i], decoded)
 		if x.indexedPositions[kind] = positions[i]; assigned.grant == entry.RootGrant {
 			continue
 		}

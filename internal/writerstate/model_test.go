@@ -50,6 +50,8 @@ type modelGrant struct {
 	// signer is issuer, or the key that rotated the grant to the model's key.
 	signer             string
 	isEnded, hasExpiry bool
+	// firstStep and lastStep are those of the key's entries under the grant.
+	firstStep, lastStep int
 }
 
 // acceptanceModel is the rule of docs/client.md for one key that has signed. It knows neither positions nor checkpoints.
@@ -63,10 +65,16 @@ func (g *modelGrant) matchesPin(issuer, subject string) bool {
 	return g.subject == subject && (g.issuer == issuer || g.issuer == "admin")
 }
 
+func (m *acceptanceModel) isCurrentSubject(subject string) bool {
+	return slices.ContainsFunc(m.used, func(used *modelGrant) bool {
+		return used.subject == subject && (!used.isEnded || used.lastStep >= m.used[len(m.used)-1].firstStep)
+	})
+}
+
 func (m *acceptanceModel) isAccepted(grant *modelGrant) bool {
 	isFromEveryIssuer := true
 	for _, used := range slices.Backward(m.used) {
-		if grant.matchesPin(used.issuer, used.subject) {
+		if grant.matchesPin(used.issuer, used.subject) && m.isCurrentSubject(grant.subject) {
 			return true
 		}
 		isFromEveryIssuer = isFromEveryIssuer && (grant.signer == used.issuer || grant.signer == "admin")
@@ -136,8 +144,9 @@ func TestAcceptanceMatchesModelAndIgnoresCheckpoints(t *testing.T) {
 				continue
 			case operation == "append":
 				if grant.writer.Stream = uint8(random.IntN(3)); !slices.Contains(model.used, grant) {
-					model.used = append(model.used, grant)
+					model.used, grant.firstStep = append(model.used, grant), step
 				}
+				grant.lastStep = step
 				grant.writer.AppendEvent("scan", "box", "")
 			case operation == "revoke":
 				grant.isEnded = true

@@ -69,7 +69,11 @@ func TestLateRenewalOfOneSubjectPrecedesAStrangersGrantWithTheOther(t *testing.T
 		for _, position := range grants {
 			f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
 		}
-		f.requireGrantUsed(name, f.issueGrant("terminal", "nl", name, "append", "--subject", "terminal"))
+		if renewal := f.issueGrant("terminal", "nl", name, "append", "--subject", "terminal"); name == "alternating" {
+			f.requireGrantUsed(name, renewal)
+		} else {
+			f.requireRefusal(fmt.Sprintf("grant %d (subject", renewal), name, "append", "nl")
+		}
 	}
 }
 
@@ -165,7 +169,7 @@ func TestFormerIssuersGrantDoesNotPrecedeAnAcceptedRenewal(t *testing.T) {
 	issueGrant("former", "3d")
 	renewal := issueGrant("present", "2d")
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(present))
-	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renewal), "--replace").RequireExitCode(t, 0)
+	f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(renewal)).RequireExitCode(t, 0)
 	f.requireGrantUsed("scanner", renewal)
 }
 
@@ -189,4 +193,18 @@ func TestLateRenewalIsAcceptedAfterTheUseOfAnother(t *testing.T) {
 	appendEvent("terminal").RequireExitCode(t, 0)
 	f.issueGrant("customs", "nl", "scanner", "append", "--subject", "customs", "--types", "customs")
 	appendEvent("customs").RequireExitCode(t, 0)
+}
+
+func TestFormerBrokerCannotRestoreItsSubject(t *testing.T) {
+	f := startFixture(t)
+	for _, issuer := range []string{"former", "present"} {
+		f.issueGrant("admin", "nl", issuer, "append,grant")
+		position := f.issueGrant(issuer, "nl", "scanner", "append", "--subject", issuer, "--types", issuer)
+		f.runAs("scanner", "accept", "nl", "--grant", fmt.Sprint(position)).RequireExitCode(t, 0)
+		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
+	}
+	f.issueGrant("former", "nl", "scanner", "append", "--subject", "former")
+	f.requireRefusal("has not accepted", "scanner", "append", "nl")
+	f.MustRun("", "checkpoint", "nl")
+	f.requireGrantUsed("scanner", f.issueGrant("present", "nl", "scanner", "append", "--subject", "present"))
 }
