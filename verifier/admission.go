@@ -26,7 +26,7 @@ func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Er
 		if err := v.checkKeyEntry(prepared, timestamp); err != nil || e.RevokeKey == nil {
 			return err
 		}
-		return v.authority.CheckRevocationGrowth(e.RevokeKey.Signer)
+		return v.authority.CheckRevocationAdmission(e.RevokeKey, timestamp)
 	}
 	grant, err := v.authority.Authenticate(e, timestamp)
 	if err != nil {

@@ -41,7 +41,7 @@ func (s *State) CheckGrowth(grant *Grant, e *entry.Entry) *entry.Error {
 	var addition string
 	switch {
 	case e.Kind == entry.KindReinstate:
-		return s.CheckRevocationGrowth(grant.PublicKey)
+		return s.checkRevocationGrowth(grant.PublicKey)
 	case e.Kind == entry.KindGrant && s.maxEncodedBytes >= maxBytesForGrants:
 		addition = "grant"
 	case s.maxEncodedBytes < maxBytesForGrowth:
@@ -64,8 +64,19 @@ func (s *State) countRotations(position uint64) int {
 	return 0
 }
 
-// CheckRevocationGrowth returns CodeLimitExceeded if signer, which is zero for the root keys, may record no further revocation.
-func (s *State) CheckRevocationGrowth(signer entry.PublicKey) *entry.Error {
+// CheckRevocationAdmission refuses a valid revocation for which the state has no room. No checkpoint frees that room,
+// so a signer that cannot delegate, and thus has no grant below it, may revoke only itself.
+func (s *State) CheckRevocationAdmission(revocation *entry.RevokeKey, timestamp int64) *entry.Error {
+	signer := revocation.Signer
+	canDelegate := slices.ContainsFunc(s.byKey[signer], func(grant *Grant) bool { return grant.IsLive(timestamp) && grant.CanDelegate() })
+	if !canDelegate && signer != (entry.PublicKey{}) && signer != revocation.PublicKey {
+		return entry.Errorf(entry.CodeWrongKey, "key %s holds no live grant that can delegate, so it can revoke only itself", signer)
+	}
+	return s.checkRevocationGrowth(signer)
+}
+
+// checkRevocationGrowth returns CodeLimitExceeded if signer, which is zero for the root keys, may record no further revocation.
+func (s *State) checkRevocationGrowth(signer entry.PublicKey) *entry.Error {
 	limit := maxRevocationBytes
 	if signer != (entry.PublicKey{}) && !slices.ContainsFunc(s.byKey[signer], func(grant *Grant) bool { return grant.Parent == entry.RootGrant }) {
 		limit -= maxRevocationBytes / 4

@@ -13,15 +13,17 @@ const maxListedRevocations = 1000
 // describeRevokedKey returns what the request's key, which is zero for the root keys, needs to revoke or reinstate revokedKey.
 func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.PublicKey) *api.RevokedKey {
 	var issuers []uint64
+	canSign := q.key == entry.PublicKey{}
 	for i := range q.held {
 		if q.held[i].IsLive(q.timestamp) {
 			issuers = append(issuers, q.held[i].Position)
+			canSign = canSign || q.held[i].CanDelegate() || q.key == revokedKey
 		}
 	}
 	if q.key == (entry.PublicKey{}) {
 		issuers = append(issuers, entry.RootGrant)
 	}
-	described := &api.RevokedKey{CanSign: len(issuers) > 0, TargetCount: uint64(len(state.ListRevocationTargets(revokedKey, q.key, q.timestamp)))}
+	described := &api.RevokedKey{CanSign: canSign, TargetCount: uint64(len(state.ListRevocationTargets(revokedKey, q.key, q.timestamp)))}
 	for _, revocation := range state.ListRevocationsOf(revokedKey) {
 		for _, issuer := range issuers {
 			if isCovered, isReinstated := state.GetCoverage(revocation, issuer); isCovered {
@@ -36,7 +38,8 @@ func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.
 
 // completeRevokedKey adds the part of the description that needs history, if the replica has it.
 func (q *Query) completeRevokedKey(history History) *api.RevokedKey {
-	if q.revokedKey == nil || !q.revokedKey.CanSign && q.key != entry.PublicKey(q.request.RevokedKey) {
+	isLive := func(grant verifier.Grant) bool { return grant.IsLive(q.timestamp) }
+	if q.revokedKey == nil || !q.revokedKey.CanSign && !slices.ContainsFunc(q.held, isLive) && q.key != entry.PublicKey(q.request.RevokedKey) {
 		return q.revokedKey
 	}
 	tenures, err := history.listTenures(entry.PublicKey(q.request.RevokedKey), q.position)
