@@ -140,8 +140,8 @@ func (s *State) addRevocation(revocation *Revocation) {
 	s.revocationBytes += maxFactHeaderBytes + len(revocation.Data) + len(revocation.signerPaths)*len(entry.Hash{})
 }
 
-// NeedsNewSignature reports whether a revocation that the shard cannot accept, because its signer has been
-// replaced here, would have ended a live grant that no other revocation of the key covers.
+// NeedsNewSignature reports whether a revocation whose signer has been replaced in the shard
+// would otherwise have ended a live grant that no other revocation of the key covers.
 func (s *State) NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool {
 	return slices.ContainsFunc(s.listControlledGrants(revocation.PublicKey), func(grant *Grant) bool {
 		wasSigner := func(ancestor *Grant) bool {
@@ -151,7 +151,7 @@ func (s *State) NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) 
 			isCovered, _ := s.GetCoverage(other, grant.Parent)
 			return isCovered
 		}
-		return grant.IsLive(timestamp) && slices.ContainsFunc(s.ListPath(grant.Position), wasSigner) &&
+		return grant.IsLive(timestamp) && (revocation.Signer == revocation.PublicKey || slices.ContainsFunc(s.ListPath(grant.Parent), wasSigner)) &&
 			!slices.ContainsFunc(s.revocationsByKey[revocation.PublicKey], coversGrant)
 	})
 }

@@ -25,7 +25,7 @@ const (
 // Pool holds the country-wide revocations that a node has seen in its replicas or received from other nodes. It is
 // not stored, since each of them is in some shard's state. It is safe for concurrent use.
 type Pool struct {
-	// Growth fires when a revocation is added.
+	// Growth fires when a revocation is added, and when the first one is dropped.
 	Growth wait.Event
 	// RegistryID identifies the country.
 	RegistryID entry.Hash
@@ -33,6 +33,8 @@ type Pool struct {
 	// id tells a peer that its offset belongs to an earlier process.
 	id   uint64
 	size atomic.Int64
+	// hasOverflowed reports that maxPoolBytes has excluded an entry.
+	hasOverflowed atomic.Bool
 
 	mutex       sync.Mutex
 	revocations []*verifier.Prepared
@@ -58,7 +60,13 @@ func (p *Pool) addEntry(data []byte) {
 	defer p.mutex.Unlock()
 	// A digest would let a copy with too few root signatures displace the valid one.
 	hash := sha256.Sum256(data)
-	if p.isKnown[hash] || p.byteCount >= maxPoolBytes {
+	if p.isKnown[hash] {
+		return
+	}
+	if p.byteCount >= maxPoolBytes {
+		if !p.hasOverflowed.Swap(true) {
+			p.Growth.Fire()
+		}
 		return
 	}
 	prepared := &verifier.Prepare(entry.Hash{}, [][]byte{bytes.Clone(data)})[0]

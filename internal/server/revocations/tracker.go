@@ -19,6 +19,8 @@ type Tracker struct {
 	// takenCount counts the revocations of state that TakeRecorded has passed, and seenCount those of the pool in unrecorded or state.
 	takenCount, seenCount int
 	unrecorded            []*verifier.Prepared
+	// ineffective has those that state recorded under another grant of a replaced signer, which left their key live.
+	ineffective []*verifier.Prepared
 }
 
 // NewTracker returns a Tracker that has not compared its shard yet.
@@ -36,7 +38,7 @@ func (t *Tracker) IsSettled() bool { return t.settledSize.Load() == t.pool.size.
 
 func (t *Tracker) useState(state *verifier.Verifier) verifier.Revocations {
 	if state != t.state {
-		t.state, t.takenCount, t.seenCount, t.unrecorded = state, 0, 0, nil
+		t.state, t.takenCount, t.seenCount, t.unrecorded, t.ineffective = state, 0, 0, nil, nil
 	}
 	return state.GetRevocations()
 }
@@ -60,7 +62,13 @@ func (t *Tracker) ListMissing(state *verifier.Verifier, timestamp int64, recipie
 	recorded := t.useState(state)
 	unseen := t.pool.listFrom(uint64(t.seenCount))
 	t.seenCount += len(unseen)
-	t.unrecorded = slices.DeleteFunc(append(t.unrecorded, unseen...), func(prepared *verifier.Prepared) bool { return recorded.GetRevocation(prepared.Digest) != nil })
+	t.unrecorded = slices.DeleteFunc(append(t.unrecorded, unseen...), func(prepared *verifier.Prepared) bool {
+		isRecorded := recorded.GetRevocation(prepared.Digest) != nil
+		if isRecorded && recorded.NeedsNewSignature(prepared.Entry.RevokeKey, timestamp) {
+			t.ineffective = append(t.ineffective, prepared)
+		}
+		return isRecorded
+	})
 	var effective, others [][]byte
 	for _, prepared := range t.unrecorded {
 		switch revocation := prepared.Entry.RevokeKey; {
@@ -78,11 +86,15 @@ func (t *Tracker) ListMissing(state *verifier.Verifier, timestamp int64, recipie
 	return missing[:min(len(missing), maxBatchSize)]
 }
 
-// CheckSigners follows ListMissing. It fails if a key stays live because the signer of its revocation has been replaced in the shard.
-func (t *Tracker) CheckSigners(timestamp int64) error {
+// CheckConvergence follows a ListMissing that returned nothing. It fails if a key stays live because the signer of its
+// revocation has been replaced in the shard, or if the pool has dropped a revocation.
+func (t *Tracker) CheckConvergence(timestamp int64) error {
+	if t.pool.hasOverflowed.Load() {
+		return fmt.Errorf("this node holds %d MiB of revocations, the limit, and passes on no further one", maxPoolBytes>>20)
+	}
 	recorded := t.state.GetRevocations()
-	for _, prepared := range t.unrecorded {
-		if revocation := prepared.Entry.RevokeKey; !recorded.HasCurrentSigner(&prepared.Entry, timestamp) && recorded.NeedsNewSignature(revocation, timestamp) {
+	for _, prepared := range slices.Concat(t.unrecorded, t.ineffective) {
+		if revocation := prepared.Entry.RevokeKey; recorded.NeedsNewSignature(revocation, timestamp) {
 			return fmt.Errorf("key %s is revoked in other shards, but that revocation's signer has been replaced in this one", revocation.PublicKey)
 		}
 	}

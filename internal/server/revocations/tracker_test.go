@@ -68,7 +68,7 @@ func TestTrackerReportsASignerThatWasReplacedBeforeItsRevocationArrived(t *testi
 	log.TrackKeys()
 	log.Admin.Rotate(log.Admin, logtest.NewSigner("successor"))
 	tracker := NewTracker(pool)
-	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil)); tracker.CheckSigners(0) == nil {
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil)); tracker.CheckConvergence(0) == nil {
 		t.Fatal("the revoked key is live, and the tracker reports nothing")
 	}
 	repeated := log.Admin.SignRevocation(scanner.GetPublicKey())
@@ -76,5 +76,55 @@ func TestTrackerReportsASignerThatWasReplacedBeforeItsRevocationArrived(t *testi
 	log.Admin.Reinstate(repeated)
 	log.AddWriter("scanner", entry.PermissionAppend)
 	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
-	testutil.RequireNoError(t, tracker.CheckSigners(0))
+	testutil.RequireNoError(t, tracker.CheckConvergence(0))
+}
+
+func TestTrackerReportsAReplacedSignerThatHoldsAnotherGrant(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	stolen, pool := log.Admin.Delegate(entry.Grant{Subject: "stolen", Permissions: entry.PermissionGrant, Depth: 2}), NewPool(log.Country.Registry.ID)
+	revocation := log.Admin.SignRevocation(stolen.GetPublicKey())
+	pool.AddEntries(revocation.Encode())
+	stolen.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: log.Admin.GetPublicKey(), Subject: "other", Permissions: entry.PermissionGrant, Depth: 1}})
+	log.TrackKeys()
+	log.Admin.Rotate(log.Admin, logtest.NewSigner("successor"))
+	tracker := NewTracker(pool)
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil), revocation)
+	log.AppendData(revocation.Encode())
+	stolen.Append(entry.Entry{Kind: entry.KindEvents})
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil)); tracker.CheckConvergence(0) == nil {
+		t.Fatal("the revoked key is live, and the tracker reports nothing")
+	}
+	log.AppendData(log.Admin.SignRevocation(stolen.GetPublicKey()).Encode())
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
+	testutil.RequireNoError(t, tracker.CheckConvergence(0))
+}
+
+func TestTrackerReportsARevocationForWhichThePoolHasNoRoom(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	pool := NewPool(log.Country.Registry.ID)
+	pool.byteCount = maxPoolBytes
+	pool.AddEntries(log.Admin.SignRevocation(logtest.NewSigner("stolen").GetPublicKey()).Encode())
+	tracker := NewTracker(pool)
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil)); tracker.CheckConvergence(0) == nil {
+		t.Fatal("the pool dropped a revocation, and the tracker reports nothing")
+	}
+}
+
+func TestTrackerReportsNothingIfASignerRevokesItsOwnFormerKey(t *testing.T) {
+	country := logtest.NewCountry(t, "nl")
+	for _, log := range []*logtest.Log{country.CreateShard("nl"), country.Registry} {
+		pool, formerKey := NewPool(country.Registry.ID), log.Admin.GetPublicKey()
+		log.TrackKeys()
+		log.Admin.Rotate(log.Admin, logtest.NewSigner("second"))
+		pool.AddEntries(log.Admin.SignRevocation(formerKey).Encode())
+		for _, data := range NewTracker(pool).ListMissing(log.CopyVerifier(), 0, nil) {
+			log.AppendData(data)
+		}
+		for _, successor := range []string{"third", "fourth"} {
+			tracker := NewTracker(pool)
+			requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
+			testutil.RequireNoError(t, tracker.CheckConvergence(0))
+			log.Admin.Rotate(log.Admin, logtest.NewSigner(successor))
+		}
+	}
 }

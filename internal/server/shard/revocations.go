@@ -74,7 +74,7 @@ func (s *Runner) runRevocationExchange(ctx context.Context) {
 		s.verifierMutex.Lock()
 		state, timestamp := s.applier.GetVerifier(), s.getExpiryTime()
 		recorded, missing := s.revocations.TakeRecorded(state), s.revocations.ListMissing(state, timestamp, nil)
-		problem := s.revocations.CheckSigners(timestamp)
+		problem := s.revocations.CheckConvergence(timestamp)
 		s.verifierMutex.Unlock()
 		s.env.Revocations.AddEntries(recorded...)
 		if len(missing) > 0 {
