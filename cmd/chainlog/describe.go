@@ -80,6 +80,9 @@ func describeGrant(grant *entry.Grant) string {
 	description := fmt.Sprintf("%q, key %s: %s", grant.Subject, grant.PublicKey, grant.Permissions)
 	if len(grant.TypePrefixes) > 0 && grant.Permissions.Contains(entry.PermissionAppend) {
 		description += fmt.Sprintf(", appends only types %q", grant.TypePrefixes)
+		if unlimited := grant.Permissions & (entry.PermissionRead | entry.PermissionErase); unlimited != 0 {
+			description += fmt.Sprintf(", %s applies to every type", unlimited)
+		}
 	}
 	if grant.Depth > 0 {
 		description += fmt.Sprintf(", depth %d", grant.Depth)

@@ -97,7 +97,7 @@ give the values that a line omits.`,
 	flags.StringVar(&spec.PublicKey, "public-key", "", "the holder's public `KEY`, in hex")
 	flags.StringVar(&spec.Subject, "subject", "", "the holder's `NAME`, which views and auditors see")
 	flags.StringSliceVar((*[]string)(&spec.Allow), "allow", nil, "`PERMISSIONS`: "+entry.AllPermissions.String())
-	flags.StringSliceVar((*[]string)(&spec.Types), "types", nil, "allow appending only event types with these `PREFIXES`")
+	flags.StringSliceVar((*[]string)(&spec.Types), "types", nil, "allow appending only event types with these `PREFIXES`; read applies to every type")
 	flags.StringVar(&spec.Expires, "expires", "", "expiry `TIME`: a duration such as 30d or 12h, a date, or an RFC 3339 time")
 	flags.IntVar(&spec.Depth, "depth", -1, "number `N` of further delegation levels (default 1 with the grant permission, else 0)")
 	flags.Lookup("depth").DefValue = "0" // Help omits a zero default.

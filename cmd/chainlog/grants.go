@@ -26,6 +26,8 @@ type grantLine struct {
 	Types     []string        `json:"types,omitempty"`
 	Expires   string          `json:"expires,omitempty"`
 	Depth     uint8           `json:"depth"`
+	// TypesApplyTo is "append" if there are Types.
+	TypesApplyTo string `json:"types_apply_to,omitempty"`
 	// State is "live", "revoked" or "expired".
 	State     string `json:"state"`
 	RevokedAt uint64 `json:"revoked_at,omitempty"`
@@ -95,8 +97,8 @@ func (app *application) printGrantTree(state *verifier.Verifier, now int64) {
 		if grant.Position != entry.RootGrant {
 			line.Parent, text = &grant.Parent, fmt.Sprintf("%d: %s", grant.Position, describeGrant(&grant.Grant))
 		}
-		if grant.Permissions.Contains(entry.PermissionAppend) {
-			line.Types = grant.TypePrefixes
+		if grant.Permissions.Contains(entry.PermissionAppend) && len(grant.TypePrefixes) > 0 {
+			line.Types, line.TypesApplyTo = grant.TypePrefixes, entry.PermissionAppend.String()
 		}
 		if grant.ExpiresAt != 0 {
 			line.Expires = entry.FormatTimestamp(grant.ExpiresAt)
