@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestFullStateRefusesGrowthUntilGrantsArePruned(t *testing.T) {
@@ -74,3 +75,31 @@ func TestFullStateRefusesGrowthUntilGrantsArePruned(t *testing.T) {
 }
 
 var sharedRotations [MaxRotations]uint64
+
+func TestOneBrokersRevocationsLeaveRoomForAnothers(t *testing.T) {
+	state, position := NewState(), uint64(entry.GenesisPosition)
+	operatorKey, firstKey, secondKey := entry.PublicKey{1}, entry.PublicKey{2}, entry.PublicKey{3}
+	state.ApplyGenesis(&entry.Genesis{Creator: entry.Grant{PublicKey: operatorKey, Permissions: entry.PermissionGrant, Depth: 2}})
+	for _, key := range []entry.PublicKey{firstKey, secondKey} {
+		position++
+		broker := &entry.Grant{PublicKey: key, Subject: key.String(), Permissions: entry.PermissionGrant, Depth: 1}
+		state.Apply(state.GetGrant(entry.GenesisPosition), &entry.Entry{Kind: entry.KindGrant, NewGrant: broker}, position)
+	}
+	revocation := entry.RevokeKey{Signer: firstKey, Country: "nl"}
+	for state.CheckRevocationAdmission(&revocation, 0) == nil {
+		position++
+		binary.BigEndian.PutUint64(revocation.PublicKey[:], position)
+		state.ApplyRevocation(&entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &revocation, Signatures: make([]entry.Signature, 1)}, position, 0)
+		if state.revocationBytes > maxRevocationBytes {
+			t.Fatalf("a broker's revocation was admitted at %d bytes", state.revocationBytes)
+		}
+	}
+	if err := state.CheckRevocationAdmission(&entry.RevokeKey{Signer: operatorKey}, 0); err != nil {
+		t.Fatalf("the operator has no room: %v", err)
+	}
+	var err error
+	if refusal := state.CheckRevocationAdmission(&entry.RevokeKey{Signer: secondKey}, 0); refusal != nil {
+		err = refusal
+	}
+	testutil.ExpectFailure(t, "the limit for this signer", err)
+}
