@@ -3,6 +3,7 @@ package revocations
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -127,4 +128,21 @@ func TestTrackerReportsNothingIfASignerRevokesItsOwnFormerKey(t *testing.T) {
 			log.Admin.Rotate(log.Admin, logtest.NewSigner(successor))
 		}
 	}
+}
+
+func TestTrackerEndsOrReportsAGrantWithAnUntrackedRotation(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	stolen, pool := log.AddWriter("stolen", entry.PermissionAppend), NewPool(log.Country.Registry.ID)
+	revocation := log.Admin.SignRevocation(stolen.GetPublicKey())
+	stolen.Rotate(stolen, logtest.NewSigner("thief"))
+	pool.AddEntries(revocation.Encode())
+	tracker := NewTracker(pool)
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil), revocation)
+	log.AppendData(revocation.Encode())
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
+	var err error
+	if _, isLive := log.CopyVerifier().FindLiveGrant(stolen.Grant); isLive && tracker.CheckConvergence(0) == nil {
+		err = errors.New("the rotated grant is live, and the tracker reports nothing")
+	}
+	testutil.ExpectFailure(t, "the rotated grant is live", err)
 }
