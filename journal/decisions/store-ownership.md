@@ -21,6 +21,7 @@ so its erasure replaced production's object and deleted the only copy of an even
 - The check wraps the bucket, so no present or future caller in the storage can omit it. It reads the store before each change: three small requests, or four for a recovered shard.
 - A replica outside a Raft group owns nothing. A restored one would otherwise pass as the old epoch until its recovery.
 - The registry's record has the feature level. A backup from before `upgrade finalize` records no epoch, but has a lower level than its production.
+  The record also has the chain hash of the entry that raised the level, so that backup's own upgrade does not make it the owner. [The review](../reviews/recovery-fixes.md) has the alternatives.
 - A recovery that only names a lost node needs the handover too. A rehearsal on a copy of one disk looks the same.
 - `restore` uploads to an owned store only with `--upload-missing`, and otherwise keeps such segments on its disk.
 

@@ -29,6 +29,4 @@ Refusing a lossy recovery at level 1 was rejected: `upgrade finalize` needs the 
 | At level 1, a lost node returns without a restart, or while nobody confirms a head; or a rehearsal shares the store. | These remain as at c66c6c6, whose readers can decode no record of a recovery. No recovery after `upgrade finalize` has them. |
 | An overridden founder applies a record without a receipt. | Not a limit: a founder could apply its inherited entries only once a majority has joined. A peer joins from a snapshot of the applied state that lists it, so this needs another join protocol. It stays a known issue, with its expected failure. |
 
-## Left open
-
-- A restore of a level 1 backup that cannot read the owner record logs a warning, and records no epoch.
+[A further review](recovery-fixes.md) checked these fixes, and disagrees about two live replicas.

@@ -43,7 +43,7 @@ It does accept a stub whose tombstone may be lost, which asks no more of the sto
 
 - `TestCrashAtEachWriteOfARecoveryLosesNoRecordOfItsPlan` restarts five kinds of plan from about 300 crash images, and found no fault. It covers the store, not the Raft log.
   A real node of an upgraded country was killed while it wrote the references, and again during the eviction. `audit` then verified all 524,289 positions, and the store was unchanged.
-- A crash does forget `Input.Begun`. By reading, if the first step has deleted the only row that ruled out another history's objects, the next `recover` offers those.
+- A crash forgets `Input.Begun`. [A further review](recovery-fixes.md) reproduced and fixed the consequence.
 - The test of pairs has an independent oracle, but damages one offset of each file. The same oracle with random offsets found the fault in the padding.
   After its fix, 5,000 cases lost no record. In 6, the write-ahead log restored a body whose tombstone the accepted loss included, as a restore does. A damaged file header is left to the scrub.
 - `TestWriteAheadLogRestoresNoErasedBody` restores the removed test's check before any compaction. The other changed tests still exercise their promises.
