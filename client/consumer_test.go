@@ -122,7 +122,7 @@ func TestConsumerStartsAtAnyPosition(t *testing.T) {
 func TestEditedRecordsAreDiscarded(t *testing.T) {
 	for name, edit := range recordEdits {
 		t.Run(name+" under the true head", func(t *testing.T) {
-			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+			runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
 				appendEvents(f.scanner, 22)
 				f.requireFaultIsDetected(alterPages(func(page *api.Page) { editRecords(page, edit) }), entry.CodeChainMismatch)
 			})
@@ -131,7 +131,7 @@ func TestEditedRecordsAreDiscarded(t *testing.T) {
 			continue // A rebuilt log assigns its own timestamps.
 		}
 		t.Run(name+" with recomputed hashes", func(t *testing.T) {
-			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+			runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
 				appendEvents(f.scanner, 22)
 				rebuilt := f.Log.Fork(1)
 				for _, record := range edit(f.Log.ListRecords(1, f.Log.GetPosition()))[1:] {
@@ -154,7 +154,7 @@ func alterOnlyPage(alter func(*api.Page)) fakecluster.Behavior {
 }
 
 func TestEveryCorruptedPageElementIsDiscarded(t *testing.T) {
-	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
 		appendEvents(f.scanner, 98)
 		alterHead := func(alter func(*proof.Head)) fakecluster.Behavior {
 			return alterPages(func(page *api.Page) {
@@ -311,7 +311,7 @@ func (f *fixture) withholdEvents(position uint64) fakecluster.Behavior {
 }
 
 func TestStubWithoutACoveringTombstoneReplacesTheSource(t *testing.T) {
-	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
 		earlierTombstone := f.Log.Admin.EraseKey("container")
 		position := f.scanner.AppendEvent("scan", "container", "payload")
 		for _, cited := range []uint64{

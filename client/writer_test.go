@@ -103,7 +103,7 @@ func TestWriterFollowsTheLeader(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for name, behavior := range map[string]fakecluster.Behavior{"deposed": {}, "killed": {IsDown: true}, "paused": {IsPaused: true}} {
 		t.Run(name, func(t *testing.T) {
-			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+			runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
 				// The leader fails after it has saved an entry and before it has answered.
 				f.interceptAppends(func(decoded *entry.Entry, data []byte, handle appendHandler) *api.AppendResult {
 					result := handle(data)
