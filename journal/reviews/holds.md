@@ -39,3 +39,5 @@ Admission reads only the index, and applying covers only the positions since adm
 ## Changed tests
 
 `TestErasureOfAKeyWithAnEventAfterEveryCheckEnds` now packs the key after each plan, since a plain event causes no second plan. Its assertions stay, and it marks the known issue.
+
+A second model read the diffs of a5cf1be, bcff68b and 89ef0ce, without their tests, and found no fault.
