@@ -86,16 +86,16 @@ func (p planner) newExecutableJob(modulePath string, successors []job) job {
 }
 
 // newCompileJob fills the build cache, since concurrent link jobs would each compile their common dependencies.
-// With -e, a package that does not compile fails only its link job.
+// With -e, a package that does not compile fails only the successors that need it.
 func (p planner) newCompileJob(packages []goPackage) job {
-	var linkJobs []job
+	successors := []job{{name: "compile the packages without tests", argv: p.getGoCommand("list", append([]string{"-export"}, p.packagePatterns...)...)}}
 	for _, tested := range packages {
-		linkJobs = append(linkJobs, p.newLinkJob(tested))
+		successors = append(successors, p.newLinkJob(tested))
 	}
 	return job{
 		name:           "compile the tests",
 		argv:           p.getGoCommand("list", append([]string{"-e", "-export", "-test"}, p.packagePatterns...)...),
-		listSuccessors: func(string) []job { return linkJobs },
+		listSuccessors: func(string) []job { return successors },
 	}
 }
 
