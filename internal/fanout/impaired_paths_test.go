@@ -31,8 +31,8 @@ func TestViewLeavesThreeSlowLinks(t *testing.T) {
 		s.requireMaxDelay(stripedDelay, positions, leaf)
 		var err error
 		if delay := slices.Max(s.listSlowestDelays(positions)); delay > 2*stripedDelay {
-			err = fmt.Errorf("a page took %s to reach the view behind the slow links", delay)
+			err = fmt.Errorf("a page took %s to reach the view behind the slow links; below 2 s: %t", delay, delay < 2*time.Second)
 		}
-		testutil.ExpectFailure(t, "to reach the view behind the slow links", err)
+		testutil.ExpectFailure(t, "behind the slow links; below 2 s: true", err)
 	})
 }

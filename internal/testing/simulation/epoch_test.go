@@ -87,15 +87,15 @@ func TestOneWrongClockChangesNoEpochNumber(t *testing.T) {
 }
 
 func TestOneSlowClockOfTwoChangesNoEpochNumber(t *testing.T) {
-	var err error
 	runWithLeader(t, threeLedByB, func(s *transcript) {
 		s.a.clockError = -tenYears
 		s.recoverWithEpoch(1, s.c)
 		s.appendEntry()
 		_, numbers := s.listEpochs()
+		var err error
 		if difference := time.UnixMicro(s.checker.chain[1].Timestamp).Sub(time.UnixMilli(int64(numbers[0]))); difference > time.Minute {
 			err = fmt.Errorf("epoch number %d precedes the backup's records by %s", numbers[0], difference)
 		}
+		testutil.ExpectFailure(t, "precedes the backup's records", err)
 	})
-	testutil.ExpectFailure(t, "precedes the backup's records", err)
 }
