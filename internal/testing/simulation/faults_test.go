@@ -30,6 +30,7 @@ type faultInjector struct {
 	mayNeedRecovery bool
 	// isCopyingAfterRecovery is true while the node that ran recover may hold the only complete log.
 	isCopyingAfterRecovery     bool
+	hasRequestedEpoch          bool
 	damageCount, recoveryCount uint64
 }
 
@@ -414,9 +415,11 @@ func (f *faultInjector) followRecoveryAdvice(n *node, options *replica.RecoveryR
 			if err != nil || position < c.checker.lastReceiptPosition {
 				c.failf("lost receipt: recover offers to continue after position %s, expected at least %d", text, c.checker.lastReceiptPosition)
 			}
-			c.schedule(time.Millisecond, func() {
-				f.followRecoveryAdvice(n, &replica.RecoveryRequest{AcceptLossAfter: &position, Epoch: &replica.Epoch{Number: 1}})
-			})
+			acceptance := &replica.RecoveryRequest{AcceptLossAfter: &position}
+			if !c.options.omitsEpochs {
+				acceptance.Epoch, f.hasRequestedEpoch = &replica.Epoch{Number: 1}, true
+			}
+			c.schedule(time.Millisecond, func() { f.followRecoveryAdvice(n, acceptance) })
 		}
 	})
 }

@@ -30,6 +30,7 @@ type summary struct {
 	positionCount, termCount, damageCount, setCount, recoveryCount uint64
 	crashesAhead                                                   crashCounts
 	savedConditionCount, failedConditionCount                      uint64
+	hasRequestedEpoch                                              bool
 	fingerprint                                                    string
 }
 
@@ -92,8 +93,22 @@ func runSeed(seed uint64, configure func(*options)) (result summary, failure str
 		crashesAhead:         c.crashesAhead,
 		savedConditionCount:  c.checker.conditions.savedCount,
 		failedConditionCount: c.checker.conditions.failedCount,
+		hasRequestedEpoch:    injector.hasRequestedEpoch,
 		fingerprint:          fmt.Sprint(c.eventCount, c.now, c.checker.roots[c.checker.getSize()-1]),
 	}, ""
+}
+
+// runSeedAtBothFeatureLevels is runSeed, and repeats a run that has requested an epoch without one.
+func runSeedAtBothFeatureLevels(seed uint64, configure func(*options)) (result summary, failure string) {
+	if result, failure = runSeed(seed, configure); failure != "" || !result.hasRequestedEpoch {
+		return result, failure
+	}
+	_, failure = runSeed(seed, func(o *options) {
+		if o.omitsEpochs = true; configure != nil {
+			configure(o)
+		}
+	})
+	return result, failure
 }
 
 // runSeeds calls visit, under a lock, for each seed from first on until it returns false.
@@ -106,7 +121,7 @@ func runSeeds(first, count uint64, configure func(*options), visit func(seed uin
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				result, failure := runSeed(first+offset, configure)
+				result, failure := runSeedAtBothFeatureLevels(first+offset, configure)
 				mutex.Lock()
 				if !visit(first+offset, result, failure) {
 					startedCount.Store(count)
