@@ -67,7 +67,9 @@ func (q *Query) ListPins(history History) (pins []*api.Pin, _ error) {
 	}
 	pinned, used := pinSet{}, evidence.listUsed()
 	for accepted, isAccepted := range evidence.findAccepted() {
-		if isAccepted && accepted.allowsEntries() && !hasReplacedSubject(accepted, used) {
+		// A pin matches a grant with any types and permissions.
+		unrestricted := &entry.Grant{Subject: accepted.issued.subject, Permissions: entry.AllPermissions}
+		if isAccepted && accepted.allowsEntries() && !hasReplacedSubject(unrestricted, used) {
 			pinned.addCandidate(accepted)
 		}
 	}

@@ -79,7 +79,7 @@ func (c *consent) findAccepted() map[*candidate]bool {
 	c.acceptUnambiguous(used, isAccepted)
 	for _, current := range c.candidates {
 		if len(used) > 0 {
-			isAccepted[current] = isAccepted[current] && (current.firstUse != 0 || !hasReplacedSubject(current, used)) || isIssuerOfAll(current.assigned, used)
+			isAccepted[current] = isAccepted[current] && (current.firstUse != 0 || !hasReplacedSubject(current.issued.fields, used)) || isIssuerOfAll(current.assigned, used)
 		} else if !current.allowsEntries() {
 			isAccepted[current] = isAccepted[current] || c.candidates[0].issuers.containsSigner(current.issued)
 		}
@@ -97,10 +97,10 @@ func (c *consent) findAccepted() map[*candidate]bool {
 
 // hasReplacedSubject reports whether those of used with the subject of current have all ended, and the key has
 // begun after their last entry to use a grant from which current could take entries.
-func hasReplacedSubject(current *candidate, used []*candidate) bool {
+func hasReplacedSubject(current *entry.Grant, used []*candidate) bool {
 	var lastUse uint64
 	for _, other := range used {
-		if other.issued.subject == current.issued.subject {
+		if other.issued.subject == current.Subject {
 			if other.isLive {
 				return false
 			}
@@ -108,7 +108,7 @@ func hasReplacedSubject(current *candidate, used []*candidate) bool {
 		}
 	}
 	return lastUse != 0 && slices.ContainsFunc(used, func(other *candidate) bool {
-		return other.firstUse > lastUse && allowCommonEntry(other.issued.fields, current.issued.fields)
+		return other.firstUse > lastUse && allowCommonEntry(other.issued.fields, current)
 	})
 }
 

@@ -208,3 +208,42 @@ func TestFormerBrokerCannotRestoreItsSubject(t *testing.T) {
 	f.MustRun("", "checkpoint", "nl")
 	f.requireGrantUsed("scanner", f.issueGrant("present", "nl", "scanner", "append", "--subject", "present"))
 }
+
+// changeBroker makes the scanner use and lose a grant of "former" in nl, and then one of "present" in shard.
+func (f *fixture) changeBroker(shard, formerTypes string) {
+	for _, step := range []struct{ issuer, shard, types string }{{"former", "nl", formerTypes}, {"present", shard, "gate"}} {
+		f.issueGrant("admin", "nl/*", step.issuer, "append,grant")
+		position := f.issueGrant(step.issuer, step.shard, "scanner", "append", "--subject", step.issuer, "--types", step.types)
+		f.runAs("scanner", "accept", step.shard, "--grant", fmt.Sprint(position)).RequireExitCode(f.t, 0)
+		f.MustRun("", "revoke", step.shard, "--grant", fmt.Sprint(position))
+	}
+}
+
+// checkPresentBrokerInPort lets both brokers issue a grant in nl/rtm, and fails unless the scanner uses that of "present".
+func (f *fixture) checkPresentBrokerInPort() error {
+	f.issueGrant("former", "nl/rtm", "scanner", "append", "--subject", "former")
+	expected := f.issueGrant("present", "nl/rtm", "scanner", "append", "--subject", "present", "--expires", "2d")
+	if actual := f.appendEvent("scanner", "nl/rtm"); actual != expected {
+		return fmt.Errorf("the key signed under grant %d, expected the present broker's grant %d", actual, expected)
+	}
+	return nil
+}
+
+func TestFormerBrokerCannotRestoreItsSubjectInAPort(t *testing.T) {
+	t.Parallel()
+	for _, formerTypes := range []string{"gate", "customs"} {
+		t.Run(formerTypes, func(t *testing.T) {
+			f := startFixture(t)
+			f.changeBroker("nl", formerTypes)
+			// nl accepts this grant, because it shares no type with the present broker's.
+			f.issueGrant("former", "nl", "scanner", "append", "--subject", "former", "--types", "unused")
+			testutil.RequireNoError(t, f.checkPresentBrokerInPort())
+		})
+	}
+}
+
+func TestBrokerChangeInAPortReplacesASubjectOfTheCountryShard(t *testing.T) {
+	f := startFixture(t)
+	f.changeBroker("nl/rtm", "gate")
+	testutil.ExpectFailure(t, "expected the present broker's grant", f.checkPresentBrokerInPort())
+}
