@@ -1,6 +1,6 @@
 # Review of the fixes to epochs and recovery
 
-A model that wrote none of them reviewed the fixes of [the epochs' review](epochs.md) and [the recovery's](recovery.md). It read each diff and found no fault in them.
+A model that wrote none of them reviewed the fixes of [the epochs' review](epochs.md) and [the recovery's](recovery.md). It read their diffs except the start of 0e6aeab's, which [a later review](last-fixes.md) covers, and found no fault.
 Their tests, and the others of their packages with `Salvag` or `Epoch` in the name, pass under the race detector: 42 in all. It then reproduced the three cases that those reviews had left.
 
 ## A rehearsal that read no owner record
