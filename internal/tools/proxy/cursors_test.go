@@ -38,10 +38,12 @@ func TestNoPositionOfAnAbandonedHistoryIsResumed(t *testing.T) {
 func TestSubscriptionDoesNotBeginWithoutARecordOfItsDeliveries(t *testing.T) {
 	t.Parallel()
 	cluster := fakecluster.Start(t, 1)
-	store := NewCursorStore(cluster.NewClient(cluster.Country.AdminSigner), t.TempDir())
+	logClient := cluster.NewClient(cluster.Country.AdminSigner)
+	testutil.Must(logClient.GetShardID(t.Context(), fakecluster.Shard)) // A cancelled load of the registry has either of two codes.
+	store := NewCursorStore(logClient, t.TempDir())
 	testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(client.Cursor{Position: 1})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // The latest delivery cannot be checked, as in an outage.
 	_, err := store.BeginRead(ctx, fakecluster.Shard, 0, true)
-	testutil.RequireCode(t, err, entry.CodeUnavailable)
+	testutil.RequireCode(t, err, entry.CodeCanceled)
 }
