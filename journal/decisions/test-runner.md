@@ -18,11 +18,21 @@ because it counts tests, whose costs range from milliseconds to 1,200 CPU second
 
 A job weighs its CPU time over its wall time, and the longest starts first. A test without a recorded cost gets a default, so
 `costs.txt` needs an update only when a long test is added. Each job is a session of its own, because Linux's autogroups then give a
-light test its share of the processors beside a compiler. That was not measured by itself.
+job its share of the processors, however many threads the others have. Tests under two minutes get a fifth of a share.
 
 ## Numbers
 
-NUMBERS
+Fresh clones on 32 cores, with the dependencies in Go's cache. Other work shared the machine in each run.
+
+| Run | Wall time | CPU seconds | `TestPromisesHoldUnderSeededFaults` |
+|---|---|---|---|
+| No recorded costs, `-cores 26`, 1,561 tests | 11 min 33 s | 14,391 | 306 s |
+| Longest first, equal shares, about 7 cores of other work | 12 min 54 s | 15,231 | 618 s |
+| Priority for long tests, about 3 cores of other work, 1,752 tests | 9 min 35 s | 13,510 | 204 s |
+
+None of these passed: their failures are below, or were regressions of other changes. Equal shares were a mistake. A campaign needs three
+cores, its log grows while it waits for them, and it then exceeds its timeouts. A low priority for whole commands was another: the 32-bit
+tests and the TypeScript tests starved. `costs.txt` has each job's shortest run, since a run on a busy machine underestimates its cores.
 
 The floor is `TestPromisesHoldWhileTheObjectStoreFails`, whose faults last eight times as long under the race detector.
 `GOMAXPROCS=4` for the nodes saved nothing: 3.1 CPU seconds in place of 3.2 for one test.
@@ -41,13 +51,15 @@ The floor is `TestPromisesHoldWhileTheObjectStoreFails`, whose faults last eight
 | `TestOutboxOnAFullDiskDrains` | 6 of 60 | A bug: bbolt's map freelist splits a random run of pages, which fragmented the reserve. | The array freelist: 0 of 120, half of them with other disk sizes. 120,000 entries take the same CPU time. |
 | `TestFailedRelaysDelayNoOtherView/slow`, `TestSlowPairsDipsAndStarvedMachinesDelayOnlyThemselves` | Both accepted either outcome | Go's scheduler decided the order in which views joined, and a map's order the penalties. The feed's own random numbers were the first suspects, and needed no seed. | A seed delays each dial by under 0.1 ms. Both are strict again. |
 | `TestIdleConsumerHoldsItsPollsAndStillSeesAFork` | 14 of 60 | It counted a head of the registry, which a Client requests at a random time within 30 s. | It allows one of those, and still none of the shard. |
+| `TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog` | 2 of 3 full runs | `status --wait` had to precede a wipe 10 s after a node's start. | It waits for health apart from the problem that this wipe reports. |
+| `TestOperationsGuideRunsUnderLoadWithNoFailedAppend` | 1 overloaded run | Its final replays, one after another, exceeded two minutes. | They run concurrently, within the same limit. |
 | Tests of archived countries | 2 in the first run | Their ports are fixed, and they no longer share a process. | `harness.LockFixedPorts` |
 
 The fan-out's simulation is still not exactly repeatable. With slow relays, ten runs of seed 2 gave 8 to 9 ms, of seed 3 gave 11 to 13,
 and of seed 70 gave 93 to 95; the limit is 25. Three of 100 seeds exceed it, and seed 70 is now the known issue's expected failure.
 Delaying each write by the seed as well did not make runs equal, and was dropped.
 
-The client's tests with a short timeout or a sleep run in virtual time, with the same limits.
+The client's tests with a short timeout, a sleep, a consumer or a faulty node, except the outbox's, run in virtual time, with the same limits.
 
 ## Tests that were made stricter
 
