@@ -13,6 +13,9 @@ A model-run review, by a model that wrote none of these commits. It read their d
 | 4bbf1b5 | No fault. Only the quarantined directory's name and its report change. |
 | 0e6aeab | No fault. Only a confirmed head from an authenticated source withholds a copy, and it is compared with the version from before the request. |
 | a00c53e | No fault. The flags are checked before the shard is created. |
+| 1d2ae0d | No fault. A longer file is a repeat only by the flag, or if none of its events is queued or saved. |
+| 147eddb | No fault. An input that differs from the stopped one only after its first batch still prints earlier receipts, but then fails and says so. |
+| f50b405 | No fault. Both constructions of a `shardStore` now set `getGrant`, and the trial store only reads its nil `holders`. |
 
 ## A former broker in a port
 
