@@ -32,6 +32,7 @@ type pendingSnapshot struct {
 // captureSnapshot captures the table, which has just applied the checkpoint record, and in which no
 // stub cites a later tombstone.
 func (s *shardView) captureSnapshot(record *client.Record) *pendingSnapshot {
+	s.table.restagePendingPins()
 	s.table.commitRows()
 	rebuilds := map[entry.KeyHash]*rowRebuild{}
 	for keyHash := range s.table.rebuilds.rows {

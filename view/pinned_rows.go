@@ -47,3 +47,14 @@ func (t *table) getContinuedRow(keyHash entry.KeyHash, row *snapshot.Row) (found
 func (r *rowRebuild) isExpired(expiredThrough int64) bool {
 	return r.row.Expiry&r.table.definition.getPinMask() == 0 && r.table.definition.isPastDeadline(&r.row, expiredThrough)
 }
+
+// restagePendingPins changes the page version of each pending row that is past its deadline. Its rebuild
+// may remove it from this snapshot, so the page's chunks in the previous snapshot must not be reused.
+func (t *table) restagePendingPins() {
+	for keyHash := range t.rebuilds.rows {
+		var row snapshot.Row
+		if t.store.GetRow(keyHash, &row) && t.definition.isPastDeadline(&row, t.expiredThrough) {
+			t.store.StageRow(&row, 0)
+		}
+	}
+}

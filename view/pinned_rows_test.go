@@ -2,24 +2,32 @@ package view
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
+
+func newPinningDefinition() Definition {
+	return Definition{
+		Name: "pinned", Version: 1, ReduceErased: true,
+		Reduce:       func(state []byte, event *Event) ([]byte, error) { return fmt.Appendf(state, "%s;", event.Payload), nil },
+		GetRetention: func([]byte, string) time.Duration { return day },
+		IsPinned:     func(state []byte) bool { return bytes.Contains(state, []byte("pin")) },
+	}
+}
 
 func TestViewsAgreeAfterTheErasureOfAPin(t *testing.T) {
 	for _, hasLaterEvent := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
-			f.definition = Definition{
-				Name: "pinned", Version: 1, ReduceErased: true,
-				Reduce:       func(state []byte, event *Event) ([]byte, error) { return fmt.Appendf(state, "%s;", event.Payload), nil },
-				GetRetention: func([]byte, string) time.Duration { return day },
-				IsPinned:     func(state []byte) bool { return bytes.Contains(state, []byte("pin")) },
-			}
+			f.definition = newPinningDefinition()
 			source := &blockedHistorySource{Source: f.newAttesterSource("delayed"), unblocked: make(chan struct{})}
 			delayed, other := f.openView(source, Options{Attest: true}), f.openView(f.newAttesterSource("other"), Options{Attest: true})
 			pinPosition, expected := f.admin.AppendEvent("plain", "k", "pin"), ""
@@ -52,4 +60,40 @@ func TestViewsAgreeAfterTheErasureOfAPin(t *testing.T) {
 			}
 		})
 	}
+}
+
+// firstReadBlockedSource blocks only its first read of a key history.
+type firstReadBlockedSource struct {
+	blockedHistorySource
+	hasRead atomic.Bool
+}
+
+func (s *firstReadBlockedSource) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	if s.hasRead.Swap(true) {
+		return s.Source.ReadHistory(ctx, keyHash, from, to, consume)
+	}
+	return s.blockedHistorySource.ReadHistory(ctx, keyHash, from, to, consume)
+}
+
+func TestAttestersAgreeIfADeadlinePassesDuringARebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.definition = newPinningDefinition()
+		source := &firstReadBlockedSource{blockedHistorySource: blockedHistorySource{Source: f.newAttesterSource("delayed")}}
+		delayed, other := f.openView(source, Options{Attest: true}), f.openView(f.newAttesterSource("other"), Options{Attest: true})
+		pinPosition := f.admin.AppendEvent("plain", "k", "pin")
+		f.admin.AppendEvent("plain", "k", "e2")
+		delayed.requireState("pin;e2;")
+		f.admin.EraseEvent("k", pinPosition, 0)
+		other.requireState(";e2;")
+		testutil.WaitUntil(t, "the rebuild has started", source.hasRead.Load)
+		f.appendSnapshot(delayed, other)
+
+		f.Log.AdvanceClock(2 * day)
+		checkpoint := f.appendSnapshot(delayed, other)
+		restored := f.openView(f.Source, Options{})
+		if restored.requireState(""); restored.getStatus().RestoredFrom != checkpoint {
+			t.Errorf("RestoredFrom = %d, expected %d", restored.getStatus().RestoredFrom, checkpoint)
+		}
+	})
 }
