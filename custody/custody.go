@@ -65,8 +65,12 @@ func reduceWithLimit(encoded []byte, event *view.Event, maxFactCount int) ([]byt
 
 // updateHeader applies event to all fields but facts, which may then alias it.
 func (s *state) updateHeader(event *view.Event, parsed *statement) (isFirstParentEvent bool) {
-	s.phase, s.holds = s.phase.applyEventType(event.Type), applyHoldEvent(s.holds, event)
-	s.updatePhaseTimes(event, parsed)
+	if _, change := ParseHoldType(event.Type); change != 0 {
+		s.holds = applyHoldEvent(s.holds, event)
+	} else {
+		s.phase = parsePhase(event.Type)
+		s.updatePhaseTimes(event, parsed)
+	}
 	isFirstParentEvent = parsed.isParent && !s.mayBeParent
 	s.mayBeParent = s.mayBeParent || parsed.isParent
 	if !event.IsErased {
@@ -87,16 +91,13 @@ const (
 	phaseEnded
 )
 
-// applyEventType returns the phase after an event. A hold or a release does not move a shipment.
-func (p phase) applyEventType(eventType string) phase {
+// parsePhase returns the phase after an event other than a hold or a release, which do not move a shipment.
+func parsePhase(eventType string) phase {
 	switch eventType {
 	case "delivered", "decommissioning", "destroying":
 		return phaseEnded
 	case "departing", "shipping", "consigning", "departed", "gate_out":
 		return phaseDeparted
-	}
-	if _, change := ParseHoldType(eventType); change != 0 {
-		return p
 	}
 	return phasePresent
 }

@@ -1,12 +1,7 @@
 package custody
 
 import (
-	"bytes"
-
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -31,22 +26,9 @@ func (i *index) recordRemovedPin(keyHash entry.KeyHash, removed *state) {
 
 // updatePhaseTimes must follow the update of s.phase.
 func (s *state) updatePhaseTimes(event *view.Event, parsed *statement) {
-	if _, change := ParseHoldType(event.Type); change != 0 {
-		return
-	}
-	if eventTime := uint64(max(getEventTime(event, parsed), 0)); s.phase != phasePresent {
+	if eventTime := uint64(max(parsed.order.time, 0)); s.phase != phasePresent {
 		s.finalTime = max(s.finalTime, eventTime)
 	} else if s.finalTime = 0; !event.IsErased {
 		s.presentTime = max(s.presentTime, eventTime)
 	}
-}
-
-// getEventTime also reads the eventTime of a payload without a claim, which parseStatement skips.
-func getEventTime(event *view.Event, parsed *statement) int64 {
-	if parsed.claimCount == 0 && bytes.Contains(event.Payload, []byte(`Time"`)) {
-		if stated, err := epcis.ParseEventTime(gjson.GetBytes(event.Payload, "eventTime").Str); err == nil {
-			return min(stated.UnixMicro(), parsed.order.logTime)
-		}
-	}
-	return parsed.order.time
 }

@@ -39,9 +39,11 @@ type shardFacts struct {
 // appendHeader appends the encoding of all fields but facts, which fill the rest of a state.
 func (s *state) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBytes(append(buffer, byte(s.phase)), s.holds), s.mayBeParent)
-	for _, value := range [...]uint64{s.finalTime, s.presentTime, s.eventCount, s.lastPosition, uint64(s.lastTime)} {
+	for _, value := range [...]uint64{s.finalTime, s.eventCount, s.lastPosition} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
+	// A varint of these times would also take 8 bytes, and be slower.
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.presentTime), uint64(s.lastTime))
 	return codec.AppendBytes(codec.AppendBytes(buffer, s.lastType), s.lastPayload)
 }
 
@@ -60,8 +62,8 @@ func decodeState(encoded []byte) (s state, err error) {
 	}
 	input := codec.NewReader(encoded)
 	s.phase, s.holds, s.mayBeParent = phase(input.ReadUvarint()), input.ReadBytes(), input.ReadBool()
-	s.finalTime, s.presentTime = input.ReadUvarint(), input.ReadUvarint()
-	s.eventCount, s.lastPosition, s.lastTime = input.ReadUvarint(), input.ReadUvarint(), int64(input.ReadUvarint())
+	s.finalTime, s.eventCount, s.lastPosition = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+	s.presentTime, s.lastTime = uint64(input.ReadInt64()), input.ReadInt64()
 	s.lastType, s.lastPayload = input.ReadBytes(), input.ReadBytes()
 	if err := input.GetError(); err != nil {
 		return state{}, fmt.Errorf("decode custody state: %w", err)

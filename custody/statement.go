@@ -50,9 +50,9 @@ func (s *statement) setEventTime(eventTime time.Time) {
 	s.order.time = min(s.order.time, s.statedTime)
 }
 
-func parseStatement(event *view.Event) statement {
+func parseStatement(event *view.Event) (s statement) {
 	logTime := event.Timestamp.UnixMicro()
-	s := statement{order: eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}, statedTime: logTime}
+	s.order, s.statedTime = eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}, logTime
 	if event.IsErased {
 		s.isParent = true
 		if _, change := ParseHoldType(event.Type); change == 0 {
@@ -64,6 +64,11 @@ func parseStatement(event *view.Event) statement {
 	facts, isEPCIS := epcis.ParseFacts(event.Key, event.Payload)
 	if holder != "" {
 		facts.Holder = holder
+	} else if !isEPCIS {
+		if !facts.Time.IsZero() {
+			s.setEventTime(facts.Time)
+		}
+		return s
 	}
 	s.addClaims(&facts)
 	// Decoding turns malformed text into U+FFFD, which would merge distinct parties. The holder is then unknown.

@@ -54,7 +54,8 @@ type Facts struct {
 }
 
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
-// an EPCIS event. The result depends only on the arguments, so a view's Reduce may call it.
+// an EPCIS event, and then sets only Time, if payload has a valid eventTime. The result depends
+// only on the arguments, so a view's Reduce may call it.
 func ParseFacts(key, payload []byte) (Facts, bool) {
 	object, isObject := jsonscan.ParseObject(payload, "Time")
 	if !isObject {
@@ -62,8 +63,10 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 	}
 	fields := readFactFields(object)
 	eventTime, err := ParseEventTime(fields.eventTime)
-	if err != nil || fields.eventType == "" {
+	if err != nil {
 		return Facts{}, false
+	} else if fields.eventType == "" {
+		return Facts{Time: eventTime.UTC()}, false
 	}
 	facts := Facts{
 		IsErrorDeclaration: fields.isErrorDeclaration,
