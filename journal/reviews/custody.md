@@ -53,3 +53,25 @@ Another model-run review read the fixes above, and ran the index's and the scan'
 | At an earlier position, the rows of a container on hold omitted an erased release under its BIC URN. | `TestEarlierPositionHasTheErasedReleaseUnderABICURN` |
 
 It then worked on the disputed limits: [late departures](../decisions/late-departures.md), [the scan and erased holds](../decisions/stored-spellings.md), and [stored corrections](../decisions/event-identity.md).
+
+## Third review
+
+A third model-run review read the second one's changes. Pinned rows had one fault: an attester that was rebuilding such a row at two checkpoints reused its page's chunks,
+although the deadline had passed in between. Its manifest then differed from other attesters' (`TestAttestersAgreeIfADeadlinePassesDuringARebuild`).
+
+It agrees with the [limit on erased spellings](../decisions/stored-spellings.md) for erasures that have happened: nothing stored links the hash to a shipment.
+A view could only call every GS1 identifier of the shard uncertain. Later erasures could record the link, so they remain a known issue.
+
+The reducer had become slower, partly through a second search of each payload for `eventTime`. These are instructions for each event in `BenchmarkCustodyReduce`,
+counted by Cachegrind with `GOGC=off`, as the difference between 52,224 and 1,024 iterations:
+
+| Version | `mixed` | `holder` | `epcis` |
+|---|---|---|---|
+| c66c6c6 | 2,515 | 20,081 | 40,566 |
+| Before this review | 3,688 | 21,057 | 39,719 |
+| `eventTime` from `ParseFacts` | 3,285 | | |
+| Also fixed-width times in the header | 2,825 | 20,580 | 37,335 |
+| Also one parse of the type, and an early return without facts | 2,551 | 20,338 | 37,912 |
+
+The payloads are random; a second run of c66c6c6 gave 2,526. With the table, the index and the generator of `syntheticLog`, on 8,000 keys, an event takes
+18,142 instructions without a holder and 28,629 with one. c66c6c6 took 18,117 and 28,616.
