@@ -53,6 +53,7 @@ The floor is `TestPromisesHoldWhileTheObjectStoreFails`, whose faults last eight
 | `TestIdleConsumerHoldsItsPollsAndStillSeesAFork` | 14 of 60 | It counted a head of the registry, which a Client requests at a random time within 30 s. | It allows one of those, and still none of the shard. |
 | `TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog` | 2 of 3 full runs | `status --wait` had to precede a wipe 10 s after a node's start. | It waits for health apart from the problem that this wipe reports. |
 | `TestOperationsGuideRunsUnderLoadWithNoFailedAppend` | 1 overloaded run | Its final replays, one after another, exceeded two minutes. | They run concurrently, within the same limit. |
+| `TestCheckerCatchesAMissingFsync` | 1 full run | The defective build lost nothing. A stall of over 1 s before the power loss has that effect, since the simulated cache then writes everything back. That this happened is inferred. | The cache keeps its last 32 unsynced sectors. With an injected stall, 0 of 5 runs fail in place of 5. |
 | Tests of archived countries | 2 in the first run | Their ports are fixed, and they no longer share a process. | `harness.LockFixedPorts` |
 
 The fan-out's simulation is still not exactly repeatable. With slow relays, ten runs of seed 2 gave 8 to 9 ms, of seed 3 gave 11 to 13,

@@ -13,6 +13,9 @@ const (
 	volatileSectorBytes = 4096
 	// volatileWriteBackAge is when the cache writes an unsynced sector back by itself, as a kernel does.
 	volatileWriteBackAge = time.Second
+	// volatileKeptSectorCount recent sectors are exempt from that. Otherwise a stall of the test just before a
+	// power loss would save every receipt of a build without fsync.
+	volatileKeptSectorCount = 32
 )
 
 // volatileFile keeps unsynced writes in the process, so that SIGKILL drops them as a power loss would.
@@ -52,11 +55,11 @@ func (f *volatileFile) WriteAt(data []byte, offset int64) (int, error) {
 		sector := bytes.Clone(data[start:min(len(data), start+volatileSectorBytes)])
 		f.dirty = append(f.dirty, volatileSector{offset + int64(start), sector, time.Now()})
 	}
-	return len(data), f.writeBack(volatileWriteBackAge)
+	return len(data), f.writeBack(volatileWriteBackAge, volatileKeptSectorCount)
 }
 
-func (f *volatileFile) writeBack(minAge time.Duration) error {
-	for ; len(f.dirty) > 0 && time.Since(f.dirty[0].writtenAt) >= minAge; f.dirty = f.dirty[1:] {
+func (f *volatileFile) writeBack(minAge time.Duration, keptCount int) error {
+	for ; len(f.dirty) > keptCount && time.Since(f.dirty[0].writtenAt) >= minAge; f.dirty = f.dirty[1:] {
 		if _, err := f.File.WriteAt(f.dirty[0].data, f.dirty[0].offset); err != nil {
 			return err
 		}
@@ -81,14 +84,14 @@ func (f *volatileFile) syncData() error {
 		}
 		os.Exit(1)
 	}
-	if err := f.writeBack(0); err != nil {
+	if err := f.writeBack(0, 0); err != nil {
 		return err
 	}
 	return f.systemFile.syncData()
 }
 
 func (f *volatileFile) Truncate(size int64) error {
-	if err := f.writeBack(0); err != nil {
+	if err := f.writeBack(0, 0); err != nil {
 		return err
 	}
 	return f.File.Truncate(size)
@@ -96,7 +99,7 @@ func (f *volatileFile) Truncate(size int64) error {
 
 func (f *volatileFile) Close() error {
 	defer f.File.Close()
-	return f.writeBack(0)
+	return f.writeBack(0, 0)
 }
 
 func syncBatchUnlessDefective(file diskFile) error {
