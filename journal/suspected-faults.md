@@ -10,4 +10,3 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
-| Proxy | A bounded read from the start or from a cursor is not recorded if the check of the latest delivery fails. A later resume from its bare position could miss a restore. |

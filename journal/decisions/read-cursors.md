@@ -14,3 +14,15 @@ The proxy's existing subscribers send only `from`, so it remembers the last entr
 | Write it in place without a sync | Chosen. It survives a kill, but a power failure can lose its latest value. |
 
 After a restore, the proxy cannot tell which history a bare position belongs to, so it refuses every one that it delivered from the lost history.
+
+## A read whose cursor check fails
+
+A bounded read went unrecorded if the last delivery could not be checked, so a resume from its position could continue another history.
+`TestBoundedReadIsRecordedAfterAFailedCursorCheck` reproduced that.
+
+| Option | Result |
+|---|---|
+| Refuse the read | Without a majority, a survivor that lags by one entry would serve no read. |
+| End the read at the recorded position | Lower positions can be of another history too, if only a node with abandoned records answers. |
+| Count its positions as abandoned | An ordinary outage would cause `chain_mismatch`. |
+| Record it in a second file, with the same rules | Chosen. A resume checks both cursors, which costs a second check once that file exists. The read is refused if neither can be checked. |

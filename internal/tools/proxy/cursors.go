@@ -20,11 +20,18 @@ type CursorStore struct {
 	client    *client.Client
 	directory string
 
-	mutex  sync.Mutex // guards shards, their states and their files
-	shards map[entry.ShardName]*deliveryState
+	mutex  sync.Mutex                // guards states, their values and their files
+	states map[string]*deliveryState // by path
 }
 
-// deliveryState is the content of a shard's file, in big-endian order.
+// A shard has two independent files, and each read is recorded in one. A bounded read uses the fallback
+// if the primary's cursor cannot be checked, as when only a lagging replica answers: it may be of another history.
+const (
+	primaryExtension  = ".cursor"
+	fallbackExtension = ".cursor-fallback"
+)
+
+// deliveryState is the content of one file, in big-endian order.
 type deliveryState struct {
 	// Latest is the highest delivered record of the current history.
 	Latest client.Cursor
@@ -34,13 +41,29 @@ type deliveryState struct {
 
 // NewCursorStore returns the store in the proxy's state directory.
 func NewCursorStore(logClient *client.Client, directory string) *CursorStore {
-	return &CursorStore{client: logClient, directory: directory, shards: map[entry.ShardName]*deliveryState{}}
+	return &CursorStore{client: logClient, directory: directory, states: map[string]*deliveryState{}}
 }
 
 // BeginRead fails if the caller may have read up to resumedPosition in a history that the shard has given up. That is 0
 // for a read from the genesis or from a cursor. recordDelivery must get the last record of each batch before it is sent.
 func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resumedPosition uint64, isSubscription bool) (recordDelivery func(client.Cursor), _ error) {
-	checked, err := s.loadState(shard)
+	recordDelivery, err := s.beginRecording(ctx, shard, primaryExtension, resumedPosition)
+	switch {
+	case err == nil && resumedPosition != 0:
+		if _, err := s.beginRecording(ctx, shard, fallbackExtension, resumedPosition); err != nil {
+			return nil, err
+		}
+	case err != nil && resumedPosition == 0 && !isSubscription && entry.GetCode(err) != entry.CodeCorruptData:
+		// A subscription would outlast the failure, and advance the fallback beyond a lagging replica too.
+		return s.beginRecording(ctx, shard, fallbackExtension, 0)
+	}
+	return recordDelivery, err
+}
+
+// beginRecording is BeginRead for the shard's file with extension. It fails if that file's cursor cannot be checked.
+func (s *CursorStore) beginRecording(ctx context.Context, shard entry.ShardName, extension string, resumedPosition uint64) (func(client.Cursor), error) {
+	path := filepath.Join(s.directory, strings.ReplaceAll(string(shard), "/", ".")+extension)
+	checked, err := s.loadState(path)
 	if err != nil {
 		return nil, err
 	}
@@ -49,16 +72,11 @@ func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resu
 	}
 	isAbandoned := entry.GetCode(err) == entry.CodeChainMismatch
 	if err != nil && !isAbandoned {
-		// A subscription would outlast the failure, and deliver entries beyond Latest.
-		if resumedPosition != 0 || isSubscription {
-			return nil, err
-		}
-		// The read may be of another history, so it must not replace Latest.
-		return func(client.Cursor) {}, nil
+		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := s.shards[shard]
+	state := s.states[path]
 	if isAbandoned && state.AbandonedCount == checked.AbandonedCount {
 		*state = deliveryState{AbandonedPosition: max(state.AbandonedPosition, state.Latest.Position), AbandonedCount: state.AbandonedCount + 1}
 	}
@@ -75,29 +93,25 @@ func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resu
 		} else if delivered.Position > state.Latest.Position {
 			state.Latest = delivered
 		}
-		logFailure("save a cursor", writeState(s.getPath(shard), state))
+		logFailure("save a cursor", writeState(path, state))
 	}, nil
 }
 
-func (s *CursorStore) getPath(shard entry.ShardName) string {
-	return filepath.Join(s.directory, strings.ReplaceAll(string(shard), "/", ".")+".cursor")
-}
-
-func (s *CursorStore) loadState(shard entry.ShardName) (deliveryState, error) {
+func (s *CursorStore) loadState(path string) (deliveryState, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.shards[shard] == nil {
+	if s.states[path] == nil {
 		var state deliveryState
-		data, err := os.ReadFile(s.getPath(shard))
+		data, err := os.ReadFile(path)
 		if len(data) > 0 {
 			_, err = binary.Decode(data, binary.BigEndian, &state)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return state, entry.Errorf(entry.CodeCorruptData, "read %s: %v; delete it if no subscriber has missed a restore", s.getPath(shard), err)
+			return state, entry.Errorf(entry.CodeCorruptData, "read %s: %v; delete it if no subscriber has missed a restore", path, err)
 		}
-		s.shards[shard] = &state
+		s.states[path] = &state
 	}
-	return *s.shards[shard], nil
+	return *s.states[path], nil
 }
 
 // writeState overwrites less than a sector in place. It does not sync, which would delay each delivery.

@@ -47,3 +47,42 @@ func TestSubscriptionDoesNotBeginWithoutARecordOfItsDeliveries(t *testing.T) {
 	_, err := store.BeginRead(ctx, fakecluster.Shard, 0, true)
 	testutil.RequireCode(t, err, entry.CodeCanceled)
 }
+
+func TestBoundedReadIsRecordedAfterAFailedCursorCheck(t *testing.T) {
+	t.Parallel()
+	cluster, directory := fakecluster.Start(t, 1), t.TempDir()
+	logClient := cluster.NewClient(cluster.Country.AdminSigner)
+	// Each read has a new store, as after a restart.
+	beginRead := func(ctx context.Context, resumedPosition uint64) (func(client.Cursor), error) {
+		return NewCursorStore(logClient, directory).BeginRead(ctx, fakecluster.Shard, resumedPosition, false)
+	}
+	getCursor := func(position uint64) client.Cursor {
+		return client.Cursor{Position: position, ChainHash: testutil.Must(logClient.GetRecord(t.Context(), fakecluster.Shard, position)).ChainHash}
+	}
+	for range 9 {
+		cluster.Log.Admin.AppendEvent("scan", "box", "")
+	}
+	outageCtx, cancel := context.WithCancel(t.Context())
+	cancel() // No cursor can be checked, as in an outage.
+	for _, position := range []uint64{3, 8} {
+		for _, isAbandoned := range []bool{false, true} {
+			directory = t.TempDir()
+			testutil.Must(beginRead(t.Context(), 0))(getCursor(5))
+			delivered := getCursor(position)
+			if isAbandoned {
+				delivered.ChainHash[0]++
+			}
+			testutil.Must(beginRead(outageCtx, 0))(delivered)
+			// A later delivery from the current history must not hide that one.
+			testutil.Must(beginRead(t.Context(), 0))(getCursor(10))
+			if _, err := beginRead(t.Context(), position); isAbandoned {
+				testutil.RequireCode(t, err, entry.CodeChainMismatch)
+			} else {
+				testutil.RequireNoError(t, err)
+			}
+		}
+	}
+	// Neither cursor can be checked, so neither may be replaced.
+	_, err := beginRead(outageCtx, 0)
+	testutil.RequireCode(t, err, entry.CodeCanceled)
+}
