@@ -23,6 +23,9 @@ that. The entry has no signature of its own: the head that covers it is the resu
 
 - **Numbers.** Counting from the last known epoch fails after a restore from an old backup: a lost node would return with a higher number. The
   recovery therefore takes at least the lower median of its replicas' clocks in milliseconds, and exceeds the epoch in the object store's owner record. Readers only compare the recorded numbers.
+- **Clocks that disagree stop the recovery.** The lower median of two clocks is the slow one. The upper would be the fast one, whose epoch would outrank later recoveries.
+  Neither node can tell which is wrong, so `recover` refuses until most live clocks are within a minute of the median. One wrong clock thus moves the number by a minute at most.
+  The check is part of the survey, so the refusal changes nothing. A recovery without an epoch skips it, and a sole replica has no other clock.
 - **Who may replace a copy.** A majority of an open replica set in the reader's copy, or that copy's root keys. Accepting any nodes that the copy still lists
   was tried, because it needs no root keys after an abandoned move of the registry. It let a retired majority replace every copy.
 - **A copy that is abandoned and not replaced is withheld.** That happens until such an endorsement, and below feature level 2.
@@ -54,5 +57,6 @@ that. The entry has no signature of its own: the head that covers it is the resu
 | `TestCountryIsRecoveredAgainFromAWithheldRegistry` | `TestCountryIsRecoveredAgainFromAnAbandonedBackup` |
 | `TestRegistryCopyThatMissedALossyRecoveryRaisesAnAlarm` | `TestRegistryCopyThatMissedALossyRecoveryIsReplaced`, and `TestRecoveriesWithOneNumberAreAFork` for the alarm |
 | The other tests that expected a withheld copy, renamed | They require the recovered head as the node's first answer, and the recovered allowlist. |
+| `TestOneSlowClockOfTwoChangesNoEpochNumber`, an expected failure | It and `TestOneFastClockOfTwoChangesNoEpochNumber` require the refusal, and the right number once the clock is corrected. |
 | Four tests with literal positions after a recovery | The positions are one higher. |
 | The tests of a contradicting write-ahead log | They run at feature level 1, where their positions and their ambiguity are unchanged. |

@@ -37,4 +37,4 @@ It now reports one whose last epoch the successor lacks (`TestStatusReportsTheQu
 `fork_detected` for all such pairs was rejected: each second restore from one backup would stop every reader that saw the first.
 
 The review agrees that most clocks being wrong is a limit. It disagrees for one slow clock of two, since `recover` could refuse until they agree.
-That is a known issue, and `TestOneSlowClockOfTwoChangesNoEpochNumber` is expected to fail.
+It [now refuses](../decisions/recovery-epochs.md), and `TestOneSlowClockOfTwoChangesNoEpochNumber` requires that.

@@ -34,7 +34,7 @@ type Evidence struct {
 
 // Survey judges a history by the other replicas' answers, without I/O.
 type Survey interface {
-	// CheckAnswers fails if no history may resume, because of a leader or an absent node.
+	// CheckAnswers fails if no history may resume, because of a leader, an absent node or clocks that disagree.
 	CheckAnswers() error
 	// CheckLogRecency and CheckLog fail if the shard must not resume from Evidence.Log.
 	CheckLogRecency() error

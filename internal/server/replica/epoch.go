@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"math"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -66,8 +65,8 @@ func (c *reportCollector) selectEpoch() *Epoch {
 	}
 	requested := c.recovery.request.Epoch
 	// The lower median of the live replicas' clocks orders this epoch after those of which no record is reachable.
-	clocks := c.config.Monitor.listClocks(listNodesOnce(c.config.Placement.listNodes(), []NodeID{c.config.Node}), c.now)
-	milliseconds := uint64(max(clocks[(len(clocks)-1)/2]/time.Millisecond.Microseconds(), 0))
+	_, median := c.listEpochClocks()
+	milliseconds := uint64(max(median.UnixMilli(), 0))
 	return &Epoch{Number: min(max(requested.Number, latest.getNumber()+1, milliseconds), entry.MaxEpochNumber), LostNodes: requested.LostNodes}
 }
 

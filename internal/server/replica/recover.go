@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -159,7 +160,7 @@ func (c *reportCollector) checkAnswers(own *report) *entry.Error {
 			return request.newConcurrentRecoveryError(getNode(p.id))
 		}
 	}
-	return c.checkAbsentNodes(own)
+	return cmp.Or(c.checkAbsentNodes(own), c.checkEpochClocks())
 }
 
 // checkRecency fails if one of answers has more recent data than own, and returns its node.

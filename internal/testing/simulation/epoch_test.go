@@ -1,21 +1,26 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // futureEpochNumber is above the clocks, which therefore do not raise it.
 const futureEpochNumber = 1 << 50
 
-// recoverWithEpoch restores A, empties the other disks, and recovers without lostNodes. It returns the position of the backup.
-func (s *transcript) recoverWithEpoch(number uint64, lostNodes ...*node) uint64 {
+// recoverWithEpoch recovers from a backup of A, and returns the position of the backup.
+func (s *transcript) recoverWithEpoch(number uint64) uint64 {
+	request := s.prepareEpochRecovery(number)
+	s.requireRecoverSuccess(s.a, request)
+	return request.Heads[0].Size
+}
+
+// prepareEpochRecovery restores A, empties the other disks, and starts all nodes except lostNodes.
+func (s *transcript) prepareEpochRecovery(number uint64, lostNodes ...*node) *replica.RecoveryRequest {
 	s.appendEntry()
 	s.waitUntilConverged()
 	backup, request := s.createBackup(s.a), s.acceptLossAfterLatestHead()
@@ -34,8 +39,7 @@ func (s *transcript) recoverWithEpoch(number uint64, lostNodes ...*node) uint64 
 	}
 	s.runFor(time.Second)
 	request.Epoch = &replica.Epoch{Number: number}
-	s.requireRecoverSuccess(s.a, request)
-	return request.Heads[0].Size
+	return request
 }
 
 func (s *transcript) listEpochs() (positions, numbers []uint64) {
@@ -87,15 +91,32 @@ func TestOneWrongClockChangesNoEpochNumber(t *testing.T) {
 }
 
 func TestOneSlowClockOfTwoChangesNoEpochNumber(t *testing.T) {
-	runWithLeader(t, threeLedByB, func(s *transcript) {
-		s.a.clockError = -tenYears
-		s.recoverWithEpoch(1, s.c)
-		s.appendEntry()
-		_, numbers := s.listEpochs()
-		var err error
-		if difference := time.UnixMicro(s.checker.chain[1].Timestamp).Sub(time.UnixMilli(int64(numbers[0]))); difference > time.Minute {
-			err = fmt.Errorf("epoch number %d precedes the backup's records by %s", numbers[0], difference)
+	checkRecoveryWithOneWrongClockOfTwo(t, -tenYears, -2*time.Minute)
+}
+
+func TestOneFastClockOfTwoChangesNoEpochNumber(t *testing.T) {
+	checkRecoveryWithOneWrongClockOfTwo(t, tenYears, 2*time.Minute)
+}
+
+// checkRecoveryWithOneWrongClockOfTwo applies each of clockErrors to the founder, and separately to its only live peer.
+func checkRecoveryWithOneWrongClockOfTwo(t *testing.T, clockErrors ...time.Duration) {
+	for _, clockError := range clockErrors {
+		for nodeIndex := range 2 {
+			runWithLeader(t, threeLedByB, func(s *transcript) {
+				skewedNode := []*node{s.a, s.b}[nodeIndex]
+				skewedNode.clockError = clockError
+				request := s.prepareEpochRecovery(1, s.c)
+				for _, expectedText := range []string{"nl-1 shows 20", "nl-2 shows 20"} {
+					s.requireRecoverRefusal(s.a, request, entry.CodeUnsafeChange, expectedText)
+				}
+				skewedNode.clockError = 10 * time.Second // within the accepted skew
+				s.runFor(time.Second)
+				s.requireRecoverSuccess(s.a, request)
+				s.appendEntry()
+				_, numbers := s.listEpochs()
+				difference := time.UnixMilli(int64(numbers[0])).Sub(time.UnixMicro(s.checker.chain[1].Timestamp))
+				s.require(difference > 0 && difference < time.Minute, "epoch number %d is %s after the backup's records, expected 0 to 1m", numbers[0], difference)
+			})
 		}
-		testutil.ExpectFailure(t, "precedes the backup's records", err)
-	})
+	}
 }
