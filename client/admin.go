@@ -81,7 +81,19 @@ func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entr
 
 // ListAcceptedGrants is ListGrants for the grants under which key signs by default. A replica that lacks
 // history counts toward the majority if it confirms that key holds those that another replica lists.
+// It fails with entry.CodeUnavailable if all that allow entries depend on a country's shard that does not answer its port.
 func (c *Client) ListAcceptedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
+	state, err := c.getAcceptedState(ctx, shard, key)
+	if err != nil {
+		return nil, err
+	}
+	if state.incompleteAcceptance != nil && !slices.ContainsFunc(state.grants, func(grant HeldGrant) bool { return grant.Permissions != entry.PermissionRead }) {
+		return nil, state.incompleteAcceptance
+	}
+	return state.listDelegatedGrants(), nil
+}
+
+func (c *Client) getAcceptedState(ctx context.Context, shard entry.ShardName, key entry.PublicKey) (*writerState, error) {
 	answers, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (answer acceptanceAnswer, err error) {
 		call := endpoint.newAppendService().GetWriterState
 		answer.writerState, err = c.callWriterState(ctx, shard, stateQuery{publicKey: key}, call)
@@ -93,7 +105,7 @@ func (c *Client) ListAcceptedGrants(ctx context.Context, shard entry.ShardName, 
 	if err != nil {
 		return nil, err
 	}
-	return answers[slices.IndexFunc(answers, func(answer acceptanceAnswer) bool { return answer.hasHistory })].listDelegatedGrants(), nil
+	return answers[slices.IndexFunc(answers, func(answer acceptanceAnswer) bool { return answer.hasHistory })].writerState, nil
 }
 
 // acceptanceAnswer has a key's accepted grants or, without hasHistory, all its live grants.
@@ -253,12 +265,18 @@ func (c *Client) PlanRevocation(ctx context.Context, shard entry.ShardName, key 
 // newKey. They keep their order, so newKey signs under the same one.
 func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]entry.Entry, error) {
 	// Unlike ListAcceptedGrants, this lets no single replica omit a grant.
-	grants, err := c.listGrants(ctx, shard, stateQuery{publicKey: oldKey})
+	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey})
+	if err != nil {
+		return nil, err
+	}
+	if state.incompleteAcceptance != nil {
+		return nil, state.incompleteAcceptance
+	}
 	var entries []entry.Entry
-	for _, grant := range grants {
+	for _, grant := range state.listDelegatedGrants() {
 		entries = append(entries, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: grant.Position, PublicKey: newKey}})
 	}
-	return entries, err
+	return entries, nil
 }
 
 // Attest appends the statement that the Client's key computed a snapshot.

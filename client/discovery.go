@@ -80,10 +80,11 @@ func (c *Client) CheckReadPermission(ctx context.Context, shard entry.ShardName)
 	key := c.GetSigner().GetPublicKey()
 	allowsRead := func(held HeldGrant) bool { return held.Permissions.Contains(entry.PermissionRead) }
 	// Others can give the key any number of further grants, so those are fetched only if needed.
-	grants, err := c.ListAcceptedGrants(ctx, shard, key)
-	if err == nil && !slices.ContainsFunc(grants, allowsRead) {
-		grants, err = c.ListGrants(ctx, shard, key)
+	accepted, err := c.getAcceptedState(ctx, shard, key)
+	if err != nil || slices.ContainsFunc(accepted.listDelegatedGrants(), allowsRead) {
+		return err
 	}
+	grants, err := c.ListGrants(ctx, shard, key)
 	if err == nil && !slices.ContainsFunc(grants, allowsRead) {
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s; issue one with 'chainlog grant'", key, shard)
 	}

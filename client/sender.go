@@ -245,7 +245,7 @@ func (s *sender) isStateSufficient(content *entry.Entry) bool {
 		return !grant.isRenewalDue() && (s.idleSessions[grant.Position].session != nil || s.hasYielded && grant.Position == s.previousGrant)
 	}
 	_, hasTarget := getTarget(content)
-	return !hasTarget && !s.state.isPartial && time.Since(s.state.fetchTime) < writerStateMaxAge
+	return !hasTarget && !s.state.isPartial && s.state.incompleteAcceptance == nil && time.Since(s.state.fetchTime) < writerStateMaxAge
 }
 
 // switchSession starts next, or resumes the idle session of grant. The caller holds the mutex.
@@ -276,11 +276,15 @@ func (s *sender) refreshState(content *entry.Entry, targets []uint64) error {
 	}
 	return s.connect(func(ctx context.Context, connection *appendConnection) error {
 		state, err := s.client.callWriterState(ctx, s.getTarget().name, query, connection.FetchWriterState)
-		if err == nil {
-			s.state = state
-			connection.shard.isOpen.Store(true)
+		if err != nil {
+			return err
 		}
-		return err
+		s.state = state
+		connection.shard.isOpen.Store(true)
+		if _, refusal := state.selectGrant(content, s.options.Grant, s.endedGrants); refusal != nil && refusal.Code == entry.CodeUnavailable {
+			return refusal
+		}
+		return nil
 	})
 }
 

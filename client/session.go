@@ -80,6 +80,8 @@ type writerState struct {
 	inheritedCreator uint64
 	// isPartial reports that the key has further grants.
 	isPartial bool
+	// incompleteAcceptance is not nil if a port could not learn from its country's shard whether the key has accepted further grants.
+	incompleteAcceptance *entry.Error
 }
 
 // session is a run of consecutive sequence numbers that one writer uses on one stream.
@@ -246,7 +248,7 @@ func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended 
 			refusal = err
 		}
 	}
-	refusal = cmp.Or(refusal, ended.latestVerdict, s.endedGrant, entry.Errorf(entry.CodeUnknownGrant,
+	refusal = cmp.Or(s.checkAcceptanceKnown(content), refusal, ended.latestVerdict, s.endedGrant, entry.Errorf(entry.CodeUnknownGrant,
 		"key %s has no usable grant in shard %s: it was never granted, or its grant is revoked or expired; ask for one with 'chainlog grant'",
 		s.publicKey, s.shard))
 	var candidates []string
@@ -257,6 +259,14 @@ func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended 
 		refusal = entry.Errorf(refusal.Code, "%s; or select with 'chainlog accept' one that the key has not accepted: %s", refusal.Message, strings.Join(candidates, ", "))
 	}
 	return HeldGrant{}, refusal
+}
+
+// checkAcceptanceKnown returns entry.CodeUnavailable if the key may have accepted a grant for content that s lacks.
+func (s *writerState) checkAcceptanceKnown(content *entry.Entry) *entry.Error {
+	if _, hasTarget := getTarget(content); hasTarget {
+		return nil
+	}
+	return s.incompleteAcceptance
 }
 
 type writerStateCall func(context.Context, *connect.Request[api.GetWriterStateRequest]) (*connect.Response[api.GetWriterStateResponse], error)
@@ -303,6 +313,10 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 			s.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
 			s.revokedAt = response.GetRevokedAt()
 		}
+	}
+	if response.GetIsAcceptanceIncomplete() {
+		s.incompleteAcceptance = entry.Errorf(entry.CodeUnavailable, "shard %s reaches no replica of shard %s, which knows the grants that key %s has accepted",
+			s.shard, s.shard.GetCountry(), s.publicKey)
 	}
 	for _, grant := range response.GetGrants() {
 		s.grants = append(s.grants, HeldGrant{

@@ -27,36 +27,30 @@ func checkPins(pins []*api.Pin) error {
 	return nil
 }
 
-// findAccepted reports for each held grant whether the key has accepted it.
-func (q *Query) findAccepted(history History) ([]bool, error) {
+// findAccepted reports for each held grant whether the key has accepted it. With isIncomplete, the country's
+// shard did not answer, and a grant counts as accepted only if it would with any answer.
+func (q *Query) findAccepted(history History) (_ []bool, isIncomplete bool, _ error) {
 	if q.request.IgnoreAcceptance || len(q.request.Pins) == 0 && q.holdsOnlyUsedGrants(history) {
-		return slices.Repeat([]bool{true}, len(q.held)), nil
+		return slices.Repeat([]bool{true}, len(q.held)), false, nil
 	}
 	evidence, err := q.collectConsent(history)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	isAccepted := evidence.findAccepted()
+	if history.FetchCountryPins != nil {
+		isAccepted, isIncomplete = evidence.applyCountryPins(isAccepted, history.FetchCountryPins)
+	}
 	isFirstUse := !evidence.isPinned && !slices.ContainsFunc(evidence.candidates, func(c *candidate) bool { return c.firstUse != 0 })
-	isUndecided := func(c *candidate) bool {
-		return c.isLive && c.allowsEntries() && (!isAccepted[c] || isFirstUse && c.isInherited)
-	}
-	// A port does not wait for its country's shard: without an answer, its own history decides.
-	if history.FetchCountryPins != nil && slices.ContainsFunc(evidence.candidates, isUndecided) {
-		if pins, err := history.FetchCountryPins(); err == nil && checkPins(pins) == nil {
-			evidence.pins, evidence.hasCountryPins = slices.Concat(evidence.pins, pins), true
-			isAccepted = evidence.findAccepted()
-		}
-	}
 	hasLiveGrant, result := slices.ContainsFunc(q.held, q.allowsEntries), make([]bool, len(q.held))
 	for i := range q.held {
 		index, found := slices.BinarySearchFunc(evidence.candidates, q.held[i].GetAssignedAt(), func(c *candidate, position uint64) int { return cmp.Compare(c.assignedAt, position) })
 		if !found {
-			return nil, fmt.Errorf("the index lacks grant %d of key %s", q.held[i].Position, q.key)
+			return nil, false, fmt.Errorf("the index lacks grant %d of key %s", q.held[i].Position, q.key)
 		}
 		result[i] = isAccepted[evidence.candidates[index]] || isFirstUse && !hasLiveGrant
 	}
-	return result, nil
+	return result, isIncomplete, nil
 }
 
 // ListPins returns the pins that the request's key has in this shard, with the present keys of their issuers.

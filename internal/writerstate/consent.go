@@ -62,8 +62,6 @@ type consent struct {
 	pins []*api.Pin
 	// isPinned reports that the request has pins. Nothing else then counts.
 	isPinned bool
-	// hasCountryPins reports that pins decide on the inherited candidates.
-	hasCountryPins bool
 	// allowsNewIssuer lets any issuer continue a subject whose grants have ended.
 	allowsNewIssuer bool
 	creatorGrant    uint64
@@ -169,7 +167,8 @@ func (c *consent) acceptUnambiguous(used []*candidate, isAccepted map[*candidate
 	// A stranger can add any number of equal candidates.
 	hasRival := map[[2]assignment]bool{}
 	for _, current := range initial {
-		if first := initial[0]; !isAccepted[first] && (current.issued.subject != first.issued.subject || first.isInherited && c.hasCountryPins) {
+		// A port lacks the grants that were pruned before its split, so an inherited one may not be the key's first.
+		if first := initial[0]; !isAccepted[first] && (current.issued.subject != first.issued.subject || first.isInherited && !c.isAssignedByOperator(current)) {
 			continue
 		}
 		origin := [2]assignment{current.assigned.getOrigin(), current.issued.getOrigin()}

@@ -1,7 +1,8 @@
 package writerstate_test
 
 import (
-	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -35,9 +36,91 @@ func TestPortRefusesAnUnsolicitedGrantWithoutItsCountrysShard(t *testing.T) {
 	if accepted := listAccepted(port, history, key, &api.Pin{Issuer: issuerKey[:], Subject: "scanner"}); len(accepted) > 0 {
 		t.Fatalf("with the client's pin, the accepted grants are %v, expected none", accepted)
 	}
-	var err error
 	if accepted := listAccepted(port, history, key); len(accepted) > 0 {
-		err = fmt.Errorf("the key accepts the unsolicited grants %v", accepted)
+		t.Fatalf("the key accepts the unsolicited grants %v", accepted)
 	}
-	testutil.ExpectFailure(t, "accepts the unsolicited grants", err)
+}
+
+func TestPortWithoutItsCountrysShardListsTheGrantsThatDoNotDependOnIt(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	broker := log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	stranger := log.Admin.Delegate(entry.Grant{Subject: "stranger", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	holders := map[string]*logtest.Writer{"direct": log.AddWriter("direct", entry.PermissionAppend)}
+	for _, subject := range []string{"unused", "used", "pinned"} {
+		holders[subject] = broker.Delegate(entry.Grant{Subject: subject, Permissions: entry.PermissionAppend})
+	}
+	for _, holder := range holders {
+		stranger.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: holder.GetPublicKey(), Subject: "forged", Permissions: entry.PermissionAppend}})
+	}
+	holders["sole direct"] = log.AddWriter("sole direct", entry.PermissionAppend)
+	holders["sole delegated"] = broker.Delegate(entry.Grant{Subject: "sole delegated", Permissions: entry.PermissionAppend})
+	port := log.OpenPort("nl/ams")
+	port.GetInheritedWriter(holders["used"]).AppendEvent("scan", "box", "")
+	history := writerstate.History{Store: &logStore{log: port}, Index: &writerstate.Index{}, FetchCountryPins: func() ([]*api.Pin, error) {
+		return nil, entry.Errorf(entry.CodeUnavailable, "no replica answers")
+	}}
+	brokerKey := broker.GetPublicKey()
+	for subject, holder := range holders {
+		request := &api.GetWriterStateRequest{}
+		if subject == "pinned" {
+			request.Pins = []*api.Pin{{Issuer: brokerKey[:], Subject: subject}}
+		}
+		response := testutil.Must(testutil.Must(writerstate.NewQuery(port.CopyVerifier(), holder.GetPublicKey(), request)).BuildResponse(history))
+		var actual, expected []string
+		for _, grant := range response.Grants {
+			actual = append(actual, grant.Subject)
+		}
+		if subject != "unused" && subject != "sole delegated" {
+			expected = []string{subject}
+		}
+		if !slices.Equal(actual, expected) || response.IsAcceptanceIncomplete != (subject != "sole direct") {
+			t.Errorf("%s: the accepted subjects are %q, expected %q; is_acceptance_incomplete is %t", subject, actual, expected, response.IsAcceptanceIncomplete)
+		}
+	}
+}
+
+func TestOutageOfTheCountrysShardAddsNoAcceptedGrant(t *testing.T) {
+	for seed := range uint64(100) {
+		random, country := rand.New(rand.NewPCG(seed, 0)), logtest.NewCountry(t, "nl").CreateShard("nl")
+		signer, issuers := logtest.NewSigner("scanner"), []*logtest.Writer{country.Admin}
+		for _, subject := range []string{"terminal", "customs"} {
+			issuers = append(issuers, country.Admin.Delegate(entry.Grant{Subject: subject, Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1}))
+		}
+		key := signer.GetPublicKey()
+		issueRandomGrant := func(log *logtest.Log) {
+			issuer := issuers[random.IntN(len(issuers))]
+			grant := entry.Grant{PublicKey: key, Subject: []string{"gate-1", "gate-2"}[random.IntN(2)], Permissions: entry.PermissionAppend}
+			holder := log.NewWriter(issuer.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &grant}), signer)
+			if random.IntN(3) == 0 {
+				holder.AppendEvent("scan", "box", "")
+			}
+			if random.IntN(2) == 0 {
+				issuer.Revoke(holder)
+				log.AppendCheckpoint()
+			}
+		}
+		for range 3 {
+			issueRandomGrant(country)
+		}
+		port := country.OpenPort("nl/ams")
+		for index, issuer := range issuers {
+			issuers[index] = port.GetInheritedWriter(issuer)
+		}
+		newQuery := func(log *logtest.Log) *writerstate.Query {
+			return testutil.Must(writerstate.NewQuery(log.CopyVerifier(), key, &api.GetWriterStateRequest{}))
+		}
+		pins := testutil.Must(newQuery(country).ListPins(writerstate.History{Store: &logStore{log: country}, Index: &writerstate.Index{}}))
+		newHistory := func(fetchErr error) writerstate.History {
+			return writerstate.History{Store: &logStore{log: port}, Index: &writerstate.Index{}, FetchCountryPins: func() ([]*api.Pin, error) { return pins, fetchErr }}
+		}
+		for step := range 5 {
+			expected := listAccepted(port, newHistory(nil), key)
+			response := testutil.Must(newQuery(port).BuildResponse(newHistory(entry.Errorf(entry.CodeUnavailable, "no replica answers"))))
+			isAdded := func(grant *api.WriterGrant) bool { return !slices.Contains(expected, grant.Position) }
+			if slices.ContainsFunc(response.Grants, isAdded) || len(response.Grants) < len(expected) && !response.IsAcceptanceIncomplete {
+				t.Fatalf("seed %d, step %d: the response is %v, expected the grants %v, or a subset with is_acceptance_incomplete", seed, step, response, expected)
+			}
+			issueRandomGrant(port)
+		}
+	}
 }

@@ -101,11 +101,11 @@ func (q *Query) AdvanceTime(timestamp int64) { q.timestamp = max(q.timestamp, ti
 // BuildResponse answers the request. It reads no history for a key that has used its only grant, unless that was rotated or
 // the request is for former grants or successors.
 func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, error) {
-	isAccepted, err := q.findAccepted(history)
+	isAccepted, isIncomplete, err := q.findAccepted(history)
 	if err != nil {
 		return nil, err
 	}
-	response := &api.GetWriterStateResponse{ShardId: q.shardID[:], Position: q.position, RootStreams: encodeStreams(q.ancestors[entry.RootGrant].Streams)}
+	response := &api.GetWriterStateResponse{ShardId: q.shardID[:], Position: q.position, RootStreams: encodeStreams(q.ancestors[entry.RootGrant].Streams), IsAcceptanceIncomplete: isIncomplete}
 	pageBytes := 0
 	for i := range q.held {
 		grant := &q.held[i]

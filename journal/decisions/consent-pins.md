@@ -17,13 +17,25 @@ Those that a key's entries imply did not lapse at first either, and a former bro
 | Record each key's first use in the state | It grows with every key ever used, and needs a marker entry in every shard. |
 | Take the pins of all grants that it has signed under (chosen) | Needs the history lookups that existed. Their limit is now for each broker, so a stranger exhausts only its own. |
 
-A port inherits no streams and no pruned grants. It therefore asks any replica of the country's shard for a key's pins, at that key's first use and when a grant is
-in doubt. Waiting for an answer would tie a port to its country, so after 0.5 s its own history decides. An unpinned key is then back at trust on first use, which is a known issue, and a pinned one can only refuse more.
+A port inherits no streams and no pruned grants. It therefore asks any replica of the country's shard for a key's pins, when its own log does not show that the key
+has accepted a live grant. Trust on first use never starts from an inherited grant, except for what the creator or the root keys assigned.
+
+| Option for a port that gets no answer | Result |
+|---|---|
+| Fall back to trust on first use after 0.5 s | The first design. A key whose own grant was pruned before the split took a stranger's. |
+| Fail the call | Any stranger's grant would stop a key in a port that is cut off, and its revocations and `accept` too. |
+| Inherit consent as a fact | Needs no answer, but the verifier's state lacks the use of pruned grants, so an audit could not check it. |
+| List the grants that every answer would accept, and set `is_acceptance_incomplete` (chosen) | A client waits only if none of them allows its entry. An unpinned key's first entry under a broker's inherited grant now needs one replica of the country's shard. |
+
+A subject that a key used only in a port and one that it used only in the country's shard have no order. Preferring either log restores the former broker in one
+direction of the change, so where the port has a grant of the second that overlaps the first, both need `accept` (`writerstate/port.go`).
 
 ## Limits
 
 - A new key with one grant cannot know whether its holder asked for it: the logs of an enrollment and of a stranger who came first are identical. Only a pin tells them apart. Requiring one would stop every deployed writer.
 - Likewise, a second issuer's late renewal and a former issuer's unwanted one look the same. Without pins, both need `accept` if they could take entries from a later grant, and neither does otherwise.
+- A port does not ask if its own log accepts every live grant. So a sole grant that was issued in the port is taken from anyone, and a broker that a key has used
+  there can renew there, whatever the key has done in other shards. Asking would make every enrollment and late renewal depend on the country's shard. A pin excludes both.
 
 At feature level 1 an unpinned key still follows its subject to a new broker, as the released writers expect.
 
@@ -36,3 +48,5 @@ At feature level 1 an unpinned key still follows its subject to a new broker, as
 | `TestAcceptanceMatchesModelAndIgnoresCheckpoints` | Models the new rule, with and without a pin, for a key that has signed. |
 | Four in which a key changes brokers by itself | Run at level 1. |
 | `TestOnlyAGrantOfTheSameIssuerIsARepeat`, `TestRenewalPrecedesAnUnrelatedGrantWithTheSameSubject` | Require a refusal, and then `accept`. |
+| `TestPortRefusesAnUnsolicitedGrantWithoutItsCountrysShard` | No longer expected to fail. |
+| `TestBrokerChangeInAPortReplacesASubjectOfTheCountryShard` | No longer expected to fail. Requires a refusal of both brokers' grants, and the present one's use after `accept`. |

@@ -28,7 +28,7 @@ so the key signed there under the former broker's grant for every type. Both cas
 | Pins with types and permissions | Exact, but it changes the peer message. |
 | **Judge a pin as a grant that allows everything** | Chosen. A port can now refuse a late renewal with disjoint types until the key has used it in the country's shard, or accepts it. |
 
-**Open.** A key that used a broker only in the country's shard, and its successor only in a port, keeps the former's pin there. The two logs have no common order,
-so the port cannot tell this from a change in the other direction. It is a known issue, and `TestBrokerChangeInAPortReplacesASubjectOfTheCountryShard` is expected to fail.
+**Open at this review.** A key that used a broker only in the country's shard, and its successor only in a port, keeps the former's pin there. The two logs have no common order,
+so the port cannot tell this from a change in the other direction. The port has since come to [require `accept`](../decisions/consent-pins.md) there.
 
 The fix has had no review.

@@ -245,5 +245,13 @@ func TestFormerBrokerCannotRestoreItsSubjectInAPort(t *testing.T) {
 func TestBrokerChangeInAPortReplacesASubjectOfTheCountryShard(t *testing.T) {
 	f := startFixture(t)
 	f.changeBroker("nl/rtm", "gate")
-	testutil.ExpectFailure(t, "expected the present broker's grant", f.checkPresentBrokerInPort())
+	f.issueGrant("former", "nl/rtm", "scanner", "append", "--subject", "former")
+	f.requireRefusal("has not accepted", "scanner", "append", "nl/rtm")
+	// The same two logs could result from a change in the other direction.
+	present := f.issueGrant("present", "nl/rtm", "scanner", "append", "--subject", "present", "--expires", "2d")
+	f.requireRefusal(fmt.Sprintf("grant %d (subject", present), "scanner", "append", "nl/rtm")
+	f.runAs("scanner", "accept", "nl/rtm", "--grant", fmt.Sprint(present)).RequireExitCode(t, 0)
+	if actual := f.appendEvent("scanner", "nl/rtm"); actual != present {
+		t.Fatalf("the key signed under grant %d, expected the present broker's grant %d", actual, present)
+	}
 }

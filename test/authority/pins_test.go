@@ -2,8 +2,12 @@ package authority
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -59,4 +63,42 @@ func TestSecondIssuersPinMustKeepOrReplaceTheFirst(t *testing.T) {
 	f.requireGrantUsed("scanner", positions["former"])
 	f.runAs("scanner", "accept", "nl/*", "--issuer", f.getKey("present"), "--subject", "present", "--replace").RequireExitCode(t, 0)
 	f.requireGrantUsed("scanner", positions["present"])
+}
+
+func TestInheritedGrantWaitsForTheCountryShardUnlessAccepted(t *testing.T) {
+	f, spare := startFixtureWithSpareNode(t)
+	ctx := harness.NewContext(t)
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	f.issueGrant("admin", "nl", "direct", "append")
+	f.issueGrant("broker", "nl", "accepting", "append")
+	f.requireGrantUsed("scanner", f.issueGrant("broker", "nl", "scanner", "append"))
+	f.MustRun("", "shard", "create", "nl/ams", "--nodes", spare.Name)
+	inherited := testutil.Must(f.Client.ListGrants(ctx, "nl/ams", f.getSigner("accepting").GetPublicKey()))[0].Position
+	countryNode := f.GetNode(testutil.Must(f.Client.GetRegistry(ctx, "nl")).ListReplicaNodes("nl")[0].Name)
+	countryNode.Stop()
+
+	f.appendEvent("direct", "nl/ams")
+	f.runAs("accepting", "accept", "nl/ams", "--grant", fmt.Sprint(inherited)).RequireExitCode(t, 0)
+	f.appendEvent("accepting", "nl/ams")
+	if result := f.runAs("scanner", "append", "nl/ams", "--timeout", "5s"); result.ExitCode == 0 || !strings.Contains(result.String(), "reaches no replica of shard nl") {
+		t.Fatalf("expected a failure that names the country's shard: %s", result)
+	}
+
+	device := testutil.Must(f.Client.WithKey(f.getSigner("scanner")))
+	defer device.Close()
+	outbox := testutil.Must(client.OpenOutbox(t.TempDir(), "nl/ams"))
+	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
+	event := entry.NewEvent("scan", []byte("box"), nil)
+	testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte("1"), Events: []entry.Event{event}}))
+	err := outbox.Upload(ctx, device, func(result client.OutboxResult) { t.Errorf("the entry left the queue: %+v", result) })
+	testutil.RequireCode(t, err, entry.CodeUnavailable)
+
+	writer, results := device.NewWriter("nl/ams", client.WriterOptions{Timeout: harness.Timeout}), make(chan error, 1)
+	defer writer.Close()
+	go func() {
+		_, err := writer.Append(ctx, event)
+		results <- err
+	}()
+	f.MustStart(countryNode)
+	testutil.RequireNoError(t, <-results)
 }

@@ -208,6 +208,8 @@ export class Writer {
   private route: Route | undefined;
   /** The grant of the latest entry. The node then lists no grant from an unrelated issuer, even after that one is pruned. */
   private previousGrant = 0n;
+  /** The key may have accepted more than `grants`, because the port did not reach its country's shard. */
+  private isAcceptanceIncomplete = false;
   /** The key's accepted grants that may append, oldest first. It is undefined after any outcome that uses no sequence number. */
   private grants: WriterGrant[] | undefined;
   /** The header of the latest entry whose outcome is unknown. */
@@ -334,13 +336,21 @@ export class Writer {
 
   private async selectGrant(route: Route, events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {
     if (this.grants?.some((grant) => !grant.wasExpiring && isExpiring(grant))) this.grants = undefined;
-    this.grants ??= await this.fetchGrants(route, signal);
-    const grant = this.grants.find((candidate) => events.every(({ type }) => allowsType(candidate, type)));
+    const allowsEvents = (candidate: Pick<WriterGrant, "typePrefixes">) =>
+      events.every(({ type }) => allowsType(candidate, type));
+    if (!this.grants || (this.isAcceptanceIncomplete && !this.grants.some(allowsEvents))) {
+      this.grants = await this.fetchGrants(route, allowsEvents, signal);
+    }
+    const grant = this.grants.find(allowsEvents);
     ensure(grant, "type_not_allowed", `no grant of the key in ${this.shard} allows every event type of the entry`);
     return grant;
   }
 
-  private async fetchGrants(route: Route, signal: AbortSignal): Promise<WriterGrant[]> {
+  private async fetchGrants(
+    route: Route,
+    allowsEvents: (candidate: Pick<WriterGrant, "typePrefixes">) => boolean,
+    signal: AbortSignal,
+  ): Promise<WriterGrant[]> {
     const { shard } = route;
     const pins = selectPins(this.pins, await this.country.getRegistry(shard, signal), shard);
     const responses = await this.country.callReplicas(shard, signal, async (endpoint) => {
@@ -353,6 +363,15 @@ export class Writer {
         pages.push(page);
         fromGrant = page.nextGrant;
       } while (fromGrant !== 0n);
+      this.isAcceptanceIncomplete = pages.some((page) => page.isAcceptanceIncomplete);
+      ensure(
+        !this.isAcceptanceIncomplete ||
+          pages.some((page) =>
+            page.grants.some((grant) => grant.permissions & Permission.append && allowsEvents(grant)),
+          ),
+        "unavailable",
+        `shard ${shard} reaches no replica of its country's shard, which knows the grants that the key has accepted`,
+      );
       return pages;
     });
     const grants = responses.flatMap((response) => response.grants);

@@ -69,3 +69,17 @@ test("an unknown entry is not saved after a later one under another grant", asyn
   const delayed = await client.submitEntry(SHARD, release.entry);
   assert.equal(delayed.outcome === "saved" ? "saved" : delayed.error.code, "sequence_conflict");
 });
+
+test("a writer repeats a query whose acceptance is incomplete", async (context) => {
+  let queryCount = 0;
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  async function omitFirstGrants(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+    const response = await callMethod.apply(this, call);
+    const isFirstQuery = call[0] === "AppendService/GetWriterState" && ++queryCount === 1;
+    return isFirstQuery ? { ...response, grants: [], isAcceptanceIncomplete: true } : response;
+  }
+  context.mock.method(Endpoint.prototype, "callMethod", omitFirstGrants);
+  const writer = cluster.createClient().createWriter(SHARD);
+  getReceipt(await writer.appendEvents([{ type: "gate_in", key: "box", payload: "{}" }]));
+  assert.ok(queryCount >= 2);
+});

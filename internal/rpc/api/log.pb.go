@@ -989,8 +989,11 @@ type GetWriterStateResponse struct {
 	RevokedKey *RevokedKey `protobuf:"bytes,80,opt,name=revoked_key,json=revokedKey,proto3" json:"revoked_key,omitempty"`
 	// In a port that has inherited its grants, the position of the country's grant 1.
 	InheritedCreator uint64 `protobuf:"varint,81,opt,name=inherited_creator,json=inheritedCreator,proto3" json:"inherited_creator,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The port reached no replica of its country's shard, where the key may have accepted further
+	// grants. If none of grants allows an entry, repeat the call instead of refusing the entry.
+	IsAcceptanceIncomplete bool `protobuf:"varint,82,opt,name=is_acceptance_incomplete,json=isAcceptanceIncomplete,proto3" json:"is_acceptance_incomplete,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetWriterStateResponse) Reset() {
@@ -1112,6 +1115,13 @@ func (x *GetWriterStateResponse) GetInheritedCreator() uint64 {
 		return x.InheritedCreator
 	}
 	return 0
+}
+
+func (x *GetWriterStateResponse) GetIsAcceptanceIncomplete() bool {
+	if x != nil {
+		return x.IsAcceptanceIncomplete
+	}
+	return false
 }
 
 type RevokedKey struct {
@@ -3396,7 +3406,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x0finclude_issuers\x18R \x01(\bR\x0eincludeIssuers\"7\n" +
 	"\x03Pin\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\fR\x06issuer\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\x86\x05\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\xc0\x05\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -3417,7 +3427,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"successors\x128\n" +
 	"\vrevoked_key\x18P \x01(\v2\x17.chainlog.v1.RevokedKeyR\n" +
 	"revokedKey\x12+\n" +
-	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\"\xde\x01\n" +
+	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\x128\n" +
+	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xde\x01\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +

@@ -11,6 +11,7 @@ import (
 )
 
 // countryPinsTimeout bounds what a silent country's shard adds to a port's GetWriterState, for which a client waits 1 s.
+// After it, the response omits the grants that depend on that shard, and the client repeats the call if it needs one.
 const countryPinsTimeout = 500 * time.Millisecond
 
 // ListPins answers a port's request from the applied state.
@@ -33,7 +34,7 @@ func (s *Runner) ListPins(request *api.ListPinsRequest) ([]*api.Pin, error) {
 // newCountryPinFetcher returns writerstate.History.FetchCountryPins for key and its requested pins.
 func (s *Runner) newCountryPinFetcher(ctx context.Context, key entry.PublicKey, pins []*api.Pin) func() ([]*api.Pin, error) {
 	country := entry.ShardName(s.name.GetCountry())
-	if s.name == country || s.name.IsRegistry() {
+	if _, exists := s.env.GetRegistry().GetShard(country); !exists || s.name == country || s.name.IsRegistry() {
 		return nil
 	}
 	return func() ([]*api.Pin, error) {
