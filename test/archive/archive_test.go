@@ -152,9 +152,17 @@ func TestExistingCountryMovesItsHistoryToAnObjectStore(t *testing.T) {
 	cluster.MustRun("", "audit", shard)
 }
 
-// startS3Proxy returns the URL of a new bucket, whose requests hang while isHanging is set. It uses
-// the server at CHAINLOG_TEST_S3_ENDPOINT, or else one in memory.
+// startS3Proxy returns the URL of a new bucket, whose requests hang while isHanging is set.
 func startS3Proxy(t *testing.T, isHanging *atomic.Bool) string {
+	return startInterceptedS3Proxy(t, func(_ http.ResponseWriter, request *http.Request) bool {
+		harness.WaitUntil(t, "the store responds", func() bool { return !isHanging.Load() || t.Context().Err() != nil || request.Context().Err() != nil })
+		return request.Context().Err() != nil
+	})
+}
+
+// startInterceptedS3Proxy returns the URL of a new bucket, which gets the requests that intercept has not handled. It uses
+// the server at CHAINLOG_TEST_S3_ENDPOINT, or else one in memory.
+func startInterceptedS3Proxy(t *testing.T, intercept func(http.ResponseWriter, *http.Request) (isHandled bool)) string {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test-key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
 	t.Setenv("AWS_SESSION_TOKEN", "")
@@ -163,8 +171,7 @@ func startS3Proxy(t *testing.T, isHanging *atomic.Bool) string {
 		handler = httputil.NewSingleHostReverseProxy(testutil.Must(url.Parse(endpoint)))
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		harness.WaitUntil(t, "the store responds", func() bool { return !isHanging.Load() || t.Context().Err() != nil || request.Context().Err() != nil })
-		if request.Context().Err() == nil {
+		if !intercept(response, request) {
 			handler.ServeHTTP(response, request)
 		}
 	}))

@@ -53,6 +53,8 @@ type Archive struct {
 	config   ArchiveConfig
 	archiver *storage.Archiver
 	requests wait.Signal
+	// readProblem is set while the retry of a failed read of an object fails.
+	readProblem atomic.Pointer[api.Problem]
 
 	mutex   sync.Mutex
 	lastErr error
@@ -84,6 +86,9 @@ func (a *Archive) GetStatus() storage.ArchiveStatus { return a.archiver.GetStatu
 
 // Run uploads, verifies and evicts segments until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	monitor.Go(func() { a.monitorReads(ctx) })
 	for delay := archiveInterval; ctx.Err() == nil; {
 		ownershipErr := a.checkOwnership(ctx, a.config.ListingInterval)
 		// Without the ownership, a step still finds the objects that the owner has replaced.
@@ -267,9 +272,10 @@ func (a *Archive) findObstacle() *api.Problem {
 
 // ListProblems returns what an operator should know about the shard's objects.
 func (a *Archive) ListProblems() (problems []*api.Problem) {
+	problems = a.listReadProblems()
 	ownershipErr := a.getOwnershipError()
 	if errors.Is(ownershipErr, objectstore.ErrNotOwner) {
-		return []*api.Problem{{Code: "store_not_owned", Message: ownershipErr.Error(), Remedy: a.getHandoverRemedy()}}
+		return append(problems, &api.Problem{Code: "store_not_owned", Message: ownershipErr.Error(), Remedy: a.getHandoverRemedy()})
 	}
 	if problem := a.findObstacle(); problem != nil {
 		problems = append(problems, problem)

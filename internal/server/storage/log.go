@@ -96,6 +96,7 @@ type recordLog struct {
 	backlogLoad   atomic.Pointer[backlogLoad]
 	subtrees      subtreeCache
 	objects       *objectCatalog
+	failedReads   sync.Map // *objectRead, by the first position of its segment
 
 	lifetime    context.Context // canceled by close
 	endLifetime context.CancelFunc

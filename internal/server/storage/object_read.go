@@ -63,7 +63,11 @@ func (l *recordLog) fetchRange(ctx context.Context, name sealed.Name, offset, le
 	if l.store.options.Objects == nil {
 		return nil, errors.New("object_store is not configured")
 	}
-	return l.store.options.Objects.ReadRange(ctx, l.getObjectPrefix()+name.String(), offset, length)
+	data, err := l.store.options.Objects.ReadRange(ctx, l.getObjectPrefix()+name.String(), offset, length)
+	if err != nil {
+		l.recordFailedRead(objectRead{name, offset, length}, err)
+	}
+	return data, err
 }
 
 // fetchDirectory checks object.DirectoryHash, or sets it if it is zero.
