@@ -103,8 +103,10 @@ type GetStatusResponse struct {
 	// Up to 1,000 clients with a grant that called within the last hour and support less than max_feature_level.
 	// Only a caller with `configure` in the registry gets them.
 	OutdatedClients []*OutdatedClient `protobuf:"bytes,43,rep,name=outdated_clients,json=outdatedClients,proto3" json:"outdated_clients,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True if the node has no `object_store`. It then copies no shard that has objects.
+	LacksObjectStore bool `protobuf:"varint,45,opt,name=lacks_object_store,json=lacksObjectStore,proto3" json:"lacks_object_store,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -235,6 +237,13 @@ func (x *GetStatusResponse) GetOutdatedClients() []*OutdatedClient {
 	return nil
 }
 
+func (x *GetStatusResponse) GetLacksObjectStore() bool {
+	if x != nil {
+		return x.LacksObjectStore
+	}
+	return false
+}
+
 type OutdatedClient struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -332,8 +341,10 @@ type ShardStatus struct {
 	SalvagedPosition *uint64 `protobuf:"varint,16,opt,name=salvaged_position,json=salvagedPosition,proto3,oneof" json:"salvaged_position,omitempty"`
 	// The number of records that this replica has still to read for unlisted spellings of keys.
 	UnscannedCount uint64 `protobuf:"varint,90,opt,name=unscanned_count,json=unscannedCount,proto3" json:"unscanned_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether this replica has segments in an object store, evicted or not.
+	HasObjects    bool `protobuf:"varint,45,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -490,6 +501,13 @@ func (x *ShardStatus) GetUnscannedCount() uint64 {
 		return x.UnscannedCount
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetHasObjects() bool {
+	if x != nil {
+		return x.HasObjects
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -1552,7 +1570,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xd3\x04\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\x81\x05\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12%\n" +
@@ -1569,13 +1587,14 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18( \x01(\tR\aversion\x12*\n" +
 	"\x11max_feature_level\x18) \x01(\rR\x0fmaxFeatureLevel\x12#\n" +
 	"\rfeature_level\x18* \x01(\rR\ffeatureLevel\x12F\n" +
-	"\x10outdated_clients\x18+ \x03(\v2\x1b.chainlog.v1.OutdatedClientR\x0foutdatedClientsJ\x04\b\n" +
+	"\x10outdated_clients\x18+ \x03(\v2\x1b.chainlog.v1.OutdatedClientR\x0foutdatedClients\x12,\n" +
+	"\x12lacks_object_store\x18- \x01(\bR\x10lacksObjectStoreJ\x04\b\n" +
 	"\x10\v\"n\n" +
 	"\x0eOutdatedClient\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xb1\x05\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xd2\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1596,7 +1615,9 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x14is_copying_snapshots\x18\x0e \x01(\bR\x12isCopyingSnapshots\x12)\n" +
 	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\x120\n" +
 	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01\x12'\n" +
-	"\x0funscanned_count\x18Z \x01(\x04R\x0eunscannedCountB\x14\n" +
+	"\x0funscanned_count\x18Z \x01(\x04R\x0eunscannedCount\x12\x1f\n" +
+	"\vhas_objects\x18- \x01(\bR\n" +
+	"hasObjectsB\x14\n" +
 	"\x12_salvaged_positionJ\x04\b\x11\x10\x12\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -57,9 +57,10 @@ func (h *hostedShard) stopArchive() {
 }
 
 func (h *hostedShard) addArchiveStatus(status *api.ShardStatus) {
+	status.HasObjects = h.GetStore().HasObjects()
 	if status.EvictedPosition = h.GetStore().GetEvictedPosition(); h.archive != nil {
 		status.Problems = append(status.Problems, h.archive.ListProblems()...)
-	} else if h.GetStore().HasObjects() {
+	} else if status.HasObjects {
 		status.Problems = append(status.Problems, &api.Problem{
 			Code: "archive_failed", Message: "the replica has segments in an object store, but the node has no object_store", Remedy: "set object_store again, and restart the node",
 		})

@@ -67,10 +67,15 @@ func (c *Controller) runStep(ctx context.Context) error {
 	shards := cluster.registry.ListShards()
 	for _, shard := range shards {
 		move, isOpen := findOpenMove(cluster.registry, shard)
-		switch {
-		case !isOpen || cluster.getShardStatus(shard).Leader == "":
-		case c.isDead(move.To) && !isRollingBack(shard):
-			err = errors.Join(err, c.startRollback(ctx, cluster, shard))
+		if !isOpen {
+			continue
+		}
+		status := cluster.getShardStatus(shard)
+		destination := status.findReplica(move.To)
+		switch supportErr := cluster.checkNodeSupport(shard, destination.node); {
+		case status.Leader == "":
+		case !isRollingBack(shard) && (c.isDead(move.To) || supportErr != nil && !destination.isVoting()):
+			err = errors.Join(err, supportErr, c.startRollback(ctx, cluster, shard))
 		default:
 			_, finishErr := c.tryFinishOpenMove(ctx, cluster, shard)
 			err = errors.Join(err, finishErr)

@@ -198,7 +198,7 @@ func (s *clusterState) planMembers(shard registry.ShardDefinition, move Move) (m
 	}
 	for _, member := range members {
 		if err == nil && !containsNode(current, member) {
-			err = s.checkNodeSupport(member)
+			err = s.checkNodeSupport(shard, member)
 		}
 	}
 	if err != nil {
@@ -211,19 +211,36 @@ func (s *clusterState) planMembers(shard registry.ShardDefinition, move Move) (m
 	return members, false, nil
 }
 
-// checkNodeSupport fails if node answers and does not support the country's feature level.
-func (s *clusterState) checkNodeSupport(node entry.Node) error {
-	level := s.registry.GetFeatureLevel()
-	if report := s.reports[node.Number]; report == nil || getMaxFeatureLevel(report) >= level {
-		return nil
+// checkNodeSupport fails if node answers and does not support the country's feature level, or has yet to copy shard
+// and lacks its object store.
+func (s *clusterState) checkNodeSupport(shard registry.ShardDefinition, node entry.Node) error {
+	switch level, report := s.registry.GetFeatureLevel(), s.reports[node.Number]; {
+	case report == nil:
+	case getMaxFeatureLevel(report) < level:
+		return entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not support feature level %d; upgrade it", node.Name, level)
+	case report.LacksObjectStore && findShardReport(report, shard.Name).GetPosition() == 0 && s.hasObjects(shard):
+		return newUnsafeChangeError("node %s has no object_store, so it cannot copy %s, which has objects; set it, and restart the node", node.Name, shard.Name)
 	}
-	return entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not support feature level %d; upgrade it", node.Name, level)
+	return nil
+}
+
+// hasObjects reports whether most of the shard's replicas that answer and have records also have segments in an object store.
+func (s *clusterState) hasObjects(shard registry.ShardDefinition) bool {
+	answerCount, holderCount := 0, 0
+	for _, node := range s.registry.ListReplicaNodes(shard.Name) {
+		if report := findShardReport(s.reports[node.Number], shard.Name); report.GetPosition() > 0 {
+			if answerCount++; report.HasObjects || report.EvictedPosition > 0 {
+				holderCount++
+			}
+		}
+	}
+	return holderCount > answerCount/2
 }
 
 // selectSupportedNodes returns those of nodes that pass checkNodeSupport. If none does, it returns all, so that the
-// move's error names one to upgrade.
+// move's error names one to upgrade or configure.
 func (s *clusterState) selectSupportedNodes(shard registry.ShardDefinition, nodes []entry.Node) []entry.Node {
-	supported := slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return s.checkNodeSupport(node) != nil })
+	supported := slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return s.checkNodeSupport(shard, node) != nil })
 	if slices.ContainsFunc(supported, func(node entry.Node) bool { return !shard.HasReplicaOn(node.Number) }) {
 		return supported
 	}
@@ -270,7 +287,7 @@ func (o *Operator) tryFinishOpenMove(ctx context.Context, cluster *clusterState,
 		return fmt.Sprintf("the endorsement of the new replica set of %s", name), o.endorseOpenMove(ctx, name)
 	}
 	if missing := status.findMissingStep(move, openSets[1]); missing != "" {
-		if err := cluster.checkNodeSupport(status.findReplica(move.To).node); err != nil {
+		if err := cluster.checkNodeSupport(shard, status.findReplica(move.To).node); err != nil {
 			missing += fmt.Sprintf(" (%v)", err)
 		}
 		return missing, nil

@@ -54,3 +54,21 @@ func TestMoveChoosesNoNodeThatTheShardCannotAdd(t *testing.T) {
 		t.Errorf("the drain has moves %v with error %v, expected one to n5", moves, err)
 	}
 }
+
+func TestMoveChoosesNoNodeWithoutTheObjectStoreOfTheShard(t *testing.T) {
+	cluster := newClusterState(t, 1, "a", "b", "c", "d", "e")
+	cluster.reports[4].LacksObjectStore = true
+	shard, _ := cluster.registry.GetShard("nl/p0")
+	findShardReport(cluster.reports[4], shard.Name).Position = 0
+	move := Move{Shard: shard.Name, From: "n3", To: "n4"}
+	for _, number := range []uint16{1, 2} {
+		_, _, err := cluster.planMembers(shard, move)
+		testutil.RequireNoError(t, err)
+		findShardReport(cluster.reports[number], shard.Name).HasObjects = true
+	}
+	_, _, err := cluster.planMembers(shard, move)
+	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
+	if members, _, err := cluster.planMembers(shard, Move{Shard: shard.Name, From: "n3"}); err != nil || members[2].Name != "n5" {
+		t.Errorf("the members are %v with error %v, expected n5 in place of n3", listNames(members), err)
+	}
+}
