@@ -1,6 +1,7 @@
 package writerstate_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -123,4 +124,25 @@ func TestOutageOfTheCountrysShardAddsNoAcceptedGrant(t *testing.T) {
 			issueRandomGrant(port)
 		}
 	}
+}
+
+func TestPortRefusesAnUnsolicitedSoleGrantThatWasIssuedThere(t *testing.T) {
+	country := logtest.NewCountry(t, "nl").CreateShard("nl")
+	broker := country.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	otherBroker := country.Admin.Delegate(entry.Grant{Subject: "other broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	scanner := broker.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend})
+	scanner.AppendEvent("scan", "box", "")
+	broker.Revoke(scanner)
+	country.AppendCheckpoint()
+	port, key := country.OpenPort("nl/ams"), scanner.GetPublicKey()
+	port.GetInheritedWriter(otherBroker).Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: key, Subject: "forged", Permissions: entry.PermissionAppend}})
+	history := writerstate.History{Store: &logStore{log: port}, Index: &writerstate.Index{}, FetchCountryPins: func() ([]*api.Pin, error) {
+		query := testutil.Must(writerstate.NewQuery(country.CopyVerifier(), key, &api.GetWriterStateRequest{}))
+		return query.ListPins(writerstate.History{Store: &logStore{log: country}, Index: &writerstate.Index{}})
+	}}
+	var err error
+	if accepted := listAccepted(port, history, key); len(accepted) > 0 {
+		err = fmt.Errorf("the key accepts the unsolicited grants %v", accepted)
+	}
+	testutil.ExpectFailure(t, "accepts the unsolicited grants", err)
 }

@@ -36,6 +36,7 @@ direction of the change, so where the port has a grant of the second that overla
 - Likewise, a second issuer's late renewal and a former issuer's unwanted one look the same. Without pins, both need `accept` if they could take entries from a later grant, and neither does otherwise.
 - A port does not ask if its own log accepts every live grant. So a sole grant that was issued in the port is taken from anyone, and a broker that a key has used
   there can renew there, whatever the key has done in other shards. Asking would make every enrollment and late renewal depend on the country's shard. A pin excludes both.
+  The reviewing model did not agree that this is a limit, since inherited consent would fix it. It is a known issue; `TestPortRefusesAnUnsolicitedSoleGrantThatWasIssuedThere` covers the first case.
 
 At feature level 1 an unpinned key still follows its subject to a new broker, as the released writers expect.
 
